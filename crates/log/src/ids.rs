@@ -1,0 +1,147 @@
+//! Names and positions.
+
+use std::fmt;
+use std::ops::{Add, Range, Sub};
+use std::str::FromStr;
+
+use arrayvec::ArrayString;
+use serde::{Deserialize, Serialize};
+
+/// The unit of guest addresses and of log positions.
+pub const SECTOR_BYTES: u64 = 512;
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident, $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+    };
+}
+
+macro_rules! position {
+    ($(#[$doc:meta])* $name:ident) => {
+        number!($(#[$doc])* $name, "{}");
+
+        impl Add<u64> for $name {
+            type Output = Self;
+            fn add(self, sectors: u64) -> Self {
+                Self(self.0.saturating_add(sectors))
+            }
+        }
+
+        /// The distance in sectors, or zero if `earlier` is not earlier.
+        impl Sub for $name {
+            type Output = u64;
+            fn sub(self, earlier: Self) -> u64 {
+                self.0.saturating_sub(earlier.0)
+            }
+        }
+    };
+}
+
+number! {
+    /// Random, and never shown to a guest, who therefore cannot forge a record inside its data.
+    DiskId, "{:016x}"
+}
+number! {
+    /// Random, and new each time a flash device is formatted.
+    FlashId, "{:016x}"
+}
+number! {
+    /// Counts the claims on a disk's log.
+    Epoch, "{}"
+}
+position! {
+    /// An address on a disk.
+    Sector
+}
+position! {
+    /// A position in a disk's log, in sectors. A record's sequence number is where it starts.
+    ///
+    /// No position is ever used twice, not even by different epochs, so a number names the same
+    /// bytes on every host.
+    Seq
+}
+
+impl Seq {
+    /// Positions from here on number cached copies of array data, which are no part of the log.
+    pub const FIRST_FILL: Self = Self(1 << 47);
+    /// No position reaches this.
+    pub const LIMIT: Self = Self(1 << 48);
+
+    /// Whether this numbers a cached copy of array data.
+    pub fn is_fill(self) -> bool {
+        self >= Self::FIRST_FILL
+    }
+}
+
+/// Arithmetic on ranges of sectors or of log positions.
+pub trait Span: Sized {
+    /// The length in sectors.
+    fn sectors(&self) -> u64;
+    /// The part that `other` covers too, if there is any.
+    fn overlap(&self, other: &Self) -> Option<Self>;
+    /// The length in bytes.
+    fn bytes(&self) -> u64 {
+        self.sectors() * SECTOR_BYTES
+    }
+}
+
+impl<T: Copy + Ord + Sub<Output = u64>> Span for Range<T> {
+    fn sectors(&self) -> u64 {
+        self.end - self.start
+    }
+
+    fn overlap(&self, other: &Self) -> Option<Self> {
+        let both = self.start.max(other.start)..self.end.min(other.end);
+        (!both.is_empty()).then_some(both)
+    }
+}
+
+/// A host's name, which is also the name in its certificate.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostId(ArrayString<32>);
+
+/// The text is not a usable host name.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not a host name: use 1 to 32 lower-case letters, digits and hyphens")]
+pub struct BadHostName(String);
+
+impl HostId {
+    /// The name as text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for HostId {
+    type Err = BadHostName;
+
+    fn from_str(name: &str) -> Result<Self, BadHostName> {
+        let allowed = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-';
+        ArrayString::from(name)
+            .ok()
+            .filter(|name| !name.is_empty() && name.chars().all(allowed))
+            .map(Self)
+            .ok_or_else(|| BadHostName(name.to_owned()))
+    }
+}
+
+impl fmt::Display for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}
+
+impl fmt::Debug for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&self.0)
+    }
+}

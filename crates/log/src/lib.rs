@@ -1,0 +1,14 @@
+//! A disk is a log of numbered records over its volume on the array.
+//!
+//! This crate holds the formats of that log and the index over it. It does no I/O.
+
+mod ids;
+pub mod record;
+pub mod segment;
+
+pub use ids::{BadHostName, DiskId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq, Span};
+pub use segment::Geometry;
+
+fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}

@@ -1,0 +1,267 @@
+//! The segment: the unit in which flash is handed out and taken back.
+//!
+//! ```text
+//! | record | record | ... | unused | summary: outlines, trailer |
+//! ```
+//!
+//! A segment holds records of one disk. It has no header, because its first record says whose it
+//! is. The summary is written when the segment closes, after every record is durable, and lets a
+//! start or a takeover learn what is there without reading the data.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+
+use crate::record::{Kind, Outline, Record};
+use crate::{DiskId, SECTOR_BYTES, Sector, Seq, Span, checksum};
+
+/// How a flash device is divided. Segment `n` starts at byte `n * segment_bytes`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Geometry {
+    /// The smallest write that leaves its neighbours alone: 512 or 4096, the same on every host.
+    pub sector_bytes: u64,
+    /// The size of a segment; at least 64 KiB.
+    pub segment_bytes: u64,
+    /// How many segments there are.
+    pub segments: u32,
+}
+
+impl Geometry {
+    /// Divides `bytes` of flash. Every disk keeps a segment open, so small devices get small ones.
+    pub fn for_size(bytes: u64, sector_bytes: u64) -> Self {
+        let segment_bytes = (bytes / 2048).next_power_of_two().clamp(128 << 10, 4 << 20);
+        let segments = u32::try_from(bytes / segment_bytes).unwrap_or(u32::MAX);
+        Self { sector_bytes, segment_bytes, segments }
+    }
+
+    /// The size of all segments together.
+    pub fn bytes(&self) -> u64 {
+        self.segment_bytes * u64::from(self.segments)
+    }
+
+    /// The room that a summary takes at the end of its segment.
+    pub fn summary_bytes(&self, runs: usize, records: usize) -> u64 {
+        let bytes = records * size_of::<U64>() + runs * size_of::<RawRun>() + size_of::<Trailer>();
+        (bytes as u64).next_multiple_of(self.sector_bytes)
+    }
+}
+
+/// Records that follow one another both in the log and in a segment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    /// Their positions in the log.
+    pub seqs: Range<Seq>,
+    /// Where the first starts, in bytes from the start of the segment.
+    pub offset: u64,
+}
+
+/// What a segment holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// Whose records these are.
+    pub disk: DiskId,
+    /// The highest commit point in any of them.
+    pub committed: Seq,
+    /// Where they are.
+    pub runs: Vec<Run>,
+    /// One word for each record, in the order of `runs`.
+    packed: Vec<u64>,
+}
+
+const MAGIC: [u8; 4] = *b"TDS1";
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct RawRun {
+    seq: U64,
+    sectors: U32,
+    offset: U32,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Trailer {
+    disk: U64,
+    committed: U64,
+    runs: U32,
+    records: U32,
+    magic: [u8; 4],
+    /// CRC-32C of the whole summary before this field.
+    checksum: U32,
+}
+
+/// Why the end of a segment gave no summary.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoSummary {
+    /// None was written, or it is damaged.
+    Absent,
+    /// It takes this many bytes, which is more than were given.
+    Longer(u64),
+}
+
+impl Summary {
+    /// The summary of an empty segment.
+    pub fn new(disk: DiskId) -> Self {
+        Self { disk, committed: Seq(0), runs: Vec::new(), packed: Vec::new() }
+    }
+
+    /// How many records it lists.
+    pub fn records(&self) -> usize {
+        self.packed.len()
+    }
+
+    /// Adds a record that starts `offset` bytes into the segment.
+    pub fn push(&mut self, record: &Record, offset: u64) {
+        let Outline { seqs, kind, range } = record.outline();
+        match self.runs.last_mut() {
+            Some(run) if run.seqs.end == seqs.start && run.offset + run.seqs.bytes() == offset => {
+                run.seqs.end = seqs.end;
+            }
+            _ => self.runs.push(Run { seqs: seqs.clone(), offset }),
+        }
+        self.committed = self.committed.max(record.header().committed);
+        self.packed.push(range.start.0 << 24 | range.sectors() << 2 | *kind as u64);
+    }
+
+    /// The records that it lists.
+    pub fn outlines(&self, geometry: &Geometry) -> Vec<Outline> {
+        let mut words = self.packed.iter();
+        let mut outlines = Vec::with_capacity(self.packed.len());
+        for run in &self.runs {
+            let mut seq = run.seqs.start;
+            while seq < run.seqs.end {
+                let Some(word) = words.next() else { return outlines };
+                let Some(kind) = Kind::from_code(word & 3) else { return outlines };
+                let start = Sector(word >> 24);
+                let range = start..start + (word >> 2 & 0x3f_ffff);
+                let outline = Outline::new(seq, kind, range, geometry.sector_bytes);
+                seq = outline.seqs.end;
+                outlines.push(outline);
+            }
+        }
+        outlines
+    }
+
+    /// The bytes that go at the very end of the segment.
+    pub fn encode(&self, geometry: &Geometry) -> Bytes {
+        let size = geometry.summary_bytes(self.runs.len(), self.records()) as usize;
+        let mut bytes = Vec::with_capacity(size);
+        for run in &self.runs {
+            let raw = RawRun {
+                seq: run.seqs.start.0.into(),
+                sectors: (run.seqs.sectors() as u32).into(),
+                offset: (run.offset as u32).into(),
+            };
+            bytes.extend_from_slice(raw.as_bytes());
+        }
+        bytes.extend(self.packed.iter().flat_map(|word| word.to_le_bytes()));
+        bytes.resize(size - size_of::<Trailer>(), 0);
+        let trailer = Trailer {
+            disk: self.disk.0.into(),
+            committed: self.committed.0.into(),
+            runs: (self.runs.len() as u32).into(),
+            records: (self.records() as u32).into(),
+            magic: MAGIC,
+            checksum: 0.into(),
+        };
+        bytes.extend_from_slice(trailer.as_bytes());
+        let (checked, sum) = bytes.split_at_mut(size - size_of::<U32>());
+        sum.copy_from_slice(&checksum(checked).to_le_bytes());
+        bytes.into()
+    }
+
+    /// Reads the summary from the last bytes of a segment.
+    ///
+    /// It may be left from the segment's previous use: see [`Summary::starts_with`].
+    pub fn decode(tail: &[u8], geometry: &Geometry) -> Result<Self, NoSummary> {
+        let (_, trailer) = Trailer::ref_from_suffix(tail).map_err(|_| NoSummary::Absent)?;
+        let (runs, records) = (trailer.runs.get() as usize, trailer.records.get() as usize);
+        let size = geometry.summary_bytes(runs, records);
+        if trailer.magic != MAGIC || size > geometry.segment_bytes {
+            return Err(NoSummary::Absent);
+        }
+        let start = tail.len().checked_sub(size as usize).ok_or(NoSummary::Longer(size))?;
+        let body = &tail[start..tail.len() - size_of::<U32>()];
+        if checksum(body) != trailer.checksum.get() {
+            return Err(NoSummary::Absent);
+        }
+        let (runs, rest) =
+            <[RawRun]>::ref_from_prefix_with_elems(body, runs).map_err(|_| NoSummary::Absent)?;
+        let (packed, _) =
+            <[U64]>::ref_from_prefix_with_elems(rest, records).map_err(|_| NoSummary::Absent)?;
+        let run = |raw: &RawRun| {
+            let seq = Seq(raw.seq.get());
+            let seqs = seq..seq + u64::from(raw.sectors.get());
+            let offset = u64::from(raw.offset.get());
+            let fits = !seqs.is_empty() && offset + seqs.bytes() <= geometry.segment_bytes;
+            fits.then_some(Run { seqs, offset }).ok_or(NoSummary::Absent)
+        };
+        Ok(Self {
+            disk: DiskId(trailer.disk.get()),
+            committed: Seq(trailer.committed.get()),
+            runs: runs.iter().map(run).collect::<Result<_, _>>()?,
+            packed: packed.iter().map(|word| word.get()).collect(),
+        })
+    }
+
+    /// Whether the segment that this describes begins with the given record.
+    pub fn starts_with(&self, disk: DiskId, seq: Seq) -> bool {
+        self.disk == disk && self.runs.first().is_some_and(|run| run.seqs.start == seq)
+    }
+
+    /// Adds the intact records of this disk that start in the first `limit` bytes of `window`,
+    /// stepping over damage. The window lies `offset` bytes into the segment, and should reach a
+    /// whole record past `limit`. Returns how many bytes were passed.
+    ///
+    /// A record left from the segment's previous use may be among them. It is still the true
+    /// record for its number, so it does no harm.
+    pub fn scan(&mut self, window: &Bytes, offset: u64, limit: usize) -> usize {
+        let mut at = 0;
+        while at < limit.min(window.len()) {
+            match Record::parse(&window.slice(at..)) {
+                Ok(record) if record.header().disk == self.disk => {
+                    self.push(&record, offset + at as u64);
+                    at += record.bytes().len();
+                }
+                _ => at += SECTOR_BYTES as usize,
+            }
+        }
+        at
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::sample;
+
+    const GEOMETRY: Geometry = Geometry { sector_bytes: 512, segment_bytes: 1 << 20, segments: 1 };
+
+    fn scanned(bytes: Vec<u8>) -> Summary {
+        let mut summary = Summary::new(DiskId(7));
+        summary.scan(&bytes.into(), 0, usize::MAX);
+        summary
+    }
+
+    #[test]
+    fn a_summary_lists_the_records_that_a_scan_finds() {
+        let records: Vec<_> = (0..100).map(|i| sample(i * 9 + i / 50, 8)).collect();
+        let summary = scanned(Record::join(&records).to_vec());
+        assert_eq!(summary.runs.len(), 2);
+        let encoded = summary.encode(&GEOMETRY);
+        assert_eq!(Summary::decode(&encoded[512..], &GEOMETRY), Err(NoSummary::Longer(1024)));
+        let outlines = Summary::decode(&encoded, &GEOMETRY).unwrap().outlines(&GEOMETRY);
+        assert!(outlines.iter().eq(records.iter().map(Record::outline)));
+    }
+
+    #[test]
+    fn a_scan_finds_the_records_behind_a_damaged_one() {
+        let mut bytes = Record::join(&[sample(0, 8), sample(9, 8), sample(18, 8)]).to_vec();
+        bytes[6000] ^= 1;
+        let found: Vec<_> = scanned(bytes).runs.into_iter().map(|run| run.seqs).collect();
+        assert_eq!(found, [Seq(0)..Seq(9), Seq(18)..Seq(27)]);
+    }
+}

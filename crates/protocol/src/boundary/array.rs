@@ -1,0 +1,56 @@
+//! Requests to the array, and the fence that it must enforce.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tandem_log::Epoch;
+
+/// The most data in one read or write.
+pub const MAX_ARRAY_BYTES: u64 = 1 << 20;
+
+/// The right to use a volume. Tokens are ordered by epoch, then by connection.
+///
+/// A token belongs to the one connection that its [`ArrayOp::Fence`] used. Once that connection
+/// breaks, every request under the token fails, so a flush never vouches for writes that a
+/// restarted array has forgotten.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Token {
+    /// The epoch of whoever holds it.
+    pub epoch: Epoch,
+    /// Raised after every failure, so that a request that may still land is fenced too.
+    pub connection: u64,
+}
+
+/// An operation on a volume. Offsets and lengths are in bytes, and multiples of 512.
+///
+/// All but `Fence` take effect only while their token is the volume's fence. A slow array makes
+/// them wait; only a dead connection makes them fail.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum ArrayOp {
+    /// Raise the volume's fence to this token, durably. When it completes, nothing sent under a
+    /// lower token can land any more. The fence never moves back.
+    Fence,
+    /// Succeed only if the fence is still this token.
+    Probe,
+    /// Read.
+    Read { offset: u64, len: u64 },
+    /// Write. Unless `durable`, a power loss may undo it until the next flush.
+    Write { offset: u64, data: Bytes, durable: bool },
+    /// Write up to 1 GiB of zeros, on the same terms.
+    Zero { offset: u64, len: u64, durable: bool },
+    /// Make durable every write to the volume that completed before this was sent.
+    Flush,
+}
+
+/// Why an operation did not succeed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ArrayError {
+    /// A higher token has fenced this one.
+    #[error("fenced by a newer owner")]
+    Fenced,
+    /// Anything else. The request may have landed, or may land until the next fence.
+    #[error("{0}")]
+    Broken(String),
+}

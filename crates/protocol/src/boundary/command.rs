@@ -1,0 +1,182 @@
+//! What an operator can ask of a host, and what it reports.
+
+use serde::{Deserialize, Serialize};
+use tandem_log::{DiskId, Epoch, HostId};
+
+/// Chosen by the driver, and unique among its unanswered commands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CommandId(pub u64);
+
+/// Every command can be repeated safely.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Command {
+    /// Attach a disk to this host. Done when it is exported and served. `force` takes it from
+    /// another host. `accept_loss` opens it with whatever records can be found.
+    Attach { disk: DiskId, force: bool, accept_loss: bool },
+    /// Record the intent to move a disk to this host. Done when it is exported and this host has
+    /// caught up with the owner's index, or at once if the disk is already attached here.
+    PrepareMigration(DiskId),
+    /// For the destination: take ownership now. Succeeds if the disk is already attached here.
+    FinishMigration(DiskId),
+    /// For the destination or, if that is down, any host: forget the intent.
+    AbortMigration(DiskId),
+    /// For the owner: done when all that was written before is in place on the array.
+    Drain(DiskId),
+    /// For the owner: drain, then end the attachment.
+    Detach(DiskId),
+    /// Describe this host, and the disks that it owns or is taking over. Waits for nothing.
+    Report,
+    /// Close every epoch that this host owns, so that its next start waits for nobody. Requests
+    /// from guests wait from now on. The driver exits when this is done, or tires of waiting.
+    Shutdown,
+}
+
+/// The result of a command that was carried out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It is done and durable.
+    Done,
+    /// The answer to [`Command::Report`].
+    Report(HostReport),
+}
+
+/// Why a command was not carried out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The disk does not exist.
+    #[error("there is no such disk")]
+    NoSuchDisk,
+    /// Another host has it.
+    #[error("the disk is attached to {0}: migrate it, or pass --force if {0} is dead or cut off")]
+    AttachedElsewhere(HostId),
+    /// No host has it.
+    #[error("the disk is not attached: attach it first")]
+    NotAttached,
+    /// It is on its way to another host.
+    #[error("the disk is migrating to {0}: finish or abort that first")]
+    Migrating(HostId),
+    /// It is not on its way here.
+    #[error("no migration to this host is prepared: run `disk migrate --to` first")]
+    NotMigrating,
+    /// Another host owns it, or none does yet. Look at the entry and ask again.
+    #[error("this host does not own the disk")]
+    NotOwner,
+    /// Waiting will not bring the data back.
+    #[error("acknowledged data is lost ({0}): attach with --accept-loss to open what is left")]
+    DataLost(String),
+}
+
+/// A host's view of itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HostReport {
+    /// Whether it has read its flash and learned its disks from the registry.
+    pub ready: bool,
+    /// Whether writes to its flash are failing.
+    pub flash_failing: bool,
+    /// The size of its flash.
+    pub flash_bytes: u64,
+    /// Flash that holds records still needed, its own and other hosts'.
+    pub held_bytes: u64,
+    /// Flash that holds clean data.
+    pub cached_bytes: u64,
+    /// RAM in the indexes of its disks.
+    pub index_bytes: u64,
+    /// When writers will be slowed, at the recent rate. `None` if the flash is not filling.
+    pub seconds_to_full: Option<f64>,
+    /// When all its disks would be clean if writes stopped. `None` if that can't be known yet.
+    pub seconds_to_drain: Option<f64>,
+    /// How many destage requests it keeps in flight.
+    pub array_window: u32,
+    /// Totals since it started.
+    pub counters: Counters,
+    /// The disks that it owns or is taking over.
+    pub disks: Vec<DiskReport>,
+}
+
+/// Totals since a host started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Takeovers completed.
+    pub takeovers: u64,
+    /// Disks received by migration.
+    pub handovers: u64,
+    /// Times that late records were sent to a standby.
+    pub hedges: u64,
+    /// Writes that went straight to the array.
+    pub write_throughs: u64,
+    /// Bytes appended to array journals.
+    pub journal_bytes: u64,
+    /// Bytes copied to restore protection.
+    pub repaired_bytes: u64,
+    /// Times that a segment was found damaged.
+    pub damaged_segments: u64,
+}
+
+/// What a disk is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DiskState {
+    /// A takeover is under way.
+    Recovering,
+    /// A takeover cannot go on until some host answers.
+    Waiting,
+    /// Acknowledged data is gone, and the operator must accept that.
+    Lost,
+    /// Writes are acknowledged from flash.
+    WriteBack,
+    /// The same, but slowed for want of space.
+    Throttled,
+    /// Writes are acknowledged from the array.
+    WriteThrough,
+    /// Held for a host that is silent.
+    Caretaker,
+}
+
+/// A disk as its owner or taker sees it. A figure that can't be known now is `None`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskReport {
+    /// The disk.
+    pub disk: DiskId,
+    /// Its name.
+    pub name: String,
+    /// The epoch of this claim. Of two reports on one disk, the higher epoch is right.
+    pub epoch: Epoch,
+    /// What it is doing.
+    pub state: DiskState,
+    /// Why, and what the operator can do, when that needs saying.
+    pub detail: Option<String>,
+    /// Whom a takeover is waiting for.
+    pub waiting_for: Vec<HostId>,
+    /// The owner, then the mirrors in use, then the other holders.
+    pub holders: Vec<HostId>,
+    /// The owner's figures; `None` during a takeover.
+    pub figures: Option<DiskFigures>,
+}
+
+/// An owner's figures. Counts run from when it took over.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskFigures {
+    /// Live data that is not yet in place on the array. Zero only when the log is empty.
+    pub dirty_bytes: u64,
+    /// The log above the watermark, overwritten records and headers included.
+    pub log_bytes: u64,
+    /// The part of that log with too few copies on hosts that answer and are in service.
+    pub underprotected_bytes: u64,
+    /// Whether the write set, as the registry has it, is made of such hosts.
+    pub write_set_sound: bool,
+    /// Writes, trims and write-zeroes acknowledged.
+    pub guest_writes: u64,
+    /// Write requests sent to the array.
+    pub array_writes: u64,
+    /// The same, counted as the array charges: one for each started 64 KiB.
+    pub array_write_ops: u64,
+    /// Reads answered without the array.
+    pub read_hits: u64,
+    /// Reads that needed the array.
+    pub read_misses: u64,
+    /// When its writes will be slowed, at the recent rate. `None` if space is not running out.
+    pub seconds_to_full: Option<f64>,
+    /// When it would be clean if writes stopped. `None` if that can't be known yet.
+    pub seconds_to_drain: Option<f64>,
+}

@@ -1,0 +1,72 @@
+//! Requests from guests.
+
+use bytes::Bytes;
+use tandem_log::DiskId;
+
+use crate::Generation;
+
+/// The most data in one read or write.
+pub const MAX_REQUEST_BYTES: u64 = 32 << 20;
+
+/// Chosen by the front end, and unique among its unanswered requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GuestId(pub u64);
+
+/// A disk as guests on this host see it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Export {
+    /// The disk.
+    pub disk: DiskId,
+    /// Its name, which its sockets are named after.
+    pub name: String,
+    /// Its size.
+    pub size_bytes: u64,
+    /// What new connections are stamped with. A connection keeps its stamp for life, so it dies
+    /// with its attachment even if the disk later returns to this host.
+    pub generation: Generation,
+}
+
+/// One request. Each gets exactly one answer. Requests in flight together are not ordered.
+#[derive(Clone, Debug)]
+pub struct GuestRequest {
+    /// Returned with the answer.
+    pub id: GuestId,
+    /// The disk.
+    pub disk: DiskId,
+    /// The stamp of the connection that it came on.
+    pub generation: Generation,
+    /// What is asked.
+    pub op: GuestOp,
+}
+
+/// What a guest can ask. Offsets and lengths are in bytes, and multiples of 512.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum GuestOp {
+    /// Read.
+    Read { offset: u64, len: u64 },
+    /// Write. It is durable when answered, so FUA adds nothing.
+    Write { offset: u64, data: Bytes },
+    /// Trim or write zeros, of any length. Either way the range then reads as zeros.
+    Zero { offset: u64, len: u64 },
+    /// Always succeeds, at once: every answered write is already durable.
+    Flush,
+    /// The guest has started to run here. Finishes a migration to this host, as a write would.
+    Arrive,
+}
+
+/// The only ways in which a request fails. Any other trouble makes it wait.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize,
+)]
+pub enum GuestError {
+    /// It is misaligned, too large or out of range.
+    #[error("the request is misaligned, too large or out of range")]
+    Invalid,
+    /// Its connection's attachment is over.
+    #[error("the disk is no longer attached here")]
+    Moved,
+    /// Every copy of the data is damaged.
+    #[error("every copy of the data is damaged")]
+    Damaged,
+}

@@ -1,0 +1,122 @@
+//! Everything that passes between a host and its driver, and what the driver must guarantee.
+
+mod array;
+mod command;
+mod guest;
+mod registry;
+
+use std::ops::{Add, Sub};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use array::*;
+use bytes::Bytes;
+pub use command::*;
+pub use guest::*;
+pub use registry::*;
+use serde::{Deserialize, Serialize};
+use tandem_log::{DiskId, HostId};
+
+use crate::{Identity, Lane, Message, Volume};
+
+/// Nanoseconds on a clock that never goes back, runs through a pause, and drifts by at most a
+/// tenth against other hosts' clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(pub u64);
+
+impl Add<Duration> for Time {
+    type Output = Self;
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(u64::try_from(span.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Pairs an action with the one event that completes it. Every such action must complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OpId(pub u64);
+
+/// Whether a guest is waiting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// One is.
+    Guest,
+    /// None is, so this may queue behind the others.
+    Background,
+}
+
+/// A flash operation. Offsets count from the first segment; offsets and lengths are multiples of
+/// the geometry's sector size. Operations in flight together may finish in any order.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum FlashOp {
+    /// Returns only what is durable: a driver syncs the device before it starts a host.
+    Read { offset: u64, len: u64 },
+    /// Completes, with no bytes, when the data is durable.
+    Write { offset: u64, data: Bytes },
+}
+
+/// The device reported an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlashFailed;
+
+/// Something that happened.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Event {
+    /// A guest asks for something.
+    Guest(GuestRequest),
+    /// A peer's message. The driver vouches for `from.host`; the rest is the peer's own word.
+    Message { from: Identity, message: Message },
+    /// A hint that a connection to this peer broke or was refused, so messages may have been lost.
+    Unreachable(HostId),
+    /// Completes [`Action::Flash`].
+    FlashDone { op: OpId, result: Result<Bytes, FlashFailed> },
+    /// Completes [`Action::Array`]. Only a read returns bytes.
+    ArrayDone { op: OpId, result: Result<Bytes, ArrayError> },
+    /// Completes [`Action::Registry`].
+    RegistryDone { op: OpId, reply: RegistryReply },
+    /// A watched entry, at the start of the watch and after changes. It may be late or repeated,
+    /// and may skip revisions, but the latest arrives in the end.
+    Entry(Stored),
+    /// Every host that the registry knows, this one included: at the start and after changes.
+    Fleet(Vec<HostInfo>),
+    /// An operator asks for something. It is tried until it is done, refused or abandoned.
+    Command { id: CommandId, command: Command },
+    /// Nobody waits for this command any more. What it has set in motion goes on.
+    Abandon(CommandId),
+}
+
+/// Something for the driver to do.
+#[derive(Debug)]
+#[allow(missing_docs)]
+pub enum Action {
+    /// Answer a guest. Only a read returns bytes.
+    Answer { id: GuestId, result: Result<Bytes, GuestError> },
+    /// Send a message, connecting first if need be. It may be lost, delayed, reordered or repeated.
+    Send { to: HostId, lane: Lane, message: Message },
+    /// Read or write this host's flash.
+    Flash { op: OpId, urgency: Urgency, request: FlashOp },
+    /// Use a volume on the array.
+    Array { op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp },
+    /// Nothing more will be sent under this token: its connection can be closed.
+    ReleaseVolume { volume: Arc<Volume>, token: Token },
+    /// Use the registry.
+    Registry { op: OpId, request: RegistryOp },
+    /// Report this disk's entry from now on, through any outage of the registry.
+    Watch(DiskId),
+    /// Stop reporting it.
+    Unwatch(DiskId),
+    /// Offer a disk to guests, or change the terms on which it is offered.
+    Export(Export),
+    /// Stop offering it, and close its connections.
+    Withdraw(DiskId),
+    /// Completes [`Event::Command`].
+    CommandDone { id: CommandId, result: Result<Outcome, Refusal> },
+}

@@ -1,0 +1,63 @@
+//! The registry (etcd): who owns what, and who is alive.
+
+use serde::{Deserialize, Serialize};
+use tandem_log::{DiskId, FlashId, HostId};
+
+use crate::Entry;
+
+/// The registry's version of an entry. It rises with every change, deletion included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revision(pub u64);
+
+/// A disk's entry as the registry had it at some moment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stored {
+    /// The disk.
+    pub disk: DiskId,
+    /// When the entry last changed or, if there is none, when that was seen.
+    pub revision: Revision,
+    /// `None` if the disk does not exist.
+    pub entry: Option<Entry>,
+}
+
+/// A linearizable operation on the registry.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum RegistryOp {
+    /// Read an entry. Answered with `Current`.
+    Get(DiskId),
+    /// Replace an entry if it is still at `expected`. Answered with `Swapped`, or else `Current`.
+    Swap { expected: Revision, entry: Box<Entry> },
+    /// Read every entry that [concerns](Entry::concerns) any of these hosts. Answered with `Found`.
+    Scan(Vec<HostId>),
+}
+
+/// The registry's answer, which a driver gives within a few seconds.
+#[derive(Clone, Debug)]
+pub enum RegistryReply {
+    /// The entry as it is.
+    Current(Box<Stored>),
+    /// The swap took place, at this revision.
+    Swapped(Revision),
+    /// The result of a scan.
+    Found(Vec<Stored>),
+    /// There was no answer. A swap may have landed, or may land until the revision changes.
+    Unknown,
+}
+
+/// What the registry knows of a host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostInfo {
+    /// Its name.
+    pub host: HostId,
+    /// Hosts in one fault domain may fail together, and count as one copy.
+    pub domain: String,
+    /// The flash that it last started with.
+    pub flash: FlashId,
+    /// Whether it has renewed its registration in the last few seconds.
+    pub live: bool,
+    /// The operator is emptying it: it takes no new duty, and its copies do not count.
+    pub evacuating: bool,
+    /// Flash that the operator has declared gone for good.
+    pub retired: Vec<FlashId>,
+}

@@ -1,0 +1,160 @@
+//! A disk's entry in the registry. It changes only by compare-and-swap.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
+
+/// The size of the array journal, on volumes that have room for one.
+pub const JOURNAL_BYTES: u64 = 64 << 20;
+
+/// Random, and new at every start of a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// Counts a disk's attachments and migration intents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u64);
+
+/// One run of one host's daemon.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    /// The host.
+    pub host: HostId,
+    /// The run.
+    pub incarnation: Incarnation,
+    /// The flash that it runs on.
+    pub flash: FlashId,
+}
+
+/// When a write is acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Policy {
+    /// When it is on flash at `copies` hosts, if they can be had.
+    WriteBack,
+    /// When it is in place on the array.
+    WriteThrough,
+}
+
+/// A disk's place on the array.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Volume {
+    /// Where it is, in a form that only the array client reads.
+    pub uri: String,
+    /// The size of the journal, which starts where the disk ends. Zero if there is no room.
+    pub journal_bytes: u64,
+}
+
+/// What the operator chose for a disk. Only the limit and the weight may change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpec {
+    /// Its identity.
+    pub id: DiskId,
+    /// Its name.
+    pub name: String,
+    /// Its size, a multiple of 512.
+    pub size_bytes: u64,
+    /// On how many hosts a write must be: 2 or 3.
+    pub copies: usize,
+    /// When a write is acknowledged.
+    pub policy: Policy,
+    /// Its place on the array.
+    pub volume: Volume,
+    /// The most writes a second, counting one for each started 32 KiB.
+    pub write_limit: Option<u32>,
+    /// Its share of flash and of the array, relative to other disks on its host; at least 1.
+    pub weight: u32,
+}
+
+/// A host's right to serve a guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The host.
+    pub host: HostId,
+    /// What that host's connections are stamped with.
+    pub generation: Generation,
+}
+
+/// The open epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// Who opened it.
+    pub host: HostId,
+    /// Its number, which is below the entry's while a takeover is under way.
+    pub epoch: Epoch,
+}
+
+/// A host that may have records above the watermark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The host.
+    pub host: HostId,
+    /// The flash that they were written to.
+    pub flash: FlashId,
+}
+
+/// All that the registry knows of a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// What the operator chose.
+    pub spec: DiskSpec,
+    /// The host that may serve the guest.
+    pub attachment: Option<Attachment>,
+    /// The attachment that a prepared migration will become.
+    pub migration: Option<Attachment>,
+    /// The last generation given out.
+    pub generation: Generation,
+    /// The newest claim on the log.
+    pub epoch: Epoch,
+    /// Who made it.
+    pub taker: Option<HostId>,
+    /// Who opened the last epoch, or `None` if it was closed cleanly.
+    pub owner: Option<Tenure>,
+    /// The holders whose acknowledgements count, the owner first.
+    pub write_set: Vec<Identity>,
+    /// Every host that may have records above the watermark.
+    pub holders: Vec<Holder>,
+    /// Every record before this is in place on the array, or overwritten by a committed one.
+    pub watermark: Seq,
+    /// The log is known to reach at least this far.
+    pub committed: Seq,
+    /// For each closed epoch above the watermark, the positions from its end to the next epoch's
+    /// start. Whatever its owner wrote there was never committed, and is void.
+    pub voids: Vec<Range<Seq>>,
+    /// Where the oldest frame still needed starts in the array journal.
+    pub journal_head: u64,
+}
+
+impl Entry {
+    /// The entry of a disk that has never been attached.
+    pub fn new(spec: DiskSpec) -> Self {
+        Self {
+            spec,
+            attachment: None,
+            migration: None,
+            generation: Generation(0),
+            epoch: Epoch(0),
+            taker: None,
+            owner: None,
+            write_set: Vec::new(),
+            holders: Vec::new(),
+            watermark: Seq(0),
+            committed: Seq(0),
+            voids: Vec::new(),
+            journal_head: 0,
+        }
+    }
+
+    /// Whether `host` has any role for this disk.
+    pub fn concerns(&self, host: HostId) -> bool {
+        self.attachment.iter().chain(&self.migration).any(|right| right.host == host)
+            || self.taker == Some(host)
+            || self.holders.iter().any(|holder| holder.host == host)
+    }
+
+    /// Whether no epoch is open and the volume has everything.
+    pub fn is_at_rest(&self) -> bool {
+        self.owner.is_none() && self.watermark >= self.committed
+    }
+}

@@ -1,0 +1,56 @@
+//! The settings that trade one good thing for another. None of them affects safety.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// What the array journal carries when no mirror can be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fallback {
+    /// Data is written in place, and a note follows if it replaced something in the log.
+    Notes,
+    /// Data goes into the journal as ordinary records.
+    Data,
+}
+
+/// A host's settings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Members of a write set beyond `copies`, which take late records without a registry change.
+    pub standbys: usize,
+    /// How many hosts this one chooses its mirrors from.
+    pub partners: usize,
+    /// How much log a disk writes before it changes a mirror.
+    pub rotate_bytes: u64,
+    /// How long dirty data waits for overwrites before a sweep begins.
+    #[serde(with = "humantime_serde")]
+    pub hold: Duration,
+    /// The most that this host copies each second for repair.
+    pub repair_bytes_per_second: u64,
+    /// How much of its flash this host verifies each second.
+    pub scrub_bytes_per_second: u64,
+    /// How much of a disk's large writes may be uncommitted, and so ahead of a small write.
+    pub large_write_window_bytes: u64,
+    /// The RAM that indexes may use before writers are slowed.
+    pub index_budget_bytes: u64,
+    /// What the array journal carries.
+    pub fallback: Fallback,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            standbys: 1,
+            partners: 12,
+            rotate_bytes: 2 << 30,
+            hold: Duration::from_secs(1),
+            repair_bytes_per_second: 500_000_000,
+            scrub_bytes_per_second: 16 << 20,
+            large_write_window_bytes: 64 << 10,
+            index_budget_bytes: 12 << 30,
+            fallback: Fallback::Notes,
+        }
+    }
+}
