@@ -1,0 +1,70 @@
+//! A cluster's certificates, and the TLS settings of every port.
+//!
+//! One [`Authority`] signs one certificate for each [`Role`]. A process loads its own as
+//! [`Credentials`], and both ends of every connection must show one.
+//!
+//! ```text
+//! ca.crt  ca.key          the authority; only the machine that issues needs ca.key
+//! host-h1.crt  .key       h1.host.tandem
+//! array.crt  .key         array.tandem
+//! etcd.crt  .key          etcd.tandem
+//! admin.crt  .key         admin.tandem
+//! ```
+
+mod authority;
+mod credentials;
+mod role;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use authority::Authority;
+pub use credentials::{Credentials, install_provider};
+pub use role::Role;
+
+/// Why certificates could not be made or used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum TlsError {
+    #[error("cannot use {}: {reason}; copy it from where the certificates were issued", path.display())]
+    File { path: PathBuf, reason: String },
+    #[error("cannot write {}: {source}", path.display())]
+    Write { path: PathBuf, source: io::Error },
+    #[error("{} is not a certificate for {expected}; issue one for it", path.display())]
+    WrongRole { path: PathBuf, expected: Role },
+    #[error("{0:?} cannot go in a certificate: use an IP address or a DNS name outside .tandem")]
+    Name(String),
+    #[error("cannot make a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    #[error("cannot set up TLS: {0}; check that the key and the certificate belong together")]
+    Config(#[from] rustls::Error),
+}
+
+impl TlsError {
+    fn file(path: &Path, reason: impl ToString) -> Self {
+        Self::File { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+/// Where a role's PEM files are, for programs such as etcd, curl and Prometheus.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PemPaths {
+    /// The authority's certificate.
+    pub ca: PathBuf,
+    /// The role's certificate.
+    pub cert: PathBuf,
+    /// The role's private key.
+    pub key: PathBuf,
+}
+
+impl PemPaths {
+    /// The files of `role` in `dir`, whether or not they exist.
+    pub fn new(dir: &Path, role: Role) -> Self {
+        let stem = role.file_stem();
+        Self {
+            ca: dir.join(authority::CA_CERT),
+            cert: dir.join(format!("{stem}.crt")),
+            key: dir.join(format!("{stem}.key")),
+        }
+    }
+}
