@@ -1,0 +1,187 @@
+//! An NBD client with simple replies, over a non-blocking socket.
+
+mod handshake;
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, BytesMut};
+use rustix::event::{PollFd, PollFlags};
+use slab::Slab;
+
+use crate::client::Transport;
+use crate::error::violation;
+use crate::{Completion, Error, Refusal, Request};
+
+const REQUEST_MAGIC: u32 = 0x2560_9513;
+const REPLY_MAGIC: u32 = 0x6744_6698;
+const REPLY_BYTES: usize = 16;
+const CMD_READ: u16 = 0;
+const CMD_WRITE: u16 = 1;
+const CMD_FLUSH: u16 = 3;
+const CMD_TRIM: u16 = 4;
+const CMD_WRITE_ZEROES: u16 = 6;
+
+const MAX_IN_FLIGHT: usize = 1024;
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+const MIN_RECEIVE_BYTES: usize = 16 << 10;
+
+struct Pending {
+    tag: u64,
+    read_bytes: usize,
+}
+
+pub(crate) struct Nbd<S> {
+    stream: S,
+    size_bytes: u64,
+    /// Keyed by the cookie on the wire.
+    pending: Slab<Pending>,
+    unsent: BytesMut,
+    /// The first `received_bytes` hold the start of the next reply.
+    inbox: Vec<u8>,
+    received_bytes: usize,
+}
+
+impl Nbd<UnixStream> {
+    pub(crate) fn unix(socket: &Path, export: &str, timeout: Duration) -> io::Result<Self> {
+        let stream = UnixStream::connect(socket)?;
+        stream.set_read_timeout(Some(timeout))?;
+        let nbd = Self::negotiate(stream, export)?;
+        nbd.stream.set_nonblocking(true)?;
+        Ok(nbd)
+    }
+}
+
+impl Nbd<TcpStream> {
+    pub(crate) fn tcp(host_and_port: &str, export: &str, timeout: Duration) -> io::Result<Self> {
+        let mut attempt = Err(ErrorKind::AddrNotAvailable.into());
+        for address in host_and_port.to_socket_addrs()? {
+            attempt = attempt.or_else(|_| TcpStream::connect_timeout(&address, timeout));
+        }
+        let stream = attempt?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(timeout))?;
+        let nbd = Self::negotiate(stream, export)?;
+        nbd.stream.set_nonblocking(true)?;
+        Ok(nbd)
+    }
+}
+
+impl<S: Read + Write> Nbd<S> {
+    fn negotiate(mut stream: S, export: &str) -> io::Result<Self> {
+        let size_bytes = handshake::negotiate(&mut stream, export).map_err(|error| {
+            // This is how a socket reports its read timeout.
+            if error.kind() == ErrorKind::WouldBlock { ErrorKind::TimedOut.into() } else { error }
+        })?;
+        Ok(Self {
+            stream,
+            size_bytes,
+            pending: Slab::new(),
+            unsent: BytesMut::new(),
+            inbox: vec![0; MIN_RECEIVE_BYTES],
+            received_bytes: 0,
+        })
+    }
+
+    fn send(&mut self) -> io::Result<()> {
+        while !self.unsent.is_empty() {
+            match self.stream.write(&self.unsent) {
+                Ok(sent) => self.unsent.advance(sent),
+                Err(error) if is_transient(&error) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads once. Returns whether anything came.
+    fn receive(&mut self, complete: &mut dyn FnMut(Completion<'_>)) -> io::Result<bool> {
+        match self.stream.read(&mut self.inbox[self.received_bytes..]) {
+            Ok(0) => return Err(io::Error::new(ErrorKind::UnexpectedEof, "the server hung up")),
+            Ok(count) => self.received_bytes += count,
+            Err(error) if is_transient(&error) => return Ok(false),
+            Err(error) => return Err(error),
+        }
+        let mut at = 0;
+        while self.received_bytes - at >= REPLY_BYTES {
+            let mut header = &self.inbox[at..];
+            let (magic, errno, cookie) = (header.get_u32(), header.get_i32(), header.get_u64());
+            let cookie = usize::try_from(cookie).unwrap_or(usize::MAX);
+            let Some(pending) = self.pending.get(cookie).filter(|_| magic == REPLY_MAGIC) else {
+                return Err(violation("the server's reply answers no request"));
+            };
+            let reply_bytes = REPLY_BYTES + if errno == 0 { pending.read_bytes } else { 0 };
+            if self.received_bytes - at < reply_bytes {
+                self.inbox.resize(self.inbox.len().max(reply_bytes), 0);
+                break;
+            }
+            let data = &self.inbox[at + REPLY_BYTES..at + reply_bytes];
+            let result = if errno == 0 { Ok(data) } else { Err(Refusal { errno }) };
+            complete(Completion { tag: self.pending.remove(cookie).tag, result });
+            at += reply_bytes;
+        }
+        if at > 0 {
+            self.inbox.copy_within(at..self.received_bytes, 0);
+            self.received_bytes -= at;
+        }
+        Ok(true)
+    }
+}
+
+impl<S: Read + Write + AsFd + Send> Transport for Nbd<S> {
+    fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn in_flight(&self) -> usize {
+        self.pending.len()
+    }
+
+    fn submit(&mut self, tag: u64, request: Request<'_>) -> Result<(), Error> {
+        if self.pending.len() >= MAX_IN_FLIGHT || self.unsent.len() >= MAX_UNSENT_BYTES {
+            return Err(Error::Busy);
+        }
+        let (command, offset, len, data, fua) = match request {
+            Request::Read { offset, len } => (CMD_READ, offset, len, &[][..], false),
+            Request::Write { offset, data, fua } => {
+                let len = data.len().try_into().map_err(|_| Error::Unsendable("it is too long"))?;
+                (CMD_WRITE, offset, len, data, fua)
+            }
+            Request::Flush => (CMD_FLUSH, 0, 0, &[][..], false),
+            Request::Trim { offset, len } => (CMD_TRIM, offset, len, &[][..], false),
+            Request::Zero { offset, len } => (CMD_WRITE_ZEROES, offset, len, &[][..], false),
+        };
+        let read_bytes = if command == CMD_READ { len as usize } else { 0 };
+        let cookie = self.pending.insert(Pending { tag, read_bytes });
+        self.unsent.put_u32(REQUEST_MAGIC);
+        self.unsent.put_u16(fua.into());
+        self.unsent.put_u16(command);
+        self.unsent.put_u64(cookie as u64);
+        self.unsent.put_u64(offset);
+        self.unsent.put_u32(len);
+        self.unsent.put_slice(data);
+        // The next poll meets the same error, after it has delivered the answers before it.
+        let _ = self.send();
+        Ok(())
+    }
+
+    fn poll(&mut self, complete: &mut dyn FnMut(Completion<'_>)) -> io::Result<()> {
+        let sent = self.send();
+        while self.receive(complete)? && sent.is_err() {}
+        sent
+    }
+
+    fn prepare_to_sleep<'a>(&'a self, wakers: &mut Vec<PollFd<'a>>) -> bool {
+        let room = if self.unsent.is_empty() { PollFlags::empty() } else { PollFlags::OUT };
+        wakers.push(PollFd::new(&self.stream, PollFlags::IN | room));
+        true
+    }
+}
+
+fn is_transient(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
+}
