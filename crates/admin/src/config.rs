@@ -1,0 +1,213 @@
+//! The file that names a cluster. Every machine and every operator can use the same one.
+//!
+//! Addresses are `HOST:PORT`, where `HOST` may be a DNS name. Relative paths start at the file's
+//! own folder.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tandem_log::HostId;
+use tandem_protocol::Tuning;
+
+use crate::units::deserialize_size;
+
+/// A cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Whether every connection uses mutual TLS.
+    #[serde(default = "default_tls")]
+    pub tls: bool,
+    /// The folder that `tandem certs` fills.
+    #[serde(default = "default_certs")]
+    pub certs: PathBuf,
+    /// Where the registry is.
+    pub etcd: EtcdSection,
+    /// The test array, on which `disk create` makes volumes. A cluster on a real SAN has none.
+    pub array: Option<ArraySection>,
+    /// The hosts, by name.
+    #[serde(default)]
+    pub hosts: BTreeMap<HostId, HostSection>,
+    /// Settings shared by all hosts.
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// The `[etcd]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EtcdSection {
+    /// Each member's client address. A leading `http://` or `https://` is ignored: `tls` decides.
+    pub endpoints: Vec<String>,
+    /// What this cluster's keys start with.
+    #[serde(default = "default_prefix")]
+    pub prefix: String,
+}
+
+/// The `[array]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArraySection {
+    /// Where hosts reach it.
+    pub address: String,
+    /// Where it listens, if not as [`listen_address`] says.
+    pub listen: Option<SocketAddr>,
+    /// The folder of raw files.
+    pub dir: PathBuf,
+    /// Its budget of writes a second, and separately of reads.
+    #[serde(default = "default_array_iops")]
+    pub iops: u64,
+    /// How long it takes to answer.
+    #[serde(default = "default_array_latency", with = "humantime_serde")]
+    pub latency: Duration,
+}
+
+/// A `[hosts.NAME]` section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostSection {
+    /// Its fault domain, such as a rack. By default it is alone in its own.
+    pub domain: Option<String>,
+    /// Where other hosts reach it.
+    pub peer: String,
+    /// Where it listens for them, if not as [`listen_address`] says.
+    pub peer_listen: Option<SocketAddr>,
+    /// Where operators and Prometheus reach it.
+    pub admin: String,
+    /// Where it listens for them, if not as [`listen_address`] says.
+    pub admin_listen: Option<SocketAddr>,
+    /// The file or block device that holds all of its durable state.
+    pub flash: PathBuf,
+    /// The size of the file to make if there is none.
+    #[serde(default = "default_flash_size", deserialize_with = "deserialize_size")]
+    pub flash_size: u64,
+    /// Added to every flash operation, so that a file in RAM can stand in for a device.
+    #[serde(default, with = "humantime_serde")]
+    pub flash_latency: Duration,
+    /// The folder for its disks' NBD and vhost-user sockets.
+    #[serde(default = "default_socket_dir")]
+    pub socket_dir: PathBuf,
+}
+
+fn default_tls() -> bool {
+    true
+}
+
+fn default_certs() -> PathBuf {
+    "certs".into()
+}
+
+fn default_prefix() -> String {
+    "/tandem".into()
+}
+
+fn default_array_iops() -> u64 {
+    150_000
+}
+
+fn default_array_latency() -> Duration {
+    Duration::from_millis(4)
+}
+
+fn default_flash_size() -> u64 {
+    1 << 30
+}
+
+fn default_socket_dir() -> PathBuf {
+    "/run/tandem".into()
+}
+
+/// Why a config cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ConfigError {
+    #[error("cannot read {}: {cause}; name the config with --config or TANDEM_CONFIG", path.display())]
+    Unreadable { path: PathBuf, cause: std::io::Error },
+    #[error("correct {}: {problem}", path.display())]
+    Invalid { path: PathBuf, problem: String },
+    #[error("the config has no host {0}: check the name, or add a [hosts.{0}] section")]
+    NoSuchHost(HostId),
+    #[error("the config has no [array] section: add one, or use `disk add` for a SAN's volume")]
+    NoArray,
+}
+
+impl Config {
+    /// Reads and checks a config, and makes its paths absolute.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let unreadable = |cause| ConfigError::Unreadable { path: path.to_owned(), cause };
+        let invalid = |problem| ConfigError::Invalid { path: path.to_owned(), problem };
+        let text = std::fs::read_to_string(path).map_err(unreadable)?;
+        let mut config: Self = toml::from_str(&text).map_err(|error| invalid(error.to_string()))?;
+        config.check().map_err(invalid)?;
+
+        let file = std::path::absolute(path).map_err(unreadable)?;
+        let folder = file.parent().unwrap_or(&file);
+        let hosts = config.hosts.values_mut().flat_map(|it| [&mut it.flash, &mut it.socket_dir]);
+        let array = config.array.iter_mut().map(|array| &mut array.dir);
+        for path in hosts.chain(array).chain([&mut config.certs]) {
+            *path = folder.join(&path);
+        }
+        Ok(config)
+    }
+
+    /// One host's section.
+    pub fn host(&self, host: HostId) -> Result<&HostSection, ConfigError> {
+        self.hosts.get(&host).ok_or(ConfigError::NoSuchHost(host))
+    }
+
+    /// The test array's section.
+    pub fn array(&self) -> Result<&ArraySection, ConfigError> {
+        self.array.as_ref().ok_or(ConfigError::NoArray)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.etcd.endpoints.is_empty() {
+            return Err("etcd.endpoints is empty: list each member's address".into());
+        }
+        let mut addresses: Vec<_> = self.etcd.addresses().map(|it| ("etcd".into(), it)).collect();
+        addresses.extend(self.array.iter().map(|it| ("array.address".into(), &*it.address)));
+        for (name, host) in &self.hosts {
+            name.as_str().parse::<HostId>().map_err(|error| error.to_string())?;
+            addresses.push((format!("hosts.{name}.peer"), &host.peer));
+            addresses.push((format!("hosts.{name}.admin"), &host.admin));
+        }
+        let mut users = BTreeMap::new();
+        for (key, address) in &addresses {
+            if port_of(address).is_none() {
+                return Err(format!("{key} is {address:?}: write it as HOST:PORT"));
+            }
+            if let Some(other) = users.insert(address, key) {
+                return Err(format!("{other} and {key} are both {address}: give each its own"));
+            }
+        }
+        if self.array.as_ref().is_some_and(|array| array.iops == 0) {
+            return Err("array.iops is 0: give the array a budget".into());
+        }
+        if self.tuning.partners < 2 {
+            return Err("tuning.partners is below 2: three copies need two partners".into());
+        }
+        Ok(())
+    }
+}
+
+impl EtcdSection {
+    /// Each member as `HOST:PORT`.
+    pub fn addresses(&self) -> impl Iterator<Item = &str> {
+        self.endpoints.iter().map(|url| url.split_once("://").map_or(&**url, |(_, rest)| rest))
+    }
+}
+
+fn port_of(address: &str) -> Option<u16> {
+    let (host, port) = address.rsplit_once(':')?;
+    port.parse().ok().filter(|port| *port != 0 && !host.is_empty())
+}
+
+/// Where to listen in order to be reached at `address`: where the config says, or else on that
+/// very IP address, or else, for a DNS name, on that port of every interface.
+pub fn listen_address(address: &str, chosen: Option<SocketAddr>) -> SocketAddr {
+    let everywhere = (Ipv4Addr::UNSPECIFIED, port_of(address).unwrap_or(0)).into();
+    chosen.or(address.parse().ok()).unwrap_or(everywhere)
+}

@@ -1,0 +1,44 @@
+//! The options that every command takes, anywhere on its line.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::Serialize;
+use tandem_admin::Config;
+use tandem_admin::units::parse_duration;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options for every command")]
+pub struct Global {
+    /// The file that names the cluster
+    #[arg(long, global = true, env = "TANDEM_CONFIG", value_name = "FILE")]
+    #[arg(default_value = "/etc/tandem/tandem.toml")]
+    pub config: PathBuf,
+    /// Print one JSON document instead of tables
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Give up after this long, as in 30s or 2h
+    #[arg(long, global = true, value_parser = parse_duration, value_name = "TIME")]
+    pub timeout: Option<Duration>,
+}
+
+impl Global {
+    pub fn load_config(&self) -> anyhow::Result<Config> {
+        Ok(Config::load(&self.config)?)
+    }
+
+    /// Prints a command's result: as JSON if that was asked for, or else as `text` words it.
+    pub fn print<T: Serialize>(
+        &self,
+        result: &T,
+        text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        let output = if self.json { serde_json::to_string(result)? } else { text(result) };
+        match writeln!(std::io::stdout().lock(), "{}", output.trim_end()) {
+            // A reader such as `head` has seen enough.
+            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+            written => Ok(written?),
+        }
+    }
+}

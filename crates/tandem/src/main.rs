@@ -1,0 +1,44 @@
+//! The `tandem` command: the daemons, and everything an operator asks of them.
+
+mod global;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::global::Global;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A flash cache for VMs' disks that acknowledges each write from two hosts.
+#[derive(Parser)]
+#[command(name = "tandem", version)]
+struct Cli {
+    #[command(flatten)]
+    global: Global,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Check the config, and print it with its defaults filled in
+    Config,
+}
+
+fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
+    match command {
+        Command::Config => global.print(&global.load_config()?, |config| format!("{config:#?}")),
+    }
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("tandem: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
