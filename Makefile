@@ -1,0 +1,40 @@
+# Every target installs what it needs first, so each works alone on a fresh checkout.
+
+export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
+TANDEM := target/release/tandem
+
+.PHONY: help deps build test demo lint deb long-sim long-chaos bench clean
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
+
+deps: ## Install missing packages
+	@scripts/install-deps
+
+build: deps ## Build target/release/tandem
+	cargo build --release --locked --package tandem
+
+demo: build ## Write under load, kill an owner, move a disk, verify every block
+	@$(TANDEM) demo
+
+test: deps ## Run every test
+	@scripts/run-tests
+
+lint: deps ## Check formatting, and run clippy
+	cargo fmt --all --check
+	cargo clippy --locked --workspace --all-targets -- -D warnings
+
+deb: build ## Build the Debian package into target/debian
+	@packaging/build-deb $(TANDEM) target/debian
+
+bench: build ## Measure the main number on a local cluster
+	$(TANDEM) bench
+
+long-sim: build ## Run 100,000 simulator seeds
+	$(TANDEM) sim --seeds 100000
+
+long-chaos: build ## Check the promises through an hour of faults on real processes
+	$(TANDEM) chaos --duration 1h
+
+clean: ## Remove everything built
+	cargo clean
