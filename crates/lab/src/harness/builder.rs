@@ -1,0 +1,102 @@
+//! The shape of a cluster, as flags for `tandem local up`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+
+use super::Cluster;
+
+/// Memory is the only place where a flash write takes no longer than the latency injected.
+const MEMORY_DIR: &str = "/dev/shm";
+/// Containers often have a `/dev/shm` too small to use.
+const MIN_MEMORY_DIR_BYTES: u64 = 4 << 30;
+
+/// Describes a cluster. Whatever is not set has the default of `tandem local up`.
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct Builder {
+    binary: PathBuf,
+    parent: Option<PathBuf>,
+    hosts: usize,
+    args: Vec<String>,
+}
+
+impl Builder {
+    pub(super) fn new(binary: PathBuf) -> Self {
+        Self { binary, parent: None, hosts: 3, args: Vec::new() }
+    }
+
+    /// The number of hosts, named `h1` and up.
+    pub fn hosts(mut self, hosts: usize) -> Self {
+        self.hosts = hosts;
+        self
+    }
+
+    /// Each host's flash, such as `64M`.
+    pub fn flash_size(self, size: &str) -> Self {
+        self.args(["--flash-size", size])
+    }
+
+    /// The wait injected into each flash operation, such as `20us`.
+    pub fn flash_latency(self, latency: &str) -> Self {
+        self.args(["--flash-latency", latency])
+    }
+
+    /// The array's operations a second.
+    pub fn array_iops(self, iops: u64) -> Self {
+        self.args(["--array-iops", &iops.to_string()])
+    }
+
+    /// The array's latency, such as `4ms`.
+    pub fn array_latency(self, latency: &str) -> Self {
+        self.args(["--array-latency", latency])
+    }
+
+    /// Gives each process a network namespace, which partitions need. Only root can.
+    pub fn netns(self) -> Self {
+        self.args(["--netns"])
+    }
+
+    /// Sets a field of the hosts' tuning, such as `("hold", "1h")`.
+    pub fn set(self, key: &str, value: &str) -> Self {
+        self.args(["--set", &format!("{key}={value}")])
+    }
+
+    /// Any other flags of `tandem local up`.
+    pub fn args(mut self, args: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        self.args.extend(args.into_iter().map(Into::into));
+        self
+    }
+
+    /// Makes the cluster's directory in `parent`, and not in memory.
+    pub fn under(mut self, parent: impl Into<PathBuf>) -> Self {
+        self.parent = Some(parent.into());
+        self
+    }
+
+    /// Starts the cluster in a new directory, and returns when it is ready.
+    pub fn up(self) -> Result<Cluster> {
+        let parent = self.parent.unwrap_or_else(scratch_dir);
+        let dir = tempfile::Builder::new().prefix("tandem-").tempdir_in(&parent);
+        let dir = dir.with_context(|| format!("can't make a directory in {}", parent.display()))?;
+        let cluster = Cluster {
+            binary: self.binary,
+            dir: dir.keep().canonicalize()?,
+            hosts: self.hosts,
+            keep_logs: false.into(),
+        };
+        let hosts = self.hosts.to_string();
+        let mut args = vec!["--hosts", &hosts];
+        args.extend(self.args.iter().map(String::as_str));
+        cluster.local("up", &args).inspect_err(|_| cluster.keep_logs())?;
+        Ok(cluster)
+    }
+}
+
+fn scratch_dir() -> PathBuf {
+    let memory = Path::new(MEMORY_DIR);
+    match rustix::fs::statvfs(memory) {
+        Ok(space) if space.f_bavail * space.f_frsize >= MIN_MEMORY_DIR_BYTES => memory.to_owned(),
+        _ => std::env::temp_dir(),
+    }
+}

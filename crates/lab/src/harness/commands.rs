@@ -1,0 +1,137 @@
+//! The operator's commands, with their JSON parsed.
+
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use super::{Cluster, wait_for};
+
+/// A disk's addresses on one host.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub struct Attachment {
+    /// An `nbd+unix://` URI.
+    pub nbd: String,
+    /// The vhost-user-blk socket.
+    pub vhost_user: Option<PathBuf>,
+}
+
+/// The stable fields of `tandem disk show`. A figure that can't be known now is `None`.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs)]
+pub struct DiskView {
+    pub name: String,
+    pub size: u64,
+    pub owner: Option<String>,
+    pub epoch: u64,
+    pub holders: Vec<String>,
+    pub state: String,
+    pub dirty_bytes: Option<u64>,
+    pub underprotected_bytes: Option<u64>,
+    pub guest_writes: Option<u64>,
+    pub array_writes: Option<u64>,
+}
+
+/// Runs any program to its end and returns its stdout. The error holds all that it printed.
+pub fn run_tool(command: &mut Command) -> Result<String> {
+    let output = command.stdin(Stdio::null()).output();
+    let output = output.with_context(|| format!("can't run {command:?}"))?;
+    let stdout = String::from_utf8_lossy(&output.stdout);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);
+    Ok(stdout.into_owned())
+}
+
+impl Cluster {
+    /// `tandem ARGS` for this cluster, not yet started.
+    pub fn command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.env("TANDEM_CONFIG", self.config_path()).args(args).stdin(Stdio::null());
+        command
+    }
+
+    /// Runs `tandem ARGS` and returns its stdout.
+    pub fn run(&self, args: &[&str]) -> Result<String> {
+        run_tool(&mut self.command(args))
+    }
+
+    /// Runs `tandem --json ARGS` and parses what it prints.
+    pub fn json<T: DeserializeOwned>(&self, args: &[&str]) -> Result<T> {
+        let text = run_tool(self.command(&["--json"]).args(args))?;
+        serde_json::from_str(&text).with_context(|| format!("{args:?} printed {text}"))
+    }
+
+    /// Runs a command that must fail without crashing, and returns its message.
+    pub fn refusal(&self, args: &[&str]) -> Result<String> {
+        const PANIC_EXIT_CODE: i32 = 101;
+        let output = self.command(args).output()?;
+        let message = String::from_utf8_lossy(&output.stderr).into_owned();
+        match output.status.code() {
+            Some(0) => bail!("{args:?} succeeded"),
+            None | Some(PANIC_EXIT_CODE) => bail!("{args:?} crashed: {message}"),
+            Some(_) => Ok(message),
+        }
+    }
+
+    /// Creates a write-back disk with two copies.
+    pub fn create_disk(&self, disk: &str, size: &str) -> Result<()> {
+        self.run(&["disk", "create", disk, "--size", size]).map(drop)
+    }
+
+    /// `disk attach`.
+    pub fn attach(&self, disk: &str, host: &str) -> Result<Attachment> {
+        self.json(&["disk", "attach", disk, "--host", host])
+    }
+
+    /// `disk attach --force`.
+    pub fn force_attach(&self, disk: &str, host: &str) -> Result<Attachment> {
+        self.json(&["disk", "attach", disk, "--host", host, "--force"])
+    }
+
+    /// `disk migrate --to`.
+    pub fn migrate(&self, disk: &str, to: &str) -> Result<Attachment> {
+        self.json(&["disk", "migrate", disk, "--to", to])
+    }
+
+    /// `disk migrate --finish`.
+    pub fn finish_migration(&self, disk: &str) -> Result<()> {
+        self.run(&["disk", "migrate", disk, "--finish"]).map(drop)
+    }
+
+    /// `disk drain`.
+    pub fn drain(&self, disk: &str) -> Result<()> {
+        self.run(&["disk", "drain", disk]).map(drop)
+    }
+
+    /// `disk detach`.
+    pub fn detach(&self, disk: &str) -> Result<()> {
+        self.run(&["disk", "detach", disk]).map(drop)
+    }
+
+    /// `disk show`.
+    pub fn show(&self, disk: &str) -> Result<DiskView> {
+        self.json(&["disk", "show", disk])
+    }
+
+    /// `status`.
+    pub fn status(&self) -> Result<Value> {
+        self.json(&["status"])
+    }
+
+    /// Waits until `disk show` satisfies `condition`, which `what` describes.
+    pub fn wait_for_disk(
+        &self,
+        disk: &str,
+        what: &str,
+        condition: impl Fn(&DiskView) -> bool,
+    ) -> Result<DiskView> {
+        wait_for(what, || {
+            let view = self.show(disk)?;
+            ensure!(condition(&view), "{view:?}");
+            Ok(view)
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! Faults in one process: signals, and damage to its flash.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use rustix::process::Signal;
+use tempfile::TempPath;
+
+use super::{Cluster, run_tool, wait_until};
+
+/// A copy of a host's flash, deleted when dropped.
+#[derive(Debug)]
+pub struct FlashSnapshot(TempPath);
+
+impl FlashSnapshot {
+    /// Where the copy is.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl Cluster {
+    /// Sends SIGKILL, and returns when the process has gone.
+    pub fn kill(&self, name: &str) -> Result<()> {
+        self.end(&[name], Signal::KILL)
+    }
+
+    /// Sends SIGKILL to all of them before waiting for any.
+    pub fn kill_together(&self, names: &[&str]) -> Result<()> {
+        self.end(names, Signal::KILL)
+    }
+
+    /// Sends SIGTERM, and returns when the process has gone.
+    pub fn stop(&self, name: &str) -> Result<()> {
+        self.end(&[name], Signal::TERM)
+    }
+
+    fn end(&self, names: &[&str], signal: Signal) -> Result<()> {
+        let members = names.iter().map(|name| self.process(name)).collect::<Result<Vec<_>>>()?;
+        for member in &members {
+            member.identity().signal(signal)?;
+        }
+        wait_until(&format!("{names:?} to exit"), || !members.iter().any(|it| it.is_alive()))
+    }
+
+    /// Sends SIGSTOP, and returns when the process has stopped.
+    pub fn pause(&self, name: &str) -> Result<()> {
+        let process = self.process(name)?.identity();
+        process.signal(Signal::STOP)?;
+        wait_until(&format!("{name} to pause"), || process.is_paused() || !process.is_alive())
+    }
+
+    /// Sends SIGCONT.
+    pub fn resume(&self, name: &str) -> Result<()> {
+        Ok(self.process(name)?.identity().signal(Signal::CONT)?)
+    }
+
+    /// `tandem local start`.
+    pub fn start(&self, name: &str) -> Result<()> {
+        self.local("start", &[name])
+    }
+
+    /// Whether the process exists. A paused one does.
+    pub fn is_alive(&self, name: &str) -> bool {
+        self.process(name).is_ok_and(|member| member.is_alive())
+    }
+
+    /// Removes a dead host's flash.
+    pub fn wipe_flash(&self, host: &str) -> Result<()> {
+        Ok(std::fs::remove_file(self.dead_hosts_flash(host)?)?)
+    }
+
+    /// Copies a host's flash as it is at one instant. A running host is paused meanwhile.
+    pub fn snapshot_flash(&self, host: &str) -> Result<FlashSnapshot> {
+        let snapshot = tempfile::NamedTempFile::new_in(&self.dir)?.into_temp_path();
+        let was_paused = self.process(host)?.identity().is_paused();
+        self.pause(host)?;
+        let copied = copy_sparse(&self.flash_path(host)?, &snapshot);
+        if !was_paused {
+            self.resume(host)?;
+        }
+        copied.map(|()| FlashSnapshot(snapshot))
+    }
+
+    /// Replaces a dead host's flash with an older copy.
+    pub fn roll_back_flash(&self, host: &str, snapshot: &FlashSnapshot) -> Result<()> {
+        copy_sparse(snapshot.path(), &self.dead_hosts_flash(host)?)
+    }
+
+    /// Inverts these bytes of a host's flash, whether or not the host is running.
+    pub fn rot_flash(&self, host: &str, bytes: Range<u64>) -> Result<()> {
+        let flash = File::options().read(true).write(true).open(self.flash_path(host)?)?;
+        let mut data = vec![0; usize::try_from(bytes.end - bytes.start)?];
+        flash.read_exact_at(&mut data, bytes.start)?;
+        data.iter_mut().for_each(|byte| *byte = !*byte);
+        Ok(flash.write_all_at(&data, bytes.start)?)
+    }
+
+    /// Every offset in a host's flash where `needle` is. It reads the whole file into memory.
+    pub fn find_in_flash(&self, host: &str, needle: &[u8]) -> Result<Vec<u64>> {
+        let flash = std::fs::read(self.flash_path(host)?)?;
+        Ok(memchr::memmem::find_iter(&flash, needle).map(|offset| offset as u64).collect())
+    }
+
+    fn dead_hosts_flash(&self, host: &str) -> Result<PathBuf> {
+        ensure!(!self.is_alive(host), "{host} is running: kill it before replacing its flash");
+        self.flash_path(host)
+    }
+}
+
+fn copy_sparse(from: &Path, to: &Path) -> Result<()> {
+    run_tool(Command::new("cp").arg("--sparse=always").arg(from).arg(to)).map(drop)
+}
