@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, Timespec};
 
 use crate::nbd::Nbd;
+use crate::vhost::VhostUser;
 use crate::{Address, Completion, Error, Request};
 
 /// Tags from here up belong to blocking calls.
@@ -48,7 +49,7 @@ impl Client {
                 Address::NbdTcp { host_and_port, export } => {
                     Box::new(Nbd::tcp(host_and_port, export, timeout)?)
                 }
-                Address::VhostUser { .. } => return Err(io::ErrorKind::Unsupported.into()),
+                Address::VhostUser { socket } => Box::new(VhostUser::connect(socket, timeout)?),
             })
         };
         let transport =

@@ -19,6 +19,7 @@ mod error;
 mod nbd;
 mod request;
 pub mod stamp;
+mod vhost;
 
 pub use address::Address;
 pub use client::{Client, wait_for_any};
