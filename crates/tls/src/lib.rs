@@ -14,6 +14,7 @@
 mod authority;
 mod credentials;
 mod role;
+mod stream;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ use std::path::{Path, PathBuf};
 pub use authority::Authority;
 pub use credentials::{Credentials, install_provider};
 pub use role::Role;
+pub use stream::{Stream, dial, prepare_socket};
 
 /// Why certificates could not be made or used.
 #[derive(Debug, thiserror::Error)]

@@ -1,0 +1,184 @@
+//! Reading, making, swapping and removing one disk's entry.
+
+use std::collections::BTreeSet;
+
+use etcd_client::{Compare, CompareOp, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnResponse};
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::{DiskSpec, Entry, RegistryOp, RegistryReply, Revision, Stored};
+use tokio::time::{sleep, timeout};
+
+use crate::keys::{decode, encode, reads_of, revision_of};
+use crate::link::{PATIENCE, RETRY_PAUSE};
+use crate::{Registry, Result};
+
+/// A disk that exists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Disk {
+    /// Its entry.
+    pub entry: Entry,
+    /// When that last changed.
+    pub revision: Revision,
+}
+
+/// What came of making a disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Insertion {
+    /// It is made.
+    Made,
+    /// A disk has that name already.
+    NameTaken,
+    /// This other disk has the volume.
+    VolumeTaken(String),
+}
+
+impl Disk {
+    pub(crate) fn decode(pair: &KeyValue) -> Result<Self> {
+        Ok(Self { entry: decode(pair)?, revision: Revision(pair.mod_revision().cast_unsigned()) })
+    }
+
+    pub(crate) fn from_stored(stored: Stored) -> Option<Self> {
+        Some(Self { entry: stored.entry?, revision: stored.revision })
+    }
+}
+
+impl From<Disk> for Stored {
+    fn from(Disk { entry, revision }: Disk) -> Self {
+        Self { disk: entry.spec.id, revision, entry: Some(entry) }
+    }
+}
+
+/// What a read at revision `read_at` says of a disk.
+pub(crate) fn stored(disk: DiskId, found: Option<&KeyValue>, read_at: i64) -> Result<Stored> {
+    match found {
+        Some(pair) => Ok(Disk::decode(pair)?.into()),
+        None => Ok(Stored { disk, revision: Revision(read_at.cast_unsigned()), entry: None }),
+    }
+}
+
+pub(crate) fn absent(key: &str) -> Compare {
+    Compare::create_revision(key, CompareOp::Equal, 0)
+}
+
+pub(crate) fn unchanged(key: &str, revision: Revision) -> Compare {
+    Compare::mod_revision(key, CompareOp::Equal, revision.0.cast_signed())
+}
+
+/// Every host that the entry [concerns](Entry::concerns).
+fn hosts_with_a_role(entry: &Entry) -> BTreeSet<HostId> {
+    let rights = entry.attachment.iter().chain(&entry.migration).map(|right| right.host);
+    rights.chain(entry.taker).chain(entry.holders.iter().map(|holder| holder.host)).collect()
+}
+
+impl Registry {
+    /// Carries out a host's request. A swap is sent at most once.
+    pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
+        // A little over one call's patience, so that a silent connection is found out and replaced.
+        let calls = if matches!(request, RegistryOp::Scan(_)) { 3 } else { 1 };
+        match timeout(calls * PATIENCE + RETRY_PAUSE, self.attempt(request)).await {
+            Ok(Ok(reply)) => return reply,
+            Ok(Err(error @ crate::Error::Unreadable { .. })) => tracing::error!(%error),
+            Ok(Err(error)) => tracing::debug!(%error),
+            Err(_) => {}
+        }
+        // The host will ask again at once.
+        sleep(RETRY_PAUSE).await;
+        RegistryReply::Unknown
+    }
+
+    async fn attempt(&self, request: RegistryOp) -> Result<RegistryReply> {
+        Ok(match request {
+            RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
+            RegistryOp::Swap { expected, entry } => match self.swap(expected, &entry).await? {
+                Ok(revision) => RegistryReply::Swapped(revision),
+                Err(current) => RegistryReply::Current(Box::new(current)),
+            },
+            RegistryOp::Scan(hosts) => {
+                RegistryReply::Found(self.scan(&hosts).await?.into_iter().map(Into::into).collect())
+            }
+        })
+    }
+
+    /// Reads an entry.
+    pub async fn get(&self, disk: DiskId) -> Result<Stored> {
+        let found = self.read(self.keys().disk(disk), None).await?;
+        stored(disk, found.kvs().first(), revision_of(found.header()))
+    }
+
+    /// Looks a disk up by its name.
+    pub async fn find(&self, name: &str) -> Result<Option<Disk>> {
+        let named = self.read(self.keys().name(name), None).await?;
+        let Some(pair) = named.kvs().first() else { return Ok(None) };
+        Ok(Disk::from_stored(self.get(decode(pair)?).await?))
+    }
+
+    /// Replaces an entry if it is still at `expected`, or else returns it as it is.
+    pub async fn swap(
+        &self,
+        expected: Revision,
+        entry: &Entry,
+    ) -> Result<std::result::Result<Revision, Stored>> {
+        let (disk, key) = (entry.spec.id, self.keys().disk(entry.spec.id));
+        let mut writes = vec![TxnOp::put(&*key, encode(entry), None)];
+        // Most swaps only raise the watermark. Those write one key, not one for each holder.
+        writes.extend(hosts_with_a_role(entry).into_iter().map(|host| {
+            let role = self.keys().role(host, disk);
+            TxnOp::txn(Txn::new().when([absent(&role)]).and_then([TxnOp::put(role, [], None)]))
+        }));
+        // To etcd a missing key is at revision 0, and a swap must not bring a removed disk back.
+        let exists = Compare::create_revision(&*key, CompareOp::Greater, 0);
+        let swap = Txn::new().when([exists, unchanged(&key, expected)]).and_then(writes);
+        let response = self.transact(swap.or_else([TxnOp::get(key, None)])).await?;
+        let now = revision_of(response.header());
+        match response.succeeded() {
+            true => Ok(Ok(Revision(now.cast_unsigned()))),
+            false => Ok(Err(stored(disk, reads_of(&response).flatten().next().as_ref(), now)?)),
+        }
+    }
+
+    /// Makes a disk, unless its name or its volume is taken.
+    pub async fn insert(&self, spec: &DiskSpec) -> Result<Insertion> {
+        let [entry, name, volume] = self.keys_of(spec);
+        let insert = Txn::new()
+            .when([absent(&name), absent(&volume)])
+            .and_then([
+                TxnOp::put(entry, encode(&Entry::new(spec.clone())), None),
+                TxnOp::put(&*name, encode(&spec.id), None),
+                TxnOp::put(&*volume, encode(&spec.name), None),
+            ])
+            .or_else([TxnOp::get(name, None), TxnOp::get(volume, None)]);
+        let response = self.transact(insert).await?;
+        let mut found = reads_of(&response);
+        Ok(match (found.next().flatten(), found.next().flatten()) {
+            (None, None) => Insertion::Made,
+            (Some(_), _) => Insertion::NameTaken,
+            (None, Some(user)) => Insertion::VolumeTaken(decode(&user)?),
+        })
+    }
+
+    /// Forgets a disk if its entry is still as given. Returns whether it was.
+    pub async fn remove(&self, disk: &Disk) -> Result<bool> {
+        let keys = self.keys_of(&disk.entry.spec);
+        let remove = Txn::new()
+            .when([unchanged(&keys[0], disk.revision)])
+            .and_then(keys.map(|key| TxnOp::delete(key, None)));
+        Ok(self.transact(remove).await?.succeeded())
+    }
+
+    fn keys_of(&self, spec: &DiskSpec) -> [String; 3] {
+        let keys = self.keys();
+        [keys.disk(spec.id), keys.name(&spec.name), keys.volume(&spec.volume.uri)]
+    }
+
+    pub(crate) async fn transact(&self, transaction: Txn) -> Result<TxnResponse> {
+        self.call(|mut client| async move { client.txn(transaction).await }).await
+    }
+
+    pub(crate) async fn read(
+        &self,
+        key: impl Into<Vec<u8>>,
+        options: Option<GetOptions>,
+    ) -> Result<GetResponse> {
+        let key = key.into();
+        self.call(|mut client| async move { client.get(key, options).await }).await
+    }
+}

@@ -1,0 +1,177 @@
+//! Following the entries of the few disks that one host cares about.
+//!
+//! Each disk is watched from the present, and read once etcd has confirmed the watch. No change
+//! can fall between the two, and since no history is needed, an outage of any length and a
+//! compaction are mended in the same way: start again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use etcd_client::{
+    EventType, WatchOptions, WatchRequestSender, WatchResponse, WatchResponseStream,
+};
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use tandem_log::DiskId;
+use tandem_protocol::{Revision, Stored};
+use tokio::sync::Notify;
+
+use crate::disks::stored;
+use crate::link::{Link, PATIENCE};
+use crate::scan::NOW;
+use crate::{Error, Registry, Result};
+
+/// The disks to follow. Clones share the set, and no method waits for I/O.
+#[derive(Clone, Default)]
+pub struct Watches(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    wanted: Mutex<Wanted>,
+    changed: Notify,
+}
+
+/// etcd's name for one watch on a stream. None is used twice, so watching a disk again always
+/// reports its entry again.
+type WatchId = i64;
+
+#[derive(Default)]
+struct Wanted {
+    last_id: WatchId,
+    ids: BTreeMap<DiskId, WatchId>,
+    watches: BTreeMap<WatchId, Watch>,
+}
+
+struct Watch {
+    disk: DiskId,
+    reported: Option<Revision>,
+}
+
+impl Watches {
+    /// Reports this disk's entry now, and after every change.
+    pub fn watch(&self, disk: DiskId) {
+        let wanted = &mut *self.0.wanted.lock();
+        wanted.last_id += 1;
+        if let Some(replaced) = wanted.ids.insert(disk, wanted.last_id) {
+            wanted.watches.remove(&replaced);
+        }
+        wanted.watches.insert(wanted.last_id, Watch { disk, reported: None });
+        self.0.changed.notify_one();
+    }
+
+    /// Stops reporting it.
+    pub fn unwatch(&self, disk: DiskId) {
+        let wanted = &mut *self.0.wanted.lock();
+        if let Some(id) = wanted.ids.remove(&disk) {
+            wanted.watches.remove(&id);
+            self.0.changed.notify_one();
+        }
+    }
+
+    fn disk(&self, id: WatchId) -> Option<DiskId> {
+        self.0.wanted.lock().watches.get(&id).map(|watch| watch.disk)
+    }
+
+    /// Whether `stored` is news to this watch, which then counts it as reported.
+    fn advance(&self, id: WatchId, stored: &Stored) -> bool {
+        let mut wanted = self.0.wanted.lock();
+        let behind = wanted.watches.get_mut(&id).filter(|it| it.reported < Some(stored.revision));
+        behind.map(|watch| watch.reported = Some(stored.revision)).is_some()
+    }
+}
+
+pub(crate) fn stream_ended() -> Error {
+    Error::Unavailable("it closed the stream".into())
+}
+
+pub(crate) async fn next_response(stream: &mut WatchResponseStream) -> Result<WatchResponse> {
+    stream.message().await?.ok_or_else(stream_ended)
+}
+
+impl Registry {
+    /// Reports the entries of `watches` for as long as this is polled, each in rising order.
+    pub async fn follow_disks(&self, watches: &Watches, report: impl Fn(Stored)) {
+        self.persist("disks", |link| self.watch_disks(link, watches, &report)).await;
+    }
+
+    async fn watch_disks(
+        &self,
+        link: Link,
+        watches: &Watches,
+        report: impl Fn(Stored),
+    ) -> Result<()> {
+        // A stream opens with a watch. This one, whose id is 0, is on a key that is never written.
+        let mut client = link.client.clone();
+        let opening = client.watch(self.keys().disks(), None);
+        let (requests, responses) = link.expect(PATIENCE, opening).await?.split();
+        tokio::select! {
+            ended = self.request_watches(requests, watches) => ended,
+            ended = self.report_changes(responses, watches, report) => ended,
+        }
+    }
+
+    /// Keeps the stream's watches the same as the wanted ones.
+    async fn request_watches(
+        &self,
+        mut requests: WatchRequestSender,
+        watches: &Watches,
+    ) -> Result<()> {
+        let mut open = BTreeMap::new();
+        loop {
+            let wanted = watches.0.wanted.lock().ids.clone();
+            for (disk, id) in &wanted {
+                if open.get(disk) != Some(id) {
+                    let options = WatchOptions::new().with_watch_id(*id);
+                    requests.watch(self.keys().disk(*disk), Some(options)).await?;
+                }
+            }
+            for (disk, id) in open {
+                if wanted.get(&disk) != Some(&id) {
+                    requests.cancel(id).await?;
+                }
+            }
+            open = wanted;
+            watches.0.changed.notified().await;
+        }
+    }
+
+    async fn report_changes(
+        &self,
+        mut responses: WatchResponseStream,
+        watches: &Watches,
+        report: impl Fn(Stored),
+    ) -> Result<()> {
+        let report = |id, stored: Stored| {
+            if watches.advance(id, &stored) {
+                report(stored);
+            }
+        };
+        let (mut unread_ids, mut unread) = (Vec::new(), Vec::new());
+        loop {
+            // Confirmations that arrive together are read together.
+            let response = match next_response(&mut responses).now_or_never() {
+                Some(response) => response?,
+                None => {
+                    let entries = self.get_many(&std::mem::take(&mut unread), NOW).await?;
+                    unread_ids.drain(..).zip(entries).for_each(|(id, stored)| report(id, stored));
+                    next_response(&mut responses).await?
+                }
+            };
+            let id = response.watch_id();
+            let Some(disk) = watches.disk(id) else { continue };
+            if response.canceled() {
+                return Ok(());
+            }
+            if response.created() {
+                unread_ids.push(id);
+                unread.push(disk);
+            }
+            if let Some(event) = response.events().last()
+                && let Some(pair) = event.kv()
+            {
+                let found = (event.event_type() == EventType::Put).then_some(pair);
+                report(id, stored(disk, found, pair.mod_revision())?);
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Hosts' records.
+
+use std::collections::BTreeMap;
+
+use etcd_client::{Txn, TxnOp};
+use serde::{Deserialize, Serialize};
+use tandem_log::{FlashId, HostId};
+use tandem_protocol::{HostInfo, Revision};
+
+use crate::disks::unchanged;
+use crate::keys::{decode, encode};
+use crate::{Registry, Result};
+
+/// What a host said of itself when it last started, and what the operator has said of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostRecord {
+    /// Its fault domain.
+    pub domain: String,
+    /// The flash that it last started with.
+    pub flash: FlashId,
+    /// Where other hosts reach it.
+    pub peer: String,
+    /// Where operators reach it.
+    pub admin: String,
+    /// The operator is emptying it.
+    pub evacuating: bool,
+    /// Flash that the operator has declared gone for good.
+    pub retired: Vec<FlashId>,
+}
+
+impl HostRecord {
+    /// Whether the flash that it last started with is retired.
+    pub fn is_retired(&self) -> bool {
+        self.retired.contains(&self.flash)
+    }
+}
+
+/// A host that has joined at some time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Its record.
+    pub record: HostRecord,
+    /// Whether it has renewed its lease in the last few seconds.
+    pub live: bool,
+}
+
+/// Every host that has ever joined.
+pub type Fleet = BTreeMap<HostId, Member>;
+
+impl Member {
+    /// What the protocol needs to know of it.
+    pub fn info(&self, host: HostId) -> HostInfo {
+        let HostRecord { domain, flash, evacuating, retired, .. } = self.record.clone();
+        HostInfo { host, domain, flash, live: self.live, evacuating, retired }
+    }
+}
+
+impl Registry {
+    /// Replaces a host's record by what `change` makes of it, atomically. `change` may run several
+    /// times, and returns `None` to leave things alone. Returns the record as it then is.
+    pub async fn update_host(
+        &self,
+        host: HostId,
+        change: impl Fn(Option<HostRecord>) -> Option<HostRecord>,
+    ) -> Result<Option<HostRecord>> {
+        let key = self.keys().record(host);
+        loop {
+            let found = self.read(&*key, None).await?.take_kvs().pop();
+            let old = found.as_ref().map(decode).transpose()?;
+            let Some(new) = change(old.clone()).filter(|new| Some(new) != old.as_ref()) else {
+                return Ok(old);
+            };
+            let revision = Revision(found.map_or(0, |pair| pair.mod_revision().cast_unsigned()));
+            let put = TxnOp::put(&*key, encode(&new), None);
+            let swap = Txn::new().when([unchanged(&key, revision)]).and_then([put]);
+            if self.transact(swap).await?.succeeded() {
+                return Ok(Some(new));
+            }
+        }
+    }
+}

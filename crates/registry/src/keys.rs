@@ -1,0 +1,97 @@
+//! What is kept where. Values are JSON, so that `etcdctl get --prefix` explains a cluster.
+//!
+//! ```text
+//! disks/ID              the entry
+//! names/NAME            ID; made and removed with the entry
+//! volumes/URI           NAME; likewise, so that no volume serves two disks
+//! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
+//! fleet/records/HOST    the host's record
+//! fleet/live/HOST       empty; under the host's lease
+//! ```
+
+use etcd_client::{KeyValue, ResponseHeader, TxnOpResponse, TxnResponse};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tandem_log::{DiskId, HostId};
+
+use crate::{Error, Result};
+
+pub(crate) struct Keys {
+    pub prefix: String,
+}
+
+impl Keys {
+    pub fn disks(&self) -> String {
+        format!("{}/disks/", self.prefix)
+    }
+
+    pub fn disk(&self, disk: DiskId) -> String {
+        format!("{}{disk}", self.disks())
+    }
+
+    pub fn name(&self, name: &str) -> String {
+        format!("{}/names/{name}", self.prefix)
+    }
+
+    pub fn volume(&self, uri: &str) -> String {
+        format!("{}/volumes/{uri}", self.prefix)
+    }
+
+    pub fn roles(&self, host: HostId) -> String {
+        format!("{}/roles/{host}/", self.prefix)
+    }
+
+    pub fn role(&self, host: HostId, disk: DiskId) -> String {
+        format!("{}{disk}", self.roles(host))
+    }
+
+    pub fn fleet(&self) -> String {
+        format!("{}/fleet/", self.prefix)
+    }
+
+    pub fn record(&self, host: HostId) -> String {
+        format!("{}records/{host}", self.fleet())
+    }
+
+    pub fn live(&self, host: HostId) -> String {
+        format!("{}live/{host}", self.fleet())
+    }
+}
+
+fn last_part(pair: &KeyValue) -> Option<&str> {
+    pair.key_str().ok()?.rsplit('/').next()
+}
+
+/// The disk that a key under `disks/` or `roles/` is about.
+pub(crate) fn disk_of(pair: &KeyValue) -> Option<DiskId> {
+    u64::from_str_radix(last_part(pair)?, 16).ok().map(DiskId)
+}
+
+/// The host that a key under `fleet/` is about.
+pub(crate) fn host_of(pair: &KeyValue) -> Option<HostId> {
+    last_part(pair)?.parse().ok()
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("entries and records have no maps, so they always make JSON")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(pair: &KeyValue) -> Result<T> {
+    serde_json::from_slice(pair.value()).map_err(|cause| Error::Unreadable {
+        key: String::from_utf8_lossy(pair.key()).into_owned(),
+        cause: cause.to_string(),
+    })
+}
+
+/// The store's revision when it gave an answer.
+pub(crate) fn revision_of(header: Option<&ResponseHeader>) -> i64 {
+    header.map_or(0, ResponseHeader::revision)
+}
+
+/// What each read of a single key in a transaction found, in order.
+pub(crate) fn reads_of(response: &TxnResponse) -> impl Iterator<Item = Option<KeyValue>> + use<> {
+    response.op_responses().into_iter().filter_map(|op| match op {
+        TxnOpResponse::Get(mut found) => Some(found.take_kvs().pop()),
+        _ => None,
+    })
+}

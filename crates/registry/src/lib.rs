@@ -1,0 +1,46 @@
+//! The registry: disks' entries and hosts' records, kept in etcd.
+//!
+//! A [`Registry`] reads and writes them. A host's daemon also [joins](Registry::join), which keeps
+//! it registered as live, and follows [the fleet](Registry::follow_fleet) and
+//! [its own disks](Registry::follow_disks) through any outage.
+
+mod disks;
+mod fleet;
+mod follow;
+mod hosts;
+mod keys;
+mod link;
+mod liveness;
+mod scan;
+
+use tandem_log::{FlashId, HostId};
+
+pub use disks::{Disk, Insertion};
+pub use follow::Watches;
+pub use hosts::{Fleet, HostRecord, Member};
+pub use link::{Registry, Settings};
+
+/// Why the registry could not do as it was asked.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    /// A change may have landed, or may yet land.
+    #[error("etcd does not answer ({0}): check that most of its members are up and reachable")]
+    Unavailable(String),
+    #[error("etcd's key {key} cannot be read ({cause}): was it written by a newer version?")]
+    Unreadable { key: String, cause: String },
+    #[error("{host}'s flash {flash} was retired: erase it, and {host} will join as an empty host")]
+    Retired { host: HostId, flash: FlashId },
+}
+
+impl From<etcd_client::Error> for Error {
+    fn from(error: etcd_client::Error) -> Self {
+        let etcd_client::Error::GRpcStatus(status) = &error else {
+            return Self::Unavailable(error.to_string());
+        };
+        let causes = std::iter::successors(std::error::Error::source(status), |it| it.source());
+        Self::Unavailable(causes.last().map_or(status.message().into(), ToString::to_string))
+    }
+}
+
+type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,181 @@
+//! One connection to one member of etcd, replaced at the first sign of trouble.
+//!
+//! Spreading calls over all members would make every third one wait for a member that is cut off.
+//! Keeping a connection through a partition would leave it deep in TCP's back-off when that heals.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use etcd_client::{Channel, Client, ConnectOptions};
+use futures_util::future::select_ok;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tandem_tls::{Credentials, Role, dial};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tonic::transport::Endpoint;
+
+use crate::keys::Keys;
+use crate::{Error, Result};
+
+/// How long a call waits for a connection and an answer.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// The pause between attempts, so that an outage costs little CPU.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// How long a member has to answer before the next one is tried as well.
+const HEAD_START: Duration = Duration::from_millis(150);
+/// Long enough for a handshake on a busy machine; short enough to notice a healed partition.
+const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// Where the registry is.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Each member as `HOST:PORT`.
+    pub addresses: Vec<String>,
+    /// What this cluster's keys start with.
+    pub prefix: String,
+    /// This process's certificate, or `None` for no TLS.
+    pub credentials: Option<Credentials>,
+}
+
+/// A client of the registry. It connects when first used, and clones share the connection.
+///
+/// Every call answers within a few seconds, if only with [`Error::Unavailable`].
+#[derive(Clone)]
+pub struct Registry(Arc<Shared>);
+
+struct Shared {
+    keys: Keys,
+    addresses: Vec<String>,
+    credentials: Option<Credentials>,
+    link: tokio::sync::Mutex<Option<Link>>,
+    /// Why there is no connection, while there is none.
+    trouble: Mutex<Option<String>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub client: Client,
+    /// Whoever finds the connection wanting says so here, and all its users move on.
+    pub broken: CancellationToken,
+}
+
+impl Link {
+    /// Gives up on the connection unless `call` succeeds within `patience`.
+    pub async fn expect<T>(
+        &self,
+        patience: Duration,
+        call: impl Future<Output = std::result::Result<T, etcd_client::Error>>,
+    ) -> Result<T> {
+        let answer = timeout(patience, call).await.map_err(|_| silence());
+        answer.and_then(|answer| Ok(answer?)).inspect_err(|_| self.broken.cancel())
+    }
+}
+
+fn silence() -> Error {
+    Error::Unavailable("timed out".into())
+}
+
+impl Registry {
+    /// Makes a client, without any I/O.
+    pub fn new(Settings { addresses, prefix, credentials }: Settings) -> Self {
+        let (link, trouble) = Default::default();
+        Self(Arc::new(Shared { keys: Keys { prefix }, addresses, credentials, link, trouble }))
+    }
+
+    /// Why etcd cannot be reached, if that is so now.
+    pub fn trouble(&self) -> Option<String> {
+        self.0.trouble.lock().clone()
+    }
+
+    pub(crate) fn keys(&self) -> &Keys {
+        &self.0.keys
+    }
+
+    /// Makes one request, once.
+    pub(crate) async fn call<T, F>(&self, request: impl FnOnce(Client) -> F) -> Result<T>
+    where
+        F: Future<Output = std::result::Result<T, etcd_client::Error>>,
+    {
+        let link = timeout(PATIENCE, self.link()).await;
+        let link = link.map_err(|_| self.trouble().map_or_else(silence, Error::Unavailable))?;
+        link.expect(PATIENCE, request(link.client.clone())).await
+    }
+
+    /// Runs `session` on one connection after another, for ever.
+    pub(crate) async fn persist<F>(&self, purpose: &str, mut session: impl FnMut(Link) -> F)
+    where
+        F: Future<Output = Result<()>>,
+    {
+        loop {
+            let link = self.link().await;
+            if let Some(Err(error)) = link.broken.run_until_cancelled(session(link.clone())).await {
+                tracing::info!(purpose, %error, "reconnecting to etcd");
+                link.broken.cancel();
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Waits for a connection to a member that can reach the leader.
+    async fn link(&self) -> Link {
+        let mut slot = self.0.link.lock().await;
+        loop {
+            if let Some(link) = slot.as_ref().filter(|link| !link.broken.is_cancelled()) {
+                return link.clone();
+            }
+            match self.find_member().await {
+                Ok(client) => {
+                    if self.0.trouble.lock().take().is_some() {
+                        tracing::info!("etcd answers again");
+                    }
+                    *slot = Some(Link { client, broken: CancellationToken::new() });
+                }
+                Err(trouble) => {
+                    if self.0.trouble.lock().replace(trouble.clone()).is_none() {
+                        tracing::warn!(trouble, "waiting for etcd");
+                    }
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn find_member(&self) -> std::result::Result<Client, String> {
+        let mut addresses: Vec<_> = self.0.addresses.iter().collect();
+        if addresses.is_empty() {
+            return Err("no member is configured".into());
+        }
+        fastrand::shuffle(&mut addresses);
+        let mut attempts = Vec::new();
+        for (address, rank) in addresses.into_iter().zip(0..) {
+            attempts.push(Box::pin(async move {
+                if rank > 0 {
+                    sleep(HEAD_START * rank).await;
+                }
+                let attempt = timeout(CONNECT_PATIENCE, self.connect(address)).await;
+                attempt.unwrap_or_else(|_| Err(silence())).map_err(|error| match error {
+                    Error::Unavailable(cause) => format!("{address}: {cause}"),
+                    other => other.to_string(),
+                })
+            }));
+        }
+        Ok(select_ok(attempts).await?.0)
+    }
+
+    async fn connect(&self, address: &str) -> Result<Client> {
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))
+            .map_err(|error| Error::Unavailable(error.to_string()))?;
+        let target = Arc::new((address.to_owned(), self.0.credentials.clone()));
+        let connector = tower::service_fn(move |_| {
+            let target = target.clone();
+            async move { dial(&target.0, target.1.as_ref(), Role::Etcd, "h2").await.map(TokioIo::new) }
+        });
+        let channel = Channel::Tonic(endpoint.connect_with_connector_lazy(connector));
+        // A member without a leader then ends its watches, rather than leave them silent.
+        let options = ConnectOptions::new().with_require_leader(true);
+        let mut client = Client::from_channel(channel, Some(options)).await?;
+        client.get(self.keys().fleet(), None).await?;
+        Ok(client)
+    }
+}

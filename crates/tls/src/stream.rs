@@ -1,0 +1,46 @@
+//! Connections for control traffic, with or without TLS.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::{Credentials, Role};
+
+/// A connection, encrypted or not.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Connects to `peer` at `address`, to speak the version of HTTP that ALPN calls `protocol`.
+pub async fn dial(
+    address: &str,
+    credentials: Option<&Credentials>,
+    peer: Role,
+    protocol: &str,
+) -> io::Result<Box<dyn Stream>> {
+    let socket = TcpStream::connect(address).await?;
+    prepare_socket(&socket)?;
+    let Some(credentials) = credentials else { return Ok(Box::new(socket)) };
+    let mut config = Arc::unwrap_or_clone(credentials.client_config());
+    config.alpn_protocols = vec![protocol.into()];
+    let name = peer.server_name().map_err(io::Error::other)?;
+    Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, socket).await?))
+}
+
+/// Makes a socket send at once, and fail within seconds if the other machine vanishes. A request
+/// may rightly wait for hours, so no time limit above this layer could tell the two apart.
+pub fn prepare_socket(socket: &TcpStream) -> io::Result<()> {
+    let probes = TcpKeepalive::new()
+        .with_time(Duration::from_secs(2))
+        .with_interval(Duration::from_secs(1))
+        .with_retries(5);
+    let raw = SockRef::from(socket);
+    raw.set_tcp_keepalive(&probes)?;
+    raw.set_tcp_user_timeout(Some(Duration::from_secs(7)))?;
+    socket.set_nodelay(true)
+}
