@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 
 use super::Cluster;
+use super::janitor::Janitor;
 
 /// Memory is the only place where a flash write takes no longer than the latency injected.
 const MEMORY_DIR: &str = "/dev/shm";
@@ -79,9 +80,11 @@ impl Builder {
         let parent = self.parent.unwrap_or_else(scratch_dir);
         let dir = tempfile::Builder::new().prefix("tandem-").tempdir_in(&parent);
         let dir = dir.with_context(|| format!("can't make a directory in {}", parent.display()))?;
+        let dir = dir.keep().canonicalize()?;
         let cluster = Cluster {
+            _janitor: Janitor::watch(&self.binary, &dir)?,
             binary: self.binary,
-            dir: dir.keep().canonicalize()?,
+            dir,
             hosts: self.hosts,
             keep_logs: false.into(),
         };

@@ -16,6 +16,7 @@
 mod builder;
 mod commands;
 mod faults;
+mod janitor;
 mod partition;
 mod wait;
 
@@ -38,6 +39,7 @@ pub struct Cluster {
     dir: PathBuf,
     hosts: usize,
     keep_logs: AtomicBool,
+    _janitor: janitor::Janitor,
 }
 
 impl Cluster {

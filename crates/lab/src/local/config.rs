@@ -1,0 +1,93 @@
+//! A local cluster's `tandem.toml`, and its certificates.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tandem_admin::Config;
+use tandem_tls::{Authority, Role};
+use toml::{Table, Value};
+
+use super::dir::{ClusterDir, replace};
+use super::network::Network;
+use super::node::{ADMIN_PORT, ARRAY_PORT, ETCD_PORT, PEER_PORT};
+use super::{Node, Shape};
+
+/// Writes a new config. Whatever `shape` leaves open keeps the config's own default.
+pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result<()> {
+    let time = |span| humantime::format_duration(span).to_string();
+    let mut config = Table::new();
+    set(&mut config, &["tls"], !shape.no_tls)?;
+    set(&mut config, &["certs"], dir.certs())?;
+    set(&mut config, &["array", "dir"], dir.data(Node::Array))?;
+    set_given(&mut config, &["array", "iops"], shape.array_iops)?;
+    set_given(&mut config, &["array", "latency"], shape.array_latency.map(time))?;
+    for number in 1..=shape.hosts() {
+        let node = Node::Host(number);
+        let mut host = Table::new();
+        set(&mut host, &["flash"], dir.data(node))?;
+        set(&mut host, &["flash_size"], shape.flash_size.unwrap_or(1 << 30))?;
+        set(&mut host, &["flash_latency"], time(shape.flash_latency()))?;
+        set(&mut host, &["socket_dir"], dir.sockets(node))?;
+        set_given(&mut host, &["flash_sector"], shape.flash_sector)?;
+        set_given(&mut host, &["polling"], shape.polling.as_ref())?;
+        let rack = shape.racks.map(|racks| format!("rack{}", (number - 1) % racks + 1));
+        set_given(&mut host, &["domain"], rack)?;
+        set(&mut config, &["hosts", &node.to_string()], host)?;
+    }
+    for (key, text) in &shape.tuning {
+        let value = text.parse::<Value>().unwrap_or_else(|_| text.as_str().into());
+        set(&mut config, &["tuning", key], value)?;
+    }
+    save(dir, config, shape, network)
+}
+
+/// Changes the addresses in the config, and keeps any edits to the rest.
+pub(super) fn readdress(dir: &ClusterDir, shape: &Shape, network: Network) -> Result<()> {
+    let path = dir.config();
+    let config = std::fs::read_to_string(&path).map_err(anyhow::Error::from);
+    let config = config.and_then(|text| Ok(text.parse::<Table>()?));
+    save(dir, config.with_context(|| format!("correct {}", path.display()))?, shape, network)
+}
+
+fn save(dir: &ClusterDir, mut config: Table, shape: &Shape, network: Network) -> Result<()> {
+    let socket = |node, port| network.socket(node, port).to_string();
+    set(&mut config, &["etcd", "endpoints"], [socket(Node::Etcd, ETCD_PORT)])?;
+    set(&mut config, &["array", "address"], socket(Node::Array, ARRAY_PORT))?;
+    for node in (1..=shape.hosts()).map(Node::Host) {
+        set(&mut config, &["hosts", &node.to_string(), "peer"], socket(node, PEER_PORT))?;
+        set(&mut config, &["hosts", &node.to_string(), "admin"], socket(node, ADMIN_PORT))?;
+    }
+    let check = |draft: &Path| Config::load(draft).map(drop).context("the settings are not valid");
+    replace(&dir.config(), &config.to_string(), check)
+}
+
+fn set(mut table: &mut Table, path: &[&str], value: impl Serialize) -> Result<()> {
+    let (key, sections) = path.split_last().context("an empty key")?;
+    for section in sections {
+        let inner = table.entry(*section).or_insert_with(|| Table::new().into()).as_table_mut();
+        table = inner.with_context(|| format!("make {section} a section of the config"))?;
+    }
+    let value = Value::try_from(value).with_context(|| format!("a config cannot hold this {key}"))?;
+    table.insert((*key).to_owned(), value);
+    Ok(())
+}
+
+fn set_given(table: &mut Table, path: &[&str], value: Option<impl Serialize>) -> Result<()> {
+    value.map_or(Ok(()), |value| set(table, path, value))
+}
+
+/// Gives every process, and the operator, a certificate for its present address.
+pub(super) fn issue_certificates(dir: &ClusterDir, shape: &Shape, network: Network) -> Result<()> {
+    let authority = Authority::open(&dir.certs())?;
+    authority.issue(Role::Admin, &[])?;
+    for node in shape.nodes() {
+        let role = match node {
+            Node::Etcd => Role::Etcd,
+            Node::Array => Role::Array,
+            Node::Host(_) => Role::Host(node.to_string().parse()?),
+        };
+        authority.issue(role, &[network.address(node).to_string()])?;
+    }
+    Ok(())
+}

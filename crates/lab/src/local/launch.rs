@@ -1,0 +1,140 @@
+//! Starting one process, and learning whether it came up.
+
+use std::ffi::OsString;
+use std::io::{Read, Seek, SeekFrom};
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, bail};
+use tandem_tls::{PemPaths, Role};
+
+use super::dir::{ClusterDir, State};
+use super::node::{ETCD_PEER_PORT, ETCD_PORT};
+use super::{Deadline, Node, namespaces};
+use crate::process::spawn_detached;
+use crate::roster::{Member, Roster};
+
+/// Settings that are meant for whoever ran us: the machine's own etcd, or a systemd unit.
+const FOREIGN_VARIABLES: [&str; 3] = ["ETCD_", "LISTEN_", "NOTIFY_SOCKET"];
+const LOG_LINES_SHOWN: usize = 8;
+
+/// A process that may not be ready yet.
+pub(super) struct Launched {
+    pub node: Node,
+    pub member: Member,
+    log_start_bytes: u64,
+}
+
+/// Starts a process and records it in `cluster.json`. The directory must be locked.
+pub(super) fn launch(
+    dir: &ClusterDir,
+    state: &State,
+    roster: &mut Roster,
+    node: Node,
+) -> Result<Launched> {
+    let netns = namespaces::name(state.network(), node);
+    let mut words: Vec<OsString> = Vec::new();
+    if let Some(netns) = &netns {
+        words.extend(["ip", "netns", "exec", netns].map(Into::into));
+    }
+    words.extend(command_line(dir, state, node)?);
+    let mut command = Command::new(&words[0]);
+    command.args(&words[1..]).current_dir(dir.path());
+    for (name, _) in std::env::vars_os() {
+        if FOREIGN_VARIABLES.iter().any(|prefix| name.to_string_lossy().starts_with(prefix)) {
+            command.env_remove(name);
+        }
+    }
+
+    let log = dir.log(node);
+    let log_start_bytes = log.metadata().map_or(0, |file| file.len());
+    let process = spawn_detached(&mut command, &log)
+        .with_context(|| format!("cannot run {}; `make deps` installs it", words[0].display()))?;
+    let member = Member {
+        pid: process.pid,
+        start_ticks: process.start_ticks,
+        address: state.network().address(node),
+        netns,
+        flash: matches!(node, Node::Host(_)).then(|| dir.data(node)),
+        log,
+    };
+    roster.processes.insert(node.to_string(), member.clone());
+    // A process that is not on record could never be stopped.
+    dir.save_roster(roster).inspect_err(|_| drop(process.signal(rustix::process::Signal::KILL)))?;
+    Ok(Launched { node, member, log_start_bytes })
+}
+
+fn command_line(dir: &ClusterDir, state: &State, node: Node) -> Result<Vec<OsString>> {
+    let name = node.to_string();
+    let verb = match node {
+        Node::Etcd => return Ok(etcd_command_line(dir, state)),
+        Node::Array => vec!["array", "run"],
+        Node::Host(_) => vec!["host", "run", "--name", &name],
+    };
+    let mut words = vec![std::env::current_exe()?.into()];
+    words.extend(verb.into_iter().map(Into::into));
+    words.extend(["--config".into(), dir.config().into()]);
+    Ok(words)
+}
+
+fn etcd_command_line(dir: &ClusterDir, state: &State) -> Vec<OsString> {
+    let scheme = if state.shape.no_tls { "http" } else { "https" };
+    let url = |port| format!("{scheme}://{}", state.network().socket(Node::Etcd, port));
+    let (client_url, peer_url) = (url(ETCD_PORT), url(ETCD_PEER_PORT));
+    let flags = format!(
+        "etcd --name=local --logger=zap --log-level=warn --enable-grpc-gateway=false
+         --listen-client-urls={client_url} --advertise-client-urls={client_url}
+         --listen-peer-urls={peer_url} --initial-advertise-peer-urls={peer_url}
+         --initial-cluster=local={peer_url}
+         --auto-compaction-retention=5m --snapshot-count=10000"
+    );
+    // A lone member has no rival to wait for.
+    let quick_election = ["--heartbeat-interval=20", "--election-timeout=100"];
+    let mut words: Vec<_> = flags.split_whitespace().chain(quick_election).map(Into::into).collect();
+    let mut add_path = |flag: String, path: PathBuf| words.extend([flag.into(), path.into()]);
+    add_path("--data-dir".into(), dir.data(Node::Etcd));
+    if !state.shape.no_tls {
+        let pem = PemPaths::new(&dir.certs(), Role::Etcd);
+        for side in ["--", "--peer-"] {
+            add_path(format!("{side}trusted-ca-file"), pem.ca.clone());
+            add_path(format!("{side}cert-file"), pem.cert.clone());
+            add_path(format!("{side}key-file"), pem.key.clone());
+        }
+        words.extend(["--client-cert-auth", "--peer-client-cert-auth"].map(Into::into));
+    }
+    words
+}
+
+impl Launched {
+    /// Waits until it has opened its ports, which takes no other process.
+    pub fn wait_until_listening(&self, deadline: Deadline) -> Result<()> {
+        let process = self.member.identity();
+        let address = std::net::SocketAddrV4::new(self.member.address, self.node.last_port());
+        let settled = deadline.wait(|| !process.is_alive() || process.listens_at(address));
+        self.check_alive()?;
+        if !settled {
+            bail!("{} is not ready yet; a longer --timeout may help{}", self.node, self.log_tail());
+        }
+        Ok(())
+    }
+
+    pub fn check_alive(&self) -> Result<()> {
+        if !self.member.is_alive() {
+            bail!("{} exited as it started{}", self.node, self.log_tail());
+        }
+        Ok(())
+    }
+
+    fn log_tail(&self) -> String {
+        let mut bytes = Vec::new();
+        // The log only adds to a message that is an error already.
+        let _ = std::fs::File::open(&self.member.log).and_then(|mut log| {
+            log.seek(SeekFrom::Start(self.log_start_bytes))?;
+            log.read_to_end(&mut bytes)
+        });
+        let text = String::from_utf8_lossy(&bytes);
+        let lines: Vec<_> = text.lines().collect();
+        let tail = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
+        format!(". The end of {}:\n  {}", self.member.log.display(), tail.join("\n  "))
+    }
+}

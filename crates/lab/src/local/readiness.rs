@@ -1,0 +1,69 @@
+//! The wait between a host opening its ports and the cluster knowing of it.
+
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+
+use super::dir::ClusterDir;
+use super::launch::Launched;
+use super::{Deadline, Node};
+use crate::harness::run_tool;
+
+/// A firewall may keep a host from etcd for as long as it likes, so `start` waits only this long.
+const REJOIN_LIMIT: Duration = Duration::from_secs(3);
+
+#[derive(Deserialize)]
+struct Status {
+    hosts: Vec<HostStatus>,
+}
+
+#[derive(Deserialize)]
+struct HostStatus {
+    name: String,
+    up: Option<bool>,
+}
+
+/// Waits until `status` works, and shows every host that was just started as up.
+pub(super) fn wait_for_cluster(
+    dir: &ClusterDir,
+    launched: &[Launched],
+    deadline: Deadline,
+) -> Result<()> {
+    let all_alive = || launched.iter().try_for_each(Launched::check_alive);
+    let mut seen = Ok(());
+    deadline.wait(|| {
+        seen = check_status(dir, launched);
+        seen.is_ok() || all_alive().is_err()
+    });
+    all_alive()?;
+    seen.with_context(|| format!("the cluster is not ready in time; see {dir}/logs"))
+}
+
+/// Gives a restarted process a moment to show in `status`, unless etcd is not there to show it.
+pub(super) fn wait_for_rejoin(
+    dir: &ClusterDir,
+    launched: &Launched,
+    deadline: Deadline,
+) -> Result<()> {
+    let etcd = dir.roster()?.processes.remove(&Node::Etcd.to_string());
+    let etcd_runs = etcd.is_some_and(|it| it.is_alive() && !it.identity().is_paused());
+    if etcd_runs && launched.node != Node::Array {
+        let just_this = std::slice::from_ref(launched);
+        let _ = wait_for_cluster(dir, just_this, deadline.within(REJOIN_LIMIT));
+    }
+    launched.check_alive()
+}
+
+fn check_status(dir: &ClusterDir, launched: &[Launched]) -> Result<()> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["status", "--json", "--timeout", "3s", "--config"]).arg(dir.config());
+    let status: Status = serde_json::from_str(&run_tool(&mut command)?)?;
+    for node in launched.iter().map(|it| it.node).filter(|it| matches!(it, Node::Host(_))) {
+        let name = node.to_string();
+        let is_up = status.hosts.iter().any(|host| host.name == name && host.up == Some(true));
+        ensure!(is_up, "{name} has not joined");
+    }
+    Ok(())
+}

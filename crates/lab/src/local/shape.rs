@@ -1,0 +1,85 @@
+//! The flags of `local up`. The directory remembers them, so a later `up` needs none.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tandem_admin::units::{parse_duration, parse_size};
+
+use super::Node;
+
+/// A bridge has 1,024 ports.
+const MAX_HOSTS: i64 = 1000;
+
+#[derive(clap::Args, Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Shape {
+    /// How many hosts [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=MAX_HOSTS))]
+    hosts: Option<u16>,
+    /// Each host's flash, 32M at least [default: 1G]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub flash_size: Option<u64>,
+    /// The wait injected into every flash operation [default: 20us]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    flash_latency: Option<Duration>,
+    /// The flash's sector, 512 or 4K
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub flash_sector: Option<u64>,
+    /// The array's budget of writes a second, and separately of reads [default: 150000]
+    #[arg(long, value_name = "N")]
+    pub array_iops: Option<u64>,
+    /// How long the array takes to answer [default: 4ms]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub array_latency: Option<Duration>,
+    /// Give each process a network namespace, so that a firewall can cut it off. Needs root
+    #[arg(long)]
+    pub netns: bool,
+    /// Deal the hosts out to this many fault domains [default: one for each host]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub racks: Option<u16>,
+    /// How hosts wait for work: adaptive, always or never
+    #[arg(long, value_name = "MODE")]
+    pub polling: Option<String>,
+    /// Turn off mutual TLS
+    #[arg(long)]
+    pub no_tls: bool,
+    /// Set a field of the config's tuning section, as in standbys=0 or hold=1h
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = parse_setting)]
+    pub tuning: Vec<(String, String)>,
+}
+
+fn parse_setting(text: &str) -> Result<(String, String), &'static str> {
+    let (key, value) = text.split_once('=').ok_or("write it as KEY=VALUE")?;
+    Ok((key.to_owned(), value.to_owned()))
+}
+
+impl Shape {
+    pub fn hosts(&self) -> u16 {
+        self.hosts.unwrap_or(3)
+    }
+
+    pub fn flash_latency(&self) -> Duration {
+        self.flash_latency.unwrap_or(Duration::from_micros(20))
+    }
+
+    /// Every process, in the order of starting.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        [Node::Etcd, Node::Array].into_iter().chain((1..=self.hosts()).map(Node::Host))
+    }
+
+    /// These flags, with `earlier` ones wherever none was given.
+    pub fn or(self, earlier: Self) -> Self {
+        Self {
+            hosts: self.hosts.or(earlier.hosts),
+            flash_size: self.flash_size.or(earlier.flash_size),
+            flash_latency: self.flash_latency.or(earlier.flash_latency),
+            flash_sector: self.flash_sector.or(earlier.flash_sector),
+            array_iops: self.array_iops.or(earlier.array_iops),
+            array_latency: self.array_latency.or(earlier.array_latency),
+            netns: self.netns || earlier.netns,
+            racks: self.racks.or(earlier.racks),
+            polling: self.polling.or(earlier.polling),
+            no_tls: self.no_tls || earlier.no_tls,
+            tuning: if self.tuning.is_empty() { earlier.tuning } else { self.tuning },
+        }
+    }
+}
