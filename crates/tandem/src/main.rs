@@ -25,10 +25,15 @@ struct Cli {
 enum Command {
     /// Check the config, and print it with its defaults filled in
     Config,
+    /// Run a whole cluster on this machine
+    Local(tandem_lab::local::Args),
 }
 
 fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
     match command {
+        Command::Local(args) => {
+            global.print(&tandem_lab::local::run(args, global.timeout)?, |it| it.summary.clone())
+        }
         Command::Config => global.print(&global.load_config()?, |config| format!("{config:#?}")),
     }
 }

@@ -68,7 +68,8 @@ fn set(mut table: &mut Table, path: &[&str], value: impl Serialize) -> Result<()
         let inner = table.entry(*section).or_insert_with(|| Table::new().into()).as_table_mut();
         table = inner.with_context(|| format!("make {section} a section of the config"))?;
     }
-    let value = Value::try_from(value).with_context(|| format!("a config cannot hold this {key}"))?;
+    let value =
+        Value::try_from(value).with_context(|| format!("a config cannot hold this {key}"))?;
     table.insert((*key).to_owned(), value);
     Ok(())
 }

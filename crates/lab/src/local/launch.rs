@@ -90,7 +90,8 @@ fn etcd_command_line(dir: &ClusterDir, state: &State) -> Vec<OsString> {
     );
     // A lone member has no rival to wait for.
     let quick_election = ["--heartbeat-interval=20", "--election-timeout=100"];
-    let mut words: Vec<_> = flags.split_whitespace().chain(quick_election).map(Into::into).collect();
+    let mut words: Vec<_> =
+        flags.split_whitespace().chain(quick_election).map(Into::into).collect();
     let mut add_path = |flag: String, path: PathBuf| words.extend([flag.into(), path.into()]);
     add_path("--data-dir".into(), dir.data(Node::Etcd));
     if !state.shape.no_tls {

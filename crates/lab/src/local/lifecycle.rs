@@ -137,7 +137,8 @@ fn stop_all(dir: &ClusterDir, state: &State, deadline: Deadline) -> Result<()> {
     let processes = dir.roster()?.processes;
     for (name, member) in &processes {
         let killed = member.identity().signal(Signal::KILL);
-        killed.with_context(|| format!("cannot stop {name}: run this as the user who started it"))?;
+        killed
+            .with_context(|| format!("cannot stop {name}: run this as the user who started it"))?;
     }
     for (name, member) in &processes {
         let has_gone = deadline.wait(|| !member.is_alive());
