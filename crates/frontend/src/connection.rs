@@ -1,0 +1,113 @@
+//! What the two kinds of connection have in common.
+
+use std::io;
+
+use bytes::Bytes;
+use slab::Slab;
+use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest};
+
+use crate::budget::{Budget, Permit};
+
+/// The most data that one connection moves in each direction in one turn. Copying it takes a few
+/// microseconds, which is all that a large request may cost its neighbours.
+pub const TURN_BYTES: usize = 64 << 10;
+/// The most requests taken from one socket or ring in one turn.
+pub const TURN_REQUESTS: usize = 32;
+/// The unit of every offset and length.
+pub const SECTOR_BYTES: u64 = 512;
+
+/// Why a connection ends.
+#[derive(Debug, thiserror::Error)]
+pub enum Hangup {
+    #[error("the client left")]
+    Left,
+    #[error(transparent)]
+    Io(io::Error),
+    #[error(transparent)]
+    Nbd(#[from] crate::nbd::Violation),
+}
+
+impl From<io::Error> for Hangup {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset => Self::Left,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<rustix::io::Errno> for Hangup {
+    fn from(errno: rustix::io::Errno) -> Self {
+        io::Error::from(errno).into()
+    }
+}
+
+/// One client of one disk. `poll` and `flush` return whether they got anywhere.
+pub trait Connection {
+    /// Its socket has an event.
+    fn ready(&mut self, event: &mio::event::Event);
+    /// Takes one turn's worth of requests.
+    fn poll(&mut self, session: &Session, intake: &mut Intake) -> Result<bool, Hangup>;
+    /// Accepts the answer to the request that it submitted with `tag`.
+    fn answer(&mut self, tag: u64, result: Result<Bytes, GuestError>, permit: Permit);
+    /// Delivers one turn's worth of answers.
+    fn flush(&mut self) -> Result<bool, Hangup>;
+    /// Whether it needs no more turns until the next event or answer.
+    fn is_idle(&self) -> bool;
+    /// Whether it has got through its handshake.
+    fn is_established(&self) -> bool;
+    /// Makes sure that new requests cause an event. Returns false if some have come already.
+    fn prepare_to_sleep(&mut self) -> bool {
+        true
+    }
+}
+
+/// The terms on which a connection was accepted. They last as long as it does.
+#[derive(Debug)]
+pub struct Session {
+    /// The connection's place in the table of endpoints.
+    pub key: usize,
+    pub export: Export,
+    pub budget: Budget,
+}
+
+/// A request that the host has yet to answer. Its place in the table is its [`GuestId`].
+#[derive(Debug)]
+pub struct Unanswered {
+    pub key: usize,
+    pub tag: u64,
+    pub permit: Permit,
+}
+
+/// Where connections put requests.
+pub struct Intake<'a> {
+    pub unanswered: &'a mut Slab<Unanswered>,
+    pub requests: &'a mut Vec<GuestRequest>,
+}
+
+impl Intake<'_> {
+    /// Passes a request to the host. The answer comes back with `tag` and `permit`.
+    pub fn submit(&mut self, session: &Session, tag: u64, permit: Permit, op: GuestOp) {
+        let id = self.unanswered.insert(Unanswered { key: session.key, tag, permit });
+        let Export { disk, generation, .. } = session.export;
+        self.requests.push(GuestRequest { id: GuestId(id as u64), disk, generation, op });
+    }
+}
+
+/// What can be wrong with the range of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadRange {
+    NotWholeSectors,
+    PastTheEnd,
+}
+
+/// Checks that a range is one or more whole sectors of the disk.
+pub fn check_range(offset: u64, len: u64, size_bytes: u64) -> Result<(), BadRange> {
+    if len == 0 || !offset.is_multiple_of(SECTOR_BYTES) || !len.is_multiple_of(SECTOR_BYTES) {
+        Err(BadRange::NotWholeSectors)
+    } else if offset.checked_add(len).is_none_or(|end| end > size_bytes) {
+        Err(BadRange::PastTheEnd)
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,199 @@
+//! The table of sockets, and whose turn it is.
+
+mod exports;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::{io, mem};
+
+use bytes::Bytes;
+use exports::{Listener, Offer};
+use mio::{Registry, Token};
+use slab::Slab;
+use tandem_log::DiskId;
+use tandem_protocol::{GuestError, GuestId, GuestRequest};
+
+use crate::budget::HostBudget;
+use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
+use crate::listener::{self, Protocol};
+use crate::store::SocketStore;
+
+/// Every export of one host, with its connections. It stays on the thread that made it.
+pub struct Frontends {
+    registry: Rc<Registry>,
+    /// Wakes the loop and means nothing more. The endpoints' tokens follow it.
+    wake_token: Token,
+    socket_dir: PathBuf,
+    store: SocketStore,
+    budget: HostBudget,
+    offers: BTreeMap<DiskId, Offer>,
+    endpoints: Slab<Endpoint>,
+    /// The endpoints that get a turn. Idle ones cost nothing.
+    active: Vec<usize>,
+    unanswered: Slab<Unanswered>,
+    /// Something has happened since the last `poll` began, so the next may have work.
+    stirred: bool,
+}
+
+struct Endpoint {
+    active: bool,
+    role: Role,
+}
+
+enum Role {
+    Listener(Listener),
+    Client(Client),
+}
+
+struct Client {
+    protocol: Protocol,
+    connection: Box<dyn Connection>,
+    session: Session,
+}
+
+impl Frontends {
+    /// Creates `socket_dir` if need be. Every token from `first_token` upwards belongs to this.
+    pub fn new(
+        registry: Registry,
+        first_token: Token,
+        socket_dir: PathBuf,
+        store: SocketStore,
+    ) -> io::Result<Self> {
+        listener::create_directory(&socket_dir)?;
+        Ok(Self {
+            registry: Rc::new(registry),
+            wake_token: first_token,
+            socket_dir,
+            store,
+            budget: HostBudget::default(),
+            offers: BTreeMap::new(),
+            endpoints: Slab::new(),
+            active: Vec::new(),
+            unanswered: Slab::new(),
+            stirred: false,
+        })
+    }
+
+    /// Takes note of an event with one of its tokens. Pass on all the events of one wait before
+    /// calling anything else, because tokens are reused.
+    pub fn ready(&mut self, event: &mio::event::Event) {
+        self.stirred = true;
+        let Some(key) = event.token().0.checked_sub(self.token(0).0) else { return };
+        if let Some(client) = self.client(key) {
+            client.connection.ready(event);
+        }
+        self.activate(key);
+    }
+
+    /// Gives every connection one short turn, and appends what the guests ask for. Returns
+    /// whether anything happened or is left to do, in which case the loop should keep polling.
+    pub fn poll(&mut self, requests: &mut Vec<GuestRequest>) -> bool {
+        let stirred_before = mem::take(&mut self.stirred);
+        self.for_each_active(|this, key| match &mut this.endpoints[key].role {
+            Role::Listener(_) => Ok(this.accept(key)),
+            Role::Client(client) => {
+                let mut intake = Intake { unanswered: &mut this.unanswered, requests };
+                client.connection.poll(&client.session, &mut intake)
+            }
+        });
+        stirred_before || self.stirred
+    }
+
+    /// Queues the answer to a request from [`Self::poll`]. Every request must get exactly one.
+    pub fn answer(&mut self, id: GuestId, result: Result<Bytes, GuestError>) {
+        let Some(Unanswered { key, tag, permit }) = self.unanswered.try_remove(id.0 as usize)
+        else {
+            return tracing::error!(id = id.0, "a request was answered twice");
+        };
+        self.stirred = true;
+        if !permit.is_orphan()
+            && let Some(client) = self.client(key)
+        {
+            client.connection.answer(tag, result, permit);
+            self.activate(key);
+        }
+    }
+
+    /// Sends queued answers, a bounded amount for each connection.
+    pub fn flush(&mut self) {
+        self.for_each_active(|this, key| {
+            this.client(key).map_or(Ok(false), |client| client.connection.flush())
+        });
+        self.active.retain(|&key| {
+            let endpoint = &mut self.endpoints[key];
+            endpoint.active =
+                !matches!(&endpoint.role, Role::Client(client) if client.connection.is_idle());
+            endpoint.active
+        });
+    }
+
+    /// Asks guests to wake the loop again. Returns whether it may sleep now; if not, poll again.
+    pub fn prepare_to_sleep(&mut self) -> bool {
+        !self.stirred
+            && self.active.iter().all(|&key| match &mut self.endpoints[key].role {
+                Role::Listener(_) => true,
+                Role::Client(client) => client.connection.prepare_to_sleep(),
+            })
+    }
+
+    /// A turn may add and remove endpoints. One that is skipped for that is reached next time.
+    fn for_each_active(&mut self, mut turn: impl FnMut(&mut Self, usize) -> Result<bool, Hangup>) {
+        let mut position = 0;
+        while let Some(&key) = self.active.get(position) {
+            match turn(self, key) {
+                Ok(progressed) => self.stirred |= progressed,
+                Err(hangup) => self.hang_up(key, &hangup),
+            }
+            position += usize::from(self.active.get(position) == Some(&key));
+        }
+    }
+
+    fn hang_up(&mut self, key: usize, hangup: &Hangup) {
+        let Role::Client(client) = self.remove(key) else { return };
+        let (disk, protocol) = (&client.session.export.name, client.protocol);
+        if let Some(offer) = self.offers.get_mut(&client.session.export.disk) {
+            offer.clients.retain(|&other| other != key);
+            if !matches!(hangup, Hangup::Left) && offer.may_complain() {
+                tracing::warn!(disk, ?protocol, reason = %hangup, "closed a guest's connection");
+            }
+        }
+    }
+
+    fn insert(&mut self, role: Role) -> usize {
+        let key = self.endpoints.insert(Endpoint { active: false, role });
+        self.activate(key);
+        self.stirred = true;
+        key
+    }
+
+    fn remove(&mut self, key: usize) -> Role {
+        self.deactivate(key);
+        self.stirred = true;
+        self.endpoints.remove(key).role
+    }
+
+    fn activate(&mut self, key: usize) {
+        if let Some(endpoint) = self.endpoints.get_mut(key)
+            && !mem::replace(&mut endpoint.active, true)
+        {
+            self.active.push(key);
+        }
+    }
+
+    fn deactivate(&mut self, key: usize) {
+        self.endpoints[key].active = false;
+        self.active.retain(|&other| other != key);
+    }
+
+    fn client(&mut self, key: usize) -> Option<&mut Client> {
+        match &mut self.endpoints.get_mut(key)?.role {
+            Role::Client(client) => Some(client),
+            Role::Listener(_) => None,
+        }
+    }
+
+    fn token(&self, key: usize) -> Token {
+        Token(self.wake_token.0 + 1 + key)
+    }
+}

@@ -1,0 +1,77 @@
+//! Socket files, and the directory that they are in.
+
+use std::fs::{self, DirBuilder, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::net::UnixListener;
+use std::path::{Path, PathBuf};
+
+use crate::{Addresses, shortcut};
+
+/// The daemon's user and group, which is how QEMU is let in. Whoever can connect owns the disk.
+const DIRECTORY_MODE: u32 = 0o750;
+const SOCKET_MODE: u32 = 0o660;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Nbd,
+    VhostUser,
+}
+
+impl Protocol {
+    pub const ALL: [Self; 2] = [Self::Nbd, Self::VhostUser];
+
+    pub fn path(self, socket_dir: &Path, name: &str) -> PathBuf {
+        let addresses = Addresses::of(socket_dir, name);
+        match self {
+            Self::Nbd => addresses.nbd_socket,
+            Self::VhostUser => addresses.vhost_user,
+        }
+    }
+
+    /// The most connections to one socket.
+    pub fn connection_limit(self) -> usize {
+        match self {
+            Self::Nbd => 128,
+            Self::VhostUser => 4,
+        }
+    }
+}
+
+pub fn create_directory(socket_dir: &Path) -> io::Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(socket_dir);
+    created.map_err(|error| explain(error, "cannot create the socket directory", socket_dir))
+}
+
+/// Listens at `path`, in place of whatever an earlier run left there.
+pub fn bind(socket_dir: &Path, path: &Path) -> io::Result<UnixListener> {
+    let attempt = || {
+        if path.starts_with(shortcut(socket_dir)) {
+            create_shortcut(socket_dir)?;
+        }
+        fs::remove_file(path).or_else(|error| tolerate(error, ErrorKind::NotFound))?;
+        let socket = UnixListener::bind(path)?;
+        fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
+        Ok(socket)
+    };
+    attempt().map_err(|error| explain(error, "cannot listen at", path))
+}
+
+fn create_shortcut(socket_dir: &Path) -> io::Result<()> {
+    let link = shortcut(socket_dir);
+    symlink(socket_dir, &link).or_else(|error| tolerate(error, ErrorKind::AlreadyExists))?;
+    // Anybody can make this name first, and then lead guests to sockets of their own.
+    let ours = fs::symlink_metadata(&link)?.uid() == rustix::process::geteuid().as_raw();
+    if ours && fs::read_link(&link).is_ok_and(|target| target == socket_dir) {
+        return Ok(());
+    }
+    Err(io::Error::other("its directory is not ours; remove it, or use a shorter socket directory"))
+}
+
+fn tolerate(error: io::Error, harmless: ErrorKind) -> io::Result<()> {
+    if error.kind() == harmless { Ok(()) } else { Err(error) }
+}
+
+fn explain(error: io::Error, what: &str, path: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("{what} {}: {error}", path.display()))
+}

@@ -1,0 +1,175 @@
+//! From the greeting to the start of transmission.
+
+use bytes::{Buf, BufMut};
+use tandem_protocol::{Export, MAX_REQUEST_BYTES};
+
+use super::Violation;
+use crate::connection::SECTOR_BYTES;
+
+const OPTION_MAGIC: u64 = u64::from_be_bytes(*b"IHAVEOPT");
+const OPTION_REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
+const OPTION_HEADER_BYTES: usize = 16;
+/// Twice the longest name that the protocol allows.
+const MAX_OPTION_BYTES: u32 = 8 << 10;
+const PREFERRED_BLOCK_BYTES: u32 = 4096;
+
+const FLAG_FIXED_NEWSTYLE: u32 = 1 << 0;
+const FLAG_NO_ZEROES: u32 = 1 << 1;
+
+const OPT_EXPORT_NAME: u32 = 1;
+const OPT_ABORT: u32 = 2;
+const OPT_LIST: u32 = 3;
+const OPT_INFO: u32 = 6;
+const OPT_GO: u32 = 7;
+
+const REP_ACK: u32 = 1;
+const REP_SERVER: u32 = 2;
+const REP_INFO: u32 = 3;
+const REP_ERR_UNSUP: u32 = 1 << 31 | 1;
+const REP_ERR_INVALID: u32 = 1 << 31 | 3;
+const REP_ERR_UNKNOWN: u32 = 1 << 31 | 6;
+
+const INFO_EXPORT: u16 = 0;
+const INFO_BLOCK_SIZE: u16 = 3;
+
+const HAS_FLAGS: u16 = 1 << 0;
+const SEND_FLUSH: u16 = 1 << 2;
+const SEND_FUA: u16 = 1 << 3;
+const SEND_TRIM: u16 = 1 << 5;
+const SEND_WRITE_ZEROES: u16 = 1 << 6;
+const CAN_MULTI_CONN: u16 = 1 << 8;
+const SEND_FAST_ZERO: u16 = 1 << 11;
+const TRANSMISSION_FLAGS: u16 = HAS_FLAGS
+    | SEND_FLUSH
+    | SEND_FUA
+    | SEND_TRIM
+    | SEND_WRITE_ZEROES
+    | CAN_MULTI_CONN
+    | SEND_FAST_ZERO;
+
+/// What follows a step of the handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// More options.
+    Negotiate,
+    /// Requests.
+    Transmit,
+    /// Nothing.
+    Abort,
+}
+
+/// The server's side of the handshake.
+#[derive(Debug, Default)]
+pub struct Handshake {
+    client_flags: Option<u32>,
+}
+
+impl Handshake {
+    /// What the server says first: two magic numbers, and that it is fixed newstyle without zeros.
+    pub const GREETING: &[u8] = b"NBDMAGICIHAVEOPT\x00\x03";
+
+    /// Handles the message at the start of `input` and appends its answer to `reply`. Returns the
+    /// message's length and what follows it, or `None` if it has not all arrived.
+    pub fn step(
+        &mut self,
+        mut input: &[u8],
+        export: &Export,
+        reply: &mut Vec<u8>,
+    ) -> Result<Option<(usize, Step)>, Violation> {
+        let Some(client_flags) = self.client_flags else {
+            let Ok(flags) = input.try_get_u32() else { return Ok(None) };
+            if flags & !(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES) != 0 {
+                return Err(Violation::ClientFlags(flags));
+            }
+            self.client_flags = Some(flags);
+            return Ok(Some((size_of::<u32>(), Step::Negotiate)));
+        };
+        if input.len() < OPTION_HEADER_BYTES {
+            return Ok(None);
+        }
+        let (magic, option, len) = (input.get_u64(), input.get_u32(), input.get_u32());
+        if magic != OPTION_MAGIC {
+            return Err(Violation::OptionMagic(magic));
+        }
+        if len > MAX_OPTION_BYTES {
+            return Err(Violation::OptionTooLong(len));
+        }
+        let Some(data) = input.get(..len as usize) else { return Ok(None) };
+        let step = Answer { option, export, reply }.to(data, client_flags)?;
+        Ok(Some((OPTION_HEADER_BYTES + data.len(), step)))
+    }
+}
+
+/// The answer to one option.
+struct Answer<'a> {
+    option: u32,
+    export: &'a Export,
+    reply: &'a mut Vec<u8>,
+}
+
+impl Answer<'_> {
+    fn to(mut self, data: &[u8], client_flags: u32) -> Result<Step, Violation> {
+        match self.option {
+            OPT_EXPORT_NAME if !self.is_ours(data) => return Err(Violation::UnknownExport),
+            OPT_EXPORT_NAME => {
+                self.reply.put_u64(self.export.size_bytes);
+                self.reply.put_u16(TRANSMISSION_FLAGS);
+                self.reply.put_bytes(0, if client_flags & FLAG_NO_ZEROES == 0 { 124 } else { 0 });
+                return Ok(Step::Transmit);
+            }
+            OPT_ABORT => {
+                self.put(REP_ACK, &[]);
+                return Ok(Step::Abort);
+            }
+            OPT_LIST if data.is_empty() => {
+                let name = self.export.name.as_bytes();
+                self.put(REP_SERVER, &[&(name.len() as u32).to_be_bytes(), name]);
+                self.put(REP_ACK, &[]);
+            }
+            OPT_LIST => self.put(REP_ERR_INVALID, &[b"a list request carries no data"]),
+            OPT_INFO | OPT_GO => return Ok(self.describe(data)),
+            _ => self.put(REP_ERR_UNSUP, &[]),
+        }
+        Ok(Step::Negotiate)
+    }
+
+    fn describe(&mut self, data: &[u8]) -> Step {
+        let Some(name) = requested_name(data) else {
+            self.put(REP_ERR_INVALID, &[b"the option's lengths do not add up"]);
+            return Step::Negotiate;
+        };
+        if !self.is_ours(name) {
+            self.put(REP_ERR_UNKNOWN, &[b"this socket serves only ", self.export.name.as_bytes()]);
+            return Step::Negotiate;
+        }
+        let (size, flags) =
+            (self.export.size_bytes.to_be_bytes(), TRANSMISSION_FLAGS.to_be_bytes());
+        self.put(REP_INFO, &[&INFO_EXPORT.to_be_bytes(), &size, &flags]);
+        let limits = [SECTOR_BYTES as u32, PREFERRED_BLOCK_BYTES, MAX_REQUEST_BYTES as u32];
+        let limits = limits.map(u32::to_be_bytes);
+        self.put(REP_INFO, &[&INFO_BLOCK_SIZE.to_be_bytes(), limits.as_flattened()]);
+        self.put(REP_ACK, &[]);
+        if self.option == OPT_GO { Step::Transmit } else { Step::Negotiate }
+    }
+
+    /// The empty name means the default export.
+    fn is_ours(&self, name: &[u8]) -> bool {
+        name.is_empty() || name == self.export.name.as_bytes()
+    }
+
+    fn put(&mut self, kind: u32, parts: &[&[u8]]) {
+        self.reply.put_u64(OPTION_REPLY_MAGIC);
+        self.reply.put_u32(self.option);
+        self.reply.put_u32(kind);
+        self.reply.put_u32(parts.iter().map(|part| part.len() as u32).sum());
+        parts.iter().for_each(|part| self.reply.put_slice(part));
+    }
+}
+
+/// The name in an info or go option. The list of wishes after it only has to be well formed.
+fn requested_name(mut data: &[u8]) -> Option<&[u8]> {
+    let name_bytes = data.try_get_u32().ok()?;
+    let (name, mut wishes) = data.split_at_checked(name_bytes as usize)?;
+    let count = wishes.try_get_u16().ok()?;
+    (wishes.len() == usize::from(count) * size_of::<u16>()).then_some(name)
+}

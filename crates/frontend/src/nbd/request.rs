@@ -1,0 +1,109 @@
+//! Requests and their replies.
+
+use bytes::{Buf, BufMut};
+use tandem_protocol::{GuestError, MAX_REQUEST_BYTES};
+
+use super::Violation;
+use crate::connection::{BadRange, check_range};
+
+const REQUEST_MAGIC: u32 = 0x2560_9513;
+const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
+pub const REPLY_HEADER_BYTES: usize = 16;
+
+const CMD_READ: u16 = 0;
+const CMD_WRITE: u16 = 1;
+const CMD_DISC: u16 = 2;
+const CMD_FLUSH: u16 = 3;
+const CMD_TRIM: u16 = 4;
+const CMD_WRITE_ZEROES: u16 = 6;
+
+const FLAG_FUA: u16 = 1 << 0;
+const FLAG_NO_HOLE: u16 = 1 << 1;
+const FLAG_FAST_ZERO: u16 = 1 << 4;
+
+/// The errors that a client can be told, with their numbers on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Errno {
+    Io = 5,
+    Invalid = 22,
+    NoSpace = 28,
+}
+
+impl From<GuestError> for Errno {
+    fn from(error: GuestError) -> Self {
+        match error {
+            GuestError::Invalid => Self::Invalid,
+            GuestError::Moved | GuestError::Damaged => Self::Io,
+        }
+    }
+}
+
+/// What a valid request asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum Command {
+    Read { offset: u64, len: u64 },
+    Write { offset: u64 },
+    Zero { offset: u64, len: u64 },
+    Flush,
+    Disconnect,
+}
+
+/// A request's header, checked against the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// The client's own number for it.
+    pub cookie: u64,
+    /// The data that follows the header, even if the request is invalid.
+    pub payload_bytes: usize,
+    /// What to do, or why not.
+    pub command: Result<Command, Errno>,
+}
+
+impl Request {
+    /// The length of every header.
+    pub const HEADER_BYTES: usize = 28;
+
+    /// Decodes the header at the start of `input`, or returns `None` if it has not all arrived.
+    pub fn decode(mut input: &[u8], size_bytes: u64) -> Result<Option<Self>, Violation> {
+        if input.len() < Self::HEADER_BYTES {
+            return Ok(None);
+        }
+        let magic = input.get_u32();
+        if magic != REQUEST_MAGIC {
+            return Err(Violation::RequestMagic(magic));
+        }
+        let (flags, kind, cookie) = (input.get_u16(), input.get_u16(), input.get_u64());
+        let (offset, len) = (input.get_u64(), u64::from(input.get_u32()));
+
+        let in_range = |command, past_the_end| match check_range(offset, len, size_bytes) {
+            Ok(()) => Ok(command),
+            Err(BadRange::NotWholeSectors) => Err(Errno::Invalid),
+            Err(BadRange::PastTheEnd) => Err(past_the_end),
+        };
+        let zero_flags = if kind == CMD_WRITE_ZEROES { FLAG_NO_HOLE | FLAG_FAST_ZERO } else { 0 };
+        let command = match kind {
+            CMD_DISC => Ok(Command::Disconnect),
+            _ if flags & !(FLAG_FUA | zero_flags) != 0 => Err(Errno::Invalid),
+            CMD_READ | CMD_WRITE if len > MAX_REQUEST_BYTES => Err(Errno::Invalid),
+            CMD_READ => in_range(Command::Read { offset, len }, Errno::Invalid),
+            CMD_WRITE => in_range(Command::Write { offset }, Errno::NoSpace),
+            CMD_TRIM => in_range(Command::Zero { offset, len }, Errno::Invalid),
+            CMD_WRITE_ZEROES => in_range(Command::Zero { offset, len }, Errno::NoSpace),
+            CMD_FLUSH => Ok(Command::Flush),
+            _ => Err(Errno::Invalid),
+        };
+        let payload_bytes = if kind == CMD_WRITE { len as usize } else { 0 };
+        Ok(Some(Self { cookie, payload_bytes, command }))
+    }
+}
+
+pub fn reply_header(cookie: u64, error: Option<Errno>) -> [u8; REPLY_HEADER_BYTES] {
+    let mut header = [0; REPLY_HEADER_BYTES];
+    let mut rest = &mut header[..];
+    rest.put_u32(SIMPLE_REPLY_MAGIC);
+    rest.put_u32(error.map_or(0, |errno| errno as u32));
+    rest.put_u64(cookie);
+    header
+}

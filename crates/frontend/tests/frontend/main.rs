@@ -1,0 +1,8 @@
+//! The front ends, over real sockets, in front of disks that live in memory.
+#![allow(clippy::unwrap_used)]
+
+mod memory_host;
+mod nbd_tools;
+mod nbd_wire;
+mod raw_nbd;
+mod sockets;

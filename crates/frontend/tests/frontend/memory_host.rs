@@ -1,0 +1,153 @@
+//! The smallest driver of [`Frontends`]: an event loop that sleeps whenever it may, so that a lost
+//! wake-up hangs a test.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Sender, TryRecvError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::{Events, Poll, Token, Waker};
+use tandem_frontend::{Addresses, Frontends, SocketStore};
+use tandem_log::DiskId;
+use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest};
+
+pub const DISK_BYTES: u64 = 128 << 20;
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+pub fn export(name: &str, generation: u64) -> Export {
+    let disk = DiskId(name.bytes().map(u64::from).sum());
+    Export { disk, name: name.into(), size_bytes: DISK_BYTES, generation: Generation(generation) }
+}
+
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !condition() {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        thread::sleep(Duration::from_millis(2));
+    }
+}
+
+pub struct State {
+    pub frontends: Frontends,
+    /// Requests that are taken, and not yet answered.
+    pub waiting: Vec<GuestRequest>,
+    /// The disk whose requests are kept waiting.
+    pub stalled: Option<DiskId>,
+    pub arrivals: usize,
+    disks: HashMap<DiskId, (Generation, Vec<u8>)>,
+}
+
+impl State {
+    fn serve(&mut self) {
+        let due = self.waiting.extract_if(.., |request| Some(request.disk) != self.stalled);
+        for request in due.collect::<Vec<_>>() {
+            let result = self.execute(&request);
+            self.frontends.answer(request.id, result);
+        }
+    }
+
+    fn execute(&mut self, request: &GuestRequest) -> Result<Bytes, GuestError> {
+        let (generation, disk) = self.disks.get_mut(&request.disk).unwrap();
+        let range = |offset, len| offset as usize..(offset + len) as usize;
+        match &request.op {
+            _ if request.generation != *generation => return Err(GuestError::Moved),
+            GuestOp::Read { offset, len } => return Ok(disk[range(*offset, *len)].to_vec().into()),
+            GuestOp::Write { offset, data } => {
+                disk[range(*offset, data.len() as u64)].copy_from_slice(data);
+            }
+            GuestOp::Zero { offset, len } => disk[range(*offset, *len)].fill(0),
+            GuestOp::Flush => {}
+            GuestOp::Arrive => self.arrivals += 1,
+        }
+        Ok(Bytes::new())
+    }
+}
+
+type Errand = Box<dyn FnOnce(&mut State) + Send>;
+
+pub struct MemoryHost {
+    socket_dir: PathBuf,
+    errands: Option<Sender<Errand>>,
+    waker: Waker,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl MemoryHost {
+    /// Starts with one disk, `a`.
+    pub fn start(socket_dir: &Path) -> Self {
+        let poll = Poll::new().unwrap();
+        let waker = Waker::new(poll.registry(), Token(0)).unwrap();
+        let (sender, errands) = mpsc::channel();
+        let dir = socket_dir.to_owned();
+        let thread = Some(thread::spawn(move || run(poll, dir, &errands)));
+        let host = Self { socket_dir: socket_dir.into(), errands: Some(sender), waker, thread };
+        host.export("a", 1);
+        host
+    }
+
+    /// Runs `errand` on the loop's thread.
+    pub fn with<T: Send + 'static>(
+        &self,
+        errand: impl FnOnce(&mut State) -> T + Send + 'static,
+    ) -> T {
+        let (sender, outcome) = mpsc::channel();
+        let errand = Box::new(move |state: &mut State| sender.send(errand(state)).unwrap());
+        self.errands.as_ref().unwrap().send(errand).unwrap();
+        self.waker.wake().unwrap();
+        outcome.recv_timeout(PATIENCE).unwrap()
+    }
+
+    pub fn export(&self, name: &str, generation: u64) {
+        let export = export(name, generation);
+        self.with(move |state| {
+            let blank = || (export.generation, vec![0; DISK_BYTES as usize]);
+            state.disks.entry(export.disk).or_insert_with(blank).0 = export.generation;
+            state.frontends.export(&export).unwrap();
+        });
+    }
+
+    pub fn stall(&self, name: Option<&str>) {
+        let disk = name.map(|name| export(name, 0).disk);
+        self.with(move |state| state.stalled = disk);
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.with(|state| state.waiting.len())
+    }
+
+    pub fn addresses(&self, name: &str) -> Addresses {
+        Addresses::of(&self.socket_dir, name)
+    }
+}
+
+impl Drop for MemoryHost {
+    fn drop(&mut self) {
+        self.errands = None;
+        self.waker.wake().unwrap();
+        let outcome = self.thread.take().unwrap().join();
+        assert!(outcome.is_ok() || thread::panicking(), "the event loop panicked");
+    }
+}
+
+fn run(mut poll: Poll, socket_dir: PathBuf, errands: &mpsc::Receiver<Errand>) {
+    let registry = poll.registry().try_clone().unwrap();
+    let frontends = Frontends::new(registry, Token(1), socket_dir, SocketStore::default()).unwrap();
+    let disks = HashMap::new();
+    let mut state = State { frontends, waiting: Vec::new(), stalled: None, arrivals: 0, disks };
+    let mut events = Events::with_capacity(64);
+    loop {
+        events.iter().for_each(|event| state.frontends.ready(event));
+        let busy = state.frontends.poll(&mut state.waiting);
+        let ran_errand = match errands.try_recv() {
+            Err(TryRecvError::Disconnected) => return,
+            errand => errand.map(|errand| errand(&mut state)).is_ok(),
+        };
+        state.serve();
+        state.frontends.flush();
+        let may_sleep = !busy && !ran_errand && state.frontends.prepare_to_sleep();
+        // A signal ends the wait with an error and no events.
+        let _ = poll.poll(&mut events, (!may_sleep).then_some(Duration::ZERO));
+    }
+}
