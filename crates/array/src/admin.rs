@@ -1,0 +1,81 @@
+//! What the operator's commands ask of an array.
+
+use std::io;
+
+use crate::client::dial::dial;
+use crate::wire::{self, Answer, Call, Request, Response};
+use crate::{ArrayStats, ClientOptions, VolumeInfo, VolumeUri};
+
+/// Makes and examines volumes. Calls need a tokio runtime, and wait for as long as the array lives.
+#[derive(Clone, Debug)]
+pub struct ArrayAdmin {
+    options: ClientOptions,
+}
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum AdminError {
+    /// Trying again may help.
+    #[error("cannot reach the array at {address}: {source}; check that it is running")]
+    Unreachable { address: String, source: io::Error },
+    /// Trying again will not help.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl ArrayAdmin {
+    /// Connects to nothing yet.
+    pub fn new(options: ClientOptions) -> Self {
+        Self { options }
+    }
+
+    /// Makes a sparse volume on the test array, durably. `size_bytes` includes the journal.
+    ///
+    /// It can be repeated until the volume is first used. After that it is refused, so that a new
+    /// disk never shows old data.
+    pub async fn create(&self, uri: &VolumeUri, size_bytes: u64) -> Result<VolumeInfo, AdminError> {
+        let VolumeUri::Test { address, name } = uri;
+        self.volume_call(address, Call::Create { volume: name.clone(), size_bytes }).await
+    }
+
+    /// Checks that a volume exists and can be fenced. It changes no data.
+    pub async fn inspect(&self, uri: &VolumeUri) -> Result<VolumeInfo, AdminError> {
+        let VolumeUri::Test { address, name } = uri;
+        self.volume_call(address, Call::Inspect { volume: name.clone() }).await
+    }
+
+    /// The counters of the test array at `address`.
+    pub async fn stats(&self, address: &str) -> Result<ArrayStats, AdminError> {
+        self.call(address, Call::Stats, |answer| match answer {
+            Answer::Stats(stats) => Some(stats),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn volume_call(&self, address: &str, call: Call) -> Result<VolumeInfo, AdminError> {
+        self.call(address, call, |answer| match answer {
+            Answer::Volume(info) => Some(info),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn call<T>(
+        &self,
+        address: &str,
+        call: Call,
+        expected: fn(Answer) -> Option<T>,
+    ) -> Result<T, AdminError> {
+        let unreachable = |source| AdminError::Unreachable { address: address.to_owned(), source };
+        let exchange = dial(address, &self.options, async |mut reader, mut writer| {
+            writer.send(&Request { id: 0, call }).await?;
+            writer.flush().await?;
+            reader.receive::<Response>().await
+        });
+        let result = exchange.await.map_err(unreachable)?.result;
+        let answer = result.map_err(|error| AdminError::Refused(error.to_string()))?;
+        expected(answer).ok_or_else(|| unreachable(wire::invalid("it answered another question")))
+    }
+}

@@ -1,0 +1,141 @@
+//! The one connection to a test array, which all of a host's volumes there share.
+//!
+//! Nothing is ever sent twice. The array ties each token to the connection that fenced with it, so
+//! whatever is sent under an old token on a new connection fails there.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tandem_protocol::{ArrayError, ArrayOp, OpId};
+use tokio::sync::Notify;
+
+use super::Complete;
+use super::dial::dial;
+use crate::ClientOptions;
+use crate::wire::{self, Answer, Call, FrameReader, FrameWriter, Lane, Request, Response};
+
+/// Keeps a caller that retries at once from spinning on a dead array.
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+
+pub(super) struct Link {
+    window: RefCell<Window>,
+    /// There may be something to send.
+    wake: Notify,
+    complete: Complete,
+}
+
+#[derive(Default)]
+struct Window {
+    queued: [VecDeque<(OpId, Call)>; Lane::COUNT],
+    used_bytes: [u32; Lane::COUNT],
+    sent: HashMap<u64, Sent>,
+    next_id: u64,
+}
+
+struct Sent {
+    op: OpId,
+    lane: Lane,
+    window_bytes: u32,
+    answer_bytes: u64,
+}
+
+impl Window {
+    /// The most urgent request that fits, which from now on counts as sent.
+    fn next(&mut self) -> Option<Request> {
+        let (op, call) =
+            self.queued.iter_mut().zip(self.used_bytes).find_map(|(queue, used)| {
+                queue.pop_front_if(|(_, call)| used + call.window_bytes() <= Lane::WINDOW_BYTES)
+            })?;
+        let (lane, window_bytes) = (call.lane(), call.window_bytes());
+        let answer_bytes = match call {
+            Call::Io { op: ArrayOp::Read { len, .. }, .. } => len,
+            _ => 0,
+        };
+        self.used_bytes[lane as usize] += window_bytes;
+        self.next_id += 1;
+        self.sent.insert(self.next_id, Sent { op, lane, window_bytes, answer_bytes });
+        Some(Request { id: self.next_id, call })
+    }
+
+    fn answered(&mut self, id: u64) -> Option<Sent> {
+        let sent = self.sent.remove(&id)?;
+        self.used_bytes[sent.lane as usize] -= sent.window_bytes;
+        Some(sent)
+    }
+
+    fn into_ops(self) -> impl Iterator<Item = OpId> {
+        let queued = self.queued.into_iter().flatten().map(|(op, _)| op);
+        self.sent.into_values().map(|sent| sent.op).chain(queued)
+    }
+}
+
+impl Link {
+    pub(super) fn spawn(address: String, options: ClientOptions, complete: Complete) -> Rc<Self> {
+        let link = Rc::new(Self { window: RefCell::default(), wake: Notify::new(), complete });
+        tokio::task::spawn_local(link.clone().run(address, options));
+        link
+    }
+
+    pub(super) fn submit(&self, op: OpId, call: Call) {
+        self.window.borrow_mut().queued[call.lane() as usize].push_back((op, call));
+        self.wake.notify_one();
+    }
+
+    async fn run(self: Rc<Self>, address: String, options: ClientOptions) {
+        let outage_logged = Cell::new(false);
+        loop {
+            while self.window.borrow().queued.iter().all(VecDeque::is_empty) {
+                self.wake.notified().await;
+            }
+            let Err(error) = dial(&address, &options, async |reader, writer| {
+                if outage_logged.replace(false) {
+                    tracing::info!(address, "the array is back");
+                }
+                tokio::select! {
+                    ended = self.receive(reader) => ended,
+                    ended = self.send(writer) => ended,
+                }
+            })
+            .await;
+            if !outage_logged.replace(true) {
+                tracing::warn!(address, %error, "no connection to the array");
+            }
+            let error =
+                ArrayError::Broken(format!("no connection to the array at {address}: {error}"));
+            for op in self.window.take().into_ops() {
+                (self.complete)(op, Err(error.clone()));
+            }
+            tokio::time::sleep(REDIAL_AFTER).await;
+        }
+    }
+
+    async fn send(&self, mut writer: FrameWriter) -> io::Result<Infallible> {
+        loop {
+            let next = self.window.borrow_mut().next();
+            if let Some(request) = next {
+                writer.send(&request).await?;
+            } else {
+                writer.flush().await?;
+                self.wake.notified().await;
+            }
+        }
+    }
+
+    async fn receive(&self, mut reader: FrameReader) -> io::Result<Infallible> {
+        loop {
+            let Response { id, result } = reader.receive().await?;
+            let sent = self.window.borrow_mut().answered(id);
+            let sent = sent.ok_or_else(|| wire::invalid("it answered what nobody asked"))?;
+            let result = result.and_then(|answer| match answer {
+                Answer::Data(data) if data.len() as u64 == sent.answer_bytes => Ok(data),
+                _ => Err(ArrayError::Broken("the array's answer does not fit the request".into())),
+            });
+            (self.complete)(sent.op, result);
+            self.wake.notify_one();
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Clients for the array, and a throttled test array.
+//!
+//! A host does its I/O through an [`ArrayClient`], under the contract of
+//! [`ArrayOp`](tandem_protocol::ArrayOp). The operator's commands use an [`ArrayAdmin`].
+//! [`serve`] runs the test array.
+
+mod admin;
+mod client;
+mod liveness;
+mod server;
+mod uri;
+pub mod wire;
+
+use std::net::IpAddr;
+
+pub use admin::{AdminError, ArrayAdmin};
+pub use client::ArrayClient;
+pub use server::{Server, ServerConfig, ServerError, serve};
+pub use uri::{BadUri, VolumeUri};
+pub use wire::{ArrayStats, BudgetStats, VolumeInfo};
+
+/// How to reach arrays.
+#[derive(Clone, Debug, Default)]
+pub struct ClientOptions {
+    /// A host's or an admin's certificate for the test array, or `None` to go without TLS.
+    pub credentials: Option<tandem_tls::Credentials>,
+    /// The address that connections to the test array come from.
+    pub source: Option<IpAddr>,
+}

@@ -1,0 +1,50 @@
+//! Telling an array that is gone from one that is slow.
+//!
+//! A slow or paused array's kernel still acknowledges packets, so only silence at that level
+//! counts. `TCP_USER_TIMEOUT` will not do: it also fires when the peer merely stops reading.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+
+/// How often to call [`check`].
+pub(crate) const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// How long a TCP handshake may take: two SYNs, after which the kernel's backoff grows long.
+pub(crate) const CONNECT_WITHIN: Duration = Duration::from_millis(2500);
+
+const SILENCE_MS: u32 = 4000;
+
+/// Has the kernel notice a dead peer while the connection is idle.
+pub(crate) fn keep_alive(socket: BorrowedFd<'_>) -> io::Result<()> {
+    let second = Duration::from_secs(1);
+    let keepalive = TcpKeepalive::new().with_time(second).with_interval(second).with_retries(4);
+    let socket = SockRef::from(&socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&keepalive)
+}
+
+/// Fails if what was sent goes unanswered. Keepalive is off then, and the kernel would back off
+/// for up to two minutes, long after a partition has healed.
+pub(crate) fn check(socket: BorrowedFd<'_>) -> io::Result<()> {
+    let info = tcp_info(socket)?;
+    if info.tcpi_last_ack_recv > SILENCE_MS && info.tcpi_retransmits.max(info.tcpi_probes) >= 2 {
+        return Err(io::Error::new(io::ErrorKind::TimedOut, "its machine has gone silent"));
+    }
+    Ok(())
+}
+
+#[allow(unsafe_code)]
+fn tcp_info(socket: BorrowedFd<'_>) -> io::Result<libc::tcp_info> {
+    let mut len = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct is all integers, and the kernel writes at most `len` bytes of it.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let into = (&raw mut info).cast();
+        match libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, into, &mut len) {
+            0 => Ok(info),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The test array's protocol.
+//!
+//! Inside TLS, each side sends [`HELLO`] and then frames: a big-endian `u32` length, and that many
+//! bytes of postcard. The client sends [`Request`]s, and gets [`Response`]s in any order.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tandem_log::{Epoch, SECTOR_BYTES};
+use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+
+/// Names the protocol and its version.
+pub const HELLO: [u8; 8] = *b"TNDMARR1";
+
+const MAX_FRAME_BYTES: u64 = MAX_ARRAY_BYTES + 1024;
+const MAX_ZERO_BYTES: u64 = 1 << 30;
+const BUFFER_BYTES: usize = 64 << 10;
+
+/// A call, numbered by the client.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Request {
+    pub id: u64,
+    pub call: Call,
+}
+
+/// What a client can ask for.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Call {
+    Io { volume: String, token: Token, op: ArrayOp },
+    Create { volume: String, size_bytes: u64 },
+    Inspect { volume: String },
+    Stats,
+}
+
+/// The end of the [`Request`] with the same `id`.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Response {
+    pub id: u64,
+    pub result: Result<Answer, ArrayError>,
+}
+
+/// What a call that succeeds returns.
+#[derive(Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Answer {
+    Data(Bytes),
+    Volume(VolumeInfo),
+    Stats(ArrayStats),
+}
+
+/// What there is to know about a volume before a disk is put on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeInfo {
+    /// Its size.
+    pub size_bytes: u64,
+    /// The epoch of its fence, or zero. A fence never moves back, so **a new disk's entry must
+    /// start at this epoch**.
+    pub fence_epoch: Epoch,
+}
+
+/// What the test array has done since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArrayStats {
+    /// How long it has run.
+    pub uptime: Duration,
+    /// The write budget.
+    pub writes: BudgetStats,
+    /// The read budget.
+    pub reads: BudgetStats,
+}
+
+/// The use of one budget.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BudgetStats {
+    /// Requests served.
+    pub requests: u64,
+    /// What they were charged: one for each started 64 KiB.
+    pub ops: u64,
+    /// The time that those operations are worth. Over `uptime`, it is the utilisation.
+    pub busy: Duration,
+    /// Requests waiting for the budget now.
+    pub queued: u64,
+}
+
+/// A class of requests, most urgent first.
+///
+/// Each has its own window on a connection. A client that keeps within them is always read from,
+/// so a backlog of writes never holds up a fence or a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Control,
+    Read,
+    Durable,
+    Background,
+}
+
+impl Lane {
+    pub(crate) const COUNT: usize = 4;
+    pub(crate) const WINDOW_BYTES: u32 = 64 << 20;
+}
+
+impl Call {
+    pub(crate) fn lane(&self) -> Lane {
+        let Self::Io { op, .. } = self else { return Lane::Control };
+        match op {
+            ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => Lane::Control,
+            ArrayOp::Read { .. } => Lane::Read,
+            ArrayOp::Write { durable: true, .. } | ArrayOp::Zero { durable: true, .. } => {
+                Lane::Durable
+            }
+            ArrayOp::Write { .. } | ArrayOp::Zero { .. } => Lane::Background,
+        }
+    }
+
+    /// How much of its lane's window it takes. The floor bounds the number of small requests.
+    pub(crate) fn window_bytes(&self) -> u32 {
+        let bytes = match self {
+            Self::Io { op: ArrayOp::Read { len, .. }, .. } => *len,
+            Self::Io { op: ArrayOp::Write { data, .. }, .. } => data.len() as u64,
+            _ => 0,
+        };
+        bytes.clamp(8 << 10, MAX_FRAME_BYTES) as u32
+    }
+}
+
+/// Checks that `op` is within the contract's limits, and within a volume of `size_bytes`.
+pub(crate) fn check_range(op: &ArrayOp, size_bytes: u64) -> Result<(), ArrayError> {
+    let (offset, len, most) = match *op {
+        ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => return Ok(()),
+        ArrayOp::Read { offset, len } => (offset, len, MAX_ARRAY_BYTES),
+        ArrayOp::Write { offset, ref data, .. } => (offset, data.len() as u64, MAX_ARRAY_BYTES),
+        ArrayOp::Zero { offset, len, .. } => (offset, len, MAX_ZERO_BYTES),
+    };
+    let fault = if offset % SECTOR_BYTES != 0 || len % SECTOR_BYTES != 0 {
+        "are not whole sectors"
+    } else if len > most {
+        "are too many for one request"
+    } else if offset.checked_add(len).is_none_or(|end| end > size_bytes) {
+        "go past the end of the volume"
+    } else {
+        return Ok(());
+    };
+    Err(ArrayError::Broken(format!("{len} bytes at {offset} {fault}")))
+}
+
+/// Decodes the body of one frame.
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
+    match postcard::take_from_bytes(frame) {
+        Ok((message, [])) => Ok(message),
+        _ => Err(invalid("a frame does not decode")),
+    }
+}
+
+pub(crate) fn invalid(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+/// A connection, with or without TLS.
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub(crate) struct FrameReader(BufReader<tokio::io::ReadHalf<Box<dyn Stream>>>);
+pub(crate) struct FrameWriter(BufWriter<tokio::io::WriteHalf<Box<dyn Stream>>>);
+
+/// Exchanges [`HELLO`]. The client speaks first, so a stranger hears nothing.
+pub(crate) async fn greet(
+    mut stream: Box<dyn Stream>,
+    as_client: bool,
+) -> io::Result<(FrameReader, FrameWriter)> {
+    for speak in [as_client, !as_client] {
+        if speak {
+            stream.write_all(&HELLO).await?;
+            stream.flush().await?;
+        } else if stream.read_u64().await?.to_be_bytes() != HELLO {
+            return Err(invalid("the other end has another version or another TLS setting"));
+        }
+    }
+    let (reader, writer) = tokio::io::split(stream);
+    Ok((
+        FrameReader(BufReader::with_capacity(BUFFER_BYTES, reader)),
+        FrameWriter(BufWriter::with_capacity(BUFFER_BYTES, writer)),
+    ))
+}
+
+impl FrameReader {
+    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        let len = self.0.read_u32().await?;
+        if u64::from(len) > MAX_FRAME_BYTES {
+            return Err(invalid("a frame is too large"));
+        }
+        let mut frame = vec![0; len as usize];
+        self.0.read_exact(&mut frame).await?;
+        decode(&frame)
+    }
+}
+
+impl FrameWriter {
+    /// Buffers a frame until the next flush.
+    pub(crate) async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+        let frame = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        self.0.write_u32(frame.len() as u32).await?;
+        self.0.write_all(&frame).await
+    }
+
+    pub(crate) async fn flush(&mut self) -> io::Result<()> {
+        self.0.flush().await
+    }
+}
