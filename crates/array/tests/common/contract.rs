@@ -1,0 +1,154 @@
+//! What [`ArrayOp`] promises, for any kind of array. Each check starts on an unfenced volume.
+
+use tandem_protocol::{ArrayError, ArrayOp};
+
+use super::{Host, is_broken, token, write};
+
+const MIB: u64 = 1 << 20;
+
+pub fn reads_return_what_was_written_or_zeroed(host: impl Fn() -> Host) {
+    let (mut host, token) = (host(), token(1, 0));
+    host.fence(token);
+    let mut data = vec![0; MIB as usize];
+    fastrand::fill(&mut data);
+    let request = ArrayOp::Write { offset: 512, data: data.clone().into(), durable: true };
+    host.run(token, request).unwrap();
+    host.run(token, write(20 * MIB - 512, 1, 1024)).unwrap();
+    host.run(token, ArrayOp::Zero { offset: 1024, len: 512, durable: true }).unwrap();
+    host.run(token, ArrayOp::Zero { offset: MIB, len: 19 * MIB, durable: false }).unwrap();
+    host.run(token, ArrayOp::Flush).unwrap();
+
+    data[512..1024].fill(0);
+    data[MIB as usize - 512..].fill(0);
+    assert!(host.read(token, 512, MIB) == data);
+    assert!(host.read(token, 20 * MIB - 512, 1024) == [[0; 512], [1; 512]].concat());
+}
+
+pub fn invalid_requests_fail_and_harm_nothing(host: impl Fn() -> Host) {
+    let (mut host, token) = (host(), token(1, 0));
+    host.fence(token);
+    for request in [
+        write(1, 1, 512),
+        write(0, 1, 100),
+        write(0, 1, MIB as usize + 512),
+        write(1 << 50, 1, 512),
+        ArrayOp::Read { offset: u64::MAX - 511, len: 1024 },
+        ArrayOp::Zero { offset: 0, len: u64::MAX - 511, durable: false },
+    ] {
+        assert!(is_broken(&host.run(token, request)));
+    }
+    assert!(host.read(token, 0, 512) == [0; 512][..]);
+}
+
+pub fn nothing_works_before_a_fence(host: impl Fn() -> Host) {
+    let mut host = host();
+    assert!(is_broken(&host.run(token(1, 0), write(0, 1, 512))));
+    host.fence(token(1, 0));
+    assert!(is_broken(&host.run(token(2, 0), ArrayOp::Probe)));
+    assert!(host.read(token(1, 0), 0, 512) == [0; 512][..]);
+}
+
+pub fn a_fenced_host_can_do_nothing(host: impl Fn() -> Host) {
+    let (mut old, mut new) = (host(), host());
+    old.fence(token(1, 7));
+    old.run(token(1, 7), ArrayOp::Probe).unwrap();
+    new.fence(token(2, 0));
+    for request in [
+        write(0, 1, 512),
+        ArrayOp::Probe,
+        ArrayOp::Read { offset: 0, len: 512 },
+        ArrayOp::Zero { offset: 0, len: 512, durable: false },
+        ArrayOp::Flush,
+        ArrayOp::Fence,
+    ] {
+        assert_eq!(old.run(token(1, 7), request), Err(ArrayError::Fenced));
+    }
+    assert_eq!(old.run(token(1, 8), ArrayOp::Fence), Err(ArrayError::Fenced));
+    assert!(new.read(token(2, 0), 0, 512) == [0; 512][..]);
+}
+
+pub fn a_host_can_fence_its_own_old_connection(host: impl Fn() -> Host) {
+    let mut host = host();
+    host.fence(token(1, 0));
+    host.fence(token(1, 1));
+    assert!(host.run(token(1, 0), write(0, 1, 512)).is_err());
+    assert!(host.read(token(1, 1), 0, 512) == [0; 512][..]);
+}
+
+pub fn a_token_cannot_move_to_another_connection(host: impl Fn() -> Host) {
+    let (mut first, mut second) = (host(), host());
+    first.fence(token(1, 0));
+    assert!(is_broken(&second.run(token(1, 0), ArrayOp::Fence)));
+    assert!(is_broken(&second.run(token(1, 0), ArrayOp::Flush)));
+}
+
+pub fn the_fence_outlives_its_owner(host: impl Fn() -> Host) {
+    let mut owner = host();
+    owner.fence(token(5, 0));
+    owner.release(token(5, 0));
+    drop(owner);
+    assert_eq!(host().run(token(4, 9), ArrayOp::Fence), Err(ArrayError::Fenced));
+    host().fence(token(5, 1));
+}
+
+pub fn nothing_in_flight_lands_after_a_fence(host: impl Fn() -> Host) {
+    let (mut old, mut new) = (host(), host());
+    for epoch in (1..20).step_by(2) {
+        let (stale, fresh) = (token(epoch, 0), token(epoch + 1, 0));
+        old.fence(stale);
+        let ops: Vec<_> =
+            (0..256).map(|n| old.submit(stale, write(n % 16 * 4096, 1, 4096))).collect();
+        new.fence(fresh);
+        new.run(fresh, write(0, 2, 16 * 4096)).unwrap();
+        ops.into_iter().for_each(|op| drop(old.wait(op)));
+        assert!(new.read(fresh, 0, 16 * 4096).iter().all(|&byte| byte == 2));
+        old.release(stale);
+        new.release(fresh);
+    }
+}
+
+pub fn of_racing_takers_the_highest_wins(host: impl Fn() -> Host) {
+    let mut hosts = [host(), host(), host(), host()];
+    for round in 0..10 {
+        let mut tokens = [1, 2, 3, 4].map(|n| token(4 * round + n, 0));
+        fastrand::shuffle(&mut tokens);
+        let fences: Vec<_> = hosts
+            .iter_mut()
+            .zip(tokens)
+            .map(|(host, it)| host.submit(it, ArrayOp::Fence))
+            .collect();
+        let outcomes: Vec<_> =
+            hosts.iter_mut().zip(fences).map(|(host, op)| host.wait(op)).collect();
+        for ((host, token), fenced) in hosts.iter_mut().zip(tokens).zip(outcomes) {
+            let is_highest = token.epoch.0 == 4 * round + 4;
+            assert!(fenced.is_ok() || !is_highest, "{fenced:?}");
+            assert_eq!(host.run(token, write(0, 1, 512)).is_ok(), is_highest);
+            host.release(token);
+        }
+    }
+}
+
+/// Makes a test of each check. `$start` gives an array that has a method `host`.
+#[macro_export]
+macro_rules! contract_tests {
+    ($start:expr) => {
+        contract_tests!($start =>
+            reads_return_what_was_written_or_zeroed
+            invalid_requests_fail_and_harm_nothing
+            nothing_works_before_a_fence
+            a_fenced_host_can_do_nothing
+            a_host_can_fence_its_own_old_connection
+            a_token_cannot_move_to_another_connection
+            the_fence_outlives_its_owner
+            nothing_in_flight_lands_after_a_fence
+            of_racing_takers_the_highest_wins
+        );
+    };
+    ($start:expr => $($check:ident)*) => {$(
+        #[test]
+        fn $check() {
+            let array = $start;
+            $crate::common::contract::$check(|| array.host());
+        }
+    )*};
+}

@@ -1,0 +1,165 @@
+//! A host as the tests need it, and what every kind of array must promise.
+#![allow(dead_code, clippy::unwrap_used)]
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, Server, ServerConfig, VolumeUri};
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
+use tandem_tls::{Authority, Credentials, Role};
+use tempfile::TempDir;
+
+pub type Outcome = Result<Bytes, ArrayError>;
+
+pub const VOLUME_BYTES: u64 = 2 << 30;
+
+pub fn token(epoch: u64, connection: u64) -> Token {
+    Token { epoch: Epoch(epoch), connection }
+}
+
+pub fn write(offset: u64, fill: u8, len: usize) -> ArrayOp {
+    ArrayOp::Write { offset, data: vec![fill; len].into(), durable: false }
+}
+
+pub fn is_broken(outcome: &Outcome) -> bool {
+    matches!(outcome, Err(ArrayError::Broken(_)))
+}
+
+pub fn block_on<T>(future: impl Future<Output = T> + Send) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+/// A client that uses one volume.
+pub struct Host {
+    client: ArrayClient,
+    volume: Arc<Volume>,
+    completions: mpsc::Receiver<(OpId, Outcome)>,
+    done: HashMap<OpId, Outcome>,
+    submitted: u64,
+}
+
+impl Host {
+    pub fn new(uri: &str, options: ClientOptions) -> Self {
+        let (sender, completions) = mpsc::channel();
+        let client = ArrayClient::start(options, move |op, result| drop(sender.send((op, result))));
+        let volume = Arc::new(Volume { uri: uri.to_owned(), journal_bytes: 0 });
+        Self { client: client.unwrap(), volume, completions, done: HashMap::new(), submitted: 0 }
+    }
+
+    pub fn submit(&mut self, token: Token, request: ArrayOp) -> OpId {
+        self.submitted += 1;
+        self.client.submit(OpId(self.submitted), self.volume.clone(), token, request);
+        OpId(self.submitted)
+    }
+
+    pub fn release(&self, token: Token) {
+        self.client.release(self.volume.clone(), token);
+    }
+
+    pub fn wait(&mut self, op: OpId) -> Outcome {
+        while !self.done.contains_key(&op) {
+            let (op, outcome) = self.completions.recv_timeout(Duration::from_secs(300)).unwrap();
+            assert!(self.done.insert(op, outcome).is_none(), "{op:?} completed twice");
+        }
+        self.done.remove(&op).unwrap()
+    }
+
+    /// How many operations have completed that nobody has waited for.
+    pub fn completed(&mut self) -> usize {
+        self.done.extend(self.completions.try_iter());
+        self.done.len()
+    }
+
+    pub fn run(&mut self, token: Token, request: ArrayOp) -> Outcome {
+        let op = self.submit(token, request);
+        self.wait(op)
+    }
+
+    pub fn fence(&mut self, token: Token) {
+        self.run(token, ArrayOp::Fence).unwrap();
+    }
+
+    pub fn read(&mut self, token: Token, offset: u64, len: u64) -> Bytes {
+        self.run(token, ArrayOp::Read { offset, len }).unwrap()
+    }
+}
+
+/// A test array with TLS, and one volume called `v`.
+pub struct TestArray {
+    pub dir: TempDir,
+    config: ServerConfig,
+    server: Option<Server>,
+}
+
+impl TestArray {
+    pub fn start(iops: u64, latency: Duration) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut config = ServerConfig {
+            listen: "127.0.0.1:0".parse().unwrap(),
+            dir: dir.path().join("array"),
+            iops,
+            latency,
+            credentials: Some(credentials(&dir, Role::Array)),
+        };
+        // An address of its own, so that no other test takes its port during a restart.
+        config.listen.set_ip([127, 77, fastrand::u8(..), fastrand::u8(1..255)].into());
+        let server = Server::start(config.clone()).unwrap();
+        config.listen = server.address();
+        let array = Self { dir, config, server: Some(server) };
+        block_on(array.admin().create(&array.uri("v"), VOLUME_BYTES)).unwrap();
+        array
+    }
+
+    pub fn fast() -> Self {
+        Self::start(150_000, Duration::from_micros(100))
+    }
+
+    pub fn config(&self) -> ServerConfig {
+        self.config.clone()
+    }
+
+    pub fn stop(&mut self) {
+        self.server = None;
+    }
+
+    pub fn restart(&mut self) {
+        self.stop();
+        self.server = Some(Server::start(self.config()).unwrap());
+    }
+
+    pub fn address(&self) -> String {
+        self.config.listen.to_string()
+    }
+
+    pub fn uri(&self, name: &str) -> VolumeUri {
+        VolumeUri::test(&self.address(), name).unwrap()
+    }
+
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.config.dir.join(name)
+    }
+
+    pub fn options(&self, role: Role) -> ClientOptions {
+        ClientOptions { credentials: Some(credentials(&self.dir, role)), source: None }
+    }
+
+    pub fn admin(&self) -> ArrayAdmin {
+        ArrayAdmin::new(self.options(Role::Admin))
+    }
+
+    pub fn host(&self) -> Host {
+        Host::new(&self.uri("v").to_stored(), self.options(Role::Host("h1".parse().unwrap())))
+    }
+}
+
+fn credentials(dir: &TempDir, role: Role) -> Credentials {
+    let certs = dir.path().join("certs");
+    Authority::open(&certs).unwrap().issue(role, &[]).unwrap();
+    Credentials::load(&certs, role).unwrap()
+}
+
+pub mod contract;
