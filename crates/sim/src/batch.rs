@@ -1,0 +1,64 @@
+//! Many seeds, in parallel.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::thread;
+
+use serde::Serialize;
+use tracing::subscriber::NoSubscriber;
+
+use crate::{Totals, Verdict, Violation, play};
+
+/// What came of some seeds.
+#[derive(Debug, Default, Serialize)]
+pub struct Batch {
+    /// The seeds that failed, in order.
+    pub failures: Vec<Failure>,
+    /// What all of them did.
+    pub totals: Totals,
+}
+
+/// A seed that broke a promise.
+#[derive(Debug, Serialize)]
+pub struct Failure {
+    /// The seed.
+    pub seed: u64,
+    /// What it broke.
+    #[serde(flatten)]
+    pub violation: Violation,
+}
+
+impl Batch {
+    /// Plays seeds on `jobs` threads, and calls `progress` after each.
+    pub fn play(
+        seeds: Range<u64>,
+        jobs: NonZeroUsize,
+        mut progress: impl FnMut(u64, &Verdict),
+    ) -> Self {
+        let (next, mut batch) = (&AtomicU64::new(seeds.start), Self::default());
+        let (finished, results) = mpsc::sync_channel(jobs.get());
+        thread::scope(|scope| {
+            for finished in vec![finished; jobs.get()] {
+                scope.spawn(move || {
+                    let _quiet = tracing::subscriber::set_default(NoSubscriber::new());
+                    std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed))
+                        .take_while(|seed| *seed < seeds.end)
+                        .all(|seed| finished.send((seed, play(seed))).is_ok())
+                });
+            }
+            for (seed, (totals, verdict)) in results {
+                progress(seed, &verdict);
+                batch.add(seed, totals, verdict);
+            }
+        });
+        batch.failures.sort_by_key(|failure| failure.seed);
+        batch
+    }
+
+    pub(crate) fn add(&mut self, seed: u64, totals: Totals, verdict: Verdict) {
+        self.totals.add(totals);
+        self.failures.extend(verdict.err().map(|violation| Failure { seed, violation }));
+    }
+}

@@ -1,0 +1,168 @@
+//! What a world is made of: its hosts, its disks and the speed of everything.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::Duration;
+
+use tandem_log::{DiskId, Geometry, HostId};
+use tandem_protocol::{DiskSpec, Policy, Tuning, Volume};
+
+use crate::dice::{ms, us};
+
+/// A host, by its place in the layout. The first is called `h1`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node(pub usize);
+
+impl Node {
+    /// The name that the protocol knows it by.
+    pub fn id(self) -> HostId {
+        format!("{self:?}").parse().expect("a letter and digits make a host name")
+    }
+
+    /// The node with this name.
+    pub fn of(host: HostId) -> Self {
+        let number: usize = host.as_str()[1..].parse().expect("hosts know only simulated names");
+        Self(number - 1)
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "h{}", self.0 + 1)
+    }
+}
+
+/// One host's hardware and settings.
+#[derive(Clone, Debug)]
+pub struct HostLayout {
+    /// Its fault domain.
+    pub domain: u16,
+    /// Its flash.
+    pub geometry: Geometry,
+    /// Its settings.
+    pub tuning: Tuning,
+    /// The nanoseconds that its clock counts in a true microsecond.
+    pub clock_rate: u64,
+}
+
+/// One disk.
+#[derive(Clone, Debug)]
+pub struct DiskLayout {
+    /// What the operator chose.
+    pub spec: DiskSpec,
+    /// Whether its volume starts with data in every sector, rather than zeros.
+    pub prefilled: bool,
+}
+
+impl DiskLayout {
+    /// A write-back disk with two copies and a small journal. `number` starts at 1.
+    pub fn new(number: u64, size_bytes: u64) -> Self {
+        let name = format!("d{number}");
+        let spec = DiskSpec {
+            id: DiskId(number),
+            volume: Volume { uri: name.clone(), journal_bytes: 1 << 20 },
+            name,
+            size_bytes,
+            copies: 2,
+            policy: Policy::WriteBack,
+            write_limit: None,
+            weight: 1,
+        };
+        Self { spec, prefilled: false }
+    }
+}
+
+/// How fast things are when nothing is wrong.
+#[derive(Clone, Debug)]
+pub struct Speeds {
+    /// A message, one way.
+    pub network: Duration,
+    /// What one host can send.
+    pub link_bytes_per_second: u64,
+    /// A flash read or write.
+    pub flash: Duration,
+    /// A request to the array, there and back.
+    pub array: Duration,
+    /// The array's budget for writes, and again for reads. It charges for each started 64 KiB.
+    pub array_ops_per_second: u64,
+    /// A request to the registry, there and back.
+    pub registry: Duration,
+}
+
+impl Default for Speeds {
+    fn default() -> Self {
+        Self {
+            network: us(15),
+            link_bytes_per_second: 25_000_000_000 / 8,
+            flash: us(20),
+            array: ms(4),
+            array_ops_per_second: 150_000,
+            registry: ms(2),
+        }
+    }
+}
+
+/// Small mishaps that go on all the time. Each happens once in so many chances, or never if zero.
+#[derive(Clone, Debug, Default)]
+pub struct Weather {
+    /// A message is lost.
+    pub lost_message: u32,
+    /// A message arrives twice.
+    pub repeated_message: u32,
+    /// A message is up to seconds late.
+    pub late_message: u32,
+    /// A message passes those sent before it.
+    pub reordered_message: u32,
+    /// A message that cannot be delivered brings its sender no hint.
+    pub missing_hint: u32,
+    /// A flash operation is up to a second late.
+    pub late_flash: u32,
+    /// An array request, or its reply, is up to seconds late.
+    pub late_array: u32,
+    /// An array request breaks its connection.
+    pub broken_array: u32,
+    /// A registry request, reply or watch event is up to seconds late.
+    pub late_registry: u32,
+    /// A registry request gets no answer, whether or not it takes effect.
+    pub unknown_outcome: u32,
+    /// A host takes its next event before it does its other work.
+    pub deferred_work: u32,
+}
+
+/// Everything that a world starts from.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// The hosts.
+    pub hosts: Vec<HostLayout>,
+    /// The disks, none of them attached yet.
+    pub disks: Vec<DiskLayout>,
+    /// How fast things are.
+    pub speeds: Speeds,
+}
+
+impl Layout {
+    /// Like hosts, each in a fault domain of its own, and one disk of 1 MiB.
+    pub fn plain(hosts: u16) -> Self {
+        let host = |domain| HostLayout {
+            domain,
+            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 128 },
+            tuning: Tuning::default(),
+            clock_rate: 1000,
+        };
+        Self {
+            hosts: (0..hosts).map(host).collect(),
+            disks: vec![DiskLayout::new(1, 1 << 20)],
+            speeds: Speeds::default(),
+        }
+    }
+
+    /// Every host.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.hosts.len()).map(Node)
+    }
+
+    /// How many fault domains these hosts are in.
+    pub fn domains(&self, nodes: impl IntoIterator<Item = Node>) -> usize {
+        nodes.into_iter().map(|node| self.hosts[node.0].domain).collect::<BTreeSet<_>>().len()
+    }
+}

@@ -1,0 +1,258 @@
+//! The five promises, each judged from what really happened rather than from what hosts say.
+
+mod drain;
+mod fallback;
+mod history;
+mod ownership;
+mod protection;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use bytes::Bytes;
+use history::History;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Generation, GuestError, GuestId, Time};
+
+use crate::stamp::{Content, ORIGIN, SECTOR};
+use crate::world::{Medium, Process};
+use crate::{Ask, Connection, Layout};
+
+/// What a run can be found to have broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Promise {
+    /// 1. A write is acknowledged only when protected, and one failure loses nothing.
+    Protection,
+    /// 2. Every read returns the latest acknowledged write.
+    LatestRead,
+    /// 3. One host accepts writes, and the array never gets old over new.
+    OneOwner,
+    /// 4. Without peers, writes go through to the array.
+    Fallback,
+    /// 5. Once failures stop, every request is answered and all data reaches the array.
+    Drain,
+    /// A host panicked, or asked its driver for something that the boundary forbids.
+    Boundary,
+}
+
+impl Promise {
+    pub(crate) fn broken(self, detail: String) -> Violation {
+        Violation { promise: self, detail }
+    }
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, thiserror::Error)]
+#[error("{promise:?}: {detail}")]
+pub struct Violation {
+    /// Which one.
+    pub promise: Promise,
+    /// What was seen.
+    pub detail: String,
+}
+
+/// The result of anything that lets time pass.
+pub type Verdict<T = ()> = Result<T, Violation>;
+
+macro_rules! ensure {
+    ($kept:expr, $promise:expr, $($detail:tt)+) => {
+        let kept: bool = $kept;
+        if !kept {
+            return Err($promise.broken(format!($($detail)+)));
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Orders what guests and operators see, even within one instant of virtual time.
+pub(crate) type Tick = u64;
+
+pub(crate) struct Request {
+    pub connection: Connection,
+    pub ask: Ask,
+    pub answer: Option<(Result<(), GuestError>, Duration)>,
+    asked: Time,
+    began: Tick,
+    /// When it was acknowledged.
+    succeeded: Option<Tick>,
+    /// Whether another attachment was already being served when it began.
+    stale: bool,
+}
+
+pub(crate) struct Promises {
+    pub protection: protection::Protection,
+    pub ownership: ownership::Ownership,
+    /// Whether more has been destroyed than the promises cover, so that hosts may admit to a loss.
+    pub loss_possible: bool,
+    histories: BTreeMap<DiskId, History>,
+    /// Request `n` is at `n - 1`.
+    requests: Vec<Request>,
+    /// The requests that a running host has yet to answer.
+    unanswered: BTreeSet<GuestId>,
+    ticks: Tick,
+}
+
+impl Promises {
+    pub fn new(layout: &Layout) -> Self {
+        let histories = layout.disks.iter().map(|disk| {
+            let initial = if disk.prefilled { Content::Written(ORIGIN) } else { Content::Zeros };
+            (disk.spec.id, History::new(disk.spec.size_bytes / SECTOR_BYTES, initial))
+        });
+        Self {
+            protection: protection::Protection::new(layout),
+            ownership: ownership::Ownership::default(),
+            loss_possible: false,
+            histories: histories.collect(),
+            requests: Vec::new(),
+            unanswered: BTreeSet::new(),
+            ticks: 1,
+        }
+    }
+
+    pub fn tick(&mut self) -> Tick {
+        self.ticks += 1;
+        self.ticks
+    }
+
+    pub fn history(&mut self, disk: DiskId) -> &mut History {
+        self.histories.get_mut(&disk).expect("every disk has a history")
+    }
+
+    pub fn request(&self, id: GuestId) -> &Request {
+        &self.requests[id.0 as usize - 1]
+    }
+
+    pub fn unanswered(&self) -> impl Iterator<Item = (GuestId, &Request)> {
+        self.unanswered.iter().map(|id| (*id, self.request(*id)))
+    }
+
+    pub fn asked(&mut self, connection: Connection, ask: Ask, now: Time) -> GuestId {
+        let (id, began, disk) =
+            (GuestId(self.requests.len() as u64 + 1), self.tick(), connection.disk);
+        let stale = self.ownership.is_superseded(connection);
+        match &ask {
+            Ask::Read(_) => self.history(disk).begin_look(began),
+            // A stale write stays out of the history, so a read that shows it is wrong.
+            Ask::Write(sectors) | Ask::Zero(sectors) if !stale => {
+                let content =
+                    if matches!(ask, Ask::Zero(_)) { Content::Zeros } else { Content::Written(id) };
+                self.history(disk).begin_write(id, sectors.clone(), content, began);
+                self.protection.watch(disk, id, sectors.clone(), content);
+            }
+            _ => {}
+        }
+        let request =
+            Request { connection, ask, answer: None, asked: now, began, succeeded: None, stale };
+        self.requests.push(request);
+        self.unanswered.insert(id);
+        id
+    }
+
+    pub fn answered(
+        &mut self,
+        id: GuestId,
+        result: &Result<Bytes, GuestError>,
+        now: Time,
+    ) -> Verdict {
+        ensure!(self.unanswered.contains(&id), Promise::Boundary, "#{} was answered twice", id.0);
+        let ended = self.tick();
+        let request = &mut self.requests[id.0 as usize - 1];
+        request.answer =
+            Some((result.as_ref().map(|_| ()).map_err(|error| *error), now - request.asked));
+        request.succeeded = result.is_ok().then_some(ended);
+        self.ownership.check_answer(id, request, result.as_ref().err())?;
+        let (Connection { disk, generation, .. }, began) = (request.connection, request.began);
+        match (request.ask.clone(), result) {
+            (_, Err(GuestError::Damaged)) => {
+                self.admits_loss(format_args!("#{} found every copy damaged", id.0))?
+            }
+            (Ask::Read(sectors), Ok(data)) => {
+                let whole = data.len() as u64 == (sectors.end - sectors.start) * SECTOR_BYTES;
+                ensure!(whole, Promise::LatestRead, "#{} read {} bytes", id.0, data.len());
+                for (sector, bytes) in sectors.zip(data.chunks(SECTOR)) {
+                    let content = Content::of(disk, sector, bytes);
+                    self.history(disk).read(sector, content, began, ended).map_err(|why| {
+                        Promise::LatestRead.broken(format!(
+                            "#{} read {content} in sector {sector} of d{}, {why}",
+                            id.0, disk.0
+                        ))
+                    })?;
+                }
+            }
+            (Ask::Write(sectors) | Ask::Zero(sectors), Ok(_)) => {
+                self.protection.check_acknowledged(disk, id)?;
+                self.history(disk).acknowledge(id, sectors, ended).map_err(|why| {
+                    Promise::OneOwner.broken(format!("#{} was acknowledged, {why}", id.0))
+                })?;
+                self.serves(disk, generation);
+            }
+            _ => {}
+        }
+        self.close(id);
+        Ok(())
+    }
+
+    /// No more will be heard of a request. If it is a write, it has taken effect by now or never will.
+    fn close(&mut self, id: GuestId) {
+        self.unanswered.remove(&id);
+        let now = self.tick();
+        let request = self.request(id);
+        let (disk, began) = (request.connection.disk, request.began);
+        match request.ask.clone() {
+            Ask::Read(_) => self.history(disk).end_look(began),
+            Ask::Write(sectors) | Ask::Zero(sectors) => {
+                self.history(disk).close_write(id, sectors, now);
+                self.protection.forget(disk, id);
+            }
+            Ask::Flush | Ask::Arrive => {}
+        }
+    }
+
+    pub fn process_ended(&mut self, process: Process) {
+        let orphans =
+            self.unanswered().filter(|(_, request)| request.connection.process == process);
+        for id in orphans.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.close(id);
+        }
+    }
+
+    /// An attachment is being served, so the writes of earlier ones have taken effect or never will.
+    pub fn serves(&mut self, disk: DiskId, generation: Generation) {
+        if !self.ownership.begins_to_serve(disk, generation) {
+            return;
+        }
+        let now = self.tick();
+        let history = self.histories.get_mut(&disk).expect("every disk has a history");
+        for &id in &self.unanswered {
+            let Request { connection, ask, .. } = &self.requests[id.0 as usize - 1];
+            if let Ask::Write(sectors) | Ask::Zero(sectors) = ask
+                && connection.disk == disk
+                && connection.generation < generation
+            {
+                history.bound_write(id, sectors.clone(), now);
+            }
+        }
+    }
+
+    /// A host says that acknowledged data is gone.
+    pub fn admits_loss(&self, how: fmt::Arguments) -> Verdict {
+        ensure!(self.loss_possible, Promise::Protection, "{how}");
+        Ok(())
+    }
+
+    /// Checks that a volume is what a read of the whole disk could have returned since `began`.
+    pub fn check_image(&mut self, disk: DiskId, image: &Medium, began: Tick) -> Verdict {
+        let history = self.history(disk);
+        (0..history.sectors()).try_for_each(|sector| {
+            let content = Content::of(disk, sector, image.sector(sector));
+            history.allows(sector, content, began).map_err(|why| {
+                Promise::Drain.broken(format!(
+                    "the array has {content} in sector {sector} of d{}, {why}",
+                    disk.0
+                ))
+            })
+        })
+    }
+}

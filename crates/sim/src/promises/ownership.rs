@@ -1,0 +1,117 @@
+//! Promise 3: at most one host accepts writes. A stale owner never acknowledges, and never
+//! destages old over new.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tandem_log::DiskId;
+use tandem_protocol::{Entry, Generation, GuestError, GuestId};
+
+use super::{Promise, Promises, Request, Verdict, ensure};
+use crate::stamp::{Content, ORIGIN};
+use crate::{Ask, Connection};
+
+#[derive(Default)]
+pub(crate) struct Ownership {
+    disks: BTreeMap<DiskId, Rights>,
+}
+
+#[derive(Default)]
+struct Rights {
+    /// The attachment and the migration intent, as the registry has them now.
+    live: [Option<Generation>; 2],
+    /// Every generation that has been the attachment.
+    attached: BTreeSet<Generation>,
+    /// The newest that a guest or the operator has seen being served.
+    served: Generation,
+}
+
+impl Ownership {
+    pub fn entry_changed(&mut self, entry: &Entry) {
+        let rights = self.disks.entry(entry.spec.id).or_default();
+        rights.live = [entry.attachment, entry.migration].map(|right| Some(right?.generation));
+        rights.attached.extend(rights.live[0]);
+    }
+
+    /// Returns whether this is news.
+    pub(super) fn begins_to_serve(&mut self, disk: DiskId, generation: Generation) -> bool {
+        let rights = self.disks.entry(disk).or_default();
+        let news = generation > rights.served && rights.attached.contains(&generation);
+        if news {
+            rights.served = generation;
+        }
+        news
+    }
+
+    pub(super) fn is_superseded(&self, connection: Connection) -> bool {
+        self.disks.get(&connection.disk).is_some_and(|rights| connection.generation < rights.served)
+    }
+
+    /// A stale connection gets only errors, and a live one gets none.
+    pub(super) fn check_answer(
+        &mut self,
+        id: GuestId,
+        request: &Request,
+        error: Option<&GuestError>,
+    ) -> Verdict {
+        let Connection { disk, generation, process } = request.connection;
+        let rights = self.disks.entry(disk).or_default();
+        let right = match (error, &request.ask) {
+            (Some(GuestError::Invalid), _) => false,
+            (Some(GuestError::Moved), _) => !rights.live.contains(&Some(generation)),
+            (Some(GuestError::Damaged), _) | (None, Ask::Flush | Ask::Arrive) => true,
+            (None, Ask::Read(_)) => !request.stale,
+            (None, Ask::Write(_) | Ask::Zero(_)) => {
+                !request.stale && rights.attached.contains(&generation)
+            }
+        };
+        ensure!(
+            right,
+            Promise::OneOwner,
+            "{process:?} answered #{} ({:?}) of {generation:?} with {:?}, while the registry has {:?}",
+            id.0,
+            request.ask,
+            error.map_or(Ok(()), Err),
+            rights.live
+        );
+        Ok(())
+    }
+}
+
+impl Promises {
+    /// Checks one sector that is written in place on the array.
+    pub fn array_overwrites(&self, disk: DiskId, sector: u64, old: &[u8], new: &[u8]) -> Verdict {
+        let (old, new) = (Content::of(disk, sector, old), Content::of(disk, sector, new));
+        let right = match (old, new) {
+            (_, Content::Foreign) => false,
+            (_, Content::Written(write)) if write != ORIGIN && self.request(write).stale => false,
+            (Content::Written(old), new) if old != ORIGIN => {
+                self.may_follow(self.request(old), new, sector)
+            }
+            _ => true,
+        };
+        ensure!(
+            right,
+            Promise::OneOwner,
+            "the array got {new} over {old} in sector {sector} of d{}",
+            disk.0
+        );
+        Ok(())
+    }
+
+    fn may_follow(&self, old: &Request, new: Content, sector: u64) -> bool {
+        let disk = old.connection.disk;
+        // A write that was never acknowledged may be undone.
+        if old.succeeded.is_none_or(|at| at < self.histories[&disk].forgiven) {
+            return true;
+        }
+        let not_before = |new: &Request| new.succeeded.is_none_or(|at| at > old.began);
+        match new {
+            Content::Written(new) => new != ORIGIN && not_before(self.request(new)),
+            _ => self.requests.iter().rev().any(|new| {
+                matches!(&new.ask, Ask::Zero(sectors) if sectors.contains(&sector))
+                    && new.connection.disk == disk
+                    && not_before(new)
+            }),
+        }
+    }
+}

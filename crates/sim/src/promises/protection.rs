@@ -1,0 +1,120 @@
+//! Promise 1: a write is acknowledged only when it is on flash in `copies` fault domains, or
+//! durable on the array.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+use tandem_log::DiskId;
+use tandem_log::record::{Header, Kind};
+use tandem_protocol::{GuestId, Policy};
+
+use super::{Promise, Verdict, ensure};
+use crate::stamp::{Content, SECTOR, Stamp, ZEROS};
+use crate::{Layout, Node};
+
+/// Follows each unanswered write's sectors to wherever they become durable.
+pub(crate) struct Protection {
+    domains: Vec<u16>,
+    terms: BTreeMap<DiskId, (usize, Policy)>,
+    watched: BTreeMap<(DiskId, GuestId), Write>,
+}
+
+struct Write {
+    first: u64,
+    content: Content,
+    sectors: Vec<Copies>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Copies {
+    domains: ArrayVec<u16, 3>,
+    in_place: bool,
+    in_journal: bool,
+}
+
+impl Write {
+    fn mark(&mut self, sectors: Range<u64>, mark: impl Fn(&mut Copies)) {
+        let index =
+            |sector: u64| (sector.saturating_sub(self.first) as usize).min(self.sectors.len());
+        let indexes = index(sectors.start)..index(sectors.end);
+        self.sectors[indexes].iter_mut().for_each(mark);
+    }
+}
+
+impl Protection {
+    pub fn new(layout: &Layout) -> Self {
+        let specs = layout.disks.iter().map(|disk| &disk.spec);
+        Self {
+            domains: layout.hosts.iter().map(|host| host.domain).collect(),
+            terms: specs.map(|spec| (spec.id, (spec.copies, spec.policy))).collect(),
+            watched: BTreeMap::new(),
+        }
+    }
+
+    pub fn watch(&mut self, disk: DiskId, id: GuestId, sectors: Range<u64>, content: Content) {
+        let copies = vec![Copies::default(); (sectors.end - sectors.start) as usize];
+        self.watched.insert((disk, id), Write { first: sectors.start, content, sectors: copies });
+    }
+
+    pub fn forget(&mut self, disk: DiskId, id: GuestId) {
+        self.watched.remove(&(disk, id));
+    }
+
+    pub fn reached_flash(&mut self, node: Node, data: &[u8]) {
+        let domain = self.domains[node.0];
+        for bytes in data.chunks(SECTOR) {
+            self.reached_log(bytes, |copies| {
+                if !copies.domains.contains(&domain) && !copies.domains.is_full() {
+                    copies.domains.push(domain);
+                }
+            });
+        }
+    }
+
+    /// One sector is durable: at the place in the disk that is given, or else in the journal.
+    pub fn reached_array(&mut self, disk: DiskId, place: Option<u64>, bytes: &[u8]) {
+        match place {
+            None => self.reached_log(bytes, |copies| copies.in_journal = true),
+            Some(sector) if bytes == ZEROS => {
+                self.mark_zeros(disk, sector..sector + 1, |copies| copies.in_place = true)
+            }
+            Some(_) => self.reached_log(bytes, |copies| copies.in_place = true),
+        }
+    }
+
+    fn reached_log(&mut self, bytes: &[u8], mark: impl Fn(&mut Copies)) {
+        if let Some(Stamp { disk, write, sector }) = Stamp::read(bytes) {
+            if let Some(write) = self.watched.get_mut(&(disk, write)) {
+                write.mark(sector..sector + 1, mark);
+            }
+        } else if let Ok(Header { disk, outline, .. }) = Header::peek(bytes)
+            && outline.kind == Kind::Zero
+        {
+            self.mark_zeros(disk, outline.range.start.0..outline.range.end.0, mark);
+        }
+    }
+
+    /// Zeros do not say who wrote them, so they count for every request that wants them.
+    fn mark_zeros(&mut self, disk: DiskId, sectors: Range<u64>, mark: impl Fn(&mut Copies)) {
+        for (_, write) in self.watched.range_mut((disk, GuestId(0))..=(disk, GuestId(u64::MAX))) {
+            if write.content == Content::Zeros {
+                write.mark(sectors.clone(), &mark);
+            }
+        }
+    }
+
+    pub fn check_acknowledged(&self, disk: DiskId, id: GuestId) -> Verdict {
+        let (write, (needed, policy)) = (&self.watched[&(disk, id)], self.terms[&disk]);
+        for (sector, copies) in (write.first..).zip(&write.sectors) {
+            let logged = copies.in_journal || copies.domains.len() >= needed;
+            ensure!(
+                copies.in_place || (logged && policy == Policy::WriteBack),
+                Promise::Protection,
+                "#{} was acknowledged with sector {sector} in only {copies:?}",
+                id.0
+            );
+        }
+        Ok(())
+    }
+}

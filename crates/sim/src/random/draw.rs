@@ -1,0 +1,87 @@
+//! A small cluster and its weather, drawn from a seed.
+
+use fastrand::Rng;
+use tandem_log::{Geometry, SECTOR_BYTES};
+use tandem_protocol::{Fallback, Policy, Tuning};
+
+use crate::dice::{Dice, ms, secs, us};
+use crate::{DiskLayout, HostLayout, Layout, Speeds, Weather};
+
+pub fn layout(rng: &mut Rng) -> Layout {
+    let hosts = rng.pick(&[2, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7]);
+    let domains = if rng.one_in(4) { rng.u16(2..=hosts) } else { hosts };
+    let sector_bytes = rng.pick(&[512, 512, 4096]);
+    let tight = rng.one_in(4);
+    let shared = tuning(rng);
+    let mixed = rng.one_in(8);
+    let host = |number| HostLayout {
+        domain: number % domains,
+        geometry: Geometry {
+            sector_bytes,
+            segment_bytes: rng.pick(&[64 << 10, 128 << 10]),
+            segments: if tight { rng.u32(24..48) } else { rng.u32(48..160) },
+        },
+        tuning: if mixed { tuning(rng) } else { shared.clone() },
+        // The slowest and the fastest are a tenth apart.
+        clock_rate: rng.pick(&[953, 1000, 1000, 1048]),
+    };
+    let hosts = (0..hosts).map(host).collect();
+    let disks =
+        (1..=rng.pick(&[1, 1, 1, 2, 2, 3])).map(|number| disk(number, domains, rng)).collect();
+    let speeds = Speeds {
+        network: rng.span(us(10)..us(400)),
+        flash: rng.span(us(10)..us(400)),
+        array: rng.span(us(300)..ms(12)),
+        array_ops_per_second: rng.pick(&[200, 2000, 150_000]),
+        registry: rng.span(us(300)..ms(30)),
+        ..Speeds::default()
+    };
+    Layout { hosts, disks, speeds }
+}
+
+fn tuning(rng: &mut Rng) -> Tuning {
+    Tuning {
+        standbys: rng.pick(&[0, 1, 1, 1, 2]),
+        partners: rng.pick(&[4, 12]),
+        rotate_bytes: rng.pick(&[128 << 10, 1 << 20, 2 << 30]),
+        hold: rng.pick(&[ms(5), ms(200), secs(1), secs(5), secs(20)]),
+        repair_bytes_per_second: rng.pick(&[1 << 20, 500_000_000]),
+        scrub_bytes_per_second: rng.pick(&[64 << 10, 256 << 10, 1 << 20]),
+        large_write_window_bytes: rng.pick(&[32 << 10, 64 << 10, 1 << 20]),
+        index_budget_bytes: rng.pick(&[1 << 20, 12 << 30]),
+        fallback: rng.pick(&[Fallback::Notes, Fallback::Data]),
+    }
+}
+
+fn disk(number: u64, domains: u16, rng: &mut Rng) -> DiskLayout {
+    let mut disk = DiskLayout::new(number, rng.scaled(64..8192) * SECTOR_BYTES);
+    let spec = &mut disk.spec;
+    spec.copies = rng.pick(&[2, 2, 3]);
+    spec.policy = if rng.one_in(6) { Policy::WriteThrough } else { Policy::WriteBack };
+    // With neither enough peers nor a journal, a disk is allowed to wait for ever.
+    let journal = spec.copies > domains.into() || !rng.one_in(5);
+    spec.volume.journal_bytes = if journal { rng.pick(&[16, 16, 17, 24, 64]) << 16 } else { 0 };
+    spec.write_limit = rng.one_in(12).then(|| rng.u32(200..5000));
+    spec.weight = rng.pick(&[1, 1, 4]);
+    disk.prefilled = rng.bool();
+    disk
+}
+
+/// Each mishap is absent from half of the runs, which lets the others reach further.
+pub fn weather(rng: &mut Rng) -> Weather {
+    let mut odds =
+        |commonest, rarest| if rng.bool() { rng.scaled(commonest..rarest) as u32 } else { 0 };
+    Weather {
+        lost_message: odds(10, 2000),
+        repeated_message: odds(5, 500),
+        late_message: odds(10, 2000),
+        reordered_message: odds(1, 8),
+        missing_hint: odds(1, 2),
+        late_flash: odds(10, 2000),
+        late_array: odds(8, 500),
+        broken_array: odds(16, 1000),
+        late_registry: odds(3, 100),
+        unknown_outcome: odds(4, 100),
+        deferred_work: odds(1, 16),
+    }
+}

@@ -1,0 +1,79 @@
+//! Keeps the faults that destroy data within what the promises cover: no disk has more than
+//! `copies - 1` harmed hosts at a time.
+
+use tandem_log::{DiskId, Seq};
+use tandem_protocol::Time;
+
+use crate::dice::secs;
+use crate::{Fault, Node, Verdict, World};
+
+#[derive(Default)]
+pub struct Harms(Vec<Harm>);
+
+/// What one fault may have done to one disk.
+struct Harm {
+    disk: DiskId,
+    node: Node,
+    fault: Fault,
+    /// When the fault was first seen to be over, and the newest record at that time.
+    ended: Option<(Time, Option<Seq>)>,
+}
+
+impl Harms {
+    /// Whether a destructive fault on `node` may be injected now. If so, it is counted.
+    pub fn admit(&mut self, world: &mut World, node: Node, fault: Fault) -> Verdict<bool> {
+        for mut harm in std::mem::take(&mut self.0) {
+            if !harm.has_healed(world)? {
+                self.0.push(harm);
+            }
+        }
+        let covered = world.disks().into_iter().all(|disk| {
+            let harmed = self.0.iter().filter(|harm| harm.disk == disk).map(|harm| harm.node);
+            world.layout.domains(harmed.chain([node])) < world.entry(disk).spec.copies
+        });
+        if covered {
+            self.0.extend(world.disks().into_iter().map(|disk| Harm {
+                disk,
+                node,
+                fault,
+                ended: None,
+            }));
+        }
+        Ok(covered)
+    }
+}
+
+impl Harm {
+    fn has_healed(&mut self, world: &mut World) -> Verdict<bool> {
+        if matches!(self.fault, Fault::FlashFails(_)) && world.suffers(self.fault) {
+            self.ended = None;
+            return Ok(false);
+        }
+        let census = world.census(self.disk);
+        let (since, newest) =
+            *self.ended.get_or_insert((world.now(), census.keys().last().copied()));
+        let entry = world.entry(self.disk);
+        let running = world.daemon(self.node).map(|daemon| daemon.identity);
+        let listed_as_it_was = entry
+            .write_set
+            .iter()
+            .any(|member| member.host == self.node.id() && Some(*member) != running);
+        let made_good = match self.fault {
+            // A member that has failed to produce a record counts as lost while that is needed.
+            Fault::Rot(_) | Fault::FlashFails(_) => {
+                newest.is_none_or(|newest| entry.watermark > newest)
+            }
+            _ => census.iter().all(|(seq, holders)| {
+                Some(*seq) > newest
+                    || world.layout.domains(holders.iter().copied()) >= entry.spec.copies
+            }),
+        };
+        if world.now() - since < secs(1) || listed_as_it_was || !made_good {
+            return Ok(false);
+        }
+        // Bytes can linger in a segment that has been freed, so the owner must agree.
+        let figures = world.disk_report(self.disk)?.and_then(|report| report.figures);
+        Ok(figures
+            .is_some_and(|figures| figures.underprotected_bytes == 0 && figures.write_set_sound))
+    }
+}

@@ -1,0 +1,150 @@
+//! One seed's run: a cluster, a storm of faults, and a calm in which everything must drain.
+
+mod draw;
+mod harm;
+mod nemesis;
+mod traffic;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use fastrand::Rng;
+use nemesis::Nemesis;
+use tandem_log::DiskId;
+use tandem_protocol::{Command, DiskState, Refusal};
+use tracing::info;
+use traffic::Traffic;
+
+use crate::dice::{Dice, ms, secs};
+use crate::promises::ensure;
+use crate::{Fault, Node, Promise, Totals, Verdict, World};
+
+/// Far more than any sound run takes.
+const STEP_LIMIT: u64 = 20_000_000;
+
+/// Plays one seed.
+pub fn play(seed: u64) -> (Totals, Verdict) {
+    let mut rng = Rng::with_seed(seed);
+    let mut world = World::new(draw::layout(&mut rng), rng.u64(..));
+    world.set_step_limit(STEP_LIMIT);
+    let run = catch_unwind(AssertUnwindSafe(|| {
+        storm(&mut world, &mut rng)?;
+        calm(&mut world, &mut rng)
+    }));
+    let verdict = run.unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Err(Promise::Boundary.broken(format!("panic: {text}")))
+    });
+    (world.totals(), verdict)
+}
+
+fn storm(world: &mut World, rng: &mut Rng) -> Verdict {
+    let (weather, traffic) = (draw::weather(rng), Traffic::draw(rng));
+    world.layout.hosts.iter().for_each(|host| info!("{host:?}"));
+    world.layout.disks.iter().for_each(|disk| info!("{disk:?}"));
+    info!("{:?} {weather:?} {traffic:?}", world.layout.speeds);
+    world.set_weather(weather);
+    world.set_workload(Some(Box::new(traffic)));
+    for disk in world.disks() {
+        let node = rng.pick(&survivors(world));
+        world.command(node, Command::Attach { disk, force: false, accept_loss: false });
+    }
+    let mut nemesis = Nemesis::draw(rng.fork());
+    for _ in 0..rng.u32(4..40) {
+        nemesis.strike(world)?;
+    }
+    world.run_for(rng.span(ms(1)..secs(4)))?;
+    if rng.one_in(16) {
+        disaster(world, rng)?;
+    }
+    Ok(())
+}
+
+/// Wipes more than the promises cover. Data may be lost, but never in silence.
+fn disaster(world: &mut World, rng: &mut Rng) -> Verdict {
+    info!("DISASTER");
+    world.promises.loss_possible = true;
+    let entry = world.entry(rng.pick(&world.disks()));
+    let victims: Vec<_> = entry
+        .write_set
+        .iter()
+        .take(entry.spec.copies)
+        .map(|member| Node::of(member.host))
+        .collect();
+    for node in victims {
+        world.inject_for(Fault::Wiped(node), rng.span(ms(1)..secs(8)));
+    }
+    world.run_for(rng.span(ms(100)..secs(10)))
+}
+
+fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
+    info!("CALM");
+    let single_failure = world.totals().faults.values().sum::<u64>() == 1;
+    world.heal();
+    world.layout.nodes().for_each(|node| world.set_evacuating(node, false));
+    world.run_for(rng.span(ms(1)..secs(2)))?;
+    world.set_workload(None);
+    // One host's failure never needs an operator. More may, and the disk must then say so.
+    for _ in 0..3 {
+        if single_failure || world.wait_for_rest(secs(30))?.is_none() {
+            break;
+        }
+        for disk in world.disks() {
+            match world.state(disk)? {
+                Some(DiskState::Waiting) => retire_the_destroyed(world),
+                Some(DiskState::Lost) => accept_loss(world, disk)?,
+                _ => {}
+            }
+        }
+    }
+    world.check_drain()?;
+    info!("AT REST");
+    for disk in world.disks() {
+        let survivors = survivors(world);
+        let attached = world.entry(disk).attachment.map(|right| Node::of(right.host));
+        let node = attached
+            .filter(|node| survivors.contains(node))
+            .unwrap_or_else(|| rng.pick(&survivors));
+        if attached != Some(node) {
+            world.require(node, Command::AbortMigration(disk))?;
+            world.attach(node, disk)?;
+        }
+        world.read_back(node, disk)?;
+        if rng.one_in(4) {
+            world.check_fallback(disk)?;
+        }
+        world.write(node, disk, 0..8)?;
+        world.require(node, Command::Drain(disk))?;
+    }
+    Ok(())
+}
+
+/// A disk that says it is lost must open when the operator accepts that, and not before.
+fn accept_loss(world: &mut World, disk: DiskId) -> Verdict {
+    let node = Node::of(world.entry(disk).taker.expect("a taker has reported on the disk"));
+    let attach = |accept_loss| Command::Attach { disk, force: true, accept_loss };
+    let result = world.order(node, attach(false))?;
+    let refused = matches!(result, Err(Refusal::DataLost(_)));
+    ensure!(refused, Promise::Protection, "d{} is lost, yet attaching it gave {result:?}", disk.0);
+    world.forgive(disk);
+    world.require(node, attach(true))
+}
+
+fn survivors(world: &World) -> Vec<Node> {
+    world.layout.nodes().filter(|node| !world.suffers(Fault::Destroyed(*node))).collect()
+}
+
+/// Whether every disk can still be drained if this host never returns.
+fn can_do_without(world: &World, node: Node) -> bool {
+    let domains = world.layout.domains(survivors(world).into_iter().filter(|other| *other != node));
+    let mut specs = world.layout.disks.iter().map(|disk| &disk.spec);
+    specs.all(|spec| domains >= if spec.volume.journal_bytes > 0 { 1 } else { spec.copies })
+}
+
+fn retire_the_destroyed(world: &mut World) {
+    for node in world.layout.nodes() {
+        if world.suffers(Fault::Destroyed(node)) {
+            world.retire(node);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Strikes a world with faults and operator commands.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use tandem_log::DiskId;
+use tandem_protocol::{Action, ArrayOp, Command, CommandId, FlashOp, RegistryOp};
+
+use super::harm::Harms;
+use crate::dice::{Dice, ms, secs, us};
+use crate::{Fault, Node, Trap, Verdict, World};
+
+/// Something that the nemesis can do.
+#[derive(Clone, Copy, Debug)]
+enum Move {
+    /// A fault that costs only time.
+    Hinder(fn(Node) -> Fault),
+    /// The same, between two hosts.
+    Divide(fn(Node, Node) -> Fault),
+    /// The same, at the moment when a host does something.
+    Ambush(fn(Node) -> Fault),
+    /// A fault that destroys data.
+    Harm(fn(Node) -> Fault),
+    /// A host loses its peers and the registry, but not the array.
+    Strand,
+    /// Every host and the array lose power.
+    Blackout,
+    Force,
+    Migrate,
+    Drain,
+    Detach,
+    Evacuate,
+    Retire,
+}
+
+const MOVES: &[Move] = &[
+    Move::Hinder(Fault::Down),
+    Move::Hinder(Fault::Down),
+    Move::Hinder(Fault::ShutDown),
+    Move::Hinder(Fault::Paused),
+    Move::Hinder(Fault::Isolated),
+    Move::Hinder(Fault::FlashWritesFail),
+    Move::Hinder(Fault::FlashStalls),
+    Move::Hinder(Fault::ArrayCut),
+    Move::Hinder(Fault::ArrayStalls),
+    Move::Hinder(Fault::RegistryCut),
+    Move::Hinder(Fault::RegistryStalls),
+    Move::Hinder(Fault::WatchStalls),
+    Move::Hinder(|_| Fault::ArrayDown),
+    Move::Hinder(|_| Fault::ArrayPowerLoss),
+    Move::Hinder(|_| Fault::RegistryDown),
+    Move::Divide(Fault::Cut),
+    Move::Divide(Fault::Delayed),
+    Move::Ambush(Fault::Down),
+    Move::Ambush(Fault::Paused),
+    Move::Ambush(Fault::Isolated),
+    Move::Ambush(Fault::ArrayStalls),
+    Move::Ambush(Fault::RegistryStalls),
+    Move::Harm(Fault::Wiped),
+    Move::Harm(Fault::RolledBack),
+    Move::Harm(Fault::Destroyed),
+    Move::Harm(Fault::Rot),
+    Move::Harm(Fault::FlashFails),
+    Move::Strand,
+    Move::Blackout,
+    Move::Force,
+    Move::Force,
+    Move::Migrate,
+    Move::Migrate,
+    Move::Drain,
+    Move::Detach,
+    Move::Evacuate,
+    Move::Retire,
+];
+
+const BAITS: &[fn(&Action) -> bool] = &[
+    |action| matches!(action, Action::Registry { request: RegistryOp::Swap { .. }, .. }),
+    |action| matches!(action, Action::Array { request: ArrayOp::Fence, .. }),
+    |action| matches!(action, Action::Array { request: ArrayOp::Write { .. }, .. }),
+    |action| matches!(action, Action::Array { request: ArrayOp::Flush, .. }),
+    |action| matches!(action, Action::Flash { request: FlashOp::Write { .. }, .. }),
+    |action| matches!(action, Action::Answer { .. }),
+    |action| matches!(action, Action::Export(_) | Action::CommandDone { .. }),
+];
+
+pub struct Nemesis {
+    rng: Rng,
+    /// This run's share of all moves.
+    moves: Vec<Move>,
+    longest_gap: Duration,
+    longest_fault: Duration,
+    harms: Harms,
+    commands: Vec<CommandId>,
+}
+
+impl Nemesis {
+    pub fn draw(mut rng: Rng) -> Self {
+        let odds = rng.pick(&[1, 2, 4, 4, 8]);
+        let mut moves: Vec<_> = MOVES.iter().copied().filter(|_| rng.one_in(odds)).collect();
+        moves.push(rng.pick(MOVES));
+        let longest_gap = rng.pick(&[ms(500), secs(2), secs(6)]);
+        let longest_fault = rng.pick(&[ms(500), secs(4), secs(16)]);
+        Self {
+            rng,
+            moves,
+            longest_gap,
+            longest_fault,
+            harms: Harms::default(),
+            commands: Vec::new(),
+        }
+    }
+
+    /// Lets some time pass, and makes one move.
+    pub fn strike(&mut self, world: &mut World) -> Verdict {
+        let gaps = if self.rng.one_in(4) {
+            us(100)..ms(50)
+        } else {
+            self.longest_gap / 16..self.longest_gap
+        };
+        world.run_for(self.rng.span(gaps))?;
+        let disk = self.rng.pick(&world.disks());
+        self.tend(world, disk);
+        if self.rng.bool() {
+            world.stir(self.rng.scaled(1..16) as usize);
+            world.run_for(self.rng.span(us(1)..ms(5)))?;
+        }
+        let (node, other) = (self.victim(world, disk), self.anyone(world));
+        let lasts = self.rng.span(self.longest_fault / 128..self.longest_fault);
+        match self.rng.pick(&self.moves) {
+            Move::Hinder(fault) => world.inject_for(fault(node), lasts),
+            Move::Divide(fault) if self.rng.bool() => world.inject_for(fault(node, other), lasts),
+            Move::Divide(fault) => world.inject_for(fault(other, node), lasts),
+            Move::Ambush(fault) => {
+                world.set_trap(Trap {
+                    bait: self.rng.pick(BAITS),
+                    before: self.rng.bool(),
+                    fault,
+                    lasts,
+                });
+            }
+            Move::Harm(fault) => self.harm(world, node, fault(node), lasts)?,
+            Move::Strand => {
+                world.inject_for(Fault::Isolated(node), lasts);
+                world.inject_for(Fault::RegistryCut(node), lasts);
+            }
+            Move::Blackout => {
+                for fault in world.layout.nodes().map(Fault::Down).chain([Fault::ArrayPowerLoss]) {
+                    world.inject_for(fault, self.rng.span(us(100)..lasts));
+                }
+            }
+            Move::Force => {
+                self.give(world, other, Command::Attach { disk, force: true, accept_loss: false })
+            }
+            Move::Migrate => self.migrate(world, disk, other),
+            Move::Drain => self.give(world, node, Command::Drain(disk)),
+            Move::Detach => self.give(world, node, Command::Detach(disk)),
+            Move::Evacuate => world.set_evacuating(node, self.rng.bool()),
+            Move::Retire => super::retire_the_destroyed(world),
+        }
+        Ok(())
+    }
+
+    /// The small things that happen in every run.
+    fn tend(&mut self, world: &mut World, disk: DiskId) {
+        let node = self.anyone(world);
+        if world.entry(disk).attachment.is_none() || self.rng.one_in(16) {
+            self.give(world, node, Command::Attach { disk, force: false, accept_loss: false });
+        }
+        if self.rng.one_in(3) {
+            world.snapshot(self.victim(world, disk));
+        }
+        if self.rng.one_in(8) {
+            world.boot_vm(self.victim(world, disk), disk);
+        }
+        if let Some(&command) = self.commands.last().filter(|_| self.rng.one_in(6)) {
+            world.abandon(command);
+        }
+    }
+
+    fn harm(&mut self, world: &mut World, node: Node, fault: Fault, lasts: Duration) -> Verdict {
+        let bearable = !matches!(fault, Fault::Destroyed(_)) || super::can_do_without(world, node);
+        if bearable && self.harms.admit(world, node, fault)? {
+            world.inject_for(fault, lasts);
+        }
+        Ok(())
+    }
+
+    fn migrate(&mut self, world: &mut World, disk: DiskId, other: Node) {
+        let destination = world.entry(disk).migration.map(|intent| Node::of(intent.host));
+        let (node, command) = match (destination, self.rng.u32(..8)) {
+            (None, _) | (_, 0) => (other, Command::PrepareMigration(disk)),
+            (Some(_), 1) => (other, Command::AbortMigration(disk)),
+            (Some(node), 2) => (node, Command::AbortMigration(disk)),
+            (Some(node), _) => (node, Command::FinishMigration(disk)),
+        };
+        self.give(world, node, command);
+    }
+
+    fn give(&mut self, world: &mut World, node: Node, command: Command) {
+        self.commands.extend(world.command(node, command));
+    }
+
+    fn anyone(&mut self, world: &World) -> Node {
+        Node(self.rng.u32(..world.layout.hosts.len() as u32) as usize)
+    }
+
+    /// Most often a host that matters to the disk.
+    fn victim(&mut self, world: &World, disk: DiskId) -> Node {
+        let entry = world.entry(disk);
+        let rights = entry.attachment.iter().chain(&entry.migration).map(|right| right.host);
+        let members = entry.write_set.iter().map(|member| member.host);
+        let mut nodes: Vec<_> = rights.chain(entry.taker).chain(members).map(Node::of).collect();
+        nodes.push(self.anyone(world));
+        self.rng.pick(&nodes)
+    }
+}

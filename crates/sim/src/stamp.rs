@@ -1,0 +1,80 @@
+//! What guests write: every sector says which request wrote it, and where.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::GuestId;
+
+pub(crate) const SECTOR: usize = SECTOR_BYTES as usize;
+pub(crate) const ZEROS: [u8; SECTOR] = [0; SECTOR];
+/// The request that is taken to have written whatever a volume started with.
+pub(crate) const ORIGIN: GuestId = GuestId(0);
+
+const MAGIC: u32 = 0x5354_4d50;
+const STAMP_BYTES: usize = 16;
+
+/// Fills a sector, over and over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Stamp {
+    pub disk: DiskId,
+    pub write: GuestId,
+    pub sector: u64,
+}
+
+impl Stamp {
+    /// The data of a write.
+    pub fn fill(disk: DiskId, write: GuestId, sectors: Range<u64>) -> Bytes {
+        let mut data = Vec::with_capacity((sectors.end - sectors.start) as usize * SECTOR);
+        for sector in sectors {
+            let words = [MAGIC, disk.0 as u32, write.0 as u32, sector as u32];
+            let stamps = [words.map(u32::to_le_bytes); SECTOR / STAMP_BYTES];
+            data.extend_from_slice(stamps.as_flattened().as_flattened());
+        }
+        data.into()
+    }
+
+    /// The stamp that fills this sector, if one does.
+    pub fn read(sector: &[u8]) -> Option<Self> {
+        let word = |n: usize| u32::from_le_bytes(sector.as_chunks().0[n]);
+        (word(0) == MAGIC && sector[STAMP_BYTES..] == sector[..SECTOR - STAMP_BYTES]).then(|| {
+            Self {
+                disk: DiskId(word(1).into()),
+                write: GuestId(word(2).into()),
+                sector: word(3).into(),
+            }
+        })
+    }
+}
+
+/// What a sector of a disk holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Content {
+    Zeros,
+    Written(GuestId),
+    /// Damage, or data that belongs somewhere else.
+    Foreign,
+}
+
+impl Content {
+    pub fn of(disk: DiskId, sector: u64, bytes: &[u8]) -> Self {
+        match Stamp::read(bytes) {
+            Some(stamp) if (stamp.disk, stamp.sector) == (disk, sector) => {
+                Self::Written(stamp.write)
+            }
+            None if bytes == ZEROS => Self::Zeros,
+            _ => Self::Foreign,
+        }
+    }
+}
+
+impl fmt::Display for Content {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Zeros => f.write_str("zeros"),
+            Self::Written(write) => write!(f, "write #{}", write.0),
+            Self::Foreign => f.write_str("bytes never written there"),
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! How much a run, or many runs, did.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+use tandem_protocol::Time;
+
+/// Counts that add up over runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Totals {
+    /// Runs.
+    pub runs: u64,
+    /// Virtual time.
+    pub simulated_ms: u64,
+    /// Steps of the world.
+    pub steps: u64,
+    /// Guests' requests that were answered and checked.
+    pub requests: u64,
+    /// Drains and detaches after which the volume was checked.
+    pub barriers: u64,
+    /// Losses that a host reported and the operator accepted.
+    pub accepted_losses: u64,
+    /// Write operations that the array charged.
+    pub array_write_ops: u64,
+    /// Changes to entries.
+    pub registry_swaps: u64,
+    /// Faults injected, by kind.
+    pub faults: BTreeMap<String, u64>,
+    /// A digest of when each step was taken. Runs that differ at all soon differ in this.
+    pub fingerprint: u64,
+}
+
+impl Totals {
+    pub(crate) fn count_step(&mut self, now: Time) {
+        self.steps += 1;
+        self.fingerprint = (self.fingerprint.rotate_left(5) ^ now.0).wrapping_mul(0x100_0000_01b3);
+    }
+
+    /// Adds other runs. The order does not matter.
+    pub fn add(&mut self, other: Self) {
+        self.runs += other.runs;
+        self.simulated_ms += other.simulated_ms;
+        self.steps += other.steps;
+        self.requests += other.requests;
+        self.barriers += other.barriers;
+        self.accepted_losses += other.accepted_losses;
+        self.array_write_ops += other.array_write_ops;
+        self.registry_swaps += other.registry_swaps;
+        self.fingerprint ^= other.fingerprint;
+        for (kind, count) in other.faults {
+            *self.faults.entry(kind).or_default() += count;
+        }
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = [
+            ("runs", self.runs),
+            ("simulated seconds", self.simulated_ms / 1000),
+            ("steps", self.steps),
+            ("requests checked", self.requests),
+            ("barriers checked", self.barriers),
+            ("losses accepted", self.accepted_losses),
+            ("entry changes", self.registry_swaps),
+            ("faults injected", self.faults.values().sum()),
+        ];
+        rows.iter().try_for_each(|(name, count)| writeln!(f, "{name:<20}{count:>14}"))?;
+        self.faults.iter().try_for_each(|(kind, count)| writeln!(f, "  {kind:<18}{count:>14}"))
+    }
+}

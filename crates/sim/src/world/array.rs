@@ -1,0 +1,256 @@
+//! The array: a budget, connections that break, requests that land late, and the fence.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{ArrayError, ArrayOp, Event, MAX_ARRAY_BYTES, OpId, Time, Token};
+use tracing::trace;
+
+use super::agenda::{Agenda, Step};
+use super::volume::{Durability, Volume};
+use super::{Fault, Process};
+use crate::dice::{Dice, ms, secs, us};
+use crate::promises::{Promise, Promises, Verdict, ensure};
+use crate::{DiskLayout, Node};
+
+const CHARGE_BYTES: u64 = 64 << 10;
+
+pub(crate) struct Array {
+    pub volumes: BTreeMap<DiskId, Volume>,
+    /// The operations charged to the budget for writes.
+    pub write_ops: u64,
+    names: BTreeMap<String, DiskId>,
+    connections: BTreeMap<(DiskId, Token), Connection>,
+    in_flight: BTreeMap<u64, Request>,
+    submitted: u64,
+    reads_busy_until: Time,
+    writes_busy_until: Time,
+}
+
+struct Connection {
+    opener: Process,
+    broken: bool,
+}
+
+pub(crate) struct Request {
+    pub by: Process,
+    /// `None` once it has been reported broken.
+    pub op: Option<OpId>,
+    pub disk: DiskId,
+    pub token: Token,
+    pub what: ArrayOp,
+    pub sent: Time,
+}
+
+impl Request {
+    /// The offset and length in bytes, which are zero for requests without a range.
+    fn extent(&self) -> (u64, u64) {
+        match &self.what {
+            ArrayOp::Read { offset, len } | ArrayOp::Zero { offset, len, .. } => (*offset, *len),
+            ArrayOp::Write { offset, data, .. } => (*offset, data.len() as u64),
+            ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => (0, 0),
+        }
+    }
+
+    fn name(&self) -> &'static str {
+        match self.what {
+            ArrayOp::Fence => "fence",
+            ArrayOp::Probe => "probe",
+            ArrayOp::Read { .. } => "read",
+            ArrayOp::Write { .. } => "write",
+            ArrayOp::Zero { .. } => "zero",
+            ArrayOp::Flush => "flush",
+        }
+    }
+
+    fn report_broken(&mut self, agenda: &mut Agenda) {
+        if let Some(op) = self.op.take() {
+            let result = Err(ArrayError::Broken("the connection broke".into()));
+            let delay = agenda.rng.span(us(50)..ms(20));
+            agenda.after(delay, Step::Deliver(self.by, Event::ArrayDone { op, result }));
+        }
+    }
+}
+
+impl Array {
+    pub fn new(disks: &[DiskLayout]) -> Self {
+        Self {
+            volumes: disks.iter().map(|disk| (disk.spec.id, Volume::new(disk))).collect(),
+            write_ops: 0,
+            names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
+            connections: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            submitted: 0,
+            reads_busy_until: Time(0),
+            writes_busy_until: Time(0),
+        }
+    }
+
+    pub fn disk_at(&self, uri: &str) -> DiskId {
+        self.names[uri]
+    }
+
+    pub fn submit(&mut self, mut request: Request, agenda: &mut Agenda) -> Verdict {
+        let Request { by, disk, token, .. } = request;
+        let (offset, len) = request.extent();
+        let limit =
+            if matches!(request.what, ArrayOp::Zero { .. }) { 1 << 30 } else { MAX_ARRAY_BYTES };
+        let end = self.volumes[&disk].sectors * SECTOR_BYTES;
+        ensure!(
+            (offset | len) % SECTOR_BYTES == 0 && len <= limit && offset + len <= end,
+            Promise::Boundary,
+            "{by:?} used {len} bytes of the array at {offset}"
+        );
+        let fresh = Connection { opener: by, broken: !matches!(request.what, ArrayOp::Fence) };
+        let connection = self.connections.entry((disk, token)).or_insert(fresh);
+        let opener = connection.opener;
+        ensure!(opener == by, Promise::OneOwner, "{by:?} and {opener:?} both used {token:?}");
+        let unreachable = [Fault::ArrayCut(by.node), Fault::ArrayDown, Fault::ArrayPowerLoss];
+        connection.broken |= unreachable.into_iter().any(|fault| agenda.suffers(fault));
+        if connection.broken {
+            request.report_broken(agenda);
+            return Ok(());
+        }
+        let admitted = self.admit(&request, agenda);
+        let delay = agenda.latency(agenda.speeds.array / 2, agenda.weather.late_array, secs(3));
+        self.submitted += 1;
+        self.in_flight.insert(self.submitted, request);
+        agenda.at(admitted + delay, Step::Array(self.submitted));
+        if agenda.rng.one_in(agenda.weather.broken_array) {
+            self.disconnect(agenda, |key, _| key == (disk, token));
+        }
+        Ok(())
+    }
+
+    /// When the budget lets a request in.
+    fn admit(&mut self, request: &Request, agenda: &Agenda) -> Time {
+        let ops = match request.what {
+            ArrayOp::Read { .. } | ArrayOp::Write { .. } => {
+                request.extent().1.div_ceil(CHARGE_BYTES)
+            }
+            ArrayOp::Zero { .. } => 1,
+            ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => return agenda.now,
+        };
+        let busy_until = if matches!(request.what, ArrayOp::Read { .. }) {
+            &mut self.reads_busy_until
+        } else {
+            self.write_ops += ops;
+            &mut self.writes_busy_until
+        };
+        let cost = Duration::from_nanos(ops * 1_000_000_000 / agenda.speeds.array_ops_per_second);
+        *busy_until = agenda.now.max(*busy_until) + cost;
+        *busy_until
+    }
+
+    /// A request reaches the array, whether or not anybody still waits for it.
+    pub fn land(&mut self, key: u64, agenda: &mut Agenda, promises: &mut Promises) -> Verdict {
+        let Some(request) = self.in_flight.remove(&key) else { return Ok(()) };
+        let stall = Fault::ArrayStalls(request.by.node);
+        if agenda.suffers(stall) {
+            self.in_flight.insert(key, request);
+            agenda.park(stall, Step::Array(key));
+            return Ok(());
+        }
+        if request.op.is_none() && agenda.rng.bool() {
+            self.in_flight.insert(key, request);
+            let delay = agenda.rng.span(ms(1)..secs(4));
+            agenda.after(delay, Step::Array(key));
+            return Ok(());
+        }
+        let back = agenda.latency(agenda.speeds.array / 2, agenda.weather.late_array, secs(3));
+        let result = self.apply(&request, agenda.now + back, promises)?;
+        let Request { by, disk, token, .. } = request;
+        let (offset, len) = request.extent();
+        trace!(
+            "array: {} d{} {}+{} for {by:?} under {}.{}: {:?}",
+            request.name(),
+            disk.0,
+            offset / SECTOR_BYTES,
+            len / SECTOR_BYTES,
+            token.epoch,
+            token.connection,
+            result.as_ref().map(|_| ())
+        );
+        if let Some(op) = request.op {
+            agenda.after(back, Step::Deliver(by, Event::ArrayDone { op, result }));
+        }
+        Ok(())
+    }
+
+    fn apply(
+        &mut self,
+        request: &Request,
+        completes: Time,
+        promises: &mut Promises,
+    ) -> Verdict<Result<Bytes, ArrayError>> {
+        let volume = self.volumes.get_mut(&request.disk).expect("every disk has a volume");
+        if request.token < volume.fence {
+            return Ok(Err(ArrayError::Fenced));
+        }
+        let (offset, len) = request.extent();
+        let first = offset / SECTOR_BYTES;
+        let durability = |durable| match request.op {
+            _ if durable => Durability::Now,
+            Some(_) => Durability::AfterFlush(completes),
+            None => Durability::Never,
+        };
+        match &request.what {
+            ArrayOp::Fence => volume.fence = request.token,
+            _ if request.token != volume.fence => {
+                return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
+            }
+            ArrayOp::Probe => {}
+            ArrayOp::Read { .. } => return Ok(Ok(volume.visible.read(first, len / SECTOR_BYTES))),
+            ArrayOp::Write { data, durable, .. } => {
+                volume.write(first, data, durability(*durable), promises)?;
+            }
+            ArrayOp::Zero { durable, .. } => {
+                volume.write(
+                    first,
+                    &vec![0; len as usize].into(),
+                    durability(*durable),
+                    promises,
+                )?;
+            }
+            ArrayOp::Flush => volume.flush(request.sent, promises),
+        }
+        Ok(Ok(Bytes::new()))
+    }
+
+    /// Breaks connections. What they had in flight lands at any later time, whole or in part, or never.
+    fn disconnect(&mut self, agenda: &mut Agenda, chosen: impl Fn((DiskId, Token), Node) -> bool) {
+        for (key, connection) in &mut self.connections {
+            connection.broken |= chosen(*key, connection.opener.node);
+        }
+        self.in_flight.retain(|_, request| {
+            if request.op.is_none() || !chosen((request.disk, request.token), request.by.node) {
+                return true;
+            }
+            request.report_broken(agenda);
+            if let ArrayOp::Write { data, .. } = &mut request.what
+                && agenda.rng.one_in(4)
+            {
+                let sectors = agenda.rng.u64(..=data.len() as u64 / SECTOR_BYTES);
+                data.truncate((sectors * SECTOR_BYTES) as usize);
+            }
+            !agenda.rng.one_in(4)
+        });
+    }
+
+    pub fn release(&mut self, disk: DiskId, token: Token, agenda: &mut Agenda) {
+        self.disconnect(agenda, |key, _| key == (disk, token));
+    }
+
+    pub fn cut_off(&mut self, host: Node, agenda: &mut Agenda) {
+        self.disconnect(agenda, |_, node| node == host);
+    }
+
+    pub fn stop(&mut self, power_loss: bool, agenda: &mut Agenda) {
+        self.disconnect(agenda, |_, _| true);
+        if power_loss {
+            self.volumes.values_mut().for_each(|volume| volume.lose_power(&mut agenda.rng));
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! The simulated daemon: it feeds a host its events and carries out its actions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+
+use tandem_log::DiskId;
+use tandem_protocol::{Action, Event, Generation, Host, HostConfig, Identity, Incarnation, Time};
+use tracing::info;
+
+use super::agenda::Step;
+use super::array::Request;
+use super::flash::Flash;
+use super::network::Envelope;
+use super::registry::RegistryStep;
+use super::{Fault, World};
+use crate::dice::{Dice, us};
+use crate::promises::Verdict;
+use crate::{Node, trace};
+
+/// The calls to `work` that a host gets before others have their turn.
+const WORK_SLICE: usize = 32;
+
+/// One run of one host's daemon.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Process {
+    pub node: Node,
+    run: u32,
+}
+
+impl fmt::Debug for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}.{}", self.node, self.run)
+    }
+}
+
+pub(crate) struct Machine {
+    pub flash: Flash,
+    pub daemon: Option<Daemon>,
+    /// How often a daemon has started here.
+    pub runs: u32,
+}
+
+impl Machine {
+    pub fn runs(&self, process: Process) -> bool {
+        self.daemon.as_ref().is_some_and(|daemon| daemon.process == process)
+    }
+}
+
+pub(crate) struct Daemon {
+    pub process: Process,
+    pub identity: Identity,
+    pub exports: BTreeMap<DiskId, Generation>,
+    host: Host,
+    clock: Clock,
+    /// Events that came during a pause.
+    inbox: VecDeque<Event>,
+    /// An action that the host had decided on when a fault struck.
+    interrupted: Option<Action>,
+    /// The earliest wake on the agenda.
+    wake: Option<Time>,
+}
+
+/// A host's own clock, which starts anywhere and runs at its own rate.
+#[derive(Clone, Copy)]
+struct Clock {
+    offset: u64,
+    rate: u64,
+}
+
+impl Clock {
+    fn read(self, now: Time) -> Time {
+        Time(self.offset + now.0 * self.rate / 1000)
+    }
+
+    fn shows(self, reading: Time) -> Time {
+        Time(reading.0.saturating_sub(self.offset).saturating_mul(1000).div_ceil(self.rate))
+    }
+}
+
+impl World {
+    pub(super) fn start(&mut self, node: Node) {
+        let (machine, layout) = (&mut self.machines[node.0], &self.layout.hosts[node.0]);
+        machine.runs += 1;
+        let process = Process { node, run: machine.runs };
+        let (incarnation, flash) = (Incarnation(self.agenda.rng.u64(..)), machine.flash.id);
+        info!("{process:?} starts as {incarnation:x?} on flash {flash}");
+        let identity = Identity { host: node.id(), incarnation, flash };
+        let clock = Clock { offset: self.agenda.rng.scaled(1..1 << 56), rate: layout.clock_rate };
+        let config =
+            HostConfig { identity, geometry: layout.geometry, tuning: layout.tuning.clone() };
+        machine.daemon = Some(Daemon {
+            process,
+            identity,
+            exports: BTreeMap::new(),
+            host: Host::new(config, clock.read(self.agenda.now)),
+            clock,
+            inbox: VecDeque::new(),
+            interrupted: None,
+            wake: None,
+        });
+        self.agenda.after(us(1), Step::Wake(process));
+        self.agenda.after(us(1), Step::Registry(RegistryStep::Renew(process, flash)));
+    }
+
+    /// Ends a host's daemon, if one runs, as a power loss would.
+    pub(super) fn stop(&mut self, node: Node) {
+        let machine = &mut self.machines[node.0];
+        let Some(daemon) = machine.daemon.take() else { return };
+        machine.flash.lose_power(&mut self.agenda.rng);
+        self.array.cut_off(node, &mut self.agenda);
+        self.registry.forget(daemon.process);
+        self.promises.process_ended(daemon.process);
+        self.forget_commands(daemon.process);
+        self.agenda.end(Fault::Paused(node));
+    }
+
+    pub(crate) fn daemon(&self, node: Node) -> Option<&Daemon> {
+        self.machines[node.0].daemon.as_ref()
+    }
+
+    /// The daemon, if it is this process and is not paused.
+    fn awake(&mut self, process: Process) -> Option<&mut Daemon> {
+        let daemon = self.machines[process.node.0].daemon.as_mut()?;
+        (daemon.process == process && !self.agenda.suffers(Fault::Paused(process.node)))
+            .then_some(daemon)
+    }
+
+    pub(super) fn deliver(&mut self, to: Process, event: Event) -> Verdict {
+        let daemon = self.machines[to.node.0].daemon.as_mut();
+        let Some(daemon) = daemon.filter(|daemon| daemon.process == to) else { return Ok(()) };
+        daemon.inbox.push_back(event);
+        let work = !self.agenda.rng.one_in(self.agenda.weather.deferred_work);
+        self.turn(to, work)
+    }
+
+    pub(super) fn wake(&mut self, process: Process) -> Verdict {
+        if let Some(daemon) = &mut self.machines[process.node.0].daemon {
+            daemon.wake.take_if(|wake| *wake <= self.agenda.now);
+        }
+        self.turn(process, true)
+    }
+
+    /// One turn of the event loop: events, then some work, with the actions that each brings.
+    fn turn(&mut self, process: Process, work: bool) -> Verdict {
+        let now = self.agenda.now;
+        let (mut slices, mut more) = (if work { WORK_SLICE } else { 0 }, true);
+        while let Some(daemon) = self.awake(process) {
+            let reading = daemon.clock.read(now);
+            if let Some(action) = daemon.interrupted.take().or_else(|| daemon.host.next_action()) {
+                self.intercept(process, action)?;
+            } else if let Some(event) = daemon.inbox.pop_front() {
+                trace::inside(process.node, || daemon.host.handle(reading, event));
+            } else if more && slices > 0 {
+                more = trace::inside(process.node, || daemon.host.work(reading));
+                slices -= 1;
+            } else {
+                let deadline = daemon.host.deadline().map(|at| daemon.clock.shows(at));
+                let due = if more { Some(now) } else { deadline }.map(|due| due.max(now + us(5)));
+                if let Some(due) = due.filter(|due| daemon.wake.is_none_or(|wake| *due < wake)) {
+                    daemon.wake = Some(due);
+                    self.agenda.at(due, Step::Wake(process));
+                }
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets a trap strike just before an action is carried out, or just after.
+    fn intercept(&mut self, by: Process, action: Action) -> Verdict {
+        let Some(trap) = self.trap.take_if(|trap| (trap.bait)(&action)) else {
+            return self.carry_out(by, action);
+        };
+        match self.machines[by.node.0].daemon.as_mut() {
+            Some(daemon) if trap.before => daemon.interrupted = Some(action),
+            _ => self.carry_out(by, action)?,
+        }
+        self.inject_for((trap.fault)(by.node), trap.lasts);
+        Ok(())
+    }
+
+    fn carry_out(&mut self, by: Process, action: Action) -> Verdict {
+        let (machine, agenda) = (&mut self.machines[by.node.0], &mut self.agenda);
+        let daemon = machine.daemon.as_mut().expect("only a running host acts");
+        match action {
+            Action::Answer { id, result } => self.answered(id, result)?,
+            Action::Send { to, lane, message } => {
+                let to = Node::of(to);
+                let envelope = Envelope { sender: by, from: daemon.identity, to, lane, message };
+                self.network.send(envelope, self.machines[to.0].daemon.is_some(), agenda)?;
+            }
+            Action::Flash { op, request, .. } => machine.flash.submit(by, op, request, agenda)?,
+            Action::Array { op, volume, token, request: what } => {
+                let disk = self.array.disk_at(&volume.uri);
+                let request = Request { by, op: Some(op), disk, token, what, sent: agenda.now };
+                self.array.submit(request, agenda)?;
+            }
+            Action::ReleaseVolume { volume, token } => {
+                self.array.release(self.array.disk_at(&volume.uri), token, agenda);
+            }
+            Action::Registry { op, request } => self.registry.submit(by, op, request, agenda),
+            Action::Watch(disk) => self.registry.watch(by, disk, agenda),
+            Action::Unwatch(disk) => self.registry.unwatch(by, disk),
+            Action::Export(export) => {
+                info!("{by:?} exports {} as g{}", export.name, export.generation.0);
+                if daemon.exports.insert(export.disk, export.generation) != Some(export.generation)
+                {
+                    self.boot_vm(by.node, export.disk);
+                }
+            }
+            Action::Withdraw(disk) => {
+                info!("{by:?} withdraws d{}", disk.0);
+                daemon.exports.remove(&disk);
+                self.guests.disconnect(by, disk);
+            }
+            Action::CommandDone { id, result } => self.command_done(id, result)?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,187 @@
+//! Everything that can go wrong for a while.
+
+use std::time::Duration;
+
+use tandem_protocol::{Action, Command};
+use tracing::info;
+
+use super::World;
+use super::agenda::Step;
+use crate::Node;
+use crate::dice::Dice;
+
+/// A fault. It is in force from when it is injected until it is lifted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    /// The host loses power. It starts again when this is lifted.
+    Down(Node),
+    /// The host is asked to shut down, and is killed if it has not done so when this is lifted.
+    ShutDown(Node),
+    /// The host is down, and comes back with new flash.
+    Wiped(Node),
+    /// The host is down, and comes back with its flash as it was at [`World::snapshot`].
+    RolledBack(Node),
+    /// The host is down for good.
+    Destroyed(Node),
+    /// The host's daemon is frozen. Its clock runs on.
+    Paused(Node),
+    /// A few sectors of the host's flash are damaged, once.
+    Rot(Node),
+    /// The host's flash fails every write.
+    FlashWritesFail(Node),
+    /// The host's flash fails every read and write.
+    FlashFails(Node),
+    /// The host's flash holds its operations back.
+    FlashStalls(Node),
+    /// What the first host sends to the second is lost.
+    Cut(Node, Node),
+    /// What the first host sends to the second is held back.
+    Delayed(Node, Node),
+    /// Everything between this host and the others is lost.
+    Isolated(Node),
+    /// The host cannot reach the array.
+    ArrayCut(Node),
+    /// What the host sends to the array is held back, even if the host dies.
+    ArrayStalls(Node),
+    /// The array is restarting.
+    ArrayDown,
+    /// The array is restarting, and forgets writes that were not flushed.
+    ArrayPowerLoss,
+    /// The host cannot reach the registry.
+    RegistryCut(Node),
+    /// The host's requests to the registry time out, and take effect when this is lifted.
+    RegistryStalls(Node),
+    /// The host's watches are silent.
+    WatchStalls(Node),
+    /// Nobody can reach the registry.
+    RegistryDown,
+}
+
+impl Fault {
+    /// The host that this keeps from running.
+    fn stops(self) -> Option<Node> {
+        match self {
+            Self::Down(node)
+            | Self::Wiped(node)
+            | Self::RolledBack(node)
+            | Self::Destroyed(node) => Some(node),
+            _ => None,
+        }
+    }
+
+    fn name(self) -> String {
+        format!("{self:?}").split('(').take(1).collect()
+    }
+}
+
+/// A fault that waits for a host to do something. Chance alone seldom hits such moments.
+pub struct Trap {
+    /// What springs it.
+    pub bait: fn(&Action) -> bool,
+    /// Whether it strikes before that action is carried out, rather than after.
+    pub before: bool,
+    /// What befalls the host that acted.
+    pub fault: fn(Node) -> Fault,
+    /// For how long.
+    pub lasts: Duration,
+}
+
+impl World {
+    /// Puts a fault in force. Nothing here keeps it within what the promises cover.
+    pub fn inject(&mut self, fault: Fault) {
+        info!("FAULT {fault:?}");
+        *self.totals.faults.entry(fault.name()).or_default() += 1;
+        if let Some(node) = fault.stops() {
+            self.stop(node);
+        }
+        self.agenda.begin(fault);
+        let rng = &mut self.agenda.rng;
+        match fault {
+            Fault::ShutDown(node) => drop(self.command(node, Command::Shutdown)),
+            Fault::Wiped(node) => self.machines[node.0].flash.wipe(rng),
+            Fault::RolledBack(node) => self.machines[node.0].flash.roll_back(),
+            Fault::Rot(node) => self.rot_somewhere(node),
+            Fault::ArrayCut(node) => self.array.cut_off(node, &mut self.agenda),
+            Fault::ArrayDown => self.array.stop(false, &mut self.agenda),
+            Fault::ArrayPowerLoss => self.array.stop(true, &mut self.agenda),
+            _ => {}
+        }
+    }
+
+    /// Puts a fault in force for a time.
+    pub fn inject_for(&mut self, fault: Fault, lasts: Duration) {
+        self.inject(fault);
+        self.agenda.after(lasts, Step::Lift(fault));
+    }
+
+    /// Ends a fault, if it is in force and can end.
+    pub fn lift(&mut self, fault: Fault) {
+        if matches!(fault, Fault::Destroyed(_)) || !self.agenda.end(fault) {
+            return;
+        }
+        info!("LIFTED {fault:?}");
+        match fault {
+            Fault::Paused(node) => {
+                if let Some(daemon) = self.daemon(node) {
+                    self.agenda.after(Duration::ZERO, Step::Wake(daemon.process));
+                }
+            }
+            Fault::ShutDown(node) => {
+                self.stop(node);
+                self.restart(node);
+            }
+            _ => fault.stops().into_iter().for_each(|node| self.restart(node)),
+        }
+    }
+
+    fn restart(&mut self, node: Node) {
+        if !self.agenda.faults().any(|fault| fault.stops() == Some(node)) {
+            self.start(node);
+        }
+    }
+
+    /// Ends every fault that can end, and the bad weather.
+    pub fn heal(&mut self) {
+        self.trap = None;
+        self.agenda.weather = crate::Weather::default();
+        for fault in self.agenda.faults().collect::<Vec<_>>() {
+            self.lift(fault);
+        }
+    }
+
+    /// Whether a fault is in force.
+    pub fn suffers(&self, fault: Fault) -> bool {
+        self.agenda.suffers(fault)
+    }
+
+    /// Sets a trap, in place of any that has not been sprung.
+    pub fn set_trap(&mut self, trap: Trap) {
+        self.trap = Some(trap);
+    }
+
+    /// Copies a host's flash, for [`Fault::RolledBack`].
+    pub fn snapshot(&mut self, node: Node) {
+        info!("{node:?}'s flash is copied");
+        self.machines[node.0].flash.take_snapshot();
+    }
+
+    /// Damages a few sectors, most often those of records that are still needed.
+    fn rot_somewhere(&mut self, node: Node) {
+        let mut targets = self.machines[node.0].flash.used_sectors();
+        let needed: Vec<_> = self
+            .needed_records(node)
+            .flat_map(|(first, header)| {
+                first..first + (header.outline.seqs.end - header.outline.seqs.start)
+            })
+            .collect();
+        let rng = &mut self.agenda.rng;
+        if !needed.is_empty() && !rng.one_in(4) {
+            targets = needed;
+        }
+        for _ in 0..rng.scaled(1..32).min(targets.len() as u64) {
+            let sector = rng.pick(&targets);
+            info!("{node:?}'s flash rots at byte {}", sector * tandem_log::SECTOR_BYTES);
+            self.machines[node.0].flash.rot(sector, rng);
+        }
+    }
+}

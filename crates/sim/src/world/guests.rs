@@ -1,0 +1,187 @@
+//! Guests: single requests for stories, and VMs that keep asking by themselves.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Event, Generation, GuestError, GuestId, GuestOp, GuestRequest, Time};
+use tracing::debug;
+
+use super::agenda::Step;
+use super::{Process, World};
+use crate::Node;
+use crate::dice::{Dice, ms, secs, us};
+use crate::promises::Verdict;
+use crate::stamp::Stamp;
+
+/// A VM gives up after so many errors.
+const ERRORS_BORNE: u32 = 12;
+
+/// A guest's connection, which keeps its stamp for life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Connection {
+    pub(crate) process: Process,
+    pub(crate) disk: DiskId,
+    pub(crate) generation: Generation,
+}
+
+/// What a guest asks for, in sectors.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ask {
+    /// Read.
+    Read(Range<u64>),
+    /// Write data that no other request writes.
+    Write(Range<u64>),
+    /// Write zeros.
+    Zero(Range<u64>),
+    /// Flush.
+    Flush,
+    /// Say that the guest runs here now.
+    Arrive,
+}
+
+/// How VMs behave.
+pub trait Workload {
+    /// How many requests a VM may have in flight.
+    fn depth(&self, disk: DiskId) -> usize;
+    /// A VM's next request, and the time until the one after.
+    fn next(&mut self, disk: DiskId, disk_sectors: u64, rng: &mut Rng) -> (Ask, Duration);
+}
+
+#[derive(Default)]
+pub(crate) struct Guests {
+    workload: Option<Box<dyn Workload>>,
+    vms: Vec<Vm>,
+    /// The VM behind each request that one made.
+    askers: BTreeMap<GuestId, usize>,
+}
+
+struct Vm {
+    connection: Connection,
+    /// At a migration's destination, a VM only reads until it has been switched over.
+    writes_from: Time,
+    in_flight: usize,
+    errors_left: u32,
+    /// Whether it has stopped for want of an answer.
+    blocked: bool,
+}
+
+impl Guests {
+    pub fn disconnect(&mut self, process: Process, disk: DiskId) {
+        for vm in &mut self.vms {
+            if (vm.connection.process, vm.connection.disk) == (process, disk) {
+                vm.errors_left = 0;
+            }
+        }
+    }
+}
+
+impl World {
+    /// From now on a VM with this workload starts wherever a disk is exported. It goes on after
+    /// the disk has moved, until its connection is closed. `None` stops all VMs.
+    pub fn set_workload(&mut self, workload: Option<Box<dyn Workload>>) {
+        self.guests.workload = workload;
+    }
+
+    /// Connects to a disk, if the host exports it.
+    pub fn connect(&self, node: Node, disk: DiskId) -> Option<Connection> {
+        let daemon = self.daemon(node)?;
+        Some(Connection { process: daemon.process, disk, generation: *daemon.exports.get(&disk)? })
+    }
+
+    /// Sends a request.
+    pub fn ask(&mut self, connection: Connection, ask: Ask) -> GuestId {
+        let Connection { process, disk, generation } = connection;
+        let id = self.promises.asked(connection, ask.clone(), self.agenda.now);
+        debug!("guest: #{} on d{} at {process:?}/g{}: {ask:?}", id.0, disk.0, generation.0);
+        let offset = |sectors: &Range<u64>| sectors.start * SECTOR_BYTES;
+        let len = |sectors: &Range<u64>| (sectors.end - sectors.start) * SECTOR_BYTES;
+        let op = match ask {
+            Ask::Read(at) => GuestOp::Read { offset: offset(&at), len: len(&at) },
+            Ask::Write(at) => {
+                GuestOp::Write { offset: offset(&at), data: Stamp::fill(disk, id, at) }
+            }
+            Ask::Zero(at) => GuestOp::Zero { offset: offset(&at), len: len(&at) },
+            Ask::Flush => GuestOp::Flush,
+            Ask::Arrive => GuestOp::Arrive,
+        };
+        let event = Event::Guest(GuestRequest { id, disk, generation, op });
+        self.agenda.after(Duration::ZERO, Step::Deliver(process, event));
+        id
+    }
+
+    /// A request's answer and how long it took, once it has one.
+    pub fn answer(&self, id: GuestId) -> Option<(Result<(), GuestError>, Duration)> {
+        self.promises.request(id).answer
+    }
+
+    /// Has every VM send up to `requests` at once, so that a fault finds some in flight.
+    pub fn stir(&mut self, requests: usize) {
+        for vm in 0..self.guests.vms.len() {
+            for _ in 0..requests {
+                self.issue(vm);
+            }
+        }
+    }
+
+    /// Starts one more VM on a disk, if the host exports it.
+    pub fn boot_vm(&mut self, node: Node, disk: DiskId) {
+        let Some(connection) = self.connect(node, disk) else { return };
+        let intent = self.entry(disk).migration.map(|intent| intent.generation);
+        let mut writes_from = self.agenda.now;
+        if intent == Some(connection.generation) {
+            writes_from = writes_from + self.agenda.rng.span(ms(10)..secs(20));
+        }
+        let delay = self.agenda.rng.span(us(10)..ms(200));
+        self.agenda.after(delay, Step::Guest(self.guests.vms.len()));
+        let vm =
+            Vm { connection, writes_from, in_flight: 0, errors_left: ERRORS_BORNE, blocked: false };
+        self.guests.vms.push(vm);
+    }
+
+    pub(super) fn guest_step(&mut self, vm: usize) {
+        match self.issue(vm) {
+            Some(pause) => self.agenda.after(pause, Step::Guest(vm)),
+            None => self.guests.vms[vm].blocked = true,
+        }
+    }
+
+    /// Sends a VM's next request, if it can, and returns the time until the one after.
+    fn issue(&mut self, index: usize) -> Option<Duration> {
+        let (vm, workload) = (&mut self.guests.vms[index], self.guests.workload.as_mut()?);
+        let connection @ Connection { process, disk, .. } = vm.connection;
+        let connected = vm.errors_left > 0 && self.machines[process.node.0].runs(process);
+        if !connected || vm.in_flight >= workload.depth(disk) {
+            return None;
+        }
+        let disk_sectors = self.array.volumes[&disk].disk_sectors;
+        let (mut ask, pause) = workload.next(disk, disk_sectors, &mut self.agenda.rng);
+        if self.agenda.now < vm.writes_from {
+            ask = match ask {
+                Ask::Read(at) | Ask::Write(at) | Ask::Zero(at) => Ask::Read(at),
+                Ask::Flush | Ask::Arrive => Ask::Flush,
+            };
+        }
+        vm.in_flight += 1;
+        let id = self.ask(connection, ask);
+        self.guests.askers.insert(id, index);
+        Some(pause)
+    }
+
+    pub(super) fn answered(&mut self, id: GuestId, result: Result<Bytes, GuestError>) -> Verdict {
+        debug!("guest: #{} is answered: {:?}", id.0, result.as_ref().map(|_| ()));
+        self.totals.requests += 1;
+        self.promises.answered(id, &result, self.agenda.now)?;
+        let Some(index) = self.guests.askers.remove(&id) else { return Ok(()) };
+        let vm = &mut self.guests.vms[index];
+        vm.in_flight -= 1;
+        vm.errors_left = vm.errors_left.saturating_sub(result.is_err().into());
+        if std::mem::take(&mut vm.blocked) {
+            self.agenda.after(us(2), Step::Guest(index));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! A cluster on virtual time. Each part does the worst that the host's boundary allows it.
+
+mod agenda;
+mod array;
+mod census;
+mod driver;
+mod fault;
+mod flash;
+mod guests;
+mod medium;
+mod network;
+mod operator;
+mod registry;
+mod volume;
+
+use std::time::Duration;
+
+use agenda::{Agenda, Step};
+use driver::Machine;
+pub(crate) use driver::Process;
+pub use fault::{Fault, Trap};
+use flash::Flash;
+pub use guests::{Ask, Connection, Workload};
+pub(crate) use medium::Medium;
+pub(crate) use registry::describe;
+use tandem_log::DiskId;
+use tandem_protocol::{Entry, Event, Time};
+
+use crate::dice::{Dice, ms};
+use crate::promises::{Promise, Promises, Verdict, ensure};
+use crate::{Layout, Node, Totals, Weather, trace};
+
+/// Hosts, their network, the array, the registry and guests, with the promises checked at every
+/// step. The same layout, seed and calls always give the same run.
+pub struct World {
+    pub(crate) layout: Layout,
+    pub(crate) agenda: Agenda,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) array: array::Array,
+    pub(crate) promises: Promises,
+    network: network::Network,
+    registry: registry::Registry,
+    guests: guests::Guests,
+    operator: operator::Operator,
+    trap: Option<Trap>,
+    totals: Totals,
+    step_limit: u64,
+}
+
+impl World {
+    /// Starts every host, on new flash.
+    pub fn new(layout: Layout, seed: u64) -> Self {
+        let mut agenda = Agenda::new(seed, layout.speeds.clone());
+        trace::set_time(agenda.now);
+        let flashes = layout.hosts.iter().map(|host| Flash::new(host.geometry, &mut agenda.rng));
+        let mut world = Self {
+            machines: flashes.map(|flash| Machine { flash, daemon: None, runs: 0 }).collect(),
+            array: array::Array::new(&layout.disks),
+            promises: Promises::new(&layout),
+            network: network::Network::default(),
+            registry: registry::Registry::new(&layout, &mut agenda),
+            guests: guests::Guests::default(),
+            operator: operator::Operator::default(),
+            trap: None,
+            totals: Totals::default(),
+            step_limit: u64::MAX,
+            agenda,
+            layout,
+        };
+        world.layout.nodes().for_each(|node| world.start(node));
+        world
+    }
+
+    /// The true time.
+    pub fn now(&self) -> Time {
+        self.agenda.now
+    }
+
+    /// A disk's entry, as the registry has it now.
+    pub fn entry(&self, disk: DiskId) -> &Entry {
+        self.registry.entry(disk)
+    }
+
+    /// Every disk.
+    pub fn disks(&self) -> Vec<DiskId> {
+        self.array.volumes.keys().copied().collect()
+    }
+
+    /// Sets the rates of small mishaps.
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.agenda.weather = weather;
+    }
+
+    /// Makes it a failure to take more steps than this, which ends runs in which hosts spin.
+    pub fn set_step_limit(&mut self, steps: u64) {
+        self.step_limit = steps;
+    }
+
+    /// What has happened so far.
+    pub fn totals(&self) -> Totals {
+        Totals {
+            runs: 1,
+            simulated_ms: self.now().0 / 1_000_000,
+            array_write_ops: self.array.write_ops,
+            registry_swaps: self.registry.swaps,
+            ..self.totals.clone()
+        }
+    }
+
+    /// Lets time pass.
+    pub fn run_for(&mut self, span: Duration) -> Verdict {
+        let end = self.now() + span;
+        while let Some(step) = self.agenda.advance(end) {
+            trace::set_time(self.now());
+            self.totals.count_step(self.agenda.now);
+            ensure!(
+                self.totals.steps <= self.step_limit,
+                Promise::Drain,
+                "the hosts never come to rest"
+            );
+            self.take(step)?;
+        }
+        trace::set_time(end);
+        Ok(())
+    }
+
+    /// Lets time pass until `done`, or for `limit` at most. Returns whether it is done.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut done: impl FnMut(&mut Self) -> Verdict<bool>,
+    ) -> Verdict<bool> {
+        let start = self.now();
+        while !done(self)? {
+            let waited = self.now() - start;
+            if waited >= limit {
+                return Ok(false);
+            }
+            self.run_for((waited / 4).clamp(ms(1) / 10, ms(500)))?;
+        }
+        Ok(true)
+    }
+
+    fn take(&mut self, step: Step) -> Verdict {
+        let agenda = &mut self.agenda;
+        match step {
+            Step::Deliver(to, event) => self.deliver(to, event)?,
+            Step::Arrive { from, to, message } => {
+                let delay = Fault::Delayed(Node::of(from.host), to);
+                if agenda.suffers(delay) {
+                    agenda.park(delay, Step::Arrive { from, to, message });
+                } else if let Some(daemon) = self.daemon(to) {
+                    self.deliver(daemon.process, Event::Message { from, message })?;
+                }
+            }
+            Step::Wake(process) => self.wake(process)?,
+            Step::Flash(by, _) if !self.machines[by.node.0].runs(by) => {}
+            Step::Flash(by, _) if agenda.suffers(Fault::FlashStalls(by.node)) => {
+                agenda.park(Fault::FlashStalls(by.node), step);
+            }
+            Step::Flash(by, op) => {
+                let done =
+                    self.machines[by.node.0].flash.finish(by, op, agenda, &mut self.promises);
+                if agenda.rng.one_in(agenda.weather.late_flash) {
+                    let delay = agenda.rng.span(ms(1) / 100..ms(100));
+                    agenda.after(delay, Step::Deliver(by, done));
+                } else {
+                    self.deliver(by, done)?;
+                }
+            }
+            Step::Array(request) => self.array.land(request, agenda, &mut self.promises)?,
+            Step::Registry(step) => {
+                let runs = |process: Process| self.machines[process.node.0].runs(process);
+                if let Some((to, event)) =
+                    self.registry.step(step, runs, agenda, &mut self.promises)
+                {
+                    self.deliver(to, event)?;
+                }
+            }
+            Step::Guest(vm) => self.guest_step(vm),
+            Step::Lift(fault) => self.lift(fault),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,185 @@
+//! What the operator can do, and the checks on what the operator is told.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tandem_log::DiskId;
+use tandem_protocol::{
+    Command, CommandId, DiskReport, DiskState, Event, HostReport, Outcome, Refusal,
+};
+use tracing::info;
+
+use super::agenda::Step;
+use super::{Fault, Process, World};
+use crate::Node;
+use crate::promises::{Promise, Tick, Verdict, ensure};
+
+#[derive(Default)]
+pub(crate) struct Operator {
+    pending: BTreeMap<CommandId, Pending>,
+    results: BTreeMap<CommandId, Result<Outcome, Refusal>>,
+    issued: u64,
+}
+
+struct Pending {
+    to: Process,
+    command: Command,
+    began: Tick,
+}
+
+impl Pending {
+    /// The disk whose volume must be a usable image when this is done.
+    fn barrier(&self) -> Option<DiskId> {
+        match self.command {
+            Command::Drain(disk) | Command::Detach(disk) => Some(disk),
+            _ => None,
+        }
+    }
+}
+
+impl World {
+    /// Gives a host a command, unless it is down.
+    pub fn command(&mut self, node: Node, command: Command) -> Option<CommandId> {
+        let (id, to) = self.register(node, command.clone())?;
+        info!("operator: command {} to {node:?}: {command:?}", id.0);
+        self.agenda.after(Duration::ZERO, Step::Deliver(to, Event::Command { id, command }));
+        Some(id)
+    }
+
+    fn register(&mut self, node: Node, command: Command) -> Option<(CommandId, Process)> {
+        let to = self.daemon(node)?.process;
+        let pending = Pending { to, command, began: self.promises.tick() };
+        if let Some(disk) = pending.barrier() {
+            self.promises.history(disk).begin_look(pending.began);
+        }
+        self.operator.issued += 1;
+        let id = CommandId(self.operator.issued);
+        self.operator.pending.insert(id, pending);
+        Some((id, to))
+    }
+
+    /// Stops waiting for a command.
+    pub fn abandon(&mut self, id: CommandId) {
+        if let Some(pending) = self.close(id) {
+            info!("operator: command {} is abandoned", id.0);
+            self.agenda.after(Duration::ZERO, Step::Deliver(pending.to, Event::Abandon(id)));
+        }
+    }
+
+    /// What came of a command, once it is done.
+    pub fn result(&self, id: CommandId) -> Option<&Result<Outcome, Refusal>> {
+        self.operator.results.get(&id)
+    }
+
+    /// The commands that running hosts have yet to finish.
+    pub fn unfinished_commands(&self) -> impl Iterator<Item = (CommandId, Node, &Command)> {
+        self.operator.pending.iter().map(|(id, pending)| (*id, pending.to.node, &pending.command))
+    }
+
+    /// A host's view of itself, unless it is down or paused.
+    pub fn report(&mut self, node: Node) -> Verdict<Option<HostReport>> {
+        if self.suffers(Fault::Paused(node)) {
+            return Ok(None);
+        }
+        let Some((id, to)) = self.register(node, Command::Report) else { return Ok(None) };
+        self.deliver(to, Event::Command { id, command: Command::Report })?;
+        self.wake(to)?;
+        self.close(id);
+        let Some(Ok(Outcome::Report(report))) = self.operator.results.remove(&id) else {
+            return Ok(None);
+        };
+        if let Some(lost) = report.disks.iter().find(|disk| disk.state == DiskState::Lost) {
+            self.promises.admits_loss(format_args!("{node:?} reports {lost:?}"))?;
+        }
+        Ok(Some(report))
+    }
+
+    /// A disk as the host with the newest claim on it sees it.
+    pub fn disk_report(&mut self, disk: DiskId) -> Verdict<Option<DiskReport>> {
+        let Some(taker) = self.entry(disk).taker else { return Ok(None) };
+        let disks = self.report(Node::of(taker))?.map(|report| report.disks);
+        Ok(disks.into_iter().flatten().find(|report| report.disk == disk))
+    }
+
+    /// Takes a host out of service, or puts it back.
+    pub fn set_evacuating(&mut self, node: Node, evacuating: bool) {
+        self.registry.amend(node, &mut self.agenda, |info| info.evacuating = evacuating);
+    }
+
+    /// Declares gone for good every flash of this host that an entry names, and its last one.
+    pub fn retire(&mut self, node: Node) {
+        let holders = self.registry.entries().flat_map(|entry| &entry.holders);
+        let named: Vec<_> =
+            holders.filter(|holder| holder.host == node.id()).map(|holder| holder.flash).collect();
+        self.registry.amend(node, &mut self.agenda, |info| {
+            info.retired.extend(named.into_iter().chain([info.flash]));
+            info.retired.sort();
+            info.retired.dedup();
+        });
+    }
+
+    /// Lets a disk go back to anything that it has held, as its loss is about to be accepted.
+    pub fn forgive(&mut self, disk: DiskId) {
+        let now = self.promises.tick();
+        self.promises.history(disk).forgive(now);
+        self.totals.accepted_losses += 1;
+    }
+
+    fn close(&mut self, id: CommandId) -> Option<Pending> {
+        let pending = self.operator.pending.remove(&id)?;
+        if let Some(disk) = pending.barrier() {
+            self.promises.history(disk).end_look(pending.began);
+        }
+        Some(pending)
+    }
+
+    pub(super) fn forget_commands(&mut self, process: Process) {
+        let lost = self.operator.pending.iter().filter(|(_, pending)| pending.to == process);
+        for id in lost.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close(id);
+        }
+    }
+
+    pub(super) fn command_done(
+        &mut self,
+        id: CommandId,
+        result: Result<Outcome, Refusal>,
+    ) -> Verdict {
+        ensure!(
+            !self.operator.results.contains_key(&id),
+            Promise::Boundary,
+            "{id:?} was done twice"
+        );
+        let Some(pending) = self.close(id) else { return Ok(()) };
+        if pending.command != Command::Report {
+            info!("operator: command {}: {result:?}", id.0);
+        }
+        match &result {
+            Ok(_) => self.carried_out(&pending)?,
+            Err(refusal @ Refusal::DataLost(_)) => {
+                self.promises.admits_loss(format_args!("{refusal}"))?
+            }
+            Err(_) => {}
+        }
+        self.operator.results.insert(id, result);
+        Ok(())
+    }
+
+    fn carried_out(&mut self, pending: &Pending) -> Verdict {
+        let node = pending.to.node;
+        if let Some(disk) = pending.barrier() {
+            self.totals.barriers += 1;
+            self.promises.check_image(disk, &self.array.volumes[&disk].durable, pending.began)?;
+        }
+        match pending.command {
+            Command::Attach { disk, .. } | Command::FinishMigration(disk) => {
+                if let Some(connection) = self.connect(node, disk) {
+                    self.promises.serves(disk, connection.generation);
+                }
+            }
+            Command::Shutdown => self.stop(node),
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,272 @@
+//! The registry: swaps of unknown outcome, watches that lag, and registrations that lapse.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tandem_log::{DiskId, FlashId};
+use tandem_protocol::{
+    Entry, Event, HostInfo, OpId, RegistryOp, RegistryReply, Revision, Stored, Time,
+};
+use tracing::debug;
+
+use super::agenda::{Agenda, Step};
+use super::{Fault, Process};
+use crate::dice::{Dice, ms, secs};
+use crate::promises::Promises;
+use crate::{Layout, Node};
+
+const RENEWAL: Duration = ms(500);
+const REGISTRATION_LASTS: Duration = secs(3);
+
+pub(crate) enum RegistryStep {
+    /// A request arrives. `op` is `None` if its sender has been told that the outcome is unknown.
+    Request { by: Process, op: Option<OpId>, request: RegistryOp },
+    /// A watch reports an entry: the latest, or the one given.
+    Notify { to: Process, disk: DiskId, stored: Option<Box<Stored>> },
+    /// A process hears of the fleet.
+    Fleet(Process),
+    /// A process renews its registration, if it can.
+    Renew(Process, FlashId),
+    /// Registrations lapse.
+    Expire,
+}
+
+pub(crate) struct Registry {
+    /// How many swaps have taken place.
+    pub swaps: u64,
+    entries: BTreeMap<DiskId, (Revision, Entry)>,
+    watchers: BTreeMap<DiskId, BTreeSet<Process>>,
+    hosts: Vec<Registration>,
+}
+
+struct Registration {
+    info: HostInfo,
+    /// The process that renewed it last, and when.
+    renewed: Option<(Process, Time)>,
+}
+
+impl Registry {
+    pub fn new(layout: &Layout, agenda: &mut Agenda) -> Self {
+        let register = |node: Node| {
+            let domain = format!("rack{}", layout.hosts[node.0].domain);
+            let (flash, retired) = (FlashId(0), Vec::new());
+            let info = HostInfo {
+                host: node.id(),
+                domain,
+                flash,
+                live: false,
+                evacuating: false,
+                retired,
+            };
+            Registration { info, renewed: None }
+        };
+        let specs = layout.disks.iter().map(|disk| &disk.spec);
+        agenda.after(RENEWAL, Step::Registry(RegistryStep::Expire));
+        Self {
+            swaps: 0,
+            entries: specs.map(|spec| (spec.id, (Revision(1), Entry::new(spec.clone())))).collect(),
+            watchers: BTreeMap::new(),
+            hosts: layout.nodes().map(register).collect(),
+        }
+    }
+
+    pub fn entry(&self, disk: DiskId) -> &Entry {
+        &self.entries[&disk].1
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values().map(|(_, entry)| entry)
+    }
+
+    fn stored(&self, disk: DiskId) -> Stored {
+        let (revision, entry) = self.entries[&disk].clone();
+        Stored { disk, revision, entry: Some(entry) }
+    }
+
+    pub fn submit(&mut self, by: Process, op: OpId, request: RegistryOp, agenda: &mut Agenda) {
+        let stall = Fault::RegistryStalls(by.node);
+        let (cut_off, stalled) = (is_cut_off(by.node, agenda), agenda.suffers(stall));
+        if !cut_off && !stalled && !agenda.rng.one_in(agenda.weather.unknown_outcome) {
+            return send(RegistryStep::Request { by, op: Some(op), request }, agenda);
+        }
+        report_unknown(by, op, agenda);
+        let step = Step::Registry(RegistryStep::Request { by, op: None, request });
+        if stalled {
+            agenda.park(stall, step);
+        } else if !cut_off && !agenda.rng.one_in(4) {
+            let delay = agenda.rng.span(ms(1)..secs(8));
+            agenda.after(delay, step);
+        }
+    }
+
+    pub fn watch(&mut self, by: Process, disk: DiskId, agenda: &mut Agenda) {
+        self.watchers.entry(disk).or_default().insert(by);
+        send(RegistryStep::Notify { to: by, disk, stored: None }, agenda);
+    }
+
+    pub fn unwatch(&mut self, by: Process, disk: DiskId) {
+        self.watchers.entry(disk).or_default().remove(&by);
+    }
+
+    pub fn forget(&mut self, process: Process) {
+        for watchers in self.watchers.values_mut() {
+            watchers.remove(&process);
+        }
+    }
+
+    /// Changes what the registry says of a host, and tells everybody.
+    pub fn amend(&mut self, node: Node, agenda: &mut Agenda, change: impl FnOnce(&mut HostInfo)) {
+        change(&mut self.hosts[node.0].info);
+        debug!("registry: {:?}", self.hosts[node.0].info);
+        for (process, _) in self.hosts.iter().filter_map(|host| host.renewed) {
+            send(RegistryStep::Fleet(process), agenda);
+        }
+    }
+
+    /// Returns an event that is due at once. `runs` says whether a process is still there.
+    pub fn step(
+        &mut self,
+        step: RegistryStep,
+        runs: impl Fn(Process) -> bool,
+        agenda: &mut Agenda,
+        promises: &mut Promises,
+    ) -> Option<(Process, Event)> {
+        match step {
+            RegistryStep::Request { by, op, request } => {
+                let reply = self.apply(by, request, agenda, promises);
+                if is_cut_off(by.node, agenda) {
+                    report_unknown(by, op?, agenda);
+                } else {
+                    let delay = one_way(agenda);
+                    agenda.after(delay, Step::Deliver(by, Event::RegistryDone { op: op?, reply }));
+                }
+            }
+            RegistryStep::Notify { to, .. }
+            | RegistryStep::Fleet(to)
+            | RegistryStep::Renew(to, _)
+                if !runs(to) => {}
+            RegistryStep::Notify { to, .. } | RegistryStep::Fleet(to)
+                if let Some(fault) = deafness(to.node, agenda) =>
+            {
+                agenda.park(fault, Step::Registry(step));
+            }
+            RegistryStep::Notify { to, disk, stored } => {
+                let latest = self.entries[&disk].0;
+                let stored = stored.map_or_else(|| self.stored(disk), |stored| *stored);
+                let skipped = stored.revision < latest && agenda.rng.bool();
+                return (!skipped).then_some((to, Event::Entry(stored)));
+            }
+            RegistryStep::Fleet(to) => {
+                let known = self.hosts.iter().filter(|host| host.renewed.is_some());
+                return Some((to, Event::Fleet(known.map(|host| host.info.clone()).collect())));
+            }
+            RegistryStep::Renew(by, flash) => self.renew(by, flash, agenda),
+            RegistryStep::Expire => self.expire(agenda),
+        }
+        None
+    }
+
+    fn apply(
+        &mut self,
+        by: Process,
+        request: RegistryOp,
+        agenda: &mut Agenda,
+        promises: &mut Promises,
+    ) -> RegistryReply {
+        match request {
+            RegistryOp::Swap { expected, entry } if self.entries[&entry.spec.id].0 == expected => {
+                self.swaps += 1;
+                let (disk, revision) = (entry.spec.id, Revision(self.swaps + 1));
+                debug!("registry: {by:?} sets {}", describe(&entry));
+                promises.ownership.entry_changed(&entry);
+                self.entries.insert(disk, (revision, *entry));
+                for &to in self.watchers.get(&disk).into_iter().flatten() {
+                    let stored = Some(Box::new(self.stored(disk)));
+                    send(RegistryStep::Notify { to, disk, stored }, agenda);
+                }
+                RegistryReply::Swapped(revision)
+            }
+            RegistryOp::Swap { entry, .. } => {
+                RegistryReply::Current(self.stored(entry.spec.id).into())
+            }
+            RegistryOp::Get(disk) => RegistryReply::Current(self.stored(disk).into()),
+            RegistryOp::Scan(hosts) => {
+                let found =
+                    self.entries().filter(|entry| hosts.iter().any(|host| entry.concerns(*host)));
+                RegistryReply::Found(found.map(|entry| self.stored(entry.spec.id)).collect())
+            }
+        }
+    }
+
+    fn renew(&mut self, by: Process, flash: FlashId, agenda: &mut Agenda) {
+        agenda.after(RENEWAL, Step::Registry(RegistryStep::Renew(by, flash)));
+        if is_cut_off(by.node, agenda) || agenda.suffers(Fault::Paused(by.node)) {
+            return;
+        }
+        let host = &mut self.hosts[by.node.0];
+        let before = host.renewed.replace((by, agenda.now));
+        if !host.info.live || before.is_none_or(|(process, _)| process != by) {
+            self.amend(by.node, agenda, |info| (info.live, info.flash) = (true, flash));
+        }
+    }
+
+    fn expire(&mut self, agenda: &mut Agenda) {
+        agenda.after(RENEWAL, Step::Registry(RegistryStep::Expire));
+        for node in (0..self.hosts.len()).map(Node) {
+            let host = &self.hosts[node.0];
+            if host.info.live
+                && host.renewed.is_some_and(|(_, at)| agenda.now - at > REGISTRATION_LASTS)
+            {
+                self.amend(node, agenda, |info| info.live = false);
+            }
+        }
+    }
+}
+
+fn is_cut_off(node: Node, agenda: &Agenda) -> bool {
+    agenda.suffers(Fault::RegistryDown) || agenda.suffers(Fault::RegistryCut(node))
+}
+
+/// The fault that keeps a host's watches silent, if there is one.
+fn deafness(node: Node, agenda: &Agenda) -> Option<Fault> {
+    let faults = [Fault::RegistryDown, Fault::RegistryCut(node), Fault::WatchStalls(node)];
+    faults.into_iter().find(|fault| agenda.suffers(*fault))
+}
+
+fn one_way(agenda: &mut Agenda) -> Duration {
+    agenda.latency(agenda.speeds.registry / 2, agenda.weather.late_registry, secs(2))
+}
+
+fn send(step: RegistryStep, agenda: &mut Agenda) {
+    let delay = one_way(agenda);
+    agenda.after(delay, Step::Registry(step));
+}
+
+fn report_unknown(to: Process, op: OpId, agenda: &mut Agenda) {
+    let delay = agenda.rng.span(ms(1)..secs(3));
+    agenda
+        .after(delay, Step::Deliver(to, Event::RegistryDone { op, reply: RegistryReply::Unknown }));
+}
+
+/// An entry on one line.
+pub(crate) fn describe(entry: &Entry) -> String {
+    let right = |right: Option<tandem_protocol::Attachment>| {
+        right.map_or("-".into(), |right| format!("{}/g{}", right.host, right.generation.0))
+    };
+    let voids: Vec<_> = entry.voids.iter().map(|void| void.start.0..void.end.0).collect();
+    format!(
+        "{} attached={} migration={} epoch={} taker={} owner={} write_set={:?} holders={:?} \
+         watermark={} committed={} voids={voids:?} journal_head={}",
+        entry.spec.name,
+        right(entry.attachment),
+        right(entry.migration),
+        entry.epoch,
+        entry.taker.map_or("-".into(), |host| host.to_string()),
+        entry.owner.map_or("-".into(), |owner| format!("{}@{}", owner.host, owner.epoch)),
+        entry.write_set.iter().map(|member| member.host).collect::<Vec<_>>(),
+        entry.holders.iter().map(|holder| holder.host).collect::<Vec<_>>(),
+        entry.watermark,
+        entry.committed,
+        entry.journal_head,
+    )
+}

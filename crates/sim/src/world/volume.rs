@@ -1,0 +1,122 @@
+//! One volume on the array: what it shows, and what would survive a power loss.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Time, Token};
+
+use super::medium::Medium;
+use crate::DiskLayout;
+use crate::promises::{Promises, Verdict};
+use crate::stamp::{ORIGIN, SECTOR, Stamp};
+
+pub(crate) struct Volume {
+    pub disk: DiskId,
+    /// The size of the disk, without the journal.
+    pub disk_sectors: u64,
+    pub sectors: u64,
+    pub fence: Token,
+    pub visible: Medium,
+    pub durable: Medium,
+    /// For each sector, what was written since its durable contents, oldest first.
+    unflushed: BTreeMap<u64, Vec<Unflushed>>,
+}
+
+struct Unflushed {
+    bytes: Bytes,
+    /// When its writer learns that it has completed, if ever.
+    completed: Option<Time>,
+}
+
+/// When a write must survive a power loss.
+#[derive(Clone, Copy)]
+pub(crate) enum Durability {
+    Now,
+    /// After a flush that is sent at this time or later.
+    AfterFlush(Time),
+    /// It never completed, so no flush vouches for it.
+    Never,
+}
+
+impl Volume {
+    pub fn new(layout: &DiskLayout) -> Self {
+        let spec = &layout.spec;
+        let disk_sectors = spec.size_bytes / SECTOR_BYTES;
+        let mut durable = Medium::default();
+        if layout.prefilled {
+            durable.write(0, &Stamp::fill(spec.id, ORIGIN, 0..disk_sectors));
+        }
+        Self {
+            disk: spec.id,
+            disk_sectors,
+            sectors: disk_sectors + spec.volume.journal_bytes / SECTOR_BYTES,
+            fence: Token::default(),
+            visible: durable.clone(),
+            durable,
+            unflushed: BTreeMap::new(),
+        }
+    }
+
+    pub fn write(
+        &mut self,
+        first: u64,
+        data: &Bytes,
+        durability: Durability,
+        promises: &mut Promises,
+    ) -> Verdict {
+        for (sector, bytes) in (first..).zip(data.chunks(SECTOR)) {
+            if sector < self.disk_sectors {
+                promises.array_overwrites(self.disk, sector, self.visible.sector(sector), bytes)?;
+            }
+            let completed = match durability {
+                Durability::Now => {
+                    self.unflushed.remove(&sector);
+                    self.persist(sector, bytes, promises);
+                    continue;
+                }
+                Durability::AfterFlush(completed) => Some(completed),
+                Durability::Never => None,
+            };
+            let write = Unflushed { bytes: data.slice_ref(bytes), completed };
+            self.unflushed.entry(sector).or_default().push(write);
+        }
+        self.visible.write(first, data);
+        Ok(())
+    }
+
+    /// Makes durable the writes that had completed when the flush was sent, and no others.
+    pub fn flush(&mut self, sent: Time, promises: &mut Promises) {
+        for (sector, mut writes) in std::mem::take(&mut self.unflushed) {
+            let covered = |write: &Unflushed| write.completed.is_some_and(|at| at <= sent);
+            let later =
+                writes.split_off(writes.iter().rposition(covered).map_or(0, |last| last + 1));
+            for write in writes {
+                self.persist(sector, &write.bytes, promises);
+            }
+            if !later.is_empty() {
+                self.unflushed.insert(sector, later);
+            }
+        }
+    }
+
+    /// Each sector keeps any one of its unflushed writes, or none.
+    pub fn lose_power(&mut self, rng: &mut Rng) {
+        let lucky = rng.bool();
+        for (sector, writes) in std::mem::take(&mut self.unflushed) {
+            if let Some(write) = writes.get(rng.u32(..=writes.len() as u32) as usize)
+                && lucky
+            {
+                self.durable.write(sector, &write.bytes);
+            }
+        }
+        self.visible = self.durable.clone();
+    }
+
+    fn persist(&mut self, sector: u64, bytes: &[u8], promises: &mut Promises) {
+        self.durable.write(sector, bytes);
+        let in_place = (sector < self.disk_sectors).then_some(sector);
+        promises.protection.reached_array(self.disk, in_place, bytes);
+    }
+}
