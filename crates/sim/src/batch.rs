@@ -1,5 +1,6 @@
 //! Many seeds, in parallel.
 
+use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -31,11 +32,11 @@ pub struct Failure {
 }
 
 impl Batch {
-    /// Plays seeds on `jobs` threads, and calls `progress` after each.
+    /// Plays seeds on `jobs` threads, and asks `go_on` after each.
     pub fn play(
         seeds: Range<u64>,
         jobs: NonZeroUsize,
-        mut progress: impl FnMut(u64, &Verdict),
+        mut go_on: impl FnMut(u64, &Verdict) -> bool,
     ) -> Self {
         let (next, mut batch) = (&AtomicU64::new(seeds.start), Self::default());
         let (finished, results) = mpsc::sync_channel(jobs.get());
@@ -49,7 +50,9 @@ impl Batch {
                 });
             }
             for (seed, (totals, verdict)) in results {
-                progress(seed, &verdict);
+                if !go_on(seed, &verdict) {
+                    next.store(seeds.end, Ordering::Relaxed);
+                }
                 batch.add(seed, totals, verdict);
             }
         });
@@ -57,8 +60,24 @@ impl Batch {
         batch
     }
 
+    /// Fails, with what to do next, if any seed did.
+    pub fn verdict(&self) -> anyhow::Result<()> {
+        let Some(Failure { seed, .. }) = self.failures.first() else { return Ok(()) };
+        let (failed, runs) = (self.failures.len(), self.totals.runs);
+        anyhow::bail!("{failed} of {runs} seeds broke a promise: replay `tandem sim --seed {seed}`")
+    }
+
     pub(crate) fn add(&mut self, seed: u64, totals: Totals, verdict: Verdict) {
         self.totals.add(totals);
         self.failures.extend(verdict.err().map(|violation| Failure { seed, violation }));
+    }
+}
+
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Failure { seed, violation } in &self.failures {
+            writeln!(f, "seed {seed}: {violation}")?;
+        }
+        self.totals.fmt(f)
     }
 }

@@ -2,8 +2,10 @@
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::thread::available_parallelism;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tracing::level_filters::LevelFilter;
 
@@ -26,28 +28,12 @@ pub struct Args {
     jobs: Option<NonZeroUsize>,
 }
 
-/// Plays the seeds and prints what came of them. Fails if any broke a promise.
-pub fn run(args: Args, json: bool) -> anyhow::Result<()> {
-    let batch = match args.seed {
-        Some(seed) => replay(seed, args.trace),
-        None => search(args.seeds, args.jobs.map_or_else(std::thread::available_parallelism, Ok)?)?,
-    };
-    if json {
-        println!("{}", serde_json::to_string_pretty(&batch)?);
-    } else {
-        for failure in &batch.failures {
-            println!("seed {}: {}", failure.seed, failure.violation);
-        }
-        print!("{}", batch.totals);
+/// Plays the seeds. No new one is begun after `timeout`, and it is an error to leave any out.
+pub fn run(args: Args, timeout: Option<Duration>) -> anyhow::Result<Batch> {
+    match args.seed {
+        Some(seed) => Ok(replay(seed, args.trace)),
+        None => search(args.seeds, args.jobs.map_or_else(available_parallelism, Ok)?, timeout),
     }
-    if let Some(first) = batch.failures.first() {
-        let (failed, runs) = (batch.failures.len(), batch.totals.runs);
-        bail!(
-            "{failed} of {runs} seeds broke a promise: see why with `tandem sim --seed {}`",
-            first.seed
-        );
-    }
-    Ok(())
 }
 
 fn replay(seed: u64, detail: LevelFilter) -> Batch {
@@ -57,16 +43,27 @@ fn replay(seed: u64, detail: LevelFilter) -> Batch {
     batch
 }
 
-fn search(seeds: Range<u64>, jobs: NonZeroUsize) -> anyhow::Result<Batch> {
+fn search(
+    seeds: Range<u64>,
+    jobs: NonZeroUsize,
+    timeout: Option<Duration>,
+) -> anyhow::Result<Batch> {
+    let (start, wanted) = (Instant::now(), seeds.end - seeds.start);
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left {msg}")?;
-    let bar = ProgressBar::new(seeds.end - seeds.start).with_style(style);
+    let bar = ProgressBar::new(wanted).with_style(style);
     let batch = Batch::play(seeds, jobs, |seed, verdict| {
         bar.inc(1);
         if verdict.is_err() {
             bar.set_message(format!("(seed {seed} failed)"));
         }
+        timeout.is_none_or(|timeout| start.elapsed() < timeout)
     });
     bar.finish_and_clear();
+    let played = batch.totals.runs;
+    ensure!(
+        played == wanted || !batch.failures.is_empty(),
+        "time ran out after {played} clean seeds of {wanted}: raise --timeout, or play fewer"
+    );
     Ok(batch)
 }
 

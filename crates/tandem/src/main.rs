@@ -27,12 +27,19 @@ enum Command {
     Config,
     /// Run a whole cluster on this machine
     Local(tandem_lab::local::Args),
+    /// Run the protocol through seeded faults on virtual time, and check every promise
+    Sim(tandem_sim::Args),
 }
 
 fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
     match command {
         Command::Local(args) => {
             global.print(&tandem_lab::local::run(args, global.timeout)?, |it| it.summary.clone())
+        }
+        Command::Sim(args) => {
+            let batch = tandem_sim::run(args, global.timeout)?;
+            global.print(&batch, ToString::to_string)?;
+            batch.verdict()
         }
         Command::Config => global.print(&global.load_config()?, |config| format!("{config:#?}")),
     }
