@@ -1,0 +1,103 @@
+//! How other threads get the event loop's attention, without a system call while it is awake.
+
+use std::io;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{Arc, mpsc};
+
+use mio::{Registry, Token, Waker};
+
+const AWAKE: u8 = 0;
+const RUNG: u8 = 1;
+const ASLEEP: u8 = 2;
+
+/// Shared by every channel into one loop.
+pub struct Doorbell {
+    state: AtomicU8,
+    waker: Waker,
+}
+
+impl Doorbell {
+    /// Makes a bell that shows up in `registry` as `token`. The event needs no handling.
+    pub fn new(registry: &Registry, token: Token) -> io::Result<Arc<Self>> {
+        Ok(Arc::new(Self { state: AtomicU8::new(AWAKE), waker: Waker::new(registry, token)? }))
+    }
+
+    /// A channel that rings this bell. It has no bound of its own, so that a sender never
+    /// blocks: each user bounds what it has outstanding.
+    pub fn channel<T>(self: &Arc<Self>) -> (Sender<T>, mpsc::Receiver<T>) {
+        let (items, receiver) = mpsc::channel();
+        (Sender { items, bell: self.clone() }, receiver)
+    }
+
+    /// Whether the loop may sleep. If so, the next ring will wake it.
+    pub fn prepare_to_sleep(&self) -> bool {
+        self.state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
+    }
+
+    /// Forgets earlier rings. The loop must look at every channel before it next sleeps.
+    pub fn reset(&self) {
+        self.state.swap(AWAKE, Ordering::AcqRel);
+    }
+
+    fn ring(&self) {
+        if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
+            self.waker.wake().expect("an eventfd that we own can be written");
+        }
+    }
+}
+
+/// The sending end of a channel into the loop.
+pub struct Sender<T> {
+    items: mpsc::Sender<T>,
+    bell: Arc<Doorbell>,
+}
+
+impl<T> Sender<T> {
+    /// Hands `item` to the loop, or drops it if the loop has ended.
+    pub fn send(&self, item: T) {
+        if self.items.send(item).is_ok() {
+            self.bell.ring();
+        }
+    }
+}
+
+impl<T> Clone for Sender<T> {
+    fn clone(&self) -> Self {
+        Self { items: self.items.clone(), bell: self.bell.clone() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn the_loop_never_sleeps_through_a_message() {
+        const ROUNDS: u32 = 2000;
+        let mut poll = mio::Poll::new().unwrap();
+        let mut events = mio::Events::with_capacity(1);
+        let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
+        let (sender, receiver) = bell.channel();
+        let (confirm, confirmed) = mpsc::channel();
+        std::thread::spawn(move || {
+            for round in 0..ROUNDS {
+                sender.send(round);
+                confirmed.recv().ok();
+            }
+        });
+        let mut received = 0;
+        while received < ROUNDS {
+            if bell.prepare_to_sleep() {
+                poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
+                assert!(!events.is_empty(), "slept through message {received}");
+            }
+            bell.reset();
+            for _ in receiver.try_iter() {
+                received += 1;
+                confirm.send(()).unwrap();
+            }
+        }
+    }
+}

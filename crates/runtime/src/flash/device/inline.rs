@@ -1,0 +1,92 @@
+//! For files in memory, where an operation is a copy and never waits. io_uring would hand each
+//! one to a worker thread, at many times the cost.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use tandem_protocol::{FlashOp, Urgency};
+
+use super::buffer::Buffer;
+use super::{Completion, Device, Ticket};
+
+/// A background operation is done in pieces, each of which takes a few microseconds.
+const STEP_BYTES: usize = 32 << 10;
+
+pub struct Inline {
+    file: File,
+    background: VecDeque<(Ticket, Transfer)>,
+    finished: VecDeque<Completion>,
+}
+
+/// What is left of an operation.
+enum Transfer {
+    Read { offset: u64, len: usize, buffer: Buffer },
+    Write { offset: u64, data: Bytes },
+}
+
+impl Transfer {
+    fn new(request: FlashOp) -> Self {
+        match request {
+            FlashOp::Read { offset, len } => {
+                Self::Read { offset, len: len as usize, buffer: Buffer::new(len as usize, 1) }
+            }
+            FlashOp::Write { offset, data } => Self::Write { offset, data },
+        }
+    }
+
+    /// Moves up to `limit` bytes. Returns whether that was the last of them.
+    fn advance(&mut self, file: &File, limit: usize) -> io::Result<bool> {
+        match self {
+            Self::Read { offset, len, buffer } => {
+                let done = buffer.contents().len();
+                buffer.read(file, *offset + done as u64, limit.min(*len - done))?;
+                Ok(buffer.contents().len() == *len)
+            }
+            Self::Write { offset, data } => {
+                let piece = limit.min(data.len());
+                file.write_all_at(&data[..piece], *offset)?;
+                *offset += piece as u64;
+                bytes::Buf::advance(data, piece);
+                Ok(data.is_empty())
+            }
+        }
+    }
+}
+
+impl Inline {
+    pub fn new(file: File) -> Self {
+        Self { file, background: VecDeque::new(), finished: VecDeque::new() }
+    }
+
+    fn advance(&mut self, ticket: Ticket, mut transfer: Transfer, limit: usize) {
+        let result = match (transfer.advance(&self.file, limit), transfer) {
+            (Ok(false), rest) => return self.background.push_front((ticket, rest)),
+            (Ok(true), Transfer::Read { buffer, .. }) => Ok(buffer.into_bytes()),
+            (Ok(true), Transfer::Write { .. }) => Ok(Bytes::new()),
+            (Err(error), _) => Err(error),
+        };
+        self.finished.push_back((ticket, result));
+    }
+}
+
+impl Device for Inline {
+    fn start(&mut self, ticket: Ticket, request: FlashOp) {
+        match ticket.urgency {
+            Urgency::Guest => self.advance(ticket, Transfer::new(request), usize::MAX),
+            Urgency::Background => self.background.push_back((ticket, Transfer::new(request))),
+        }
+    }
+
+    fn step(&mut self) -> bool {
+        let Some((ticket, transfer)) = self.background.pop_front() else { return false };
+        self.advance(ticket, transfer, STEP_BYTES);
+        true
+    }
+
+    fn reap(&mut self) -> Option<Completion> {
+        self.finished.pop_front()
+    }
+}

@@ -1,0 +1,104 @@
+//! Three ways to move bytes to and from flash, and the choice between them.
+
+mod buffer;
+mod inline;
+mod ring;
+mod threads;
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+pub use inline::Inline;
+use mio::{Registry, Token};
+pub use ring::Ring;
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl, fstatfs};
+use tandem_protocol::{FlashOp, OpId, Time, Urgency};
+pub use threads::Threads;
+
+use self::buffer::{Buffer, DIRECT_ALIGN};
+use super::{FlashError, Medium};
+use crate::doorbell::Doorbell;
+
+/// A device is never given more operations at once.
+pub const MAX_IN_FLIGHT: usize = 256;
+
+/// What comes back with an operation's result.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticket {
+    pub op: OpId,
+    pub urgency: Urgency,
+    pub len: u64,
+    /// It may not be reported complete before this.
+    pub due: Time,
+}
+
+/// A finished operation. Only a read returns bytes.
+pub type Completion = (Ticket, io::Result<Bytes>);
+
+/// Offsets count from the start of the file. A write that succeeds is durable.
+pub trait Device: Send {
+    /// Takes an operation, which may wait for [`Self::submit`].
+    fn start(&mut self, ticket: Ticket, request: FlashOp);
+
+    /// Passes on what was started. Returns false if this must be tried again.
+    fn submit(&mut self) -> bool {
+        true
+    }
+
+    /// Spends a few microseconds on background operations, if that takes this thread's time.
+    /// Returns whether there were any.
+    fn step(&mut self) -> bool {
+        false
+    }
+
+    /// The next finished operation. One that finishes while the loop sleeps wakes it.
+    fn reap(&mut self) -> Option<Completion>;
+}
+
+/// The fastest device that works for `medium`.
+pub fn choose(
+    medium: Medium,
+    registry: &Registry,
+    token: Token,
+    bell: &Arc<Doorbell>,
+) -> Result<Box<dyn Device>, FlashError> {
+    let Medium { file, is_device, superblock } = medium;
+    if !is_device && fstatfs(&file).is_ok_and(|stats| stats.f_type == libc::TMPFS_MAGIC) {
+        tracing::warn!("flash is a file in memory: it outlives the daemon, but not the machine");
+        return Ok(Box::new(Inline::new(file)));
+    }
+    let sector_bytes = superblock.geometry.sector_bytes;
+    if let Err(error) = bypass_cache(&file, sector_bytes) {
+        if is_device {
+            // Writing part of a device's sector would rewrite the records that share it.
+            return Err(FlashError::BadSectorSize(sector_bytes));
+        }
+        tracing::warn!(%error, "no direct I/O at this sector size: flash will be slower");
+    }
+    let file = Arc::new(file);
+    match Ring::new(file.clone(), registry, token) {
+        Ok(ring) => Ok(Box::new(ring)),
+        Err(error) => {
+            tracing::warn!(%error, "no io_uring: flash will be slower");
+            Ok(Box::new(Threads::new(file, bell)?))
+        }
+    }
+}
+
+/// Turns on direct I/O if it works for single sectors.
+pub fn bypass_cache(file: &File, sector_bytes: u64) -> io::Result<()> {
+    // A direct write that finds its range in the page cache takes a slow path.
+    fadvise(file, 0, None, Advice::DontNeed)?;
+    let flags = fcntl_getfl(file)?;
+    fcntl_setfl(file, flags | OFlags::DIRECT)?;
+    let len = sector_bytes as usize;
+    match Buffer::new(len, DIRECT_ALIGN).read(file, sector_bytes, len) {
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+            fcntl_setfl(file, flags)?;
+            Err(error)
+        }
+        _ => Ok(()),
+    }
+}

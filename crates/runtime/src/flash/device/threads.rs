@@ -1,0 +1,82 @@
+//! For kernels and containers without io_uring: blocking calls on a few threads.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, mpsc};
+
+use bytes::Bytes;
+use tandem_protocol::{FlashOp, Urgency};
+
+use super::buffer::{Buffer, DIRECT_ALIGN};
+use super::{Completion, Device, Ticket};
+use crate::doorbell::{self, Doorbell};
+
+const GUEST_THREADS: usize = 16;
+const BACKGROUND_THREADS: usize = 4;
+
+type Jobs = mpsc::Sender<(Ticket, FlashOp)>;
+
+pub struct Threads {
+    guest: Jobs,
+    background: Jobs,
+    finished: mpsc::Receiver<Completion>,
+}
+
+impl Threads {
+    pub fn new(file: Arc<File>, bell: &Arc<Doorbell>) -> io::Result<Self> {
+        let (report, finished) = bell.channel();
+        let guest = spawn_pool(GUEST_THREADS, &file, &report)?;
+        let background = spawn_pool(BACKGROUND_THREADS, &file, &report)?;
+        Ok(Self { guest, background, finished })
+    }
+}
+
+impl Device for Threads {
+    fn start(&mut self, ticket: Ticket, request: FlashOp) {
+        let pool = match ticket.urgency {
+            Urgency::Guest => &self.guest,
+            Urgency::Background => &self.background,
+        };
+        pool.send((ticket, request)).expect("the threads run until their queue is dropped");
+    }
+
+    fn reap(&mut self) -> Option<Completion> {
+        self.finished.try_recv().ok()
+    }
+}
+
+fn spawn_pool(
+    threads: usize,
+    file: &Arc<File>,
+    report: &doorbell::Sender<Completion>,
+) -> io::Result<Jobs> {
+    let (jobs, queue) = mpsc::channel();
+    let queue = Arc::new(Mutex::new(queue));
+    for _ in 0..threads {
+        let (file, queue, report) = (file.clone(), queue.clone(), report.clone());
+        let next = move || queue.lock().ok()?.recv().ok();
+        std::thread::Builder::new().name("flash".into()).spawn(move || {
+            while let Some((ticket, request)) = next() {
+                report.send((ticket, transfer(&file, request)));
+            }
+        })?;
+    }
+    Ok(jobs)
+}
+
+fn transfer(file: &File, request: FlashOp) -> io::Result<Bytes> {
+    match request {
+        FlashOp::Read { offset, len } => {
+            let mut buffer = Buffer::new(len as usize, DIRECT_ALIGN);
+            buffer.read(file, offset, len as usize)?;
+            Ok(buffer.into_bytes())
+        }
+        FlashOp::Write { offset, data } => {
+            let mut buffer = Buffer::new(data.len(), DIRECT_ALIGN);
+            buffer.set(&data);
+            file.write_all_at(buffer.contents(), offset)?;
+            Ok(Bytes::new())
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Formatting. The superblock is written last, so flash whose formatting was cut short is still
+//! blank, and is formatted again.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
+
+use super::FlashError;
+use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
+
+/// Partition tables, file systems and volume managers all leave a mark this near an end.
+const SIGNATURE_BYTES: u64 = 1 << 20;
+const PREWRITE_TIME: Duration = Duration::from_secs(3);
+const PREWRITE_STEP_BYTES: u64 = 8 << 20;
+
+/// Whether nothing else seems to be using `file`.
+pub fn is_blank(file: &File) -> io::Result<bool> {
+    let length = length(file)?;
+    let mut bytes = vec![0; length.min(SIGNATURE_BYTES) as usize];
+    for offset in [0, length - bytes.len() as u64] {
+        file.read_exact_at(&mut bytes, offset)?;
+        if bytes.iter().any(|&byte| byte != 0) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Makes a regular file into `size_bytes` of zeros.
+pub fn clear_file(file: &File, size_bytes: u64) -> Result<(), FlashError> {
+    file.set_len(0)?;
+    if let Err(error) = allocate(file, size_bytes) {
+        // What was allocated before the space ran out is of no use to anybody.
+        file.set_len(0)?;
+        return Err(FlashError::NoRoom { size_bytes, error });
+    }
+    Ok(prewrite(file, size_bytes)?)
+}
+
+/// Reserves the space of a regular file, so that a write never finds the file system full.
+pub fn allocate(file: &File, size_bytes: u64) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::empty(), 0, size_bytes) {
+        Err(Errno::OPNOTSUPP) => file.set_len(size_bytes.max(length(file)?)),
+        result => Ok(result?),
+    }
+}
+
+/// The first write to allocated space is slow: a disk file system must commit a change to its
+/// extents, and tmpfs must touch new memory. So this makes as many of them as it has time for.
+fn prewrite(file: &File, size_bytes: u64) -> io::Result<()> {
+    let started = Instant::now();
+    let zeros = vec![0; PREWRITE_STEP_BYTES as usize];
+    for offset in (0..size_bytes).step_by(zeros.len()) {
+        if started.elapsed() > PREWRITE_TIME {
+            break;
+        }
+        let len = PREWRITE_STEP_BYTES.min(size_bytes - offset);
+        file.write_all_at(&zeros[..len as usize], offset)?;
+    }
+    Ok(())
+}
+
+/// Makes every segment of a block device look unused.
+pub fn clear_device(file: &File, superblock: &Superblock) -> io::Result<()> {
+    let geometry = superblock.geometry;
+    // This succeeds only where the drive can promise zeros without writing them.
+    let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    if fallocate(file, punch, SEGMENTS_OFFSET, geometry.bytes()).is_ok() {
+        return Ok(());
+    }
+    // Recovery reads a segment's first and last sector, which lie next to those of its neighbours.
+    const PAGE_BYTES: u64 = 4096;
+    let zeros = [0; 2 * PAGE_BYTES as usize];
+    (0..=u64::from(geometry.segments)).try_for_each(|segment| {
+        file.write_all_at(&zeros, SEGMENTS_OFFSET + segment * geometry.segment_bytes - PAGE_BYTES)
+    })
+}

@@ -1,0 +1,174 @@
+//! What a flash device says about itself.
+//!
+//! ```text
+//! | superblock | reserved | segment 0 | segment 1 | ... | unused | superblock |
+//! 0                       64 KiB                          the last whole 4 KiB
+//! ```
+//!
+//! It never changes after formatting. There are two copies, so that one bad sector does not make
+//! a host lose all of its records.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
+
+use serde::Serialize;
+use tandem_log::{FlashId, Geometry, HostId};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+
+use super::FlashError;
+
+/// Where segment 0 starts. It keeps segments aligned to a drive's internal pages.
+pub const SEGMENTS_OFFSET: u64 = 64 << 10;
+/// The smallest flash that can be formatted.
+pub const MIN_FLASH_BYTES: u64 = 4 << 20;
+
+const COPY_BYTES: u64 = 4096;
+const MAGIC: [u8; 8] = *b"TANDEMFL";
+const VERSION: u32 = 1;
+
+/// One sector, so that it cannot be torn. Every version keeps `magic`, `version` and `checksum`
+/// where they are, so that a newer format is never mistaken for damage.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+struct Raw {
+    magic: [u8; 8],
+    version: U32,
+    segments: U32,
+    flash: U64,
+    size_bytes: U64,
+    sector_bytes: U64,
+    segment_bytes: U64,
+    /// Padded with zeros.
+    host: [u8; 32],
+    reserved: [u8; 428],
+    /// CRC-32C of everything before it.
+    checksum: U32,
+}
+
+impl Raw {
+    fn expected_checksum(&self) -> u32 {
+        crc_fast::crc32_iscsi(&self.as_bytes()[..size_of::<Self>() - size_of::<U32>()])
+    }
+}
+
+/// Whose flash this is, and how it is laid out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Superblock {
+    /// Chosen when it was formatted.
+    pub flash: FlashId,
+    /// The host that formatted it.
+    pub host: HostId,
+    /// The size that it was formatted for, superblocks included.
+    pub size_bytes: u64,
+    /// Its segments.
+    pub geometry: Geometry,
+}
+
+impl Superblock {
+    /// Lays out `size_bytes` of new flash, which is at least [`MIN_FLASH_BYTES`].
+    pub(crate) fn new(flash: FlashId, host: HostId, size_bytes: u64, sector_bytes: u64) -> Self {
+        let room = last_copy_offset(size_bytes) - SEGMENTS_OFFSET;
+        Self { flash, host, size_bytes, geometry: Geometry::for_size(room, sector_bytes) }
+    }
+
+    /// The first and the last copy, where they are intact.
+    pub(crate) fn read_copies(file: &File) -> Result<[Option<Self>; 2], FlashError> {
+        let read = |offset| {
+            let mut raw = Raw::new_zeroed();
+            match file.read_exact_at(raw.as_mut_bytes(), offset) {
+                Ok(()) => Self::decode(&raw),
+                Err(_) => Ok(None),
+            }
+        };
+        Ok([read(0)?, read(last_copy_offset(length(file)?))?])
+    }
+
+    /// Writes each copy that is not already this, one at a time. `file` syncs its writes.
+    pub(crate) fn write_copies(&self, file: &File) -> Result<(), FlashError> {
+        let mut block = self.encode().as_bytes().to_vec();
+        block.resize(COPY_BYTES as usize, 0);
+        let offsets = [0, last_copy_offset(length(file)?)];
+        for (offset, copy) in offsets.into_iter().zip(Self::read_copies(file)?) {
+            if copy != Some(*self) {
+                file.write_all_at(&block, offset)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn encode(&self) -> Raw {
+        let mut raw = Raw {
+            magic: MAGIC,
+            version: VERSION.into(),
+            segments: self.geometry.segments.into(),
+            flash: self.flash.0.into(),
+            size_bytes: self.size_bytes.into(),
+            sector_bytes: self.geometry.sector_bytes.into(),
+            segment_bytes: self.geometry.segment_bytes.into(),
+            ..Raw::new_zeroed()
+        };
+        let name = self.host.as_str().as_bytes();
+        raw.host[..name.len()].copy_from_slice(name);
+        raw.checksum = raw.expected_checksum().into();
+        raw
+    }
+
+    fn decode(raw: &Raw) -> Result<Option<Self>, FlashError> {
+        if raw.magic != MAGIC || raw.checksum.get() != raw.expected_checksum() {
+            return Ok(None);
+        }
+        if raw.version.get() != VERSION {
+            return Err(FlashError::UnknownVersion(raw.version.get()));
+        }
+        let geometry = Geometry {
+            sector_bytes: raw.sector_bytes.get(),
+            segment_bytes: raw.segment_bytes.get(),
+            segments: raw.segments.get(),
+        };
+        let (flash, size_bytes) = (FlashId(raw.flash.get()), raw.size_bytes.get());
+        let sound = matches!(geometry.sector_bytes, 512 | 4096)
+            && geometry.segment_bytes.is_power_of_two()
+            && (64 << 10..=1 << 30).contains(&geometry.segment_bytes)
+            && SEGMENTS_OFFSET + geometry.bytes() <= last_copy_offset(size_bytes);
+        let host = String::from_utf8_lossy(&raw.host).trim_end_matches('\0').parse().ok();
+        Ok(host.filter(|_| sound).map(|host| Self { flash, host, size_bytes, geometry }))
+    }
+}
+
+/// The size of a file or of a block device, whose metadata does not give it.
+pub fn length(mut file: &File) -> io::Result<u64> {
+    file.seek(SeekFrom::End(0))
+}
+
+fn last_copy_offset(length: u64) -> u64 {
+    (length / COPY_BYTES).saturating_sub(1) * COPY_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sample() -> Superblock {
+        Superblock::new(FlashId(9), "h1".parse().unwrap(), 32 << 20, 512)
+    }
+
+    #[test]
+    fn damage_to_any_byte_is_noticed() {
+        assert_eq!(size_of::<Raw>(), 512);
+        assert_eq!(Superblock::decode(&sample().encode()).unwrap(), Some(sample()));
+        for at in 0..size_of::<Raw>() {
+            let mut raw = sample().encode();
+            raw.as_mut_bytes()[at] ^= 4;
+            assert_eq!(Superblock::decode(&raw).unwrap(), None, "byte {at}");
+        }
+    }
+
+    #[test]
+    fn a_newer_format_is_refused_rather_than_taken_for_damage() {
+        let mut raw = Raw { version: 2.into(), ..sample().encode() };
+        raw.checksum = raw.expected_checksum().into();
+        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(2))));
+    }
+}

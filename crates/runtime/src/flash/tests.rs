@@ -1,0 +1,229 @@
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use mio::{Events, Poll, Token};
+use tempfile::TempDir;
+
+use super::device::{Inline, Ring, Threads, bypass_cache};
+use super::*;
+use crate::FlashSettings;
+use crate::doorbell::Doorbell;
+
+const SIZE: u64 = 8 << 20;
+
+/// Settings for flash that does not exist yet.
+pub struct Scratch {
+    pub settings: FlashSettings,
+    _dir: TempDir,
+}
+
+impl Scratch {
+    pub fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let (path, latency) = (dir.path().join("flash"), Duration::ZERO);
+        let settings = FlashSettings { path, size_bytes: Some(SIZE), sector_bytes: 512, latency };
+        Self { settings, _dir: dir }
+    }
+
+    pub fn open(&self) -> Result<Medium, FlashError> {
+        Medium::open("h1".parse().unwrap(), &self.settings)
+    }
+
+    pub fn file(&self) -> File {
+        File::options().write(true).open(&self.settings.path).unwrap()
+    }
+
+    pub fn overwrite(&self, offset: u64, bytes: &[u8]) {
+        self.file().write_all_at(bytes, offset).unwrap();
+    }
+}
+
+#[test]
+fn missing_empty_and_zeroed_flash_is_formatted_anew_and_then_kept() {
+    let scratch = Scratch::new();
+    let mut seen = vec![scratch.open().unwrap().superblock.flash];
+    for contents in [vec![], vec![0; SIZE as usize]] {
+        assert_eq!(scratch.open().unwrap().superblock.flash, *seen.last().unwrap());
+        fs::write(&scratch.settings.path, contents).unwrap();
+        let flash = scratch.open().unwrap().superblock.flash;
+        assert!(!seen.contains(&flash));
+        seen.push(flash);
+    }
+}
+
+#[test]
+fn formatting_leaves_nothing_in_the_segments() {
+    let scratch = Scratch::new();
+    let mut contents = vec![0; SIZE as usize];
+    contents[2 << 20..6 << 20].fill(7);
+    fs::write(&scratch.settings.path, contents).unwrap();
+    let bytes = scratch.open().unwrap().superblock.geometry.bytes() as usize;
+    let contents = fs::read(&scratch.settings.path).unwrap();
+    assert!(contents[SEGMENTS_OFFSET as usize..][..bytes].iter().all(|&byte| byte == 0));
+}
+
+#[test]
+fn either_superblock_is_enough_and_restores_the_other() {
+    let scratch = Scratch::new();
+    let superblock = scratch.open().unwrap().superblock;
+    for offset in [0, SIZE - 4096, 0] {
+        scratch.overwrite(offset + 20, b"rot");
+        assert_eq!(scratch.open().unwrap().superblock, superblock);
+    }
+}
+
+#[test]
+fn a_file_that_was_cut_short_gets_its_size_back() {
+    let scratch = Scratch::new();
+    let superblock = scratch.open().unwrap().superblock;
+    scratch.file().set_len(SIZE / 2).unwrap();
+    let medium = scratch.open().unwrap();
+    assert_eq!(Superblock::read_copies(&medium.file).unwrap(), [Some(superblock); 2]);
+    assert_eq!(medium.file.metadata().unwrap().len(), SIZE);
+}
+
+#[test]
+fn foreign_data_is_refused_and_left_alone() {
+    let scratch = Scratch::new();
+    for at in [0, 1080, SIZE as usize - 1] {
+        let mut contents = vec![0; SIZE as usize];
+        contents[at] = 1;
+        fs::write(&scratch.settings.path, &contents).unwrap();
+        assert!(matches!(scratch.open(), Err(FlashError::Foreign)));
+        assert!(fs::read(&scratch.settings.path).unwrap() == contents);
+    }
+}
+
+#[test]
+fn flash_of_another_host_or_sector_size_is_refused() {
+    let mut scratch = Scratch::new();
+    scratch.open().unwrap();
+    let result = Medium::open("h2".parse().unwrap(), &scratch.settings);
+    assert!(matches!(result, Err(FlashError::OtherHost(host)) if host.as_str() == "h1"));
+    scratch.settings.sector_bytes = 4096;
+    assert!(matches!(scratch.open(), Err(FlashError::OtherSectorSize(512))));
+}
+
+#[test]
+fn two_daemons_cannot_open_one_flash() {
+    let scratch = Scratch::new();
+    let first = scratch.open().unwrap();
+    assert!(matches!(scratch.open(), Err(FlashError::InUse)));
+    drop(first);
+    scratch.open().unwrap();
+}
+
+/// Flash with just enough of a loop to drive it.
+struct Rig {
+    flash: Flash,
+    poll: Poll,
+    bell: Arc<Doorbell>,
+    scratch: Scratch,
+}
+
+impl Rig {
+    /// One for each kind of device that this kernel allows.
+    fn each(latency: Duration) -> impl Iterator<Item = Self> {
+        ["inline", "threads", "ring"].into_iter().filter_map(move |kind| {
+            let (scratch, poll) = (Scratch::new(), Poll::new().unwrap());
+            let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
+            let file = scratch.open().unwrap().file;
+            if kind != "inline" {
+                bypass_cache(&file, 512).ok();
+            }
+            let device: Box<dyn Device> = match kind {
+                "inline" => Box::new(Inline::new(file)),
+                "threads" => Box::new(Threads::new(file.into(), &bell).unwrap()),
+                _ => Box::new(Ring::new(file.into(), poll.registry(), Token(0)).ok()?),
+            };
+            Some(Self { flash: Flash::new(device, latency), poll, bell, scratch })
+        })
+    }
+
+    /// Runs `requests` together, sleeping whenever the loop would. Returns the results in order.
+    fn run(&mut self, urgency: Urgency, requests: Vec<FlashOp>) -> Vec<Result<Bytes, FlashFailed>> {
+        let (count, mut done) = (requests.len(), Vec::new());
+        for (op, request) in (0..).map(OpId).zip(requests) {
+            self.flash.enqueue(op, urgency, request);
+        }
+        let mut events = Events::with_capacity(4);
+        loop {
+            self.bell.reset();
+            done.extend(std::iter::from_fn(|| self.flash.next_done(clock::now())));
+            if done.len() == count {
+                done.sort_by_key(|(op, _)| *op);
+                return done.into_iter().map(|(_, result)| result).collect();
+            }
+            self.flash.start_urgent();
+            let busy = self.flash.step_background() || self.flash.deadline().is_some();
+            if !busy && self.bell.prepare_to_sleep() {
+                let woken = self.poll.poll(&mut events, Some(Duration::from_secs(60)));
+                assert!(woken.is_err() || !events.is_empty(), "slept through a completion");
+            }
+        }
+    }
+}
+
+#[test]
+fn every_device_reads_back_what_was_written() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for mut rig in Rig::each(Duration::ZERO) {
+        for urgency in [Urgency::Guest, Urgency::Background] {
+            let (mut offset, mut writes, mut reads, mut expected) = (0, vec![], vec![], vec![]);
+            for i in 0..2 * MAX_IN_FLIGHT {
+                let len = 512 * if i % 100 == 0 { 601 } else { rng.u64(1..10) };
+                let data: Bytes = (0..len).map(|_| rng.u8(..)).collect();
+                writes.push(FlashOp::Write { offset, data: data.clone() });
+                reads.push(FlashOp::Read { offset, len });
+                expected.push(Ok(data));
+                offset += len;
+            }
+            assert!(rig.run(urgency, writes).iter().all(|result| *result == Ok(Bytes::new())));
+            assert!(rig.run(urgency, reads) == expected);
+        }
+        let file = File::open(&rig.scratch.settings.path).unwrap();
+        assert!(Superblock::read_copies(&file).unwrap().iter().all(Option::is_some));
+    }
+}
+
+#[test]
+fn a_read_past_the_end_of_a_truncated_file_fails() {
+    for mut rig in Rig::each(Duration::ZERO) {
+        rig.scratch.file().set_len(SEGMENTS_OFFSET + 4096).unwrap();
+        for urgency in [Urgency::Guest, Urgency::Background] {
+            let reads = [(0, 4096), (0, 8192), (8192, 512)];
+            let reads = reads.map(|(offset, len)| FlashOp::Read { offset, len }).into();
+            let results = rig.run(urgency, reads);
+            assert_eq!(results, [Ok(vec![0; 4096].into()), Err(FlashFailed), Err(FlashFailed)]);
+        }
+    }
+}
+
+#[test]
+fn injected_latency_delays_every_operation_and_blocks_none() {
+    let latency = Duration::from_secs(3600);
+    let mut flash = Rig::each(latency).next().unwrap().flash;
+    let started = clock::now();
+    for op in 0..1000 {
+        flash.enqueue(OpId(op), Urgency::Guest, FlashOp::Read { offset: 0, len: 512 });
+        flash.start_urgent();
+    }
+    assert!(flash.deadline().unwrap() >= started + latency);
+    assert!(flash.next_done(started + latency).is_none());
+    let due = clock::now() + latency;
+    assert_eq!(std::iter::from_fn(|| flash.next_done(due)).count(), 1000);
+}
+
+#[test]
+fn a_guest_does_not_wait_for_background_operations() {
+    let mut flash = Rig::each(Duration::ZERO).next().unwrap().flash;
+    for op in 1..=100 {
+        flash.enqueue(OpId(op), Urgency::Background, FlashOp::Read { offset: 0, len: 1 << 20 });
+    }
+    assert!(flash.step_background() && flash.step_background());
+    assert_eq!(flash.background.len(), 99);
+    flash.enqueue(OpId(0), Urgency::Guest, FlashOp::Read { offset: 0, len: 512 });
+    flash.start_urgent();
+    assert_eq!(flash.next_done(clock::now()).unwrap().0, OpId(0));
+}
