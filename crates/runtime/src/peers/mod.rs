@@ -1,0 +1,265 @@
+//! Links to other hosts: one for each peer and lane, made when there is first something to send.
+//!
+//! A link promises nothing but to try. When it may have lost messages it says so, and the
+//! protocol sends again what still matters.
+
+mod connection;
+mod connector;
+mod frame;
+mod handshake;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::fmt::Display;
+use std::io;
+use std::net::TcpListener;
+use std::sync::{Arc, mpsc};
+
+pub use connector::Addresses;
+use foldhash::HashMap;
+pub use handshake::Local;
+use mio::{Interest, Registry, Token};
+use slab::Slab;
+use tandem_log::HostId;
+use tandem_protocol::{Identity, Lane};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::watch;
+
+use self::connection::{Connection, Queue};
+use self::connector::{Dial, Report};
+use self::frame::Payload;
+use self::link::{Link, LinkKey, Origin};
+use crate::doorbell::Doorbell;
+
+/// A peer that is further behind than this has stopped reading, and its link is dropped.
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The most that one system call moves on the fast lane: enough for a busy turn's records.
+const FAST_STEP_BYTES: usize = 128 << 10;
+/// The same on the bulk lane: one TLS record, which takes about ten microseconds.
+const BULK_STEP_BYTES: usize = 16 << 10;
+
+/// What the host must be told.
+#[derive(Debug, PartialEq)]
+pub enum News<M> {
+    Message { from: Identity, lane: Lane, message: M },
+    Unreachable(HostId),
+}
+
+/// What one lane has left to do, in the order in which it will get its turn.
+#[derive(Default)]
+struct Agenda {
+    receive: VecDeque<usize>,
+    send: VecDeque<LinkKey>,
+}
+
+fn schedule<T: PartialEq>(queue: &mut VecDeque<T>, item: T) {
+    if !queue.contains(&item) {
+        queue.push_back(item);
+    }
+}
+
+/// Every link of one host.
+pub struct Peers<M> {
+    local: HostId,
+    registry: Registry,
+    first_token: Token,
+    links: HashMap<LinkKey, Link<M>>,
+    connections: Slab<Connection>,
+    agendas: [Agenda; 2],
+    dials: UnboundedSender<Dial>,
+    reports: mpsc::Receiver<Report>,
+    news: VecDeque<News<M>>,
+    scratch: Vec<u8>,
+    received: Vec<M>,
+}
+
+impl<M: Payload> Peers<M> {
+    /// Starts to accept peers. Its connections use tokens from `first_token` upwards.
+    pub fn new(
+        local: Local,
+        listener: TcpListener,
+        addresses: watch::Receiver<Addresses>,
+        (registry, first_token): (Registry, Token),
+        bell: &Arc<Doorbell>,
+    ) -> io::Result<Self> {
+        let (report, reports) = bell.channel();
+        Ok(Self {
+            local: local.identity.host,
+            registry,
+            first_token,
+            links: HashMap::default(),
+            connections: Slab::new(),
+            agendas: Default::default(),
+            dials: connector::spawn(local, listener, addresses, report)?,
+            reports,
+            news: VecDeque::new(),
+            scratch: vec![0; FAST_STEP_BYTES],
+            received: Vec::new(),
+        })
+    }
+
+    /// Takes note of an event with one of its tokens.
+    pub fn ready(&mut self, event: &mio::event::Event) {
+        let key = event.token().0 - self.first_token.0;
+        let Some(connection) = self.connections.get_mut(key) else { return };
+        let (agenda, link) =
+            (&mut self.agendas[connection.lane as usize], (connection.peer.host, connection.lane));
+        if connection.ready(event) {
+            schedule(&mut agenda.receive, key);
+        }
+        if self.links.get(&link).is_some_and(|link| connection.can_send(&link.queue)) {
+            schedule(&mut agenda.send, link);
+        }
+    }
+
+    /// Queues a message, without sending it.
+    pub fn enqueue(&mut self, to: HostId, lane: Lane, message: M) {
+        let link = self.links.entry((to, lane)).or_default();
+        link.queue.push(message);
+        if link.queue.bytes() <= MAX_QUEUED_BYTES {
+            return schedule(&mut self.agendas[lane as usize].send, (to, lane));
+        }
+        link.queue = Queue::default();
+        match link.sender(self.local, to) {
+            Some(key) => self.close(key, "the peer is too far behind"),
+            None => self.news.push_back(News::Unreachable(to)),
+        }
+    }
+
+    /// Takes in new connections, and reads once from each fast one that has something.
+    pub fn receive_fast(&mut self) {
+        while let Ok(report) = self.reports.try_recv() {
+            self.take_report(report);
+        }
+        for _ in 0..self.agendas[Lane::Fast as usize].receive.len() {
+            self.receive_next(Lane::Fast, FAST_STEP_BYTES);
+        }
+    }
+
+    /// Writes once to each fast link that has something.
+    pub fn send_fast(&mut self) {
+        for _ in 0..self.agendas[Lane::Fast as usize].send.len() {
+            self.send_next(Lane::Fast, FAST_STEP_BYTES);
+        }
+    }
+
+    /// Reads a little from one bulk connection. Returns whether any was ready.
+    pub fn receive_bulk(&mut self) -> bool {
+        self.receive_next(Lane::Bulk, BULK_STEP_BYTES)
+    }
+
+    /// Writes a little to one bulk link. Returns whether any was ready.
+    pub fn send_bulk(&mut self) -> bool {
+        self.send_next(Lane::Bulk, BULK_STEP_BYTES)
+    }
+
+    pub fn next_news(&mut self) -> Option<News<M>> {
+        self.news.pop_front()
+    }
+
+    /// Whether nothing can be done until a socket or the doorbell says so.
+    pub fn is_idle(&self) -> bool {
+        self.news.is_empty()
+            && self.agendas.iter().all(|agenda| agenda.receive.is_empty() && agenda.send.is_empty())
+    }
+
+    fn receive_next(&mut self, lane: Lane, limit: usize) -> bool {
+        let Some(key) = self.agendas[lane as usize].receive.pop_front() else { return false };
+        let connection = &mut self.connections[key];
+        let result = connection.receive(&mut self.scratch[..limit], &mut self.received);
+        let from = connection.peer;
+        self.news.extend(self.received.drain(..).map(|message| News::Message {
+            from,
+            lane,
+            message,
+        }));
+        match result {
+            Ok(true) => self.agendas[lane as usize].receive.push_back(key),
+            Ok(false) => {}
+            Err(error) => self.close(key, error),
+        }
+        true
+    }
+
+    fn send_next(&mut self, lane: Lane, limit: usize) -> bool {
+        let Some((to, _)) = self.agendas[lane as usize].send.pop_front() else { return false };
+        let link = self.links.entry((to, lane)).or_default();
+        let Some(key) = link.sender(self.local, to) else {
+            if link.queue.bytes() > 0 && !link.dialling {
+                link.dialling = self.dials.send(Dial { to, lane, after: link.backoff() }).is_ok();
+            }
+            return true;
+        };
+        let connection = &mut self.connections[key];
+        if connection.can_send(&link.queue) {
+            match connection.send(&mut link.queue, limit) {
+                Ok(()) if connection.can_send(&link.queue) => {
+                    self.agendas[lane as usize].send.push_back((to, lane));
+                }
+                Ok(()) => {}
+                Err(error) => self.close(key, error),
+            }
+        }
+        true
+    }
+
+    fn take_report(&mut self, report: Report) {
+        let (to, lane, result) = match report {
+            Report::Accepted(connection) => return self.adopt(*connection, Origin::Accepted),
+            Report::Dialled { to, lane, result } => (to, lane, result),
+        };
+        let link = self.links.entry((to, lane)).or_default();
+        link.dialling = false;
+        match result {
+            Ok(connection) => self.adopt(*connection, Origin::Dialled),
+            Err(_) if link.sender(self.local, to).is_some() => {}
+            Err(error) => {
+                if link.count_failure() == 1 {
+                    tracing::warn!(peer = %to, ?lane, %error, "cannot connect");
+                }
+                link.queue = Queue::default();
+                self.news.push_back(News::Unreachable(to));
+            }
+        }
+    }
+
+    fn adopt(&mut self, mut connection: Connection, origin: Origin) {
+        let (peer, lane) = (connection.peer, connection.lane);
+        // A peer calls again only when it has given up on its last call. And what led to its
+        // earlier run is dead, even if the network has not said so.
+        let replaced = self.links.entry((peer.host, lane)).or_default().connection(origin);
+        let is_stale = |(key, old): &(usize, &Connection)| {
+            Some(*key) == replaced || (old.peer.host == peer.host && old.peer != peer)
+        };
+        let stale: Vec<_> = self.connections.iter().filter(is_stale).map(|(key, _)| key).collect();
+        for key in stale {
+            self.close(key, "a newer connection has replaced it");
+        }
+
+        let token = Token(self.first_token.0 + self.connections.vacant_key());
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        if let Err(error) = self.registry.register(&mut connection.socket, token, interest) {
+            tracing::warn!(peer = %peer.host, %error, "cannot watch a connection");
+            return self.news.push_back(News::Unreachable(peer.host));
+        }
+        tracing::debug!(peer = %peer.host, ?lane, "connected");
+        let key = self.connections.insert(connection);
+        self.links.entry((peer.host, lane)).or_default().attach(origin, key);
+        let agenda = &mut self.agendas[lane as usize];
+        schedule(&mut agenda.receive, key);
+        schedule(&mut agenda.send, (peer.host, lane));
+    }
+
+    fn close(&mut self, key: usize, reason: impl Display) {
+        let Connection { peer: Identity { host, .. }, lane, .. } = self.connections.remove(key);
+        tracing::info!(peer = %host, ?lane, %reason, "lost a connection");
+        let agenda = &mut self.agendas[lane as usize];
+        agenda.receive.retain(|&other| other != key);
+        // What was never handed to it can go by the next connection.
+        schedule(&mut agenda.send, (host, lane));
+        self.links.entry((host, lane)).or_default().detach(key);
+        self.news.push_back(News::Unreachable(host));
+    }
+}

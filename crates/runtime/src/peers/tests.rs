@@ -1,0 +1,234 @@
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+use tandem_log::FlashId;
+use tandem_protocol::Incarnation;
+use tandem_tls::{Authority, Credentials, Role};
+use tempfile::TempDir;
+
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+fn host(name: &str) -> HostId {
+    name.parse().unwrap()
+}
+
+/// Certificates for hosts `a`, `b` and `c`.
+fn certificates() -> [Option<Credentials>; 3] {
+    let dir = TempDir::new().unwrap();
+    let authority = Authority::open(dir.path()).unwrap();
+    ["a", "b", "c"].map(|name| {
+        authority.issue(Role::Host(host(name)), &[]).unwrap();
+        Some(Credentials::load(dir.path(), Role::Host(host(name))).unwrap())
+    })
+}
+
+/// One host's links, with just enough of a loop to drive them.
+struct Node {
+    peers: Peers<Vec<u8>>,
+    poll: Poll,
+    identity: Identity,
+    address: SocketAddr,
+    addresses: watch::Sender<Addresses>,
+    messages: Vec<(Identity, Lane, Vec<u8>)>,
+    unreachable: Vec<HostId>,
+}
+
+impl Node {
+    fn new(name: &str, credentials: Option<Credentials>) -> Self {
+        Self::with_sectors(name, credentials, 512)
+    }
+
+    fn with_sectors(name: &str, credentials: Option<Credentials>, sector_bytes: u64) -> Self {
+        let incarnation = Incarnation(fastrand::u64(..));
+        let identity = Identity { host: host(name), incarnation, flash: FlashId(1) };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let local = Local { identity, source: Some(address.ip()), sector_bytes, credentials };
+        let (poll, addresses) = (Poll::new().unwrap(), watch::Sender::default());
+        let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
+        let tokens = (poll.registry().try_clone().unwrap(), Token(1));
+        let peers = Peers::new(local, listener, addresses.subscribe(), tokens, &bell).unwrap();
+        Self { peers, poll, identity, address, addresses, messages: vec![], unreachable: vec![] }
+    }
+
+    fn send(&mut self, to: &Self, lane: Lane, message: Vec<u8>) {
+        self.addresses.send_replace([(to.identity.host, to.address)].into());
+        self.peers.enqueue(to.identity.host, lane, message);
+    }
+
+    fn turn(&mut self) {
+        let mut events = Events::with_capacity(16);
+        let timeout = Duration::from_millis(self.peers.is_idle().into());
+        self.poll.poll(&mut events, Some(timeout)).unwrap();
+        events.iter().filter(|it| it.token() != Token(0)).for_each(|it| self.peers.ready(it));
+        self.peers.receive_fast();
+        self.peers.send_fast();
+        self.peers.send_bulk();
+        self.peers.receive_bulk();
+        while let Some(news) = self.peers.next_news() {
+            match news {
+                News::Message { from, lane, message } => self.messages.push((from, lane, message)),
+                News::Unreachable(host) => self.unreachable.push(host),
+            }
+        }
+    }
+}
+
+#[track_caller]
+fn run_until(a: &mut Node, b: &mut Node, done: impl Fn(&Node, &Node) -> bool) {
+    let started = Instant::now();
+    while !done(a, b) {
+        assert!(started.elapsed() < PATIENCE, "it never happened");
+        a.turn();
+        b.turn();
+    }
+}
+
+fn connected() -> (Node, Node) {
+    let [a, b, _] = certificates();
+    let (mut a, mut b) = (Node::new("a", a), Node::new("b", b));
+    a.send(&b, Lane::Fast, vec![1]);
+    run_until(&mut a, &mut b, |_, b| b.messages.len() == 1);
+    (a, b)
+}
+
+#[test]
+fn messages_of_every_size_arrive_in_order_with_and_without_tls() {
+    let mut rng = fastrand::Rng::with_seed(2);
+    for [a, b, _] in [certificates(), [None, None, None]] {
+        let (mut a, mut b) = (Node::new("a", a), Node::new("b", b));
+        for lane in [Lane::Fast, Lane::Bulk] {
+            let sizes = [0, 1, 4700, 16 << 10, 4 << 20, 3, 4 << 20].into_iter();
+            let sizes: Vec<_> = sizes.chain((0..500).map(|_| rng.usize(..9000))).collect();
+            let sent: Vec<Vec<_>> =
+                sizes.iter().map(|&len| (0..len).map(|_| rng.u8(..)).collect()).collect();
+            sent.iter().for_each(|message| a.send(&b, lane, message.clone()));
+            run_until(&mut a, &mut b, |_, b| b.messages.len() == sent.len());
+            assert!(b.messages.drain(..).eq(sent.into_iter().map(|it| (a.identity, lane, it))));
+        }
+        assert_eq!((a.unreachable, b.unreachable), (vec![], vec![]));
+    }
+}
+
+#[test]
+fn a_reply_goes_back_on_the_callers_connection() {
+    let (mut a, mut b) = connected();
+    b.peers.enqueue(host("a"), Lane::Fast, vec![2]);
+    run_until(&mut a, &mut b, |a, b| a.messages == [(b.identity, Lane::Fast, vec![2])]);
+    assert_eq!(b.peers.connections.len(), 1);
+}
+
+#[test]
+fn hosts_that_dial_each_other_at_once_lose_nothing() {
+    let [a, b, _] = certificates();
+    let (mut a, mut b) = (Node::new("a", a), Node::new("b", b));
+    for i in 0..100 {
+        a.send(&b, Lane::Fast, vec![i]);
+        b.send(&a, Lane::Fast, vec![i]);
+        for node in [&mut a, &mut b] {
+            node.peers.send_fast();
+        }
+        run_until(&mut a, &mut b, |a, b| a.messages.len().min(b.messages.len()) > i.into());
+    }
+    assert_eq!((a.unreachable, b.unreachable), (vec![], vec![]));
+}
+
+#[test]
+fn a_dead_peer_is_reported_for_the_broken_connection_and_for_each_refusal() {
+    let (mut a, b) = connected();
+    drop(b);
+    let mut idle = Node::new("c", None);
+    run_until(&mut a, &mut idle, |a, _| a.unreachable == [host("b")]);
+    for reports in 2..5 {
+        a.peers.enqueue(host("b"), Lane::Fast, vec![0]);
+        run_until(&mut a, &mut idle, |a, _| a.unreachable.len() == reports);
+    }
+}
+
+#[test]
+fn a_restarted_peer_replaces_its_stale_connections() {
+    let (mut a, mut old) = (Node::new("a", None), Node::new("b", None));
+    a.send(&old, Lane::Bulk, vec![1]);
+    run_until(&mut a, &mut old, |_, old| !old.messages.is_empty());
+    // The old run's socket stays open, as when its machine lost power.
+    let mut new = Node::new("b", None);
+    new.send(&a, Lane::Fast, vec![2]);
+    run_until(&mut a, &mut new, |a, new| a.messages == [(new.identity, Lane::Fast, vec![2])]);
+    assert_eq!(a.unreachable, [host("b")]);
+    a.send(&new, Lane::Bulk, vec![3]);
+    run_until(&mut a, &mut new, |a, new| new.messages == [(a.identity, Lane::Bulk, vec![3])]);
+}
+
+#[test]
+fn a_peer_that_stops_reading_costs_bounded_memory_and_is_served_when_it_resumes() {
+    let (mut a, mut b) = connected();
+    for _ in 0..3 * (MAX_QUEUED_BYTES >> 20) {
+        a.send(&b, Lane::Fast, vec![0; 1 << 20]);
+        a.turn();
+        assert!(a.peers.links[&(host("b"), Lane::Fast)].queue.bytes() <= MAX_QUEUED_BYTES);
+    }
+    assert!(a.unreachable.contains(&host("b")));
+    let started = Instant::now();
+    while b.messages.last().is_none_or(|(_, _, message)| *message != [9]) {
+        assert!(started.elapsed() < PATIENCE);
+        a.send(&b, Lane::Fast, vec![9]);
+        a.turn();
+        b.turn();
+    }
+}
+
+#[test]
+fn a_connection_whose_data_goes_nowhere_is_given_up() {
+    let (mut a, b) = connected();
+    // More than the sockets can hold, and less than the queue can.
+    for _ in 0..(MAX_QUEUED_BYTES >> 20) - 2 {
+        a.send(&b, Lane::Fast, vec![0; 1 << 20]);
+    }
+    run_until(&mut a, &mut Node::new("c", None), |a, _| !a.unreachable.is_empty());
+}
+
+#[test]
+fn nothing_is_taken_from_a_caller_that_is_not_what_it_should_be() {
+    let ([a, b, c], [foreign, ..]) = (certificates(), certificates());
+    let mut b = Node::new("b", b);
+    let callers = [
+        Node::new("a", c),
+        Node::new("a", foreign),
+        Node::new("a", None),
+        Node::with_sectors("a", a, 4096),
+    ];
+    for mut caller in callers {
+        caller.send(&b, Lane::Fast, vec![1]);
+        run_until(&mut caller, &mut b, |caller, _| !caller.unreachable.is_empty());
+        assert!(b.messages.is_empty() && b.peers.connections.is_empty());
+    }
+}
+
+#[test]
+fn nothing_is_sent_to_the_wrong_host() {
+    for [a, _, c] in [certificates(), [None, None, None]] {
+        let (mut a, mut c) = (Node::new("a", a), Node::new("c", c));
+        a.addresses.send_replace([(host("b"), c.address)].into());
+        a.peers.enqueue(host("b"), Lane::Fast, vec![1]);
+        run_until(&mut a, &mut c, |a, _| a.unreachable == [host("b")]);
+        assert!(c.peers.connections.is_empty());
+    }
+}
+
+#[test]
+fn garbage_gets_no_answer_and_silent_callers_lock_nobody_out() {
+    let (mut a, mut b) = (Node::new("a", None), Node::new("b", None));
+    let mut garbage = TcpStream::connect(b.address).unwrap();
+    garbage.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
+    assert_eq!(garbage.read(&mut [0; 64]).unwrap_or(0), 0);
+
+    crate::runtime::raise_descriptor_limit();
+    let connect = |_| TcpStream::connect(b.address).unwrap();
+    let _silent: Vec<_> = (0..connector::MAX_STRANGERS + 10).map(connect).collect();
+    a.send(&b, Lane::Fast, vec![1]);
+    run_until(&mut a, &mut b, |_, b| b.messages.len() == 1);
+}
