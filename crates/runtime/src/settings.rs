@@ -7,9 +7,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tandem_log::HostId;
 use tandem_protocol::Tuning;
+use tandem_tls::Credentials;
 
 /// Everything that the data path needs to know.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Settings {
     /// This host.
     pub name: HostId,
@@ -26,10 +27,6 @@ pub struct Settings {
     /// How it waits for work.
     pub polling: Polling,
 }
-
-/// A host's certificate and key.
-#[derive(Clone)]
-pub struct Credentials;
 
 /// A host's flash.
 #[derive(Clone, Debug)]

@@ -1,0 +1,262 @@
+//! The data path. Each turn is: wait, take in what has arrived, send out what guests are waiting
+//! for, and only then spend a short slice on everything else.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::{Events, Poll, Token};
+use tandem_protocol::{Action, Event, Host, Lane, Message, Time, Urgency};
+
+use crate::clock::{self, Alarm};
+use crate::doorbell::Doorbell;
+use crate::flash::Flash;
+use crate::guests::Guests;
+use crate::handle::RegistryCall;
+use crate::mailroom::{Errand, Mailroom};
+use crate::peers::{News, Peers};
+use crate::polling::Pacer;
+
+/// For whatever only has to end a sleep.
+pub const WAKE: Token = Token(0);
+pub const FIRST_PEER: Token = Token(1);
+pub const FIRST_GUEST: Token = Token(1 << 24);
+
+/// The time that a turn gives to background work. A guest's request may wait this long.
+const SLICE: Duration = Duration::from_micros(10);
+/// A long turn gives it a share of its time instead, or it would starve as the load rose.
+const SLICE_DIVISOR: u32 = 4;
+const LONGEST_SLICE: Duration = Duration::from_micros(500);
+/// A fast message of this size carries a guest's data. Heartbeats are smaller.
+const GUEST_MESSAGE_BYTES: usize = 1024;
+const EVENTS_PER_TURN: usize = 256;
+
+/// The kinds of background work, which take it in turns. Each returns whether it did anything.
+const CHORES: [fn(&mut EventLoop) -> bool; 6] = [
+    |this| this.work_left && this.work(),
+    |this| this.mailroom.run_errands(),
+    EventLoop::read_mail,
+    |this| this.flash.step_background(),
+    |this| this.peers.send_bulk(),
+    |this| this.peers.receive_bulk(),
+];
+
+/// All that the host is connected to.
+pub struct Wiring {
+    pub poll: Poll,
+    pub alarm: Alarm,
+    pub bell: Arc<Doorbell>,
+    pub flash: Flash,
+    pub peers: Peers<Message>,
+    pub guests: Guests,
+}
+
+pub struct EventLoop {
+    host: Host,
+    poll: Poll,
+    events: Events,
+    alarm: Alarm,
+    bell: Arc<Doorbell>,
+    flash: Flash,
+    peers: Peers<Message>,
+    guests: Guests,
+    mailroom: Mailroom,
+    pacer: Pacer,
+    /// The host has had an event since it last worked, or said then that it had more to do.
+    work_left: bool,
+    next_chore: usize,
+}
+
+impl EventLoop {
+    pub fn new(host: Host, wiring: Wiring, mailroom: Mailroom, pacer: Pacer) -> Self {
+        let Wiring { poll, alarm, bell, flash, peers, guests } = wiring;
+        Self {
+            host,
+            poll,
+            events: Events::with_capacity(EVENTS_PER_TURN),
+            alarm,
+            bell,
+            flash,
+            peers,
+            guests,
+            mailroom,
+            pacer,
+            work_left: true,
+            next_chore: 0,
+        }
+    }
+
+    /// Runs until told to stop.
+    pub fn run(mut self) -> io::Result<()> {
+        let mut busy = true;
+        while !self.mailroom.is_stopped() {
+            let woken = self.wait(busy)?;
+            busy = self.take_input();
+            self.send_output();
+            busy |= self.use_slice(woken);
+            busy |= self.work_left || !self.peers.is_idle();
+        }
+        Ok(())
+    }
+
+    /// Collects what is ready, sleeping first if that is best. Returns when the wait ended.
+    fn wait(&mut self, busy: bool) -> io::Result<Time> {
+        let started = clock::now();
+        let polling = !busy && self.pacer.should_poll(started);
+        let mut timeout = Some(Duration::ZERO);
+        if polling {
+            std::thread::yield_now();
+        } else if !busy && self.prepare_to_sleep(started)? {
+            timeout = None;
+        }
+        match self.poll.poll(&mut self.events, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => self.bell.reset(),
+        }
+        for event in &self.events {
+            match event.token() {
+                WAKE => {}
+                token if token < FIRST_GUEST => self.peers.ready(event),
+                _ => self.guests.frontends.ready(event),
+            }
+        }
+        let now = clock::now();
+        if polling {
+            self.pacer.polled(started, now);
+        }
+        Ok(now)
+    }
+
+    /// Arranges to be woken by anything that matters. Returns false if something already does.
+    fn prepare_to_sleep(&mut self, now: Time) -> io::Result<bool> {
+        let deadlines = [self.host.deadline(), self.flash.deadline(), self.guests.deadline()];
+        match deadlines.into_iter().flatten().min() {
+            Some(deadline) if deadline <= now => return Ok(false),
+            Some(deadline) => self.alarm.ring_by(deadline)?,
+            None => {}
+        }
+        Ok(self.guests.frontends.prepare_to_sleep() && self.bell.prepare_to_sleep())
+    }
+
+    /// Tells the host of all that guests may be waiting for. Returns whether more may be ready.
+    fn take_input(&mut self) -> bool {
+        self.peers.receive_fast();
+        self.take_completions();
+        self.guests.poll(|request| {
+            let now = clock::now();
+            self.pacer.guest_is_active(now);
+            self.host.handle(now, Event::Guest(request));
+            self.work_left = true;
+        })
+    }
+
+    /// Tells the host what flash and peers have finished. Returns whether there was anything.
+    fn take_completions(&mut self) -> bool {
+        let mut any = false;
+        while let Some((op, result)) = self.flash.next_done(clock::now()) {
+            self.tell(Event::FlashDone { op, result });
+            any = true;
+        }
+        while let Some(news) = self.peers.next_news() {
+            let event = match news {
+                News::Message { from, lane, message } => {
+                    if lane == Lane::Fast && message.size_hint() >= GUEST_MESSAGE_BYTES {
+                        self.pacer.guest_is_active(clock::now());
+                    }
+                    Event::Message { from, message }
+                }
+                News::Unreachable(host) => Event::Unreachable(host),
+            };
+            self.tell(event);
+            any = true;
+        }
+        any
+    }
+
+    fn tell(&mut self, event: Event) {
+        // Read afresh for each event: the process may have been paused since the last.
+        self.host.handle(clock::now(), event);
+        self.work_left = true;
+    }
+
+    /// Carries out the host's urgent actions, and queues the others.
+    fn send_output(&mut self) {
+        while let Some(action) = self.host.next_action() {
+            self.route(action);
+        }
+        // The mirror's copy has the longest way to go, so it leaves before our own is written.
+        self.peers.send_fast();
+        self.guests.frontends.flush();
+        self.flash.start_urgent();
+    }
+
+    fn route(&mut self, action: Action) {
+        match action {
+            Action::Answer { id, result } => self.guests.answer(id, result),
+            Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
+            Action::Flash { op, urgency, request } => {
+                if urgency == Urgency::Guest {
+                    self.pacer.guest_is_active(clock::now());
+                }
+                self.flash.enqueue(op, urgency, request);
+            }
+            Action::Export(export) => self.guests.export(export),
+            Action::Withdraw(disk) => self.guests.withdraw(disk),
+            Action::Array { op, volume, token, request } => {
+                self.mailroom.post(Errand::Array { op, volume, token, request });
+            }
+            Action::ReleaseVolume { volume, token } => {
+                self.mailroom.post(Errand::Release { volume, token });
+            }
+            Action::Registry { op, request } => {
+                self.mailroom.post(RegistryCall::Op { op, request })
+            }
+            Action::Watch(disk) => self.mailroom.post(RegistryCall::Watch(disk)),
+            Action::Unwatch(disk) => self.mailroom.post(RegistryCall::Unwatch(disk)),
+            Action::CommandDone { id, result } => self.mailroom.post(Errand::Reply { id, result }),
+        }
+    }
+
+    /// Does background work for one slice of a turn that began at `woken`. Returns whether it did
+    /// any, in which case there may be more.
+    fn use_slice(&mut self, woken: Time) -> bool {
+        let now = clock::now();
+        let end = now + ((now - woken) / SLICE_DIVISOR).clamp(SLICE, LONGEST_SLICE);
+        // This is not left to its turn, because guests' reads are answered here.
+        if self.work_left || self.host.deadline().is_some_and(|deadline| deadline <= now) {
+            self.work();
+        }
+        // At least one chore is done however late it is, so none can starve.
+        let (mut any, mut idle_chores) = (false, 0);
+        while idle_chores < CHORES.len() {
+            self.next_chore = (self.next_chore + 1) % CHORES.len();
+            if !CHORES[self.next_chore](self) {
+                idle_chores += 1;
+                continue;
+            }
+            (any, idle_chores) = (true, 0);
+            if self.take_completions() {
+                self.send_output();
+            }
+            if clock::now() >= end {
+                break;
+            }
+        }
+        any
+    }
+
+    fn work(&mut self) -> bool {
+        self.work_left = self.host.work(clock::now());
+        self.send_output();
+        true
+    }
+
+    fn read_mail(&mut self) -> bool {
+        let Some(mail) = self.mailroom.next_mail() else { return false };
+        if let Some(event) = self.mailroom.open(mail, &self.guests) {
+            self.tell(event);
+            self.send_output();
+        }
+        true
+    }
+}

@@ -1,0 +1,72 @@
+//! The front ends as the loop uses them: requests are timed, and a failed export is tried again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tandem_frontend::Frontends;
+use tandem_log::DiskId;
+use tandem_protocol::{Export, GuestError, GuestId, GuestRequest, Time};
+
+use crate::latency::Stopwatch;
+use crate::{Latencies, clock};
+
+const EXPORT_RETRY: Duration = Duration::from_secs(1);
+
+pub struct Guests {
+    pub frontends: Frontends,
+    stopwatch: Stopwatch,
+    requests: Vec<GuestRequest>,
+    /// Disks whose sockets could not be made, and when to try again.
+    unexported: BTreeMap<DiskId, (Export, Time)>,
+}
+
+impl Guests {
+    pub fn new(frontends: Frontends) -> Self {
+        let stopwatch = Stopwatch::new();
+        Self { frontends, stopwatch, requests: Vec::new(), unexported: BTreeMap::new() }
+    }
+
+    pub fn export(&mut self, export: Export) {
+        self.stopwatch.add_disk(export.disk);
+        self.unexported.remove(&export.disk);
+        if let Err(error) = self.frontends.export(&export) {
+            tracing::error!(disk = export.name, %error, "cannot make the disk's sockets");
+            self.unexported.insert(export.disk, (export, clock::now() + EXPORT_RETRY));
+        }
+    }
+
+    pub fn withdraw(&mut self, disk: DiskId) {
+        self.stopwatch.remove_disk(disk);
+        self.unexported.remove(&disk);
+        self.frontends.withdraw(disk);
+    }
+
+    /// Passes what guests ask for to `take`. Returns whether the front ends are busy.
+    pub fn poll(&mut self, mut take: impl FnMut(GuestRequest)) -> bool {
+        let now = clock::now();
+        if let Some((export, _)) = self.unexported.values().find(|(_, retry)| *retry <= now) {
+            self.export(export.clone());
+        }
+        let busy = self.frontends.poll(&mut self.requests);
+        for request in self.requests.drain(..) {
+            self.stopwatch.start(&request, now);
+            take(request);
+        }
+        busy
+    }
+
+    pub fn answer(&mut self, id: GuestId, result: Result<Bytes, GuestError>) {
+        self.frontends.answer(id, result);
+        self.stopwatch.stop(id, clock::now());
+    }
+
+    /// When [`Self::poll`] is next needed if nothing happens.
+    pub fn deadline(&self) -> Option<Time> {
+        self.unexported.values().map(|(_, retry)| *retry).min()
+    }
+
+    pub fn latencies(&self) -> Latencies {
+        self.stopwatch.latencies.clone()
+    }
+}

@@ -1,0 +1,105 @@
+//! How long guests wait. Only the loop's thread records, so nothing is locked.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use hdrhistogram::Histogram;
+use tandem_log::DiskId;
+use tandem_protocol::{GuestId, GuestOp, GuestRequest, Time};
+
+/// Longer waits are recorded as this, an hour.
+const LONGEST_NANOS: u64 = 3_600_000_000_000;
+const HOST_DIGITS: u8 = 2;
+const DISK_DIGITS: u8 = 1;
+
+/// Nanoseconds from a request's arrival to its answer, since the daemon started.
+#[derive(Clone, Debug)]
+pub struct Latencies {
+    /// Reads.
+    pub read: Histogram<u64>,
+    /// Writes, trims and write-zeroes.
+    pub write: Histogram<u64>,
+    /// Flushes.
+    pub flush: Histogram<u64>,
+    /// The writes of each exported disk, at a coarser resolution.
+    pub disk_writes: BTreeMap<DiskId, Histogram<u64>>,
+}
+
+fn histogram(digits: u8) -> Histogram<u64> {
+    Histogram::new_with_max(LONGEST_NANOS, digits).expect("the bounds are valid")
+}
+
+enum Kind {
+    Read,
+    Write(DiskId),
+    Flush,
+}
+
+/// Times every request.
+pub(crate) struct Stopwatch {
+    running: HashMap<GuestId, (Kind, Time)>,
+    pub latencies: Latencies,
+}
+
+impl Stopwatch {
+    pub fn new() -> Self {
+        let [read, write, flush] = [HOST_DIGITS; 3].map(histogram);
+        let latencies = Latencies { read, write, flush, disk_writes: BTreeMap::new() };
+        Self { running: HashMap::default(), latencies }
+    }
+
+    pub fn add_disk(&mut self, disk: DiskId) {
+        self.latencies.disk_writes.entry(disk).or_insert_with(|| histogram(DISK_DIGITS));
+    }
+
+    pub fn remove_disk(&mut self, disk: DiskId) {
+        self.latencies.disk_writes.remove(&disk);
+    }
+
+    pub fn start(&mut self, request: &GuestRequest, now: Time) {
+        let kind = match request.op {
+            GuestOp::Read { .. } => Kind::Read,
+            GuestOp::Write { .. } | GuestOp::Zero { .. } => Kind::Write(request.disk),
+            GuestOp::Flush => Kind::Flush,
+            GuestOp::Arrive => return,
+        };
+        self.running.insert(request.id, (kind, now));
+    }
+
+    pub fn stop(&mut self, id: GuestId, now: Time) {
+        let Some((kind, started)) = self.running.remove(&id) else { return };
+        let nanos = (now - started).as_nanos() as u64;
+        match kind {
+            Kind::Read => self.latencies.read.saturating_record(nanos),
+            Kind::Flush => self.latencies.flush.saturating_record(nanos),
+            Kind::Write(disk) => {
+                self.latencies.write.saturating_record(nanos);
+                if let Some(histogram) = self.latencies.disk_writes.get_mut(&disk) {
+                    histogram.saturating_record(nanos);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_protocol::Generation;
+
+    use super::*;
+
+    #[test]
+    fn a_write_counts_for_its_host_and_its_disk_and_a_read_for_its_host() {
+        let (mut stopwatch, disk) = (Stopwatch::new(), DiskId(4));
+        stopwatch.add_disk(disk);
+        let ops = [GuestOp::Zero { offset: 0, len: 512 }, GuestOp::Read { offset: 0, len: 512 }];
+        for (id, op) in [GuestId(1), GuestId(2)].into_iter().zip(ops) {
+            stopwatch.start(&GuestRequest { id, disk, generation: Generation(1), op }, Time(100));
+        }
+        stopwatch.stop(GuestId(2), Time(130));
+        stopwatch.stop(GuestId(1), Time(120));
+        let Latencies { read, write, flush, disk_writes } = stopwatch.latencies;
+        assert_eq!((read.max(), write.max(), flush.len()), (30, 20, 0));
+        assert_eq!((disk_writes[&disk].len(), disk_writes[&disk].max()), (1, 20));
+    }
+}

@@ -1,0 +1,143 @@
+//! Starting a daemon's data path.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
+use tandem_array::{ArrayClient, ClientOptions};
+use tandem_frontend::{Frontends, SocketStore};
+use tandem_protocol::{Event, Host, HostConfig, Identity, Incarnation};
+use tokio::sync::watch;
+
+use crate::Settings;
+use crate::clock::{self, Alarm};
+use crate::doorbell::Doorbell;
+use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
+use crate::flash::{Flash, FlashError, Medium, device};
+use crate::guests::Guests;
+use crate::handle::{Handle, Mail, RegistryCall};
+use crate::mailroom::Mailroom;
+use crate::peers::{Addresses, Local, Peers};
+use crate::polling::{self, Pacer};
+
+/// Room for a whole fleet that calls at once.
+const LISTEN_BACKLOG: i32 = 1024;
+
+/// Why the daemon could not start or go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error("cannot use {} as flash: {error}", path.display())]
+    Flash { path: PathBuf, error: FlashError },
+    #[error("cannot listen on {address}: {error}; is it this machine's address, and free?")]
+    Listen { address: SocketAddr, error: io::Error },
+    #[error("cannot keep sockets in {}: {error}", path.display())]
+    SocketDir { path: PathBuf, error: io::Error },
+    #[error("the operating system refused a request")]
+    System(#[from] io::Error),
+}
+
+/// A daemon whose flash is open and whose port is bound, and which has not yet begun to serve.
+pub struct Runtime {
+    settings: Settings,
+    config: HostConfig,
+    poll: mio::Poll,
+    bell: Arc<Doorbell>,
+    flash: Flash,
+    listener: TcpListener,
+    kept_sockets: SocketStore,
+    handle: Handle,
+    inbox: mpsc::Receiver<Mail>,
+    addresses: watch::Receiver<Addresses>,
+}
+
+impl Runtime {
+    /// Opens the flash, formatting it if it is new, and binds the peers' port.
+    pub fn open(settings: Settings) -> Result<Self, Error> {
+        let kept_sockets = SocketStore::from_systemd();
+        raise_descriptor_limit();
+        let poll = mio::Poll::new()?;
+        let bell = Doorbell::new(poll.registry(), WAKE)?;
+
+        let flash_error = |error| Error::Flash { path: settings.flash.path.clone(), error };
+        let medium = Medium::open(settings.name, &settings.flash).map_err(flash_error)?;
+        let (flash, geometry) = (medium.superblock.flash, medium.superblock.geometry);
+        let device = device::choose(medium, poll.registry(), WAKE, &bell).map_err(flash_error)?;
+        let incarnation = Incarnation(crate::random()?);
+        let identity = Identity { host: settings.name, incarnation, flash };
+
+        let address = settings.listen;
+        let (mail, inbox) = bell.channel();
+        let (publish, addresses) = watch::channel(Addresses::new());
+        Ok(Self {
+            config: HostConfig { identity, geometry, tuning: settings.tuning.clone() },
+            poll,
+            bell,
+            flash: Flash::new(device, settings.flash.latency),
+            listener: listen(address).map_err(|error| Error::Listen { address, error })?,
+            kept_sockets,
+            handle: Handle::new(mail, publish),
+            inbox,
+            addresses,
+            settings,
+        })
+    }
+
+    /// Who this run is.
+    pub fn identity(&self) -> Identity {
+        self.config.identity
+    }
+
+    /// The way in for other threads. What they send before [`Runtime::run`] waits for it.
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// Makes this thread the data path, until [`Handle::stop`]. `registry` must not block.
+    pub fn run(self, registry: impl FnMut(RegistryCall) + 'static) -> Result<(), Error> {
+        let Self { settings, config, poll, bell, flash, handle, .. } = self;
+        let Settings { listen, socket_dir, credentials, .. } = settings;
+
+        let source = Some(listen.ip()).filter(|ip| !ip.is_unspecified());
+        let options = ClientOptions { credentials: credentials.clone(), source };
+        let array = ArrayClient::start(options, move |op, result| {
+            handle.deliver(Event::ArrayDone { op, result });
+        })?;
+        let mailroom = Mailroom::new(self.inbox, array, Box::new(registry));
+
+        let sector_bytes = config.geometry.sector_bytes;
+        let local = Local { identity: config.identity, source, sector_bytes, credentials };
+        let tokens = (poll.registry().try_clone()?, FIRST_PEER);
+        let peers = Peers::new(local, self.listener, self.addresses, tokens, &bell)?;
+
+        let tokens = poll.registry().try_clone()?;
+        let frontends = Frontends::new(tokens, FIRST_GUEST, socket_dir.clone(), self.kept_sockets)
+            .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
+
+        let alarm = Alarm::new(poll.registry(), WAKE)?;
+        let wiring = Wiring { poll, alarm, bell, flash, peers, guests: Guests::new(frontends) };
+        // Only now, because new threads would inherit it.
+        polling::ask_for_short_slices();
+        let host = Host::new(config, clock::now());
+        Ok(EventLoop::new(host, wiring, mailroom, Pacer::new(settings.polling)).run()?)
+    }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// The usual soft limit, 1,024, is too few for a fleet's links and a host's virtqueues.
+pub(crate) fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
