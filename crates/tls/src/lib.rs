@@ -9,6 +9,7 @@
 //! array.crt  .key         array.tandem
 //! etcd.crt  .key          etcd.tandem
 //! admin.crt  .key         admin.tandem
+//! monitor.crt  .key       monitor.tandem
 //! ```
 
 mod authority;

@@ -24,6 +24,8 @@ pub enum Role {
     Etcd,
     /// An operator, or a tool that acts for one.
     Admin,
+    /// Prometheus, or another tool that may read hosts' figures but not command them.
+    Monitor,
 }
 
 impl Role {
@@ -44,6 +46,7 @@ impl Role {
             ("array", _) => Some(Self::Array),
             ("etcd", _) => Some(Self::Etcd),
             ("admin", _) => Some(Self::Admin),
+            ("monitor", _) => Some(Self::Monitor),
             (name, _) => name.strip_suffix(".host")?.parse().ok().map(Self::Host),
         }
     }
@@ -73,6 +76,7 @@ impl fmt::Display for Role {
             Self::Array => f.write_str("array"),
             Self::Etcd => f.write_str("etcd"),
             Self::Admin => f.write_str("admin"),
+            Self::Monitor => f.write_str("monitor"),
         }
     }
 }
