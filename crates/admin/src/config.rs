@@ -11,6 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tandem_log::HostId;
 use tandem_protocol::Tuning;
+use tandem_registry::Registry;
+use tandem_runtime::Polling;
+use tandem_tls::{Credentials, Role, TlsError};
 
 use crate::units::deserialize_size;
 
@@ -81,15 +84,21 @@ pub struct HostSection {
     pub admin_listen: Option<SocketAddr>,
     /// The file or block device that holds all of its durable state.
     pub flash: PathBuf,
-    /// The size of the file to make if there is none.
-    #[serde(default = "default_flash_size", deserialize_with = "deserialize_size")]
-    pub flash_size: u64,
+    /// How much to use when formatting. By default, all of an existing file or device.
+    #[serde(default, deserialize_with = "deserialize_size")]
+    pub flash_size: Option<u64>,
+    /// The smallest write that leaves its neighbours alone: 512 or 4096, the same on every host.
+    #[serde(default = "default_flash_sector_size")]
+    pub flash_sector_size: u64,
     /// Added to every flash operation, so that a file in RAM can stand in for a device.
     #[serde(default, with = "humantime_serde")]
     pub flash_latency: Duration,
     /// The folder for its disks' NBD and vhost-user sockets.
     #[serde(default = "default_socket_dir")]
     pub socket_dir: PathBuf,
+    /// How its data path waits for work.
+    #[serde(default)]
+    pub polling: Polling,
 }
 
 fn default_tls() -> bool {
@@ -112,8 +121,8 @@ fn default_array_latency() -> Duration {
     Duration::from_millis(4)
 }
 
-fn default_flash_size() -> u64 {
-    1 << 30
+fn default_flash_sector_size() -> u64 {
+    tandem_log::SECTOR_BYTES
 }
 
 fn default_socket_dir() -> PathBuf {
@@ -161,6 +170,18 @@ impl Config {
     /// The test array's section.
     pub fn array(&self) -> Result<&ArraySection, ConfigError> {
         self.array.as_ref().ok_or(ConfigError::NoArray)
+    }
+
+    /// The certificate of `role`, or `None` if the cluster runs without TLS.
+    pub fn credentials(&self, role: Role) -> Result<Option<Credentials>, TlsError> {
+        self.tls.then(|| Credentials::load(&self.certs, role)).transpose()
+    }
+
+    /// A client of the cluster's registry.
+    pub fn registry(&self, credentials: Option<Credentials>) -> Registry {
+        let addresses = self.etcd.addresses().map(Into::into).collect();
+        let prefix = self.etcd.prefix.clone();
+        Registry::new(tandem_registry::Settings { addresses, prefix, credentials })
     }
 
     fn check(&self) -> Result<(), String> {

@@ -1,7 +1,13 @@
 //! What an operator works with: the cluster's config, each host's admin API, and the operations
 //! that the command line is made of.
 
+pub mod api;
 pub mod config;
+mod error;
+pub mod operations;
 pub mod units;
+pub mod view;
 
 pub use config::Config;
+pub use error::Error;
+pub use operations::Operator;

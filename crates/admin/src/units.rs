@@ -44,7 +44,9 @@ pub fn format_size(bytes: u64) -> String {
 }
 
 /// Reads a size in a config file, where it may be a number of bytes or text with a unit.
-pub(crate) fn deserialize_size<'de, D: serde::Deserializer<'de>>(from: D) -> Result<u64, D::Error> {
+pub(crate) fn deserialize_size<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<Option<u64>, D::Error> {
     #[derive(serde::Deserialize)]
     #[serde(untagged, expecting = "write a size as bytes, or as text like \"64M\"")]
     enum Written {
@@ -52,8 +54,8 @@ pub(crate) fn deserialize_size<'de, D: serde::Deserializer<'de>>(from: D) -> Res
         Text(String),
     }
     match serde::Deserialize::deserialize(from)? {
-        Written::Bytes(bytes) => Ok(bytes),
-        Written::Text(text) => parse_size(&text).map_err(serde::de::Error::custom),
+        Written::Bytes(bytes) => Ok(Some(bytes)),
+        Written::Text(text) => parse_size(&text).map(Some).map_err(serde::de::Error::custom),
     }
 }
 

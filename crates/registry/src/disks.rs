@@ -136,12 +136,13 @@ impl Registry {
     }
 
     /// Makes a disk, unless its name or its volume is taken.
-    pub async fn insert(&self, spec: &DiskSpec) -> Result<Insertion> {
-        let [entry, name, volume] = self.keys_of(spec);
+    pub async fn insert(&self, entry: &Entry) -> Result<Insertion> {
+        let spec = &entry.spec;
+        let [key, name, volume] = self.keys_of(spec);
         let insert = Txn::new()
             .when([absent(&name), absent(&volume)])
             .and_then([
-                TxnOp::put(entry, encode(&Entry::new(spec.clone())), None),
+                TxnOp::put(key, encode(entry), None),
                 TxnOp::put(&*name, encode(&spec.id), None),
                 TxnOp::put(&*volume, encode(&spec.name), None),
             ])

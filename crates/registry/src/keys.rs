@@ -3,7 +3,7 @@
 //! ```text
 //! disks/ID              the entry
 //! names/NAME            ID; made and removed with the entry
-//! volumes/URI           NAME; likewise, so that no volume serves two disks
+//! volumes/PLACE         NAME; likewise, so that no volume serves two disks
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
 //! fleet/records/HOST    the host's record
 //! fleet/live/HOST       empty; under the host's lease
@@ -33,8 +33,12 @@ impl Keys {
         format!("{}/names/{name}", self.prefix)
     }
 
+    /// The same volume has the same key whichever password and options it is reached with.
     pub fn volume(&self, uri: &str) -> String {
-        format!("{}/volumes/{uri}", self.prefix)
+        let after_scheme = uri.split_once("://").map_or(uri, |(_, rest)| rest);
+        let before_query = after_scheme.split('?').next().unwrap_or_default();
+        let place = before_query.rsplit('@').next().unwrap_or_default();
+        format!("{}/volumes/{place}", self.prefix)
     }
 
     pub fn roles(&self, host: HostId) -> String {

@@ -28,6 +28,11 @@ impl Global {
         Ok(Config::load(&self.config)?)
     }
 
+    /// Prints the result of a command that has nothing to say but that it is done.
+    pub fn confirm(&self, name: &str, outcome: &str) -> anyhow::Result<()> {
+        self.print(&serde_json::json!({ "name": name }), |_| format!("{name} {outcome}."))
+    }
+
     /// Prints a command's result: as JSON if that was asked for, or else as `text` words it.
     pub fn print<T: Serialize>(
         &self,

@@ -1,6 +1,13 @@
 //! The `tandem` command: the daemons, and everything an operator asks of them.
 
+mod array;
+mod certs;
+mod daemon;
+mod disk;
 mod global;
+mod host;
+mod operate;
+mod tables;
 
 use std::process::ExitCode;
 
@@ -23,6 +30,19 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Show every host and disk
+    Status,
+    /// Make, attach, move and drain disks
+    #[command(subcommand)]
+    Disk(disk::Command),
+    /// Run a host, or take one out of service
+    #[command(subcommand)]
+    Host(host::Command),
+    /// Run the test array
+    #[command(subcommand)]
+    Array(array::Command),
+    /// Make or renew the certificates of everything in the config
+    Certs,
     /// Check the config, and print it with its defaults filled in
     Config,
     /// Run a whole cluster on this machine
@@ -33,6 +53,14 @@ enum Command {
 
 fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
     match command {
+        Command::Status => {
+            let view = operate::look(&global, async |operator| operator.status().await)?;
+            global.print(&view, tables::cluster)
+        }
+        Command::Disk(command) => disk::run(&global, command),
+        Command::Host(command) => host::run(&global, command),
+        Command::Array(command) => array::run(&global, command),
+        Command::Certs => certs::run(&global),
         Command::Local(args) => {
             global.print(&tandem_lab::local::run(args, global.timeout)?, |it| it.summary.clone())
         }
@@ -41,7 +69,9 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
             global.print(&batch, ToString::to_string)?;
             batch.verdict()
         }
-        Command::Config => global.print(&global.load_config()?, |config| format!("{config:#?}")),
+        Command::Config => global.print(&global.load_config()?, |config| {
+            toml::to_string(config).unwrap_or_else(|error| error.to_string())
+        }),
     }
 }
 

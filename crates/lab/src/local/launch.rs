@@ -69,7 +69,7 @@ fn command_line(dir: &ClusterDir, state: &State, node: Node) -> Result<Vec<OsStr
     let verb = match node {
         Node::Etcd => return Ok(etcd_command_line(dir, state)),
         Node::Array => vec!["array", "run"],
-        Node::Host(_) => vec!["host", "run", "--name", &name],
+        Node::Host(_) => vec!["host", "run", &name],
     };
     let mut words = vec![std::env::current_exe()?.into()];
     words.extend(verb.into_iter().map(Into::into));

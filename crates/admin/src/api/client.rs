@@ -1,0 +1,97 @@
+//! Calling one host.
+
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::body::Bytes;
+use hyper::{Method, Request, header};
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tandem_log::HostId;
+use tandem_tls::{Credentials, Role, dial};
+use tokio::time::timeout;
+
+use super::{HostStatus, LatencyReport, Overrides, Problem, Verb};
+
+const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+const MAX_ANSWER_BYTES: usize = 32 << 20;
+
+type AnyError = Box<dyn std::error::Error + Send + Sync>;
+
+/// A host's admin API. Each call has its own connection, and dropping a call abandons it.
+#[derive(Clone, Debug)]
+pub struct HostClient {
+    /// The host, which must show its certificate.
+    pub host: HostId,
+    /// Its `HOST:PORT`.
+    pub address: String,
+    /// The caller's certificate, or `None` for no TLS.
+    pub credentials: Option<Credentials>,
+}
+
+/// Why a call did not succeed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum CallError {
+    /// The host gave no usable answer. A command may have been carried out all the same.
+    #[error("{0}")]
+    Silent(String),
+    /// The host said no.
+    #[error("{}", .0.message)]
+    Answered(Problem),
+}
+
+impl HostClient {
+    /// The host's view of itself and its disks.
+    pub async fn status(&self) -> Result<HostStatus, CallError> {
+        self.call(Method::GET, "/v1/status").await
+    }
+
+    /// How long its guests have waited since it started.
+    pub async fn latencies(&self) -> Result<LatencyReport, CallError> {
+        self.call(Method::GET, "/v1/latencies").await
+    }
+
+    /// Has the host carry out a command, however long that takes.
+    pub async fn command<T: DeserializeOwned>(
+        &self,
+        disk: &str,
+        verb: Verb,
+        Overrides { force, accept_loss }: Overrides,
+    ) -> Result<T, CallError> {
+        let verb = serde_json::json!(verb);
+        let verb = verb.as_str().unwrap_or_default();
+        let path = format!("/v1/disks/{disk}/{verb}?force={force}&accept_loss={accept_loss}");
+        self.call(Method::POST, &path).await
+    }
+
+    async fn call<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, CallError> {
+        let Self { host, address, .. } = self;
+        let silent = |cause| format!("{host} does not answer at {address} ({cause})");
+        let answer = self.exchange(method, path).await;
+        answer.map_err(|cause| CallError::Silent(silent(cause)))?.map_err(CallError::Answered)
+    }
+
+    async fn exchange<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+    ) -> Result<Result<T, Problem>, AnyError> {
+        let role = Role::Host(self.host);
+        let connecting = dial(&self.address, self.credentials.as_ref(), role, "http/1.1");
+        let stream = timeout(CONNECT_PATIENCE, connecting).await.map_err(|_| "timed out")??;
+        let (mut sender, connection) =
+            hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        let request = Request::builder().method(method).uri(path);
+        let request = request.header(header::HOST, &self.address).body(Empty::<Bytes>::new())?;
+        let conversation = async move {
+            let (head, body) = sender.send_request(request).await?.into_parts();
+            let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await?.to_bytes();
+            Ok(match head.status.is_success() {
+                true => Ok(serde_json::from_slice(&body)?),
+                false => Err(serde_json::from_slice(&body).map_err(|_| head.status.to_string())?),
+            })
+        };
+        // The connection ends when the conversation drops its sender.
+        tokio::join!(conversation, connection).0
+    }
+}

@@ -1,0 +1,76 @@
+//! Accepting connections, with a bound on everything that a stranger can use.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tandem_tls::{Credentials, Role, Stream, prepare_socket};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::routes::{Daemon, router};
+
+/// Beyond this the oldest handshake is dropped, so that idle strangers cannot shut anyone out.
+const MAX_HANDSHAKES: usize = 128;
+const MAX_CONNECTIONS: usize = 256;
+/// For the handshake, and then for each request's head. No request has a body.
+const INPUT_PATIENCE: Duration = Duration::from_secs(5);
+const MAX_HEAD_BYTES: usize = 16 << 10;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Serves a host's admin API for as long as this is polled. Without TLS, everyone is an operator.
+pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, daemon: Arc<Daemon>) {
+    let acceptor = credentials.map(|it| TlsAcceptor::from(it.server_config()));
+    let router = router(daemon);
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let mut handshakes = VecDeque::<JoinHandle<_>>::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            // Out of descriptors, most likely, and so it would fail again at once.
+            sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        handshakes.retain(|handshake| !handshake.is_finished());
+        if handshakes.len() == MAX_HANDSHAKES {
+            handshakes.pop_front().inspect(JoinHandle::abort);
+        }
+        let (acceptor, router, places) = (acceptor.clone(), router.clone(), places.clone());
+        handshakes.push_back(tokio::spawn(timeout(INPUT_PATIENCE, async move {
+            let (stream, role) = authenticate(socket, acceptor).await?;
+            let place = places.acquire_owned().await.ok()?;
+            tokio::spawn(async move {
+                converse(stream, router.layer(Extension(role))).await;
+                drop(place);
+            });
+            Some(())
+        })));
+    }
+}
+
+async fn authenticate(
+    socket: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+) -> Option<(Box<dyn Stream>, Role)> {
+    prepare_socket(&socket).ok()?;
+    let Some(acceptor) = acceptor else { return Some((Box::new(socket), Role::Admin)) };
+    let stream = acceptor.accept(socket).await.ok()?;
+    let role = Role::of_peer(stream.get_ref().1)?;
+    Some((Box::new(stream), role))
+}
+
+/// A caller that hangs up drops its request's future, which abandons its command.
+async fn converse(stream: Box<dyn Stream>, router: Router) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(INPUT_PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    let service = TowerToHyperService::new(router);
+    if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+        tracing::debug!(%error, "an admin connection ended");
+    }
+}

@@ -1,0 +1,176 @@
+//! A host's figures, for Prometheus. They are read at each scrape, so they cost the data path
+//! nothing in between, and a figure that can't be known is left out.
+
+use std::fmt;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use tandem_protocol::{Counters, DiskFigures, HostReport};
+use tandem_registry::Fleet;
+
+use super::latency::BOUNDS_MICROS;
+use super::{Buckets, HostStatus, LatencyReport};
+use crate::view::State;
+
+pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A name, what it means, and how to read it.
+type Metric<T, V> = (&'static str, &'static str, fn(&T) -> V);
+
+#[rustfmt::skip]
+const HOST_GAUGES: &[Metric<HostReport, Option<f64>>] = &[
+    ("ready", "Whether it has read its flash and learned its disks", |it| Some(it.ready.into())),
+    ("flash_failing", "Whether writes to its flash fail", |it| Some(it.flash_failing.into())),
+    ("flash_bytes", "The size of its flash", |it| Some(it.flash_bytes as f64)),
+    ("held_bytes", "Flash that holds records still needed", |it| Some(it.held_bytes as f64)),
+    ("cached_bytes", "Flash that holds clean data", |it| Some(it.cached_bytes as f64)),
+    ("index_bytes", "RAM in indexes", |it| Some(it.index_bytes as f64)),
+    ("array_window", "Destage requests kept in flight", |it| Some(it.array_window.into())),
+    ("time_to_full_seconds", "When writers will be slowed", |it| it.seconds_to_full),
+    ("time_to_drain_seconds", "When it would be clean if writes stopped", |it| it.seconds_to_drain),
+];
+
+#[rustfmt::skip]
+const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
+    ("takeovers", "Takeovers completed", |it| it.takeovers),
+    ("handovers", "Disks received by migration", |it| it.handovers),
+    ("hedges", "Times that late records went to a standby", |it| it.hedges),
+    ("write_throughs", "Writes that went straight to the array", |it| it.write_throughs),
+    ("journal_bytes", "Bytes appended to array journals", |it| it.journal_bytes),
+    ("repaired_bytes", "Bytes copied to restore protection", |it| it.repaired_bytes),
+    ("damaged_segments", "Times that a segment was found damaged", |it| it.damaged_segments),
+];
+
+#[rustfmt::skip]
+const DISK_GAUGES: &[Metric<DiskFigures, Option<f64>>] = &[
+    ("dirty_bytes", "Data not yet in place on the array", |it| Some(it.dirty_bytes as f64)),
+    ("log_bytes", "The log above the watermark", |it| Some(it.log_bytes as f64)),
+    ("underprotected_bytes", "Log with too few copies", |it| Some(it.underprotected_bytes as f64)),
+    ("write_set_sound", "Whether all its write set answers", |it| Some(it.write_set_sound.into())),
+    ("time_to_full_seconds", "When its writes will be slowed", |it| it.seconds_to_full),
+    ("time_to_drain_seconds", "When it would be clean if writes stopped", |it| it.seconds_to_drain),
+];
+
+#[rustfmt::skip]
+const DISK_COUNTERS: &[Metric<DiskFigures, u64>] = &[
+    ("guest_writes", "Writes, trims and write-zeroes acknowledged", |it| it.guest_writes),
+    ("array_writes", "Write requests sent to the array", |it| it.array_writes),
+    ("array_write_ops", "Array writes, one for each started 64 KiB", |it| it.array_write_ops),
+    ("read_hits", "Reads answered without the array", |it| it.read_hits),
+    ("read_misses", "Reads that needed the array", |it| it.read_misses),
+];
+
+#[derive(Debug)]
+struct Scrape {
+    status: HostStatus,
+    latencies: LatencyReport,
+    fleet: Fleet,
+}
+
+pub(super) fn render(status: HostStatus, latencies: LatencyReport, fleet: Fleet) -> String {
+    let host = ("host".into(), status.host.to_string().into());
+    let mut registry = Registry::with_prefix_and_labels("tandem", [host].into_iter());
+    registry.register_collector(Box::new(Scrape { status, latencies, fleet }));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a String takes any text");
+    page
+}
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let mut page = Page(encoder);
+        self.host(&mut page)?;
+        self.disks(&mut page)?;
+        let LatencyReport { read, write, flush, .. } = &self.latencies;
+        page.histogram([("read", read), ("write", write), ("flush", flush)])
+    }
+}
+
+impl Scrape {
+    fn host(&self, page: &mut Page<'_>) -> fmt::Result {
+        let HostStatus { report, version, etcd_trouble, .. } = &self.status;
+        for (name, help, read) in HOST_GAUGES {
+            page.gauge(&format!("host_{name}"), help, read(report).map(|value| ([], value)))?;
+        }
+        for (name, help, read) in HOST_COUNTERS {
+            page.counter(&format!("host_{name}"), help, [([], read(&report.counters))])?;
+        }
+        page.gauge("host_version", "Its daemon's version", [([("version", &**version)], 1.0)])?;
+        let reachable = etcd_trouble.is_none().into();
+        page.gauge("host_etcd_reachable", "Whether it can reach etcd", [([], reachable)])?;
+        // Only the absent are listed, so that the series do not grow with the square of the fleet.
+        let absent = self.fleet.iter().filter(|(_, it)| !it.live && !it.record.is_retired());
+        let absent = absent.filter(|(_, it)| !it.record.evacuating);
+        let absent = absent.map(|(peer, _)| ([("peer", peer.as_str())], 1.0));
+        page.gauge("peer_absent", "A host in service whose lease has lapsed", absent)
+    }
+
+    fn disks(&self, page: &mut Page<'_>) -> fmt::Result {
+        let disks = &self.status.report.disks;
+        let owned =
+            || disks.iter().filter_map(|it| Some(([("disk", &*it.name)], it.figures.as_ref()?)));
+        for (name, help, read) in DISK_GAUGES {
+            let known = owned().filter_map(|(labels, figures)| Some((labels, read(figures)?)));
+            page.gauge(&format!("disk_{name}"), help, known)?;
+        }
+        for (name, help, read) in DISK_COUNTERS {
+            let counts = owned().map(|(labels, figures)| (labels, read(figures)));
+            page.counter(&format!("disk_{name}"), help, counts)?;
+        }
+        let states: Vec<_> = disks.iter().map(|it| State::Reported(it.state).to_string()).collect();
+        let labels =
+            disks.iter().zip(&states).map(|(it, state)| [("disk", &*it.name), ("state", state)]);
+        page.gauge("disk_state", "What it is doing", labels.map(|labels| (labels, 1.0)))?;
+        let epochs = disks.iter().map(|it| ([("disk", &*it.name)], it.epoch.0 as f64));
+        page.gauge("disk_epoch", "The epoch of this host's claim", epochs)
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+type Labels<'a, const N: usize> = [(&'a str, &'a str); N];
+
+impl Page<'_> {
+    fn gauge<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        series: impl IntoIterator<Item = (Labels<'a, N>, f64)>,
+    ) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        series.into_iter().try_for_each(|(labels, value)| match N {
+            0 => metric.encode_gauge(&value),
+            _ => metric.encode_family(&labels)?.encode_gauge(&value),
+        })
+    }
+
+    fn counter<'a, const N: usize>(
+        &mut self,
+        name: &str,
+        help: &str,
+        series: impl IntoIterator<Item = (Labels<'a, N>, u64)>,
+    ) -> fmt::Result {
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        series.into_iter().try_for_each(|(labels, value)| match N {
+            0 => metric.encode_counter::<NoLabelSet, _, u64>(&value, None),
+            _ => metric.encode_family(&labels)?.encode_counter::<NoLabelSet, _, u64>(&value, None),
+        })
+    }
+
+    fn histogram(&mut self, series: [(&str, &Buckets); 3]) -> fmt::Result {
+        let (name, help) = ("request_duration_seconds", "From a request's arrival to its answer");
+        let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        for (op, buckets) in series {
+            let bounds = BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6).chain([f64::MAX]);
+            let counts: Vec<_> = bounds.zip(buckets.counts).collect();
+            let (sum, total) = (buckets.sum_seconds, buckets.total());
+            let labels = [("op", op)];
+            metric
+                .encode_family(&labels)?
+                .encode_histogram::<NoLabelSet>(sum, total, &counts, None)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,106 @@
+//! Each host's admin API: HTTP and JSON over mutual TLS. `docs/openapi.json` describes it.
+
+mod client;
+mod latency;
+mod listener;
+mod metrics;
+mod routes;
+
+use std::path::PathBuf;
+
+pub use client::{CallError, HostClient};
+pub use latency::{Buckets, LatencyReport};
+pub use listener::serve;
+pub use routes::Daemon;
+use serde::{Deserialize, Serialize};
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::{Command, HostReport};
+
+/// A host's answer to `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HostStatus {
+    /// Its name.
+    pub host: HostId,
+    /// The version of its daemon.
+    pub version: String,
+    /// Why it cannot reach etcd, while it cannot.
+    pub etcd_trouble: Option<String>,
+    /// The hosts that it knew to be evacuating before it made the report.
+    pub evacuating: Vec<HostId>,
+    /// Its view of itself and its disks.
+    pub report: HostReport,
+}
+
+/// Where a guest finds a disk on one host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sockets {
+    /// An `nbd+unix://` URI.
+    pub nbd: String,
+    /// The vhost-user-blk socket.
+    pub vhost_user: Option<PathBuf>,
+}
+
+/// What `POST /v1/disks/NAME/VERB` can ask for. Each is a [`Command`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum Verb {
+    Attach,
+    PrepareMigration,
+    FinishMigration,
+    AbortMigration,
+    Drain,
+    Detach,
+}
+
+/// The query of an attach.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Overrides {
+    /// Take the disk from another host.
+    pub force: bool,
+    /// Open it with whatever records can be found.
+    pub accept_loss: bool,
+}
+
+impl Verb {
+    fn command(self, disk: DiskId, Overrides { force, accept_loss }: Overrides) -> Command {
+        match self {
+            Self::Attach => Command::Attach { disk, force, accept_loss },
+            Self::PrepareMigration => Command::PrepareMigration(disk),
+            Self::FinishMigration => Command::FinishMigration(disk),
+            Self::AbortMigration => Command::AbortMigration(disk),
+            Self::Drain => Command::Drain(disk),
+            Self::Detach => Command::Detach(disk),
+        }
+    }
+}
+
+/// The body of an answer that is not a success.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// For programs.
+    pub code: ProblemCode,
+    /// For people.
+    pub message: String,
+}
+
+/// What kind of problem it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ProblemCode {
+    /// The caller's certificate does not allow it.
+    Forbidden,
+    /// There is no such disk.
+    NoSuchDisk,
+    /// Another host owns the disk, or none does yet.
+    NotOwner,
+    /// The disk is not attached.
+    NotAttached,
+    /// The disk's state forbids it.
+    Conflict,
+    /// Acknowledged data is lost, and the caller did not accept that.
+    DataLost,
+    /// The host is stopping, or cannot reach etcd. Ask again.
+    Unavailable,
+}

@@ -1,0 +1,165 @@
+//! What each request does.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use tandem_frontend::Addresses;
+use tandem_log::HostId;
+use tandem_protocol::{Command, HostReport, Outcome, Refusal};
+use tandem_registry::{Fleet, Registry};
+use tandem_runtime::{Handle, Stopped};
+use tandem_tls::Role;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::{HostStatus, LatencyReport, Overrides, Problem, ProblemCode, Sockets, Verb, metrics};
+
+const OPENAPI: &str = include_str!("../../../../docs/openapi.json");
+const REPORT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The running host that the API speaks for.
+pub struct Daemon {
+    /// Its name.
+    pub host: HostId,
+    /// Where its disks' sockets are.
+    pub socket_dir: PathBuf,
+    /// The way to its data path.
+    pub handle: Handle,
+    /// Its client of the registry.
+    pub registry: Registry,
+    /// The fleet as its data path was last told of it. Empty until the host has joined.
+    pub fleet: watch::Receiver<Fleet>,
+}
+
+type Answer<T> = Result<T, Problem>;
+
+pub(super) fn router(daemon: Arc<Daemon>) -> Router {
+    Router::new()
+        .route("/metrics", get(scrape))
+        .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .route("/v1/status", get(status))
+        .route("/v1/latencies", get(latencies))
+        .route("/v1/disks/{name}/{verb}", post(command))
+        .with_state(daemon)
+}
+
+async fn status(State(daemon): State<Arc<Daemon>>) -> Answer<Json<HostStatus>> {
+    daemon.status().await.map(Json)
+}
+
+async fn latencies(State(daemon): State<Arc<Daemon>>) -> Answer<Json<LatencyReport>> {
+    daemon.latencies(&daemon.status().await?.report).await.map(Json)
+}
+
+async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
+    let status = daemon.status().await?;
+    let latencies = daemon.latencies(&status.report).await?;
+    let fleet = daemon.fleet.borrow().clone();
+    let text = metrics::render(status, latencies, fleet);
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())
+}
+
+async fn command(
+    State(daemon): State<Arc<Daemon>>,
+    Extension(caller): Extension<Role>,
+    Path((name, verb)): Path<(String, Verb)>,
+    Query(overrides): Query<Overrides>,
+) -> Answer<Response> {
+    if caller != Role::Admin {
+        tracing::warn!(%caller, ?verb, "refused a command from a caller who is not an operator");
+        return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
+    }
+    let found = daemon.registry.find(&name).await.map_err(Problem::unavailable)?;
+    let disk = found.ok_or(Refusal::NoSuchDisk)?.entry.spec.id;
+    let Overrides { force, accept_loss } = overrides;
+    tracing::info!(disk = name, ?verb, force, accept_loss, "an operator asks");
+    daemon.handle.command(verb.command(disk, overrides)).await??;
+    if !matches!(verb, Verb::Attach | Verb::PrepareMigration) {
+        return Ok(Json(serde_json::Map::new()).into_response());
+    }
+    let Addresses { nbd_uri, vhost_user, .. } = Addresses::of(&daemon.socket_dir, &name);
+    Ok(Json(Sockets { nbd: nbd_uri, vhost_user: Some(vhost_user) }).into_response())
+}
+
+impl Daemon {
+    /// The host's view of itself.
+    pub async fn status(&self) -> Answer<HostStatus> {
+        // Read first: the report must take account of every host that is listed.
+        let evacuating = {
+            let fleet = self.fleet.borrow();
+            fleet.iter().filter(|(_, it)| it.record.evacuating).map(|(host, _)| *host).collect()
+        };
+        let report = match self.ask(self.handle.command(Command::Report)).await? {
+            Some(Ok(Outcome::Report(report))) => report,
+            _ => HostReport::default(),
+        };
+        Ok(HostStatus {
+            host: self.host,
+            version: env!("CARGO_PKG_VERSION").into(),
+            etcd_trouble: self.registry.trouble(),
+            evacuating,
+            report,
+        })
+    }
+
+    async fn latencies(&self, report: &HostReport) -> Answer<LatencyReport> {
+        let latencies = self.ask(self.handle.latencies()).await?;
+        Ok(latencies.map(|it| LatencyReport::new(&it, report)).unwrap_or_default())
+    }
+
+    /// Asks the data path, which does not run until the host has joined the fleet.
+    async fn ask<T>(&self, call: impl Future<Output = Result<T, Stopped>>) -> Answer<Option<T>> {
+        if self.fleet.borrow().is_empty() {
+            return Ok(None);
+        }
+        let stuck = |_| Problem::unavailable("the data path does not answer");
+        Ok(Some(timeout(REPORT_PATIENCE, call).await.map_err(stuck)??))
+    }
+}
+
+impl Problem {
+    fn new(code: ProblemCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+
+    fn unavailable(message: impl ToString) -> Self {
+        Self::new(ProblemCode::Unavailable, message)
+    }
+}
+
+impl From<Stopped> for Problem {
+    fn from(stopped: Stopped) -> Self {
+        Self::unavailable(stopped)
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::NoSuchDisk => ProblemCode::NoSuchDisk,
+            Refusal::NotOwner => ProblemCode::NotOwner,
+            Refusal::NotAttached => ProblemCode::NotAttached,
+            Refusal::DataLost(_) => ProblemCode::DataLost,
+            _ => ProblemCode::Conflict,
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let status = match self.code {
+            ProblemCode::Forbidden => StatusCode::FORBIDDEN,
+            ProblemCode::NoSuchDisk => StatusCode::NOT_FOUND,
+            ProblemCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            _ => StatusCode::CONFLICT,
+        };
+        (status, Json(self)).into_response()
+    }
+}

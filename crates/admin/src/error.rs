@@ -1,0 +1,64 @@
+//! Why an operation failed, and what to do next.
+
+use std::time::Duration;
+
+use humantime::format_duration;
+use tandem_log::HostId;
+
+use crate::config::ConfigError;
+
+/// Why an operation failed.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Tls(#[from] tandem_tls::TlsError),
+    #[error(transparent)]
+    Registry(#[from] tandem_registry::Error),
+    #[error("there is no disk {0}: `tandem status` lists them, and `tandem disk create` makes one")]
+    NoSuchDisk(String),
+    #[error("there is no host {0}: `tandem status` lists them")]
+    NoSuchHost(HostId),
+    #[error(
+        "{0:?} is not a disk name: use 1 to 64 letters, digits, dots, hyphens and underscores, starting with a letter or digit"
+    )]
+    BadName(String),
+    #[error("a disk cannot have {0} bytes: choose a multiple of 512, from 512 to 64T")]
+    BadSize(u64),
+    #[error("a disk cannot have {0} copies: choose 2 or 3")]
+    BadCopies(usize),
+    #[error("disk {name} exists with another {field}: choose another name, or remove it first")]
+    Different { name: String, field: &'static str },
+    #[error("that volume belongs to disk {0}: use that disk, or remove it first")]
+    VolumeInUse(String),
+    #[error("the volume has only {volume_bytes} bytes: lower --size, or grow the volume")]
+    VolumeTooSmall { volume_bytes: u64 },
+    #[error("cannot use the volume {uri}: {error}")]
+    Volume { uri: String, error: tandem_array::AdminError },
+    #[error(transparent)]
+    BadUri(#[from] tandem_array::BadUri),
+    #[error(
+        "disk {0} is attached, or has data that is not on the array: run `tandem disk detach {0}` first"
+    )]
+    InUse(String),
+    #[error("disk {0} is not migrating: run `tandem disk migrate {0} --to HOST` first")]
+    NotMigrating(String),
+    #[error(
+        "the disk moved to {0} before the migration could be aborted: migrate it back if need be"
+    )]
+    AlreadyMoved(HostId),
+    #[error("{host} refuses: {message}")]
+    Refused { host: HostId, message: String },
+    #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]
+    StillRunning(HostId),
+    #[error("{0} was retired: choose another host, or start it with new flash")]
+    Retired(HostId),
+    #[error("{host} holds nothing for other hosts now, but still serves {}: migrate or detach those disks, and evacuate again", disks.join(", "))]
+    StillAttached { host: HostId, disks: Vec<String> },
+    #[error("gave up after {}: {waiting}. What was started goes on. Look at `tandem status`, and repeat the command to go on waiting", format_duration(*after))]
+    TimedOut { after: Duration, waiting: String },
+}
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,192 @@
+//! Making, changing and removing disks.
+
+use std::path::Path;
+
+use tandem_array::{AdminError, ArrayAdmin, ClientOptions, VolumeInfo, VolumeUri};
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
+use tandem_registry::Insertion;
+use tokio::time::sleep;
+
+use super::{Operator, POLL};
+use crate::Error;
+use crate::error::Result;
+
+const MAX_NAME_BYTES: usize = 64;
+const MAX_SIZE_BYTES: u64 = 64 << 40;
+
+/// What the operator chooses for every new disk.
+#[derive(Clone, Debug)]
+pub struct NewDisk {
+    /// Its name.
+    pub name: String,
+    /// On how many hosts a write must be.
+    pub copies: usize,
+    /// When a write is acknowledged.
+    pub policy: Policy,
+}
+
+/// Changes to a disk's limits. `None` leaves one as it is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Limits {
+    /// The most writes a second, or `Some(None)` for no limit.
+    pub write_limit: Option<Option<u32>>,
+    /// Its share of flash and of the array.
+    pub weight: Option<u32>,
+}
+
+impl NewDisk {
+    fn check(&self, size_bytes: Option<u64>) -> Result<()> {
+        let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+        if !self.name.starts_with(|c: char| c.is_ascii_alphanumeric())
+            || !self.name.chars().all(allowed)
+            || self.name.len() > MAX_NAME_BYTES
+        {
+            return Err(Error::BadName(self.name.clone()));
+        }
+        if !(2..=3).contains(&self.copies) {
+            return Err(Error::BadCopies(self.copies));
+        }
+        size_bytes.map_or(Ok(()), check_size)
+    }
+
+    /// Accepts a disk that an earlier run of the same command made.
+    fn accept(&self, spec: DiskSpec, uri: &VolumeUri, size_bytes: Option<u64>) -> Result<DiskSpec> {
+        let differences = [
+            ("size", size_bytes.is_some_and(|size| size != spec.size_bytes)),
+            ("number of copies", self.copies != spec.copies),
+            ("policy", self.policy != spec.policy),
+            ("volume", uri.to_stored() != spec.volume.uri),
+        ];
+        match differences.into_iter().find(|(_, differs)| *differs) {
+            Some((field, _)) => Err(Error::Different { name: spec.name, field }),
+            None => Ok(spec),
+        }
+    }
+
+    fn entry(&self, uri: &VolumeUri, volume: VolumeInfo, size_bytes: Option<u64>) -> Result<Entry> {
+        let size_bytes = size_bytes.unwrap_or(volume.size_bytes / SECTOR_BYTES * SECTOR_BYTES);
+        check_size(size_bytes)?;
+        let too_small = Error::VolumeTooSmall { volume_bytes: volume.size_bytes };
+        let spare_bytes = volume.size_bytes.checked_sub(size_bytes).ok_or(too_small)?;
+        let journal_bytes = if spare_bytes >= JOURNAL_BYTES { JOURNAL_BYTES } else { 0 };
+        let spec = DiskSpec {
+            // A guest that could guess this could forge records, so it comes from the kernel.
+            id: DiskId(getrandom::u64().expect("the kernel has randomness")),
+            name: self.name.clone(),
+            size_bytes,
+            copies: self.copies,
+            policy: self.policy,
+            volume: Volume { uri: uri.to_stored(), journal_bytes },
+            write_limit: None,
+            weight: 1,
+        };
+        // An earlier disk on this volume has left its fence there, and a fence never moves back.
+        Ok(Entry { epoch: volume.fence_epoch, ..Entry::new(spec) })
+    }
+}
+
+fn check_size(bytes: u64) -> Result<()> {
+    let valid = (1..=MAX_SIZE_BYTES).contains(&bytes) && bytes.is_multiple_of(SECTOR_BYTES);
+    if valid { Ok(()) } else { Err(Error::BadSize(bytes)) }
+}
+
+impl Operator {
+    /// Makes a disk that reads as zeros, on a new volume of the test array.
+    pub async fn create(&self, new: &NewDisk, size_bytes: u64) -> Result<DiskSpec> {
+        new.check(Some(size_bytes))?;
+        let uri = VolumeUri::test(&self.config.array()?.address, &new.name)?;
+        let array = self.array();
+        self.register(new, &uri, Some(size_bytes), || {
+            array.create(&uri, size_bytes + JOURNAL_BYTES)
+        })
+        .await
+    }
+
+    /// Makes a disk of the first `size_bytes` of an existing volume, or else of all of it.
+    pub async fn add(
+        &self,
+        new: &NewDisk,
+        volume: &str,
+        size_bytes: Option<u64>,
+    ) -> Result<DiskSpec> {
+        new.check(size_bytes)?;
+        let uri = self.locate(volume)?;
+        let array = self.array();
+        self.register(new, &uri, size_bytes, || array.inspect(&uri)).await
+    }
+
+    /// Forgets a disk that is at rest. Its volume stays, as a plain image.
+    pub async fn remove(&self, name: &str) -> Result<()> {
+        while let Some(disk) = self.find(name).await? {
+            if disk.entry.attachment.is_some() || !disk.entry.is_at_rest() {
+                return Err(Error::InUse(name.to_owned()));
+            }
+            self.patiently(|| self.registry.remove(&disk)).await?;
+        }
+        Ok(())
+    }
+
+    /// Changes a disk's limits. Its owner follows within moments.
+    pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<DiskSpec> {
+        loop {
+            let disk = self.disk(name).await?;
+            let mut entry = disk.entry.clone();
+            entry.spec.write_limit = limits.write_limit.unwrap_or(entry.spec.write_limit);
+            entry.spec.weight = limits.weight.unwrap_or(entry.spec.weight).max(1);
+            if entry == disk.entry {
+                return Ok(entry.spec);
+            }
+            // Whatever came of it, the next reading shows.
+            let _ = self.patiently(|| self.registry.swap(disk.revision, &entry)).await?;
+        }
+    }
+
+    /// The volume is prepared first, so that no entry ever names one that does not exist.
+    async fn register<F: Future<Output = std::result::Result<VolumeInfo, AdminError>>>(
+        &self,
+        new: &NewDisk,
+        uri: &VolumeUri,
+        size_bytes: Option<u64>,
+        prepare: impl Fn() -> F,
+    ) -> Result<DiskSpec> {
+        loop {
+            if let Some(existing) = self.find(&new.name).await? {
+                return new.accept(existing.entry.spec, uri, size_bytes);
+            }
+            let volume = match prepare().await {
+                Ok(volume) => volume,
+                Err(error @ AdminError::Unreachable { .. }) => {
+                    self.note(error);
+                    sleep(POLL).await;
+                    continue;
+                }
+                Err(error) => return Err(Error::Volume { uri: uri.to_string(), error }),
+            };
+            let entry = new.entry(uri, volume, size_bytes)?;
+            match self.patiently(|| self.registry.insert(&entry)).await? {
+                Insertion::Made => return Ok(entry.spec),
+                Insertion::NameTaken => {}
+                Insertion::VolumeTaken(user) => return Err(Error::VolumeInUse(user)),
+            }
+        }
+    }
+
+    /// Reads a URI, or the path of a raw file in the test array's folder.
+    fn locate(&self, volume: &str) -> Result<VolumeUri> {
+        let path = Path::new(volume.strip_prefix("file://").unwrap_or(volume));
+        let real = |folder: &Path| folder.canonicalize().unwrap_or_else(|_| folder.to_owned());
+        if let Some(array) = &self.config.array
+            && let Some(name) = path.file_name().and_then(|it| it.to_str()?.strip_suffix(".raw"))
+            && path.parent().is_some_and(|it| it == "" || real(it) == real(&array.dir))
+        {
+            return Ok(VolumeUri::test(&array.address, name)?);
+        }
+        Ok(volume.parse()?)
+    }
+
+    fn array(&self) -> ArrayAdmin {
+        let credentials = self.credentials.clone();
+        ArrayAdmin::new(ClientOptions { credentials, ..ClientOptions::default() })
+    }
+}

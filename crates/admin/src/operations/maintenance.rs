@@ -1,0 +1,126 @@
+//! Taking hosts out of service, and putting them back.
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::time::Duration;
+
+use tandem_log::HostId;
+use tandem_protocol::Entry;
+use tandem_registry::HostRecord;
+use tokio::time::sleep;
+
+use super::survey::{Answers, newest_claims};
+use super::{Operator, POLL, Progress};
+use crate::Error;
+use crate::api::CallError;
+use crate::error::Result;
+use crate::units::format_size;
+use crate::view::{DiskView, claimant};
+
+/// How long a host that is to be retired has to show that it is running.
+const LAST_CALL: Duration = Duration::from_secs(2);
+
+impl Operator {
+    /// Returns when `host` can be switched off with nothing underprotected.
+    pub async fn evacuate(&self, host: HostId) -> Result<()> {
+        self.amend(host, |record| record.evacuating = true).await?;
+        self.spread_the_word(host).await?;
+        loop {
+            let disks = self.patiently(|| self.registry.scan(std::slice::from_ref(&host))).await?;
+            let serves = |entry: &Entry| {
+                entry.attachment.iter().chain(&entry.migration).any(|right| right.host == host)
+            };
+            let (served, held): (Vec<_>, Vec<_>) =
+                disks.into_iter().map(|disk| disk.entry).partition(serves);
+            let owners: BTreeSet<_> = held.iter().filter_map(claimant).collect();
+            let answers = self.ask_all(owners, ready(None)).await;
+            match still_needed(host, &held, &answers) {
+                Some(progress) => drop(self.progress.send_replace(progress)),
+                None if served.is_empty() => return Ok(()),
+                None => {
+                    let mut disks: Vec<_> = served.into_iter().map(|it| it.spec.name).collect();
+                    disks.sort();
+                    return Err(Error::StillAttached { host, disks });
+                }
+            }
+            sleep(2 * POLL).await;
+        }
+    }
+
+    /// Waits until every host that could choose `host` as a mirror knows not to.
+    async fn spread_the_word(&self, host: HostId) -> Result<()> {
+        let mut informed = BTreeSet::new();
+        loop {
+            let fleet = self.patiently(|| self.registry.fleet()).await?;
+            let live = fleet.iter().filter(|(_, it)| it.live).map(|(other, _)| *other);
+            let answers = self.ask_all(live.filter(|it| !informed.contains(it)), ready(None)).await;
+            let mut all_know = true;
+            for (other, answer) in answers {
+                // One that is silent is waited for later, if it owns anything that matters.
+                if answer.is_ok_and(|it| it.report.ready && !it.evacuating.contains(&host)) {
+                    self.note(format!("{other} has not heard of the evacuation"));
+                    all_know = false;
+                } else {
+                    informed.insert(other);
+                }
+            }
+            if all_know {
+                return Ok(());
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Lets an evacuated host take mirror duty again.
+    pub async fn resume(&self, host: HostId) -> Result<()> {
+        let record = self.amend(host, |record| record.evacuating = false).await?;
+        if record.is_retired() { Err(Error::Retired(host)) } else { Ok(()) }
+    }
+
+    /// Declares that a host and its flash are gone for good, so that no takeover waits for it.
+    pub async fn retire(&self, host: HostId) -> Result<()> {
+        // Read first, so that flash which joins after the last call is not the one retired.
+        let flash = self.amend(host, |_| {}).await?.flash;
+        if !matches!(self.ask(host, sleep(LAST_CALL)).await, Err(CallError::Silent(_))) {
+            return Err(Error::StillRunning(host));
+        }
+        let retire = |record: &mut HostRecord| {
+            record.retired.extend(Some(flash).filter(|it| !record.retired.contains(it)));
+        };
+        self.amend(host, retire).await.map(drop)
+    }
+
+    async fn amend(&self, host: HostId, change: impl Fn(&mut HostRecord)) -> Result<HostRecord> {
+        let changed = |mut record: Option<HostRecord>| {
+            record.iter_mut().for_each(&change);
+            record
+        };
+        let record = self.patiently(|| self.registry.update_host(host, changed)).await?;
+        record.ok_or(Error::NoSuchHost(host))
+    }
+}
+
+/// Which of these disks still need `host`, or `None` if none does.
+fn still_needed(host: HostId, entries: &[Entry], answers: &Answers) -> Option<Progress> {
+    // An owner that has not heard of the evacuation still counts the copies on `host`.
+    let aware = |owner| matches!(&answers[&owner], Ok(it) if it.evacuating.contains(&host));
+    let claims = newest_claims(answers);
+    let needy = entries.iter().filter(|entry| !entry.is_at_rest()).filter_map(|entry| {
+        let claim = claims.get(&entry.spec.id).copied().filter(|(owner, _)| aware(*owner));
+        let view = DiskView::new(entry, claim);
+        let listed = entry.write_set.iter().any(|member| member.host == host);
+        let free = !listed && view.owner != Some(host) && view.underprotected_bytes == Some(0);
+        (!free).then_some(view)
+    });
+    let needy: Vec<_> = needy.collect();
+    let example = needy.iter().max_by_key(|view| view.detail.is_some())?;
+    let bytes = needy.iter().filter_map(|view| view.underprotected_bytes).sum();
+    let why = example.detail.as_deref().unwrap_or("it needs another fault domain with room");
+    let waiting = format!(
+        "{} disk(s) still need {host}, with {} to copy or drain; one is {} ({why})",
+        needy.len(),
+        format_size(bytes),
+        example.name,
+    );
+    Some(Progress { waiting, remaining_bytes: Some(bytes) })
+}

@@ -1,0 +1,82 @@
+//! Preparing, finishing and aborting a live move.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::de::IgnoredAny;
+use tandem_log::HostId;
+use tandem_protocol::Entry;
+use tandem_registry::Disk;
+use tokio::time::{sleep, timeout};
+
+use super::pursuit::Step;
+use super::{Operator, POLL};
+use crate::Error;
+use crate::api::{Overrides, Sockets, Verb};
+use crate::error::Result;
+
+/// An abort is one swap. A host that takes longer is passed over, and asked again last.
+const ABORT_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Operator {
+    /// Records the intent to move a disk, and returns when `to` is ready for it.
+    pub async fn prepare_migration(&self, name: &str, to: HostId) -> Result<Sockets> {
+        self.export(name, to, Verb::PrepareMigration, Overrides::default()).await
+    }
+
+    /// Moves ownership to the destination, unless it has moved already.
+    pub async fn finish_migration(&self, name: &str) -> Result<()> {
+        let route = async |Disk { entry, .. }: &Disk| match (entry.migration, entry.attachment) {
+            (Some(destination), _) => Ok(Step::Ask(destination.host)),
+            // An aborted intent leaves behind a generation that no attachment has.
+            (None, Some(right)) if right.generation == entry.generation => {
+                let settled = entry.owner.is_some_and(|owner| owner.epoch == entry.epoch);
+                Ok(if settled || entry.is_at_rest() { Step::Done } else { Step::Ask(right.host) })
+            }
+            _ => Err(Error::NotMigrating(name.to_owned())),
+        };
+        self.pursue(name, Verb::FinishMigration, route).await
+    }
+
+    /// Forgets the intent, if there is one. Returns the host that the disk is attached to.
+    ///
+    /// The destination is asked if it is up, so that it answers with errors once this returns.
+    pub async fn abort_migration(&self, name: &str) -> Result<Option<HostId>> {
+        let mut entry = self.disk(name).await?.entry;
+        let mut tried = BTreeSet::new();
+        while let Some(intent) = entry.migration {
+            match self.who_can_abort(&entry, &tried).await? {
+                Some(host) => {
+                    tried.insert(host);
+                    self.note(format!("{host} has not answered"));
+                    let client = self.client(host).await?;
+                    let (verb, overrides) = (Verb::AbortMigration, Overrides::default());
+                    let call = client.command::<IgnoredAny>(name, verb, overrides);
+                    if let Ok(Err(error)) = timeout(ABORT_PATIENCE, call).await {
+                        self.note(error);
+                    }
+                }
+                None => {
+                    tried.clear();
+                    sleep(POLL).await;
+                }
+            }
+            entry = self.disk(name).await?.entry;
+            if entry.attachment.is_some_and(|right| right.host == intent.host) {
+                return Err(Error::AlreadyMoved(intent.host));
+            }
+        }
+        Ok(entry.attachment.map(|right| right.host))
+    }
+
+    async fn who_can_abort(
+        &self,
+        entry: &Entry,
+        tried: &BTreeSet<HostId>,
+    ) -> Result<Option<HostId>> {
+        let fleet = self.patiently(|| self.registry.fleet()).await?;
+        let involved = entry.migration.iter().chain(&entry.attachment).map(|right| right.host);
+        let live = |host: &HostId| fleet.get(host).is_some_and(|member| member.live);
+        Ok(involved.chain(fleet.keys().copied()).filter(live).find(|host| !tried.contains(host)))
+    }
+}

@@ -1,0 +1,109 @@
+//! What an operator can do. Every operation can be repeated, and waits through any outage: the
+//! caller bounds it with [`Operator::within`].
+
+mod attachment;
+mod catalog;
+mod maintenance;
+mod migration;
+mod pursuit;
+mod survey;
+
+use std::time::Duration;
+
+pub use catalog::{Limits, NewDisk};
+use tandem_log::HostId;
+use tandem_registry::{Disk, Registry};
+use tandem_tls::{Credentials, Role};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::api::HostClient;
+use crate::error::Result;
+use crate::{Config, Error};
+
+/// The pause before looking or asking again.
+const POLL: Duration = Duration::from_millis(100);
+
+/// An operator's connection to a cluster.
+pub struct Operator {
+    config: Config,
+    credentials: Option<Credentials>,
+    registry: Registry,
+    progress: watch::Sender<Progress>,
+}
+
+/// What the present operation is waiting for.
+#[derive(Clone, Debug, Default)]
+pub struct Progress {
+    /// In words.
+    pub waiting: String,
+    /// How much is left to move, when that is the wait.
+    pub remaining_bytes: Option<u64>,
+}
+
+impl Operator {
+    /// Loads the admin certificate. Connections are made as they are needed.
+    pub fn new(config: Config) -> Result<Self> {
+        let credentials = config.credentials(Role::Admin)?;
+        let registry = config.registry(credentials.clone());
+        Ok(Self { config, credentials, registry, progress: watch::Sender::default() })
+    }
+
+    /// Follows what operations are waiting for.
+    pub fn progress(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Gives up on an operation after `limit`, and says what it was waiting for.
+    pub async fn within<T>(
+        &self,
+        limit: Duration,
+        operation: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.note("etcd has not answered");
+        timeout(limit, operation).await.unwrap_or_else(|_| {
+            let etcd = self.registry.trouble().map(tandem_registry::Error::Unavailable);
+            let waiting = etcd.map_or(self.progress.borrow().waiting.clone(), |it| it.to_string());
+            Err(Error::TimedOut { after: limit, waiting })
+        })
+    }
+
+    /// A host's admin API, at the address in the config or else the one that it registered.
+    pub async fn client(&self, host: HostId) -> Result<HostClient> {
+        let address = match self.config.hosts.get(&host) {
+            Some(section) => section.admin.clone(),
+            None => {
+                let mut fleet = self.patiently(|| self.registry.fleet()).await?;
+                fleet.remove(&host).ok_or(Error::NoSuchHost(host))?.record.admin
+            }
+        };
+        Ok(HostClient { host, address, credentials: self.credentials.clone() })
+    }
+
+    fn note(&self, waiting: impl ToString) {
+        self.progress
+            .send_replace(Progress { waiting: waiting.to_string(), remaining_bytes: None });
+    }
+
+    /// Repeats a call to the registry until it is answered.
+    async fn patiently<T, F>(&self, call: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = std::result::Result<T, tandem_registry::Error>>,
+    {
+        loop {
+            match call().await {
+                Err(error @ tandem_registry::Error::Unavailable(_)) => self.note(error),
+                answer => return Ok(answer?),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    async fn find(&self, name: &str) -> Result<Option<Disk>> {
+        self.patiently(|| self.registry.find(name)).await
+    }
+
+    async fn disk(&self, name: &str) -> Result<Disk> {
+        self.find(name).await?.ok_or_else(|| Error::NoSuchDisk(name.to_owned()))
+    }
+}

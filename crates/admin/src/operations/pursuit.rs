@@ -1,0 +1,140 @@
+//! Getting a command to the right host, while which host that is keeps changing.
+//!
+//! A paused or firewalled host neither answers nor fails. So the entry is watched throughout, and
+//! a call is dropped as soon as the entry points to someone else.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tandem_log::HostId;
+use tandem_protocol::DiskState;
+use tandem_registry::Disk;
+use tokio::time::sleep;
+
+use super::{Operator, POLL, Progress};
+use crate::Error;
+use crate::api::{CallError, Overrides, ProblemCode, Verb};
+use crate::error::Result;
+use crate::units::format_size;
+use crate::view::{DiskView, State};
+
+/// Most commands are done before anyone wonders why they are not.
+const NARRATION_PERIOD: Duration = Duration::from_millis(400);
+
+/// What a disk's entry says should happen next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Step {
+    Done,
+    Ask(HostId),
+    /// No host can be asked yet.
+    Wait,
+}
+
+impl Operator {
+    /// Sends `verb` wherever `route` says, until a host has done it or `route` says it is done.
+    pub(super) async fn pursue(
+        &self,
+        name: &str,
+        verb: Verb,
+        route: impl AsyncFn(&Disk) -> Result<Step>,
+    ) -> Result<()> {
+        let next_step = async || route(&self.disk(name).await?).await;
+        let mut step = next_step().await?;
+        while step != Step::Done {
+            let asking = async {
+                let Step::Ask(host) = step else { match self.narrate(name).await {} };
+                self.insist::<IgnoredAny>(host, name, verb, Overrides::default()).await
+            };
+            let rerouted = async {
+                loop {
+                    sleep(POLL).await;
+                    match next_step().await {
+                        Ok(next) if next == step => {}
+                        change => return change,
+                    }
+                }
+            };
+            step = tokio::select! {
+                biased;
+                answer = asking => answer.map(|_| Step::Done)?,
+                next = rerouted => next?,
+            };
+        }
+        Ok(())
+    }
+
+    /// Asks one host until it does as asked, or refuses for a reason that waiting will not mend.
+    pub(super) async fn insist<T: DeserializeOwned>(
+        &self,
+        host: HostId,
+        name: &str,
+        verb: Verb,
+        overrides: Overrides,
+    ) -> Result<T> {
+        let client = self.client(host).await?;
+        self.note(format!("{host} has not answered"));
+        loop {
+            let error = tokio::select! {
+                answer = client.command(name, verb, overrides) => match answer {
+                    Ok(answer) => return Ok(answer),
+                    Err(error) => error,
+                },
+                never = self.narrate_call(host, name) => match never {},
+            };
+            match error {
+                CallError::Answered(problem) if !may_pass(problem.code, verb) => {
+                    return Err(Error::Refused { host, message: problem.message });
+                }
+                CallError::Answered(problem) => self.note(format!("{host}: {}", problem.message)),
+                CallError::Silent(why) => self.note(why),
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// Keeps saying why `host` has not finished: its own trouble, or else the disk's.
+    async fn narrate_call(&self, host: HostId, name: &str) -> Infallible {
+        sleep(NARRATION_PERIOD).await;
+        while let Some(trouble) = self.trouble_of(host).await {
+            self.note(trouble);
+            sleep(NARRATION_PERIOD).await;
+        }
+        self.narrate(name).await
+    }
+
+    async fn narrate(&self, name: &str) -> Infallible {
+        loop {
+            if let Ok(view) = self.show(name).await {
+                self.progress.send_replace(progress_of(&view));
+            }
+            sleep(NARRATION_PERIOD).await;
+        }
+    }
+}
+
+/// Whether a refusal only means that the host and the entry are out of step for a moment.
+fn may_pass(code: ProblemCode, verb: Verb) -> bool {
+    let for_the_owner = matches!(verb, Verb::Drain | Verb::Detach);
+    match code {
+        ProblemCode::Unavailable | ProblemCode::NotOwner => true,
+        ProblemCode::NotAttached => for_the_owner,
+        _ => false,
+    }
+}
+
+fn progress_of(view: &DiskView) -> Progress {
+    let DiskView { name, state, dirty_bytes, detail, waiting_for, .. } = view;
+    let mut waiting = format!("{name} is in state {state}");
+    if let Some(dirty) = dirty_bytes {
+        waiting += &format!(" with {} dirty", format_size(*dirty));
+    }
+    if *state == State::Reported(DiskState::Waiting) && !waiting_for.is_empty() {
+        let hosts: Vec<_> = waiting_for.iter().map(HostId::as_str).collect();
+        waiting += &format!(" for {}", hosts.join(", "));
+    }
+    if let Some(detail) = detail {
+        waiting += &format!(" ({detail})");
+    }
+    Progress { waiting, remaining_bytes: *dirty_bytes }
+}

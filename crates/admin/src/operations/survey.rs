@@ -1,0 +1,162 @@
+//! Looking at the cluster. Hosts and etcd are asked at once, and none can hold up the answer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::join_all;
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::Entry;
+use tandem_registry::Fleet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Operator, POLL};
+use crate::api::{CallError, HostStatus};
+use crate::error::Result;
+use crate::view::{Claim, ClusterView, DiskView, HostView, claimant};
+
+/// How long a host has to answer.
+const HOST_PATIENCE: Duration = Duration::from_millis(1500);
+/// The same for one whose lease has lapsed, and which is more likely gone than busy.
+const ABSENT_HOST_PATIENCE: Duration = Duration::from_millis(500);
+/// How long etcd has to answer before hosts' reports are shown without it.
+const ETCD_PATIENCE: Duration = Duration::from_millis(1500);
+
+pub(super) type Answer = std::result::Result<HostStatus, CallError>;
+pub(super) type Answers = BTreeMap<HostId, Answer>;
+
+impl Operator {
+    /// Every host and disk.
+    pub async fn status(&self) -> Result<ClusterView> {
+        let registered = async {
+            tokio::select! {
+                fleet = self.patiently(|| self.registry.fleet()) => fleet.ok(),
+                () = self.etcd_seems_down() => None,
+            }
+        };
+        let registered = registered.shared();
+        let entries = async {
+            registered.clone().await?;
+            Some(self.registry.disks().await)
+        };
+        let unlisted = async {
+            let fleet = registered.clone().await.unwrap_or_default();
+            let hosts = fleet.into_keys().filter(|host| !self.config.hosts.contains_key(host));
+            self.ask_all(hosts, registered.clone()).await
+        };
+        let listed = self.ask_all(self.config.hosts.keys().copied(), registered.clone());
+        let (entries, mut answers, mut more) = tokio::join!(entries, listed, unlisted);
+        answers.append(&mut more);
+
+        let fleet = registered.await.unwrap_or_default();
+        let view = |(host, answer): (&HostId, _)| HostView::new(*host, fleet.get(host), answer);
+        let mut hosts: Vec<_> = answers.iter().map(view).collect();
+        hosts.sort_by_key(|host| (host.name.as_str().len(), host.name));
+
+        let claims = newest_claims(&answers);
+        let (mut disks, etcd_trouble): (Vec<_>, _) = match entries {
+            Some(Ok(disks)) => {
+                let view =
+                    |entry: &Entry| DiskView::new(entry, claims.get(&entry.spec.id).copied());
+                (disks.iter().map(|disk| view(&disk.entry)).collect(), None)
+            }
+            failed => {
+                let why = failed.and_then(|it| it.err()).map(|error| error.to_string());
+                let why = self.registry.trouble().or(why).unwrap_or_else(|| "timed out".into());
+                let view = |claim| DiskView::default().with_claim(claim);
+                (claims.into_values().map(view).collect(), Some(why))
+            }
+        };
+        disks.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(ClusterView { hosts, disks, etcd_trouble })
+    }
+
+    /// One disk.
+    pub async fn show(&self, name: &str) -> Result<DiskView> {
+        let entry = tokio::select! {
+            disk = self.disk(name) => disk?.entry,
+            view = self.show_without_etcd(name) => return Ok(view),
+        };
+        let speaker =
+            claimant(&entry).filter(|_| !entry.is_at_rest() || entry.attachment.is_some());
+        // The fleet is needed only to learn how long to wait for a host that is slow to answer.
+        let fleet = sleep(POLL).then(|()| self.registry.fleet()).map(|fleet| fleet.ok());
+        let answers = self.ask_all(speaker, fleet.shared()).await;
+        Ok(DiskView::new(&entry, newest_claims(&answers).remove(&entry.spec.id)))
+    }
+
+    /// Returns only if etcd is down and some host knows the disk.
+    async fn show_without_etcd(&self, name: &str) -> DiskView {
+        let down = self.etcd_seems_down().shared();
+        sleep(2 * POLL).await;
+        loop {
+            let asking = self.ask_all(self.config.hosts.keys().copied(), std::future::ready(None));
+            let (answers, ()) = tokio::join!(asking, down.clone());
+            if let Some(claim) = newest_claims(&answers).into_values().find(|it| it.1.name == name)
+            {
+                return DiskView::default().with_claim(claim);
+            }
+            sleep(HOST_PATIENCE).await;
+        }
+    }
+
+    fn etcd_seems_down(&self) -> impl Future<Output = ()> {
+        let deadline = Instant::now() + ETCD_PATIENCE;
+        async move {
+            while self.registry.trouble().is_none() && Instant::now() < deadline {
+                sleep(POLL).await;
+            }
+        }
+    }
+
+    /// What keeps a host from serving, if anything does.
+    pub(super) async fn trouble_of(&self, host: HostId) -> Option<String> {
+        let answer = self.ask(host, sleep(HOST_PATIENCE)).await;
+        let ready = answer.as_ref().is_ok_and(|it| it.report.ready && it.etcd_trouble.is_none());
+        HostView::new(host, None, &answer).detail.filter(|_| !ready)
+    }
+
+    pub(super) async fn ask_all(
+        &self,
+        hosts: impl IntoIterator<Item = HostId>,
+        fleet: impl Future<Output = Option<Fleet>> + Clone,
+    ) -> Answers {
+        let deadline = Instant::now() + HOST_PATIENCE;
+        let asks = hosts.into_iter().map(async |host| {
+            let absent = async {
+                sleep(ABSENT_HOST_PATIENCE).await;
+                if fleet.clone().await.is_none_or(|it| it.get(&host).is_some_and(|it| it.live)) {
+                    std::future::pending::<()>().await;
+                }
+            };
+            let given_up = timeout_at(deadline, absent).map(drop);
+            (host, self.ask(host, given_up).await)
+        });
+        join_all(asks).await.into_iter().collect()
+    }
+
+    pub(super) async fn ask(&self, host: HostId, given_up: impl Future<Output = ()>) -> Answer {
+        let asking = async {
+            let client = self.client(host).await;
+            client.map_err(|error| CallError::Silent(error.to_string()))?.status().await
+        };
+        tokio::select! {
+            biased;
+            answer = asking => answer,
+            () = given_up => Err(CallError::Silent(format!("{host} does not answer (timed out)"))),
+        }
+    }
+}
+
+/// For each disk, the report with the highest epoch.
+pub(super) fn newest_claims(answers: &Answers) -> BTreeMap<DiskId, Claim<'_>> {
+    let mut claims = BTreeMap::<DiskId, Claim<'_>>::new();
+    for (host, status) in answers.iter().filter_map(|(host, it)| Some((host, it.as_ref().ok()?))) {
+        for report in &status.report.disks {
+            if claims.get(&report.disk).is_none_or(|(_, known)| known.epoch < report.epoch) {
+                claims.insert(report.disk, (*host, report));
+            }
+        }
+    }
+    claims
+}

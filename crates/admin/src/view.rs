@@ -1,0 +1,226 @@
+//! What the operator is shown: entries and records, joined with what hosts report.
+//!
+//! A figure that can't be known now is `None`, never 0.
+
+use std::fmt;
+
+use serde::Serialize;
+use tandem_array::VolumeUri;
+use tandem_log::{Epoch, HostId};
+use tandem_protocol::{DiskFigures, DiskReport, DiskState, Entry, Policy};
+use tandem_registry::Member;
+
+use crate::api::{CallError, HostStatus};
+
+/// The whole cluster.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ClusterView {
+    /// Every host in the config or the registry.
+    pub hosts: Vec<HostView>,
+    /// Every disk or, while etcd is down, every disk that a host reports.
+    pub disks: Vec<DiskView>,
+    /// Why etcd could not be read, if it could not.
+    pub etcd_trouble: Option<String>,
+}
+
+/// What a disk is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    /// It is not attached, and its volume has everything.
+    Detached,
+    /// Its volume has everything, and its host has yet to open it again.
+    Closed,
+    /// No host speaks for it.
+    #[default]
+    Unknown,
+    /// As its owner or taker says.
+    #[serde(untagged)]
+    Reported(DiskState),
+}
+
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(serde_json::json!(self).as_str().unwrap_or_default())
+    }
+}
+
+/// One disk. The figures mean what they do in [`DiskFigures`].
+#[derive(Clone, Debug, Default, Serialize)]
+#[allow(missing_docs)]
+pub struct DiskView {
+    pub name: String,
+    pub size: Option<u64>,
+    pub owner: Option<HostId>,
+    pub epoch: Epoch,
+    pub holders: Vec<HostId>,
+    pub state: State,
+    pub dirty_bytes: Option<u64>,
+    /// Never 0 while the write set has a member whose loss is not yet made good.
+    pub underprotected_bytes: Option<u64>,
+    pub guest_writes: Option<u64>,
+    pub array_writes: Option<u64>,
+    pub array_write_ops: Option<u64>,
+    pub log_bytes: Option<u64>,
+    pub read_hits: Option<u64>,
+    pub read_misses: Option<u64>,
+    pub seconds_to_full: Option<f64>,
+    pub seconds_to_drain: Option<f64>,
+    pub attached_to: Option<HostId>,
+    pub migrating_to: Option<HostId>,
+    pub waiting_for: Vec<HostId>,
+    /// Why it is in that state, and what the operator can do.
+    pub detail: Option<String>,
+    pub copies: Option<usize>,
+    pub policy: Option<Policy>,
+    /// Without any password.
+    pub volume: Option<String>,
+    pub write_limit: Option<u32>,
+    pub weight: Option<u32>,
+}
+
+/// A host's word on a disk.
+pub(crate) type Claim<'a> = (HostId, &'a DiskReport);
+
+/// The host that made the newest claim on a disk's log, if any epoch is open or being opened.
+pub(crate) fn claimant(entry: &Entry) -> Option<HostId> {
+    let open = entry.owner.filter(|owner| owner.epoch == entry.epoch).map(|owner| owner.host);
+    open.or(entry.taker).or(entry.owner.map(|owner| owner.host))
+}
+
+impl DiskView {
+    /// A disk as its entry has it, and as the newest of its claimants says, unless that is stale.
+    pub(crate) fn new(entry: &Entry, claim: Option<Claim<'_>>) -> Self {
+        let spec = &entry.spec;
+        let mut holders: Vec<_> = entry.write_set.iter().map(|member| member.host).collect();
+        for holder in &entry.holders {
+            holders.extend(Some(holder.host).filter(|host| !holders.contains(host)));
+        }
+        let view = Self {
+            name: spec.name.clone(),
+            size: Some(spec.size_bytes),
+            owner: entry.owner.map(|owner| owner.host),
+            epoch: entry.epoch,
+            holders,
+            attached_to: entry.attachment.map(|right| right.host),
+            migrating_to: entry.migration.map(|right| right.host),
+            copies: Some(spec.copies),
+            policy: Some(spec.policy),
+            volume: spec.volume.uri.parse::<VolumeUri>().ok().map(|uri| uri.to_string()),
+            write_limit: spec.write_limit,
+            weight: Some(spec.weight),
+            ..Self::default()
+        };
+        match claim.filter(|(_, report)| report.epoch >= entry.epoch) {
+            Some(claim) => view.with_claim(claim),
+            None if entry.is_at_rest() => Self {
+                state: if entry.attachment.is_some() { State::Closed } else { State::Detached },
+                dirty_bytes: Some(0),
+                underprotected_bytes: Some(0),
+                log_bytes: Some(0),
+                ..view
+            },
+            None => view.unreported(claimant(entry).or(entry.attachment.map(|right| right.host))),
+        }
+    }
+
+    /// Adds what a host says. On its own, this is all that is known while etcd is down.
+    pub(crate) fn with_claim(self, (host, report): Claim<'_>) -> Self {
+        let figures = report.figures.as_ref();
+        let count = |read: fn(&DiskFigures) -> u64| figures.map(read);
+        let settled = figures.filter(|it| it.write_set_sound || it.underprotected_bytes > 0);
+        Self {
+            name: report.name.clone(),
+            owner: figures.map(|_| host).or(self.owner),
+            epoch: report.epoch,
+            holders: if report.holders.is_empty() { self.holders } else { report.holders.clone() },
+            state: State::Reported(report.state),
+            dirty_bytes: count(|it| it.dirty_bytes),
+            underprotected_bytes: settled.map(|it| it.underprotected_bytes),
+            guest_writes: count(|it| it.guest_writes),
+            array_writes: count(|it| it.array_writes),
+            array_write_ops: count(|it| it.array_write_ops),
+            log_bytes: count(|it| it.log_bytes),
+            read_hits: count(|it| it.read_hits),
+            read_misses: count(|it| it.read_misses),
+            seconds_to_full: figures.and_then(|it| it.seconds_to_full),
+            seconds_to_drain: figures.and_then(|it| it.seconds_to_drain),
+            waiting_for: report.waiting_for.clone(),
+            detail: report.detail.clone(),
+            ..self
+        }
+    }
+
+    fn unreported(self, silent: Option<HostId>) -> Self {
+        let who = silent.map_or("no host reports on it".into(), |it| format!("{it} is silent"));
+        let detail = format!("{who}; if that lasts, a caretaker takes the disk over in seconds");
+        Self { waiting_for: silent.into_iter().collect(), detail: Some(detail), ..self }
+    }
+}
+
+/// One host. The figures mean what they do in [`tandem_protocol::HostReport`].
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs)]
+pub struct HostView {
+    pub name: HostId,
+    /// Whether it answers, and has finished starting.
+    pub up: bool,
+    /// Whether its lease in etcd is current.
+    pub registered: Option<bool>,
+    pub domain: Option<String>,
+    pub evacuating: Option<bool>,
+    pub retired: Option<bool>,
+    pub version: Option<String>,
+    /// What is wrong with it.
+    pub detail: Option<String>,
+    /// How many disks it owns.
+    pub disks: Option<usize>,
+    pub flash_bytes: Option<u64>,
+    pub held_bytes: Option<u64>,
+    pub cached_bytes: Option<u64>,
+    pub index_bytes: Option<u64>,
+    pub dirty_bytes: Option<u64>,
+    pub repaired_bytes: Option<u64>,
+    pub seconds_to_full: Option<f64>,
+    pub seconds_to_drain: Option<f64>,
+}
+
+impl HostView {
+    pub(crate) fn new(
+        name: HostId,
+        member: Option<&Member>,
+        answer: &Result<HostStatus, CallError>,
+    ) -> Self {
+        let status = answer.as_ref().ok();
+        let report = status.map(|it| &it.report).filter(|it| it.ready);
+        let owned = report.map(|it| it.disks.iter().filter_map(|disk| disk.figures.as_ref()));
+        let detail = match answer {
+            Err(error) => Some(error.to_string()),
+            Ok(HostStatus { etcd_trouble: Some(why), .. }) => {
+                Some(format!("{name} cannot reach etcd ({why})"))
+            }
+            Ok(it) if !it.report.ready => Some(format!("{name} is starting")),
+            Ok(it) if it.report.flash_failing => Some(format!("{name}'s flash is failing")),
+            Ok(_) => None,
+        };
+        Self {
+            name,
+            up: report.is_some(),
+            registered: member.map(|it| it.live),
+            domain: member.map(|it| it.record.domain.clone()),
+            evacuating: member.map(|it| it.record.evacuating),
+            retired: member.map(|it| it.record.is_retired()),
+            version: status.map(|it| it.version.clone()),
+            detail,
+            disks: owned.clone().map(Iterator::count),
+            flash_bytes: report.map(|it| it.flash_bytes),
+            held_bytes: report.map(|it| it.held_bytes),
+            cached_bytes: report.map(|it| it.cached_bytes),
+            index_bytes: report.map(|it| it.index_bytes),
+            dirty_bytes: owned.map(|disks| disks.map(|it| it.dirty_bytes).sum()),
+            repaired_bytes: report.map(|it| it.counters.repaired_bytes),
+            seconds_to_full: report.and_then(|it| it.seconds_to_full),
+            seconds_to_drain: report.and_then(|it| it.seconds_to_drain),
+        }
+    }
+}

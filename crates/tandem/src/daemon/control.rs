@@ -1,0 +1,173 @@
+//! The thread beside the data path: the registry, the admin API, signals and systemd.
+
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use sd_notify::NotifyState;
+use tandem_admin::api::{self, Daemon};
+use tandem_log::HostId;
+use tandem_protocol::{Command, Event};
+use tandem_registry::{Fleet, HostRecord, Registry, Watches};
+use tandem_runtime::{Handle, RegistryCall};
+use tandem_tls::Credentials;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::peers;
+
+/// How long a clean shutdown may take. Leaving without one costs the next start a takeover.
+const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(5);
+/// When a rack fails, its hosts' leases lapse together. The data path hears of them together.
+const FLEET_PAUSE: Duration = Duration::from_millis(50);
+const READINESS_POLL: Duration = Duration::from_millis(20);
+
+pub struct Control {
+    pub host: HostId,
+    pub record: HostRecord,
+    pub socket_dir: PathBuf,
+    pub handle: Handle,
+    pub registry: Registry,
+    pub watches: Watches,
+    pub credentials: Option<Credentials>,
+}
+
+/// The data path's way to the registry.
+pub struct Gateway {
+    thread: tokio::runtime::Handle,
+    control: Arc<Control>,
+}
+
+impl Gateway {
+    /// Never waits for I/O.
+    pub fn pass_on(&self, call: RegistryCall) {
+        match call {
+            RegistryCall::Watch(disk) => self.control.watches.watch(disk),
+            RegistryCall::Unwatch(disk) => self.control.watches.unwatch(disk),
+            RegistryCall::Op { op, request } => {
+                let control = self.control.clone();
+                self.thread.spawn(async move {
+                    let reply = control.registry.serve(request).await;
+                    control.handle.deliver(Event::RegistryDone { op, reply });
+                });
+            }
+        }
+    }
+}
+
+impl Control {
+    /// Sends a gateway once the host has joined, and stops the data path before it returns.
+    pub async fn run(
+        self,
+        listener: std::net::TcpListener,
+        joined: mpsc::Sender<Gateway>,
+    ) -> anyhow::Result<()> {
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener)?;
+        let stop_signal = stop_signal()?;
+        let control = Arc::new(self);
+        let told = watch::Sender::default();
+        let daemon = Arc::new(Daemon {
+            host: control.host,
+            socket_dir: control.socket_dir.clone(),
+            handle: control.handle.clone(),
+            registry: control.registry.clone(),
+            fleet: told.subscribe(),
+        });
+        let membership = async {
+            control.registry.join(control.host, &control.record).await?;
+            let thread = tokio::runtime::Handle::current();
+            joined.send(Gateway { thread, control: control.clone() }).ok();
+            control.take_part(&told).await
+        };
+        let services = async {
+            let admin = api::serve(listener, control.credentials.as_ref(), daemon.clone());
+            tokio::join!(admin, announce_readiness(&daemon));
+        };
+        let shutdown = async {
+            stop_signal.await;
+            if !told.borrow().is_empty() {
+                control.close_epochs().await;
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = membership => outcome,
+            () = services => Ok(()),
+            () = shutdown => Ok(()),
+        };
+        control.handle.stop();
+        Ok(outcome?)
+    }
+
+    /// Returns only if this host's flash is retired while it runs, say from behind a partition.
+    async fn take_part(&self, told: &watch::Sender<Fleet>) -> Result<(), tandem_registry::Error> {
+        let latest = watch::Sender::default();
+        let following = async {
+            let deliver = |stored| self.handle.deliver(Event::Entry(stored));
+            tokio::join!(
+                peers::resolve(latest.subscribe(), &self.handle),
+                self.registry.stay_live(self.host),
+                self.registry.follow_fleet(&latest),
+                self.registry.follow_disks(&self.watches, deliver),
+            )
+        };
+        tokio::select! {
+            _ = following => {}
+            () = self.tell_of_fleet(latest.subscribe(), told) => {}
+        }
+        Err(tandem_registry::Error::Retired { host: self.host, flash: self.record.flash })
+    }
+
+    async fn tell_of_fleet(&self, mut latest: watch::Receiver<Fleet>, told: &watch::Sender<Fleet>) {
+        while latest.changed().await.is_ok() {
+            let fleet = latest.borrow_and_update().clone();
+            if fleet
+                .get(&self.host)
+                .is_some_and(|it| it.record.retired.contains(&self.record.flash))
+            {
+                return;
+            }
+            self.handle
+                .deliver(Event::Fleet(fleet.iter().map(|(host, it)| it.info(*host)).collect()));
+            told.send_replace(fleet);
+            sleep(FLEET_PAUSE).await;
+        }
+    }
+
+    async fn close_epochs(&self) {
+        tracing::info!("shutting down");
+        notify(NotifyState::Stopping);
+        if timeout(SHUTDOWN_PATIENCE, self.handle.command(Command::Shutdown)).await.is_err() {
+            tracing::warn!("some epochs are still open; the next start will recover them");
+        }
+    }
+}
+
+fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+async fn announce_readiness(daemon: &Daemon) {
+    notify(NotifyState::Status("waiting for etcd, and reading the flash"));
+    while !daemon.status().await.is_ok_and(|status| status.report.ready) {
+        sleep(READINESS_POLL).await;
+    }
+    tracing::info!(host = %daemon.host, version = env!("CARGO_PKG_VERSION"), "ready");
+    notify(NotifyState::Status("serving"));
+    notify(NotifyState::Ready);
+}
+
+fn notify(state: NotifyState<'_>) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!(%error, "cannot notify systemd");
+    }
+}

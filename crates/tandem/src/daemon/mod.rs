@@ -1,0 +1,75 @@
+//! `tandem host run`: the data path on the main thread, and all else on one thread beside it.
+
+mod control;
+mod peers;
+mod process;
+
+use std::net::TcpListener;
+use std::sync::mpsc;
+
+use anyhow::Context;
+pub use process::prepare_process;
+use tandem_admin::config::{HostSection, listen_address};
+use tandem_log::{FlashId, HostId};
+use tandem_registry::{HostRecord, Watches};
+use tandem_runtime::{FlashSettings, Runtime, Settings};
+use tandem_tls::Role;
+
+use self::control::Control;
+use crate::global::Global;
+use crate::operate::block_on;
+
+pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
+    let config = global.load_config()?;
+    let section = config.host(host)?;
+    let credentials = config.credentials(Role::Host(host))?;
+    let _logs = prepare_process(global)?;
+
+    let runtime = Runtime::open(Settings {
+        name: host,
+        listen: listen_address(&section.peer, section.peer_listen),
+        flash: FlashSettings {
+            path: section.flash.clone(),
+            size_bytes: section.flash_size,
+            sector_bytes: section.flash_sector_size,
+            latency: section.flash_latency,
+        },
+        socket_dir: section.socket_dir.clone(),
+        credentials: credentials.clone(),
+        tuning: config.tuning.clone(),
+        polling: section.polling,
+    })?;
+    let address = listen_address(&section.admin, section.admin_listen);
+    let listener = TcpListener::bind(address).with_context(|| {
+        format!("cannot listen on {address}; free it, or change hosts.{host}.admin")
+    })?;
+    let control = Control {
+        host,
+        record: record(host, section, runtime.identity().flash),
+        socket_dir: section.socket_dir.clone(),
+        handle: runtime.handle(),
+        registry: config.registry(credentials.clone()),
+        watches: Watches::default(),
+        credentials,
+    };
+
+    let (joined, gateway) = mpsc::channel();
+    let beside = std::thread::Builder::new().name("control".into());
+    let control = beside.spawn(move || block_on(control.run(listener, joined))?)?;
+    // Until the registry has this flash's identity, no peer may hear from it.
+    if let Ok(gateway) = gateway.recv() {
+        runtime.run(move |call| gateway.pass_on(call))?;
+    }
+    control.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn record(host: HostId, section: &HostSection, flash: FlashId) -> HostRecord {
+    HostRecord {
+        domain: section.domain.clone().unwrap_or_else(|| host.to_string()),
+        flash,
+        peer: section.peer.clone(),
+        admin: section.admin.clone(),
+        evacuating: false,
+        retired: Vec::new(),
+    }
+}

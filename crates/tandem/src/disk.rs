@@ -1,0 +1,205 @@
+//! `tandem disk`.
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde_json::json;
+use tandem_admin::api::{Overrides, Sockets};
+use tandem_admin::operations::{Limits, NewDisk};
+use tandem_admin::units::{format_size, parse_size};
+use tandem_log::HostId;
+use tandem_protocol::{DiskSpec, Policy};
+
+use crate::global::Global;
+use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act, look};
+use crate::tables;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a disk that reads as zeros, on the test array
+    Create {
+        #[command(flatten)]
+        disk: Choices,
+        /// Its size, as in 4G
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Make a disk of an existing volume, data and all
+    Add {
+        #[command(flatten)]
+        disk: Choices,
+        /// iscsi://HOST:PORT/IQN/LUN, or tandem://HOST:PORT/NAME or NAME.raw on the test array
+        #[arg(long, value_name = "URI")]
+        volume: String,
+        /// How much of the volume is the disk. If 64M remain, the journal overwrites them
+        #[arg(long, value_parser = parse_size)]
+        size: Option<u64>,
+    },
+    /// Serve a disk from a host, and print its sockets
+    Attach {
+        /// The disk
+        name: String,
+        /// The host that will run its VM
+        #[arg(long)]
+        host: HostId,
+        /// Take it from a host that is dead or cut off
+        #[arg(long)]
+        force: bool,
+        /// Open it although acknowledged writes are lost for good
+        #[arg(long)]
+        accept_loss: bool,
+    },
+    /// Move a disk to another host while its VM runs
+    Migrate {
+        /// The disk
+        name: String,
+        #[command(flatten)]
+        stage: Stage,
+    },
+    /// Wait until all that was written before is in place on the array
+    Drain {
+        /// The disk
+        name: String,
+    },
+    /// Drain a disk, then close it
+    Detach {
+        /// The disk
+        name: String,
+    },
+    /// Show who has a disk, and how much of it is not on the array
+    Show {
+        /// The disk
+        name: String,
+    },
+    /// Change a disk's limits
+    #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
+    Set {
+        /// The disk
+        name: String,
+        /// The most writes a second, counting one for each started 32 KiB; 0 for no limit
+        #[arg(long, group = "limits", value_name = "IOPS")]
+        write_limit: Option<u32>,
+        /// Its share of flash and of the array, against other disks on its host
+        #[arg(long, group = "limits", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+        weight: Option<u32>,
+    },
+    /// Forget a detached disk, and leave its volume as a plain image
+    Remove {
+        /// The disk
+        name: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Choices {
+    /// The disk's name
+    name: String,
+    /// On how many hosts each write must be: 2 or 3
+    #[arg(long, default_value_t = 2)]
+    copies: usize,
+    /// Whether writes are acknowledged from flash or from the array
+    #[arg(long, default_value = "write-back")]
+    #[arg(value_parser = PossibleValuesParser::new(["write-back", "write-through"])
+        .try_map(|word| serde_json::from_value::<Policy>(word.into())))]
+    policy: Policy,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Stage {
+    /// Prepare the move, and print the disk's sockets on this host
+    #[arg(long, value_name = "HOST")]
+    to: Option<HostId>,
+    /// Move ownership now, if the first write at the destination has not done so
+    #[arg(long)]
+    finish: bool,
+    /// Call the move off
+    #[arg(long)]
+    abort: bool,
+}
+
+impl From<Choices> for NewDisk {
+    fn from(Choices { name, copies, policy }: Choices) -> Self {
+        Self { name, copies, policy }
+    }
+}
+
+pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Create { disk, size } => {
+            let spec = act(global, CHANGE_LIMIT, async |it| it.create(&disk.into(), size).await)?;
+            print_spec(global, &spec)
+        }
+        Command::Add { disk, volume, size } => {
+            let disk = disk.into();
+            let spec = act(global, CHANGE_LIMIT, async |it| it.add(&disk, &volume, size).await)?;
+            print_spec(global, &spec)
+        }
+        Command::Attach { name, host, force, accept_loss } => {
+            let how = Overrides { force, accept_loss };
+            let sockets = act(global, CHANGE_LIMIT, async |it| it.attach(&name, host, how).await)?;
+            global.print(&sockets, describe_sockets)
+        }
+        Command::Migrate { name, stage } => migrate(global, &name, &stage),
+        Command::Drain { name } => {
+            act(global, MOVE_LIMIT, async |it| it.drain(&name).await)?;
+            global.confirm(&name, "is drained")
+        }
+        Command::Detach { name } => {
+            act(global, MOVE_LIMIT, async |it| it.detach(&name).await)?;
+            global.confirm(&name, "is drained and detached")
+        }
+        Command::Show { name } => {
+            global.print(&look(global, async |it| it.show(&name).await)?, tables::disk)
+        }
+        Command::Set { name, write_limit, weight } => {
+            let write_limit = write_limit.map(|iops| Some(iops).filter(|iops| *iops > 0));
+            let limits = Limits { write_limit, weight };
+            let spec = act(global, CHANGE_LIMIT, async |it| it.set_limits(&name, limits).await)?;
+            print_spec(global, &spec)
+        }
+        Command::Remove { name } => {
+            act(global, CHANGE_LIMIT, async |it| it.remove(&name).await)?;
+            global.confirm(&name, "is removed; its volume is a plain image")
+        }
+    }
+}
+
+fn migrate(global: &Global, name: &str, stage: &Stage) -> anyhow::Result<()> {
+    if let Some(to) = stage.to {
+        let sockets = act(global, CHANGE_LIMIT, async |it| it.prepare_migration(name, to).await)?;
+        global.print(&sockets, describe_sockets)
+    } else if stage.finish {
+        act(global, CHANGE_LIMIT, async |it| it.finish_migration(name).await)?;
+        global.confirm(name, "has moved")
+    } else {
+        let host = act(global, CHANGE_LIMIT, async |it| it.abort_migration(name).await)?;
+        let place = host.map_or("not attached".into(), |host| format!("attached to {host}"));
+        let result = json!({ "name": name, "attached_to": host });
+        global.print(&result, |_| format!("{name} is not migrating, and is {place}."))
+    }
+}
+
+fn describe_sockets(sockets: &Sockets) -> String {
+    let vhost_user = sockets.vhost_user.as_ref().map(|path| path.display());
+    tables::align([
+        ["nbd".into(), sockets.nbd.clone()],
+        ["vhost-user".into(), tables::known(vhost_user)],
+    ])
+}
+
+/// The disk's id is left out: it must never reach a guest.
+fn print_spec(global: &Global, spec: &DiskSpec) -> anyhow::Result<()> {
+    let DiskSpec { name, size_bytes, copies, policy, write_limit, weight, volume, .. } = spec;
+    let result = json!({
+        "name": name, "size": size_bytes, "copies": copies, "policy": policy,
+        "write_limit": write_limit, "weight": weight, "journal_bytes": volume.journal_bytes,
+    });
+    global.print(&result, |_| {
+        let (size, policy) = (format_size(*size_bytes), tables::word(policy));
+        let limit = write_limit.map_or("no write limit".into(), |it| format!("{it} writes a second"));
+        let mut text = format!("{name}: {size}, {policy}, {copies} copies, weight {weight}, {limit}.");
+        if volume.journal_bytes == 0 {
+            text += "\nThe volume has no room for a journal, so with no mirror in reach some writes will wait.";
+        }
+        text
+    })
+}

@@ -1,0 +1,78 @@
+//! Runs one operation for the command line: bounded by `--timeout`, with progress on stderr.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use tandem_admin::operations::Progress;
+use tandem_admin::{Error, Operator};
+use tokio::sync::watch;
+use tokio::time::{interval, sleep};
+
+use crate::global::Global;
+
+/// For a command that only reads.
+const LOOK_LIMIT: Duration = Duration::from_secs(10);
+/// For one that changes entries, and may wait out an election or a takeover.
+pub const CHANGE_LIMIT: Duration = Duration::from_secs(5 * 60);
+/// For one that moves data. A full cache of small writes takes days to drain.
+pub const MOVE_LIMIT: Duration = Duration::from_secs(30 * 24 * 60 * 60);
+
+const QUIET_START: Duration = Duration::from_millis(700);
+const REDRAW_PERIOD: Duration = Duration::from_millis(120);
+const BAR: &str = "{spinner} {elapsed:>3} [{bar:24}] {percent:>3}% {eta:>3} left: {wide_msg}";
+const SPINNER: &str = "{spinner} {elapsed:>3} {wide_msg}";
+
+/// Runs a future on this thread, without waiting afterwards for a DNS look-up that hangs.
+pub fn block_on<T>(future: impl Future<Output = T>) -> std::io::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let output = runtime.block_on(future);
+    runtime.shutdown_background();
+    Ok(output)
+}
+
+/// Runs an operation that only reads.
+pub fn look<T>(
+    global: &Global,
+    operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
+) -> anyhow::Result<T> {
+    let operator = Operator::new(global.load_config()?)?;
+    Ok(block_on(operator.within(global.timeout.unwrap_or(LOOK_LIMIT), operation(&operator)))??)
+}
+
+/// Runs an operation that may be slow.
+pub fn act<T>(
+    global: &Global,
+    default_limit: Duration,
+    operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
+) -> anyhow::Result<T> {
+    let operator = Operator::new(global.load_config()?)?;
+    let limit = global.timeout.unwrap_or(default_limit);
+    Ok(block_on(async {
+        tokio::select! {
+            result = operator.within(limit, operation(&operator)) => result,
+            never = draw(operator.progress()), if !global.json => match never {},
+        }
+    })??)
+}
+
+/// Draws nothing unless stderr is a terminal, and clears its line when dropped.
+async fn draw(progress: watch::Receiver<Progress>) -> Infallible {
+    sleep(QUIET_START).await;
+    let bar = ProgressBar::no_length();
+    let mut redraws = interval(REDRAW_PERIOD);
+    loop {
+        let Progress { waiting, remaining_bytes } = progress.borrow().clone();
+        let total = bar.length().max(remaining_bytes).filter(|bytes| *bytes > 0);
+        if let Ok(style) = ProgressStyle::with_template(total.map_or(SPINNER, |_| BAR)) {
+            bar.set_style(style.progress_chars("=> "));
+        }
+        if let Some((total, remaining)) = total.zip(remaining_bytes) {
+            bar.set_length(total);
+            bar.set_position(total - remaining);
+        }
+        bar.set_message(waiting);
+        bar.tick();
+        redraws.tick().await;
+    }
+}

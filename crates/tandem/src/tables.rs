@@ -1,0 +1,172 @@
+//! The cluster as text. A dash is a figure that can't be known now.
+
+use std::fmt::Display;
+
+use serde::Serialize;
+use tandem_admin::units::format_size;
+use tandem_admin::view::{ClusterView, DiskView, HostView};
+use tandem_log::HostId;
+
+pub const HOST_HEADINGS: [&str; 10] = [
+    "HOST",
+    "STATE",
+    "DOMAIN",
+    "DISKS",
+    "FLASH",
+    "HELD",
+    "CACHED",
+    "DIRTY",
+    "FULL IN",
+    "DRAINS IN",
+];
+
+pub const DISK_HEADINGS: [&str; 9] = [
+    "DISK",
+    "STATE",
+    "SIZE",
+    "OWNER",
+    "HOLDERS",
+    "DIRTY",
+    "UNDERPROTECTED",
+    "FULL IN",
+    "DRAINS IN",
+];
+
+/// `tandem status`.
+pub fn cluster(view: &ClusterView) -> String {
+    let hosts = view.hosts.iter().map(host_row);
+    let mut parts = vec![align([HOST_HEADINGS.map(Into::into)].into_iter().chain(hosts))];
+    if !view.disks.is_empty() {
+        let disks = view.disks.iter().map(disk_row);
+        parts.push(align([DISK_HEADINGS.map(Into::into)].into_iter().chain(disks)));
+    }
+    parts.push(notes(view).join("\n"));
+    parts.join("\n")
+}
+
+pub fn host_row(host: &HostView) -> [String; 10] {
+    let state = match host {
+        HostView { retired: Some(true), .. } => "retired",
+        HostView { up: true, evacuating: Some(true), .. } => "evacuating",
+        HostView { up: true, .. } => "up",
+        HostView { version: Some(_), .. } => "starting",
+        HostView { evacuating: Some(true), .. } => "maintenance",
+        _ => "down",
+    };
+    [
+        host.name.to_string(),
+        state.into(),
+        known(host.domain.as_ref()),
+        known(host.disks),
+        size(host.flash_bytes),
+        size(host.held_bytes),
+        size(host.cached_bytes),
+        size(host.dirty_bytes),
+        time(host.seconds_to_full),
+        time(host.seconds_to_drain),
+    ]
+}
+
+pub fn disk_row(disk: &DiskView) -> [String; 9] {
+    let moving = disk.migrating_to.map(|to| format!(" -> {to}")).unwrap_or_default();
+    [
+        disk.name.clone(),
+        disk.state.to_string(),
+        size(disk.size),
+        known(disk.owner) + &moving,
+        list(&disk.holders),
+        size(disk.dirty_bytes),
+        size(disk.underprotected_bytes),
+        time(disk.seconds_to_full),
+        time(disk.seconds_to_drain),
+    ]
+}
+
+/// Whatever needs the operator's attention, a line each.
+pub fn notes(view: &ClusterView) -> Vec<String> {
+    let etcd = view.etcd_trouble.iter();
+    let etcd = etcd.map(|why| format!("etcd is down ({why}); only what hosts report is shown"));
+    let hosts = view.hosts.iter().filter(|host| host.retired != Some(true));
+    let disks = view.disks.iter().filter_map(|disk| {
+        let (name, detail) = (&disk.name, disk.detail.as_deref());
+        match disk.waiting_for.is_empty() {
+            true => Some(format!("{name}: {}", detail?)),
+            false => {
+                Some(format!("{name} waits for {}: {}", list(&disk.waiting_for), known(detail)))
+            }
+        }
+    });
+    etcd.chain(hosts.filter_map(|host| host.detail.clone())).chain(disks).collect()
+}
+
+/// `tandem disk show`.
+pub fn disk(disk: &DiskView) -> String {
+    let always = [
+        ("name", disk.name.clone()),
+        ("state", disk.state.to_string()),
+        ("size", size(disk.size)),
+        ("volume", known(disk.volume.as_ref())),
+        ("policy", known(disk.policy.as_ref().map(word))),
+        ("copies", known(disk.copies)),
+        ("weight", known(disk.weight)),
+        ("attached to", known(disk.attached_to)),
+        ("owner", known(disk.owner)),
+        ("epoch", disk.epoch.to_string()),
+        ("holders", list(&disk.holders)),
+        ("dirty", size(disk.dirty_bytes)),
+        ("underprotected", size(disk.underprotected_bytes)),
+        ("guest writes", known(disk.guest_writes)),
+        ("array writes", known(disk.array_writes)),
+        ("full in", time(disk.seconds_to_full)),
+        ("drains in", time(disk.seconds_to_drain)),
+    ];
+    let sometimes = [
+        ("write limit", disk.write_limit.map(|iops| format!("{iops} a second"))),
+        ("migrating to", disk.migrating_to.map(|host| host.to_string())),
+        ("waiting for", disk.waiting_for.first().map(|_| list(&disk.waiting_for))),
+        ("note", disk.detail.clone()),
+    ];
+    let present = sometimes.into_iter().filter_map(|(label, value)| Some((label, value?)));
+    align(always.into_iter().chain(present).map(|(label, value)| [label.into(), value]))
+}
+
+/// Pads each column to its widest cell.
+pub fn align<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = rows.into_iter().collect();
+    let widths = column_widths(&rows);
+    let line = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
+
+fn column_widths<const N: usize>(rows: &[[String; N]]) -> [usize; N] {
+    std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0))
+}
+
+pub fn known(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
+/// An enum as JSON spells it.
+pub fn word(value: &impl Serialize) -> String {
+    known(serde_json::json!(value).as_str())
+}
+
+pub fn size(bytes: Option<u64>) -> String {
+    known(bytes.map(format_size))
+}
+
+fn time(seconds: Option<f64>) -> String {
+    known(seconds.map(|seconds| match seconds {
+        ..120.0 => format!("{seconds:.0}s"),
+        ..7200.0 => format!("{:.0}m", seconds / 60.0),
+        ..172_800.0 => format!("{:.0}h", seconds / 3600.0),
+        _ => format!("{:.0}d", seconds / 86_400.0),
+    }))
+}
+
+fn list(hosts: &[HostId]) -> String {
+    known(hosts.first().map(|_| hosts.iter().map(HostId::as_str).collect::<Vec<_>>().join(",")))
+}
