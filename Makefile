@@ -3,7 +3,7 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TANDEM := target/release/tandem
 
-.PHONY: help deps build test demo lint deb sim long-chaos bench clean
+.PHONY: help deps build test demo lint deb sim chaos bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -33,8 +33,8 @@ bench: build ## Measure the main number on a local cluster
 sim: build ## Run 100,000 simulator seeds
 	$(TANDEM) sim --seeds 0..100000
 
-long-chaos: build ## Check the promises through an hour of faults on real processes
-	$(TANDEM) chaos --duration 1h
+chaos: build ## Check the promises through an hour of faults on real processes
+	$(TANDEM) chaos --duration 1h --netns
 
 clean: ## Remove everything built
 	cargo clean

@@ -49,6 +49,8 @@ enum Command {
     Local(tandem_lab::local::Args),
     /// Run the protocol through seeded faults on virtual time, and check every promise
     Sim(tandem_sim::Args),
+    /// Break real processes under load, and check every promise from what clients saw
+    Chaos(tandem_chaos::Args),
 }
 
 fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
@@ -72,6 +74,11 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Config => global.print(&global.load_config()?, |config| {
             toml::to_string(config).unwrap_or_else(|error| error.to_string())
         }),
+        Command::Chaos(args) => {
+            let output = tandem_chaos::run(&args, global.timeout)?;
+            global.print(&output, ToString::to_string)?;
+            output.result()
+        }
     }
 }
 

@@ -165,7 +165,9 @@ impl Sector {
             .max_by_key(|version| version.current_at())
             .map(|version| (version.id, version.current_at()));
         if let Some((id, current_at)) = newest {
-            self.0.retain(|old| old.id == id || !skew.before(old.landed_by(), current_at));
+            let replaced = |old: &Version| old.id != id && skew.before(old.landed_by(), current_at);
+            // One that is not settled may yet be acknowledged, and must then be accounted for.
+            self.0.retain(|old| !(settled(old) && replaced(old)));
         }
         if self.0.capacity() > 4 * self.0.len() {
             self.0.shrink_to_fit();

@@ -1,0 +1,102 @@
+//! Faults in mirrors. Each story ends by destroying the owner, which shows whether the other
+//! copies are real.
+
+use anyhow::{Result, ensure};
+
+use super::owner::dirty_disk;
+use crate::check::Check::NothingAcknowledgedIsLost as NothingLost;
+use crate::trial::{DiskId, Trial};
+
+/// Destroys the owner as soon as the cluster claims that it could bear that.
+fn owner_can_go(trial: &mut Trial, disk: DiskId, dead: &[&str]) -> Result<()> {
+    let owner = trial.host(disk);
+    trial.dirty(disk)?;
+    trial.destroy(&[&owner])?;
+    let heir = trial.other_host(&[dead, &[&owner]].concat())?;
+    trial.take_over(disk, &heir, NothingLost)
+}
+
+/// Writes go on while it is dead.
+pub fn killed(trial: &mut Trial) -> Result<()> {
+    replaced(trial, |trial, disk, mirror| {
+        trial.kill(&[mirror])?;
+        trial.progress(disk)
+    })
+}
+
+/// It comes straight back, as if it still had everything.
+pub fn wiped(trial: &mut Trial) -> Result<()> {
+    replaced(trial, |trial, _, mirror| trial.destroy(&[mirror]))
+}
+
+pub fn rolled_back(trial: &mut Trial) -> Result<()> {
+    replaced(trial, |trial, disk, mirror| {
+        let old = trial.cluster.snapshot_flash(mirror)?;
+        trial.progress(disk)?;
+        // The pause for the copy may have made the owner turn to another mirror.
+        trial.dirty(disk)?;
+        trial.roll_back(mirror, &old)
+    })
+}
+
+fn replaced(
+    trial: &mut Trial,
+    fault: impl FnOnce(&mut Trial, DiskId, &str) -> Result<()>,
+) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    let mirror = trial.mirror(disk)?;
+    fault(trial, disk, &mirror)?;
+    trial.restart(&mirror)?;
+    trial.wait_for_host(&mirror, true)?;
+    trial.progress(disk)?;
+    owner_can_go(trial, disk, &[])
+}
+
+/// The owner dies, its mirror takes over, and then that dies too.
+pub fn second_death_after_takeover(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    let mirror = trial.mirror(disk)?;
+    trial.destroy(&["h1"])?;
+    trial.take_over(disk, &mirror, NothingLost)?;
+    owner_can_go(trial, disk, &["h1"])
+}
+
+/// The array takes nothing meanwhile, so only repair can have saved the data.
+pub fn second_death_after_repair(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.kill(&["array"])?;
+    let mirror = trial.mirror(disk)?;
+    trial.destroy(&[&mirror])?;
+    trial.wait_for_host(&mirror, false)?;
+    ensure!(trial.protected(disk)?.dirty_bytes > Some(0), "there was nothing to repair");
+    trial.destroy(&["h1"])?;
+    trial.restart("array")?;
+    let heir = trial.other_host(&["h1", &mirror])?;
+    trial.take_over(disk, &heir, NothingLost)
+}
+
+pub fn three_copies_two_deaths(trial: &mut Trial) -> Result<()> {
+    let disk = trial.add_disk("h1", &["--copies", "3"])?;
+    trial.dirty(disk)?;
+    let copies = trial.copies(disk)?;
+    ensure!(copies.len() >= 3, "an acknowledged write is only on {copies:?}");
+    let mirror = trial.mirror(disk)?;
+    trial.destroy(&["h1", &mirror])?;
+    let heir = trial.other_host(&["h1", &mirror])?;
+    trial.take_over(disk, &heir, NothingLost)
+}
+
+/// Once a mirror is evacuated, it and the owner can go at the same moment.
+pub fn evacuate(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    let mirror = trial.mirror(disk)?;
+    for _ in 0..2 {
+        trial.cluster.run(&["host", "evacuate", &mirror])?;
+    }
+    ensure!(!trial.copies(disk)?.contains(&mirror), "{mirror} still takes new writes");
+    let view = trial.cluster.show(&trial.name(disk))?;
+    ensure!(view.dirty_bytes > Some(0), "nothing was dirty: {view:?}");
+    trial.destroy(&["h1", &mirror])?;
+    let heir = trial.other_host(&["h1", &mirror])?;
+    trial.take_over(disk, &heir, NothingLost)
+}

@@ -1,0 +1,98 @@
+//! Named faults. Each strikes under load, shows that it bit, and ends in [`Trial`]'s calm.
+
+mod interface;
+mod loss;
+pub(crate) mod migration;
+mod mirror;
+mod owner;
+mod services;
+mod write_through;
+
+use anyhow::Result;
+use migration::Victim;
+
+use crate::trial::faults::Outage::{Cut, Kill, Pause};
+use crate::trial::{Options, Report, Setup, Trial};
+
+/// A story, and the cluster that it needs.
+pub struct Scenario {
+    /// What `--scenario` calls it.
+    pub name: &'static str,
+    setup: Setup,
+    story: fn(&mut Trial) -> Result<()>,
+}
+
+impl Scenario {
+    pub(crate) fn run(&self, options: &Options) -> Result<Report> {
+        Trial::run(self.name, self.setup, options, self.story)
+    }
+}
+
+const fn scenario(
+    name: &'static str,
+    setup: Setup,
+    story: fn(&mut Trial) -> Result<()>,
+) -> Scenario {
+    Scenario { name, setup, story }
+}
+
+const THREE: Setup = Setup::PLAIN;
+const FOUR: Setup = Setup::PLAIN.hosts(4);
+/// Data that is dirty at one step of a story is still dirty at the next.
+const SLOW_IOPS: u64 = 400;
+const CRAMPED: Setup = Setup { flash: "32M", ..THREE.array_iops(SLOW_IOPS) };
+
+/// Every scenario.
+#[rustfmt::skip]
+pub const SCENARIOS: &[Scenario] = &[
+    scenario("owner-killed", THREE, owner::killed),
+    scenario("owner-restarted", THREE, owner::restarted),
+    scenario("owner-shut-down", THREE, owner::shut_down),
+    scenario("owner-wiped", THREE, owner::wiped),
+    scenario("owner-rolled-back", THREE, owner::rolled_back),
+    scenario("owner-cut-off", THREE.netns(), owner::cut_off),
+    scenario("owner-paused-through-takeover", THREE, owner::paused_through_takeover),
+    scenario("owner-returns-from-caretaker", THREE, owner::returns_from_caretaker),
+    scenario("owner-forced-out-alive", THREE, owner::forced_out_alive),
+    scenario("owner-never-replaced", THREE, owner::never_replaced),
+    scenario("mirror-killed", THREE, mirror::killed),
+    scenario("mirror-wiped", THREE, mirror::wiped),
+    scenario("mirror-rolled-back", THREE, mirror::rolled_back),
+    scenario("second-death-after-takeover", FOUR.array_iops(SLOW_IOPS), mirror::second_death_after_takeover),
+    scenario("second-death-after-repair", FOUR.array_iops(SLOW_IOPS), mirror::second_death_after_repair),
+    scenario("three-copies-two-deaths", THREE.hosts(5), mirror::three_copies_two_deaths),
+    scenario("evacuate", FOUR.array_iops(SLOW_IOPS), mirror::evacuate),
+    scenario("owner-alone-then-destroyed", THREE.netns().array_iops(SLOW_IOPS), write_through::alone_then_destroyed),
+    scenario("owner-alone-then-rejoined", THREE, write_through::alone_then_rejoined),
+    scenario("mirror-space-full", CRAMPED, write_through::mirror_space_full),
+    scenario("no-journal", THREE.netns(), write_through::no_journal),
+    scenario("write-through-policy", THREE, write_through::policy),
+    scenario("etcd-down", THREE, services::etcd_down),
+    scenario("array-restarted", THREE, services::array_restarted),
+    scenario("everything-killed", THREE, services::everything_killed),
+    scenario("rot-on-owner", THREE, loss::rot_on_owner),
+    scenario("rot-on-mirror", THREE, loss::rot_on_mirror),
+    scenario("rot-in-both-copies", THREE, loss::rot_in_both_copies),
+    scenario("both-copies-gone", THREE, loss::both_copies_gone),
+    scenario("retire", FOUR, loss::retire),
+    scenario("migrate-around", THREE, migration::around),
+    scenario("migrate-to-mirror", THREE, migration::to_mirror),
+    scenario("migrate-during-repair", FOUR.array_iops(SLOW_IOPS), migration::during_repair),
+    scenario("migrate-then-source-destroyed", FOUR, migration::then_source_destroyed),
+    scenario("migrate-source-killed", FOUR, |t| migration::disturbed(t, Victim::Source, Kill)),
+    scenario("migrate-source-paused", FOUR, |t| migration::disturbed(t, Victim::Source, Pause)),
+    scenario("migrate-source-cut-off", FOUR.netns(), |t| migration::disturbed(t, Victim::Source, Cut)),
+    scenario("migrate-destination-killed", FOUR, |t| migration::disturbed(t, Victim::Destination, Kill)),
+    scenario("migrate-destination-paused", FOUR, |t| migration::disturbed(t, Victim::Destination, Pause)),
+    scenario("migrate-destination-cut-off", FOUR.netns(), |t| migration::disturbed(t, Victim::Destination, Cut)),
+    scenario("migrate-mirror-killed", FOUR, |t| migration::disturbed(t, Victim::Mirror, Kill)),
+    scenario("migrate-mirror-paused", FOUR, |t| migration::disturbed(t, Victim::Mirror, Pause)),
+    scenario("migrate-mirror-cut-off", FOUR.netns(), |t| migration::disturbed(t, Victim::Mirror, Cut)),
+    scenario("migrate-etcd-killed", FOUR, |t| migration::disturbed(t, Victim::Etcd, Kill)),
+    scenario("migrate-etcd-paused", FOUR, |t| migration::disturbed(t, Victim::Etcd, Pause)),
+    scenario("migrate-etcd-cut-off", FOUR.netns(), |t| migration::disturbed(t, Victim::Etcd, Cut)),
+    scenario("migrate-aborted", THREE, interface::abort),
+    scenario("commands-repeated", THREE, interface::commands_repeated),
+    scenario("unknown-figures", THREE, interface::unknown_figures),
+    scenario("invalid-requests", THREE, interface::invalid_requests),
+];

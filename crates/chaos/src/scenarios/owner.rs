@@ -1,0 +1,129 @@
+//! Faults in the host that owns a disk.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use crate::check::Check::{NothingAcknowledgedIsLost as NothingLost, StaleOwnerNeverDestages};
+use crate::history::Op;
+use crate::trial::faults::Outage;
+use crate::trial::{DISK_SECTORS, DiskId, Trial};
+
+/// A disk on h1 with plenty to lose.
+pub fn dirty_disk(trial: &mut Trial) -> Result<DiskId> {
+    let disk = trial.add_disk("h1", &[])?;
+    trial.dirty(disk)?;
+    Ok(disk)
+}
+
+/// The VM stays where it is, and its old addresses serve again by themselves.
+pub fn carries_on(trial: &mut Trial, disk: DiskId) -> Result<()> {
+    trial.mend()?;
+    trial.read_back(disk, NothingLost)?;
+    trial.progress(disk)
+}
+
+/// Comes back too, and must not serve the VM that it still has.
+pub fn killed(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.kill(&["h1"])?;
+    trial.take_over(disk, "h2", NothingLost)?;
+    trial.restart("h1")?;
+    trial.wait_for_host("h1", true)?;
+    trial.drain(disk)
+}
+
+pub fn restarted(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    for _ in 0..3 {
+        let before = trial.dirty(disk)?.epoch;
+        trial.kill(&["h1"])?;
+        carries_on(trial, disk)?;
+        trial.wait_for_disk(disk, "to be in a new epoch", |view| view.epoch > before)?;
+    }
+    Ok(())
+}
+
+/// An upgrade: every daemon exits in turn and is started again.
+pub fn shut_down(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    for host in trial.cluster.hosts() {
+        trial.dirty(disk)?;
+        trial.shut_down(&host)?;
+        carries_on(trial, disk)?;
+    }
+    Ok(())
+}
+
+pub fn wiped(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.destroy(&["h1"])?;
+    carries_on(trial, disk)
+}
+
+/// The old flash has dirty and clean data that has since been replaced, even on the array.
+pub fn rolled_back(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.read_back(disk, NothingLost)?;
+    let old = trial.cluster.snapshot_flash("h1")?;
+    trial.progress(disk)?;
+    trial.drain(disk)?;
+    trial.dirty(disk)?;
+    trial.roll_back("h1", &old)?;
+    carries_on(trial, disk)
+}
+
+pub fn cut_off(trial: &mut Trial) -> Result<()> {
+    outlived(trial, Outage::Cut)
+}
+
+pub fn paused_through_takeover(trial: &mut Trial) -> Result<()> {
+    outlived(trial, Outage::Pause)
+}
+
+/// The owner is stopped in mid-destage with a warm cache. It wakes after another host has
+/// replaced and drained every sector, so anything that it still reads or destages is old.
+fn outlived(trial: &mut Trial, outage: Outage) -> Result<()> {
+    const TIME_TO_DO_HARM: Duration = Duration::from_secs(1);
+    let disk = dirty_disk(trial)?;
+    trial.read_back(disk, NothingLost)?;
+    let before = trial.dirty(disk)?.array_writes;
+    trial.wait_for_disk(disk, "to be destaging", |view| view.array_writes > before)?;
+    trial.strike("h1", outage)?;
+    trial.take_over(disk, "h2", NothingLost)?;
+    trial.vm(disk).quiesce()?;
+    ensure!(trial.cover(disk, Op::Write, 0..DISK_SECTORS)?.rejected == 0, "writes were refused");
+    trial.drain(disk)?;
+    trial.mend()?;
+    trial.stale_vm_is_refused(disk)?;
+    std::thread::sleep(TIME_TO_DO_HARM);
+    trial.check_array(disk, StaleOwnerNeverDestages)
+}
+
+/// A caretaker drains the disk meanwhile, and the VM has only waited.
+pub fn returns_from_caretaker(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.pause("h1")?;
+    let is_cared_for = |owner: &Option<String>| owner.as_ref().is_some_and(|host| host != "h1");
+    trial.wait_for_disk(disk, "to have a caretaker", |view| is_cared_for(&view.owner))?;
+    carries_on(trial, disk)
+}
+
+/// The operator is wrong about the host being dead, twice. The first VM is still connected when
+/// the disk returns to its host.
+pub fn forced_out_alive(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    for host in ["h2", "h1"] {
+        trial.dirty(disk)?;
+        trial.take_over(disk, host, NothingLost)?;
+        trial.stale_vm_is_refused(disk)?;
+    }
+    Ok(())
+}
+
+/// Nobody attaches the disk or asks for anything, and its data reaches the array.
+pub fn never_replaced(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.destroy(&["h1"])?;
+    trial.drains_unasked(disk)
+}

@@ -1,0 +1,46 @@
+//! Faults in etcd and the array, and in everything at once.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use super::owner::{carries_on, dirty_disk};
+use crate::trial::Trial;
+
+/// Reads and writes go on for longer than any lease, and through a mirror's death.
+pub fn etcd_down(trial: &mut Trial) -> Result<()> {
+    const OUTLASTS_LEASES: Duration = Duration::from_secs(4);
+    let disk = dirty_disk(trial)?;
+    let mirror = trial.mirror(disk)?;
+    trial.kill(&["etcd"])?;
+    trial.progress(disk)?;
+    trial.vm(disk).quiesce()?;
+    std::thread::sleep(OUTLASTS_LEASES);
+    trial.vm(disk).run();
+    trial.progress(disk)?;
+    trial.kill(&[&mirror])?;
+    trial.progress(disk)?;
+    carries_on(trial, disk)?;
+    trial.drain(disk)
+}
+
+/// It dies in mid-destage, and writes are still acknowledged while it is away.
+pub fn array_restarted(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    for _ in 0..2 {
+        let before = trial.dirty(disk)?.array_writes;
+        trial.wait_for_disk(disk, "to be destaging", |view| view.array_writes > before)?;
+        trial.kill(&["array"])?;
+        trial.mark(disk)?;
+        trial.dawdle(Duration::from_secs(1));
+        carries_on(trial, disk)?;
+    }
+    trial.drain(disk)
+}
+
+pub fn everything_killed(trial: &mut Trial) -> Result<()> {
+    let disks = [dirty_disk(trial)?, trial.add_disk("h2", &[])?];
+    disks.iter().try_for_each(|disk| trial.dirty(*disk).map(drop))?;
+    trial.kill(&["h1", "h2", "h3", "etcd", "array"])?;
+    disks.iter().try_for_each(|disk| carries_on(trial, *disk))
+}

@@ -1,0 +1,99 @@
+//! Owners with nowhere to mirror to.
+
+use std::fs::File;
+
+use anyhow::{Context, Result, ensure};
+use tandem_admin::Config;
+
+use super::owner::dirty_disk;
+use crate::check::Check::NothingIsAcknowledgedUnprotected as Protected;
+use crate::history::{Op, SECTOR_BYTES};
+use crate::trial::proofs::MARKER;
+use crate::trial::{DISK_SECTORS, DiskId, Trial};
+
+const PEERS: &[&str] = &["h2", "h3"];
+
+fn writes_through(trial: &Trial, disk: DiskId) -> Result<()> {
+    trial.wait_for_disk(disk, "to write through", |view| view.state == "write-through").map(drop)
+}
+
+/// The trap: the mirror still has the old data of blocks that were then written through.
+pub fn alone_then_destroyed(trial: &mut Trial) -> Result<()> {
+    let disk = trial.add_disk("h1", &[])?;
+    // Without etcd the watermark stays where it is, so the mirror's records all still count.
+    trial.cut("h1", &["etcd"])?;
+    trial.mark(disk)?;
+    trial.progress(disk)?;
+    trial.cut("h1", PEERS)?;
+    trial.mark(disk)?;
+    trial.progress(disk)?;
+    trial.destroy(&["h1"])?;
+    trial.heal()?;
+    trial.take_over(disk, "h2", Protected)
+}
+
+/// Every peer dies and returns. The owner writes through meanwhile, then mirrors again.
+pub fn alone_then_rejoined(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.kill(PEERS)?;
+    writes_through(trial, disk)?;
+    trial.progress(disk)?;
+    trial.mend()?;
+    trial.wait_for_disk(disk, "to write back again", |view| view.state == "write-back")?;
+    trial.dirty(disk)?;
+    trial.destroy(&["h1"])?;
+    trial.take_over(disk, "h2", Protected)
+}
+
+/// The peers' own disks fill their flash faster than the array empties it.
+pub fn mirror_space_full(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    let hogs = [trial.add_disk("h2", &[])?, trial.add_disk("h3", &[])?];
+    let flooded = std::thread::scope(|scope| {
+        let trial = &*trial;
+        let flood = |hog| scope.spawn(move || trial.cover(hog, Op::Write, 0..DISK_SECTORS));
+        let floods = hogs.map(flood);
+        trial.wait_for_disk(disk, "to run out of space", |view| {
+            ["throttled", "write-through"].contains(&view.state.as_str())
+        })?;
+        trial.progress(disk)?;
+        anyhow::Ok(floods.into_iter().all(|flood| matches!(flood.join(), Ok(Ok(_)))))
+    })?;
+    ensure!(flooded, "a peer's own writes were not served");
+    trial.destroy(&["h1"])?;
+    trial.take_over(disk, "h2", Protected)
+}
+
+/// A volume with no room for a journal: writes over dirty blocks must wait for the watermark.
+pub fn no_journal(trial: &mut Trial) -> Result<()> {
+    let (name, size) = (trial.next_name(), DISK_SECTORS * SECTOR_BYTES);
+    let path = trial.cluster.array_path(&name);
+    File::create_new(&path)?.set_len(size)?;
+    let array = Config::load(&trial.cluster.config_path())?.array.context("no array")?.address;
+    trial.cluster.run(&["disk", "add", &name, "--volume", &format!("tandem://{array}/{name}")])?;
+    let disk = trial.adopt_disk("h1")?;
+    trial.dirty(disk)?;
+    trial.mark(disk)?;
+    trial.cut("h1", PEERS)?;
+    trial.mark(disk)?;
+    trial.progress(disk)?;
+    trial.destroy(&["h1"])?;
+    trial.heal()?;
+    trial.take_over(disk, "h2", Protected)?;
+    ensure!(path.metadata()?.len() == size, "something was written past the volume's end");
+    Ok(())
+}
+
+/// With `--policy write-through`, whatever is acknowledged is already in place on the array.
+pub fn policy(trial: &mut Trial) -> Result<()> {
+    let disk = trial.add_disk("h1", &["--policy", "write-through"])?;
+    for _ in 0..3 {
+        trial.progress(disk)?;
+        trial.mark(disk)?;
+        trial.check_array(disk, Protected)?;
+    }
+    trial.cover(disk, Op::Zero, MARKER)?;
+    trial.destroy(&["h1"])?;
+    trial.check_array(disk, Protected)?;
+    trial.take_over(disk, "h2", Protected)
+}
