@@ -25,6 +25,8 @@ pub enum Hangup {
     Io(io::Error),
     #[error(transparent)]
     Nbd(#[from] crate::nbd::Violation),
+    #[error(transparent)]
+    VhostUser(#[from] crate::vhost_user::Violation),
 }
 
 impl From<io::Error> for Hangup {

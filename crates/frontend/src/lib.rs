@@ -11,6 +11,7 @@ mod frontends;
 mod listener;
 pub mod nbd;
 mod store;
+mod vhost_user;
 
 pub use address::{Addresses, shortcut};
 pub use frontends::Frontends;

@@ -15,7 +15,7 @@ use super::{Client, Frontends, Role};
 use crate::budget::DiskBudget;
 use crate::connection::{Connection, Hangup, Session};
 use crate::listener::{self, Protocol};
-use crate::nbd;
+use crate::{nbd, vhost_user};
 
 /// Connections that a socket may have even when the process is short of descriptors.
 const RESERVED_CONNECTIONS: usize = 4;
@@ -152,7 +152,10 @@ impl Frontends {
         let registry = Rc::clone(&self.registry);
         let connection: Box<dyn Connection> = match protocol {
             Protocol::Nbd => Box::new(nbd::Server::new(socket, registry, token)),
-            Protocol::VhostUser => return Err(ErrorKind::Unsupported.into()),
+            Protocol::VhostUser => {
+                let kicks = vhost_user::Kicks { registry, token: self.wake_token };
+                Box::new(vhost_user::Server::new(socket.into(), &offer.export, kicks)?)
+            }
         };
         let budget = offer.budget.open_connection();
         let session = Session { key, export: offer.export.clone(), budget };

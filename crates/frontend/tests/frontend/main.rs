@@ -5,4 +5,6 @@ mod memory_host;
 mod nbd_tools;
 mod nbd_wire;
 mod raw_nbd;
+mod raw_vhost;
 mod sockets;
+mod vhost_user;

@@ -1,0 +1,142 @@
+//! A descriptor chain, copied out of the guest's reach and checked.
+//!
+//! `virtio-queue`'s iterator would not do: it cannot start from a recovered head, and it ends
+//! quietly on a bad descriptor, which would turn a broken request into a shorter one.
+
+use std::collections::VecDeque;
+
+use virtio_queue::desc::split::Descriptor;
+use vm_memory::{Address, Bytes, GuestAddress, GuestMemoryBackend};
+
+use super::Fault;
+use super::memory::Memory;
+
+pub const MAX_DESCRIPTORS: usize = 1024;
+const DESCRIPTOR_BYTES: u32 = size_of::<Descriptor>() as u32;
+
+/// Scattered guest memory, used as one stream of bytes. A guest may cut a request up anywhere.
+#[derive(Debug, Default)]
+pub struct Buffers {
+    /// None is empty.
+    pieces: VecDeque<(GuestAddress, usize)>,
+    len: usize,
+}
+
+impl Buffers {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Moves `len` bytes from the front to the end of `data`.
+    pub fn gather(&mut self, memory: &Memory, data: &mut Vec<u8>, len: usize) -> Result<(), Fault> {
+        self.take(len, |address, _, len| {
+            Ok(memory.guest.write_all_volatile_to(address, data, len)?)
+        })
+    }
+
+    pub fn read<const N: usize>(&mut self, memory: &Memory) -> Result<[u8; N], Fault> {
+        let mut bytes = [0; N];
+        self.take(N, |address, at, len| {
+            Ok(memory.guest.read_slice(&mut bytes[at..][..len], address)?)
+        })?;
+        Ok(bytes)
+    }
+
+    /// Fills the front with `data`.
+    pub fn scatter(&mut self, memory: &Memory, data: &[u8]) -> Result<(), Fault> {
+        self.take(data.len(), |address, at, len| memory.write(&data[at..][..len], address))
+    }
+
+    pub fn split_off_last_byte(&mut self) -> Result<GuestAddress, Fault> {
+        let (address, len) = self.pieces.pop_back().ok_or(Fault::ShortRequest)?;
+        self.len -= len;
+        self.push(address, len - 1);
+        Ok(address.unchecked_add(len as u64 - 1))
+    }
+
+    fn push(&mut self, address: GuestAddress, len: usize) {
+        if len > 0 {
+            self.pieces.push_back((address, len));
+            self.len += len;
+        }
+    }
+
+    /// Calls `copy` with the address, position and length of each piece of the first `len` bytes.
+    fn take(
+        &mut self,
+        len: usize,
+        mut copy: impl FnMut(GuestAddress, usize, usize) -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let mut done = 0;
+        while done < len {
+            let (address, available) = self.pieces.pop_front().ok_or(Fault::ShortRequest)?;
+            let count = available.min(len - done);
+            if count < available {
+                self.pieces.push_front((address.unchecked_add(count as u64), available - count));
+            }
+            self.len -= count;
+            copy(address, done, count)?;
+            done += count;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Chain {
+    pub readable: Buffers,
+    pub writable: Buffers,
+}
+
+/// An array of descriptors: the ring's own, or an indirect one.
+#[derive(Clone, Copy, Debug)]
+pub struct Table {
+    pub address: GuestAddress,
+    pub len: u32,
+}
+
+impl Table {
+    pub fn check(self, index: u16) -> Result<(), Fault> {
+        let inside = u32::from(index) < self.len;
+        inside.then_some(()).ok_or(Fault::Index { index, table_len: self.len })
+    }
+
+    fn get(self, memory: &Memory, index: u16) -> Result<Descriptor, Fault> {
+        self.check(index)?;
+        let offset = u64::from(index) * u64::from(DESCRIPTOR_BYTES);
+        let descriptor: Descriptor = memory.guest.read_obj(self.address.unchecked_add(offset))?;
+        let (address, len) = (descriptor.addr(), descriptor.len());
+        if !memory.guest.check_range(address, len as usize) {
+            return Err(Fault::OutsideMemory { address: address.0, len });
+        }
+        Ok(descriptor)
+    }
+}
+
+impl Chain {
+    pub fn walk(memory: &Memory, mut table: Table, head: u16) -> Result<Self, Fault> {
+        let (mut chain, mut index, mut indirect) = (Self::default(), head, false);
+        for _ in 0..=MAX_DESCRIPTORS {
+            let descriptor = table.get(memory, index)?;
+            let (address, len) = (descriptor.addr(), descriptor.len());
+            if descriptor.refers_to_indirect_table() {
+                if indirect || !len.is_multiple_of(DESCRIPTOR_BYTES) {
+                    return Err(Fault::IndirectTable);
+                }
+                (table, index, indirect) =
+                    (Table { address, len: len / DESCRIPTOR_BYTES }, 0, true);
+                continue;
+            }
+            match descriptor.is_write_only() {
+                true => chain.writable.push(address, len as usize),
+                false if chain.writable.len() == 0 => chain.readable.push(address, len as usize),
+                false => return Err(Fault::BufferOrder),
+            }
+            if !descriptor.has_next() {
+                return Ok(chain);
+            }
+            index = descriptor.next();
+        }
+        Err(Fault::EndlessChain)
+    }
+}

@@ -1,0 +1,95 @@
+//! The VMM's socket.
+//!
+//! The `vhost` crate waits for a whole message and for room to reply, and answers at once. So each
+//! message is looked at first, and handed over only when none of that can go wrong.
+
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Mutex};
+
+use bytes::Buf;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+use vhost::vhost_user::message::{FrontendReq, MAX_MSG_SIZE};
+use vhost::vhost_user::{BackendReqHandler, Error};
+
+use super::Violation;
+use super::device::Device;
+use crate::connection::Hangup;
+
+const HEADER_BYTES: usize = 12;
+
+/// What is at the front of the socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Front {
+    Unknown,
+    Incomplete,
+    Message,
+    /// A message that stops a ring. Its reply tells the VMM that guest memory will not change again.
+    Stop,
+}
+
+pub struct Control {
+    socket: UnixStream,
+    handler: BackendReqHandler<Mutex<Device>>,
+    front: Front,
+    closed: bool,
+}
+
+impl Control {
+    pub fn new(socket: UnixStream, device: Arc<Mutex<Device>>) -> std::io::Result<Self> {
+        let handler = BackendReqHandler::from_stream(socket.try_clone()?, device);
+        Ok(Self { socket, handler, front: Front::Unknown, closed: false })
+    }
+
+    pub fn ready(&mut self, event: &mio::event::Event) {
+        self.closed |= event.is_read_closed();
+        if self.front == Front::Incomplete {
+            self.front = Front::Unknown;
+        }
+    }
+
+    /// Whether the VMM is waiting for the requests in flight to finish.
+    pub fn is_stopping(&self) -> bool {
+        self.front == Front::Stop
+    }
+
+    /// Handles at most one message. Returns whether it did.
+    pub fn poll(&mut self, is_drained: impl FnOnce() -> bool) -> Result<bool, Hangup> {
+        if self.closed {
+            return Err(Hangup::Left);
+        }
+        if self.front == Front::Unknown {
+            self.front = self.peek()?;
+        }
+        if self.front == Front::Incomplete || (self.is_stopping() && !is_drained()) {
+            return Ok(false);
+        }
+        let mut room = [PollFd::new(&self.socket, PollFlags::OUT)];
+        if rustix::io::retry_on_intr(|| poll(&mut room, Some(&Timespec::default())))? == 0 {
+            return Err(Violation::Deaf.into());
+        }
+        self.handler.handle_request().map_err(Violation::from)?;
+        self.front = Front::Unknown;
+        Ok(true)
+    }
+
+    fn peek(&self) -> Result<Front, Hangup> {
+        let mut buffer = [0; HEADER_BYTES + MAX_MSG_SIZE];
+        let len = match recv(&self.socket, &mut buffer, RecvFlags::PEEK) {
+            Err(Errno::AGAIN) => 0,
+            result => result?.0,
+        };
+        let Some((mut header, body)) = buffer[..len].split_at_checked(HEADER_BYTES) else {
+            return Ok(Front::Incomplete);
+        };
+        let (code, _flags) = (header.get_u32_ne(), header.get_u32_ne());
+        let body_bytes = header.get_u32_ne() as usize;
+        match FrontendReq::try_from(code) {
+            _ if body_bytes > MAX_MSG_SIZE => Err(Violation::from(Error::OversizedMsg).into()),
+            _ if body_bytes > body.len() => Ok(Front::Incomplete),
+            Ok(FrontendReq::GET_VRING_BASE | FrontendReq::RESET_OWNER) => Ok(Front::Stop),
+            _ => Ok(Front::Message),
+        }
+    }
+}

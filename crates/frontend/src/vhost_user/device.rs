@@ -1,0 +1,183 @@
+//! A device's queues, from being set up to being stopped.
+
+use std::fs::File;
+use std::io::{self, Write};
+
+use tandem_protocol::Export;
+use vhost::vhost_user::VhostUserVirtioFeatures;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
+use virtio_queue::{Queue, QueueState, QueueT};
+
+use super::Fault;
+use super::block::{MAX_QUEUE_SIZE, Request, Status};
+use super::inflight::InflightRegion;
+use super::memory::Memory;
+use super::ring::{Kick, Kicks, Ring};
+
+/// Where a ring's parts are in the VMM's address space.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RingAddresses {
+    pub descriptors: u64,
+    pub available: u64,
+    pub used: u64,
+}
+
+/// What the VMM has said about one queue, and its ring while that runs.
+#[derive(Debug, Default)]
+pub struct Slot {
+    pub size: u16,
+    pub base: u16,
+    pub addresses: Option<RingAddresses>,
+    pub enabled: bool,
+    pub kick: Option<Kick>,
+    pub call: Option<File>,
+    pub ring: Option<Ring>,
+}
+
+impl Slot {
+    pub fn interrupt(&self) {
+        if let Some(mut call) = self.call.as_ref() {
+            // If the counter is full, an interrupt is pending anyway.
+            let _ = call.write(&1u64.to_ne_bytes());
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Device {
+    pub export: Export,
+    pub kicks: Kicks,
+    pub features: u64,
+    pub memory: Memory,
+    pub inflight: Option<InflightRegion>,
+    pub slots: Vec<Slot>,
+    /// The first ring has started, and the host has not been told. QEMU connects, negotiates and
+    /// shares memory at a migration's destination long before, but starts rings only as the VM runs.
+    pub arrived: bool,
+    /// The guest has made a mistake, so nothing more is taken until every ring has been stopped.
+    broken: bool,
+    /// Where the search for the next request begins, so that queues take turns.
+    next_slot: usize,
+}
+
+impl Device {
+    pub fn new(export: Export, kicks: Kicks) -> Self {
+        Self {
+            export,
+            kicks,
+            features: 0,
+            memory: Memory::default(),
+            inflight: None,
+            slots: Vec::new(),
+            arrived: false,
+            broken: false,
+            next_slot: 0,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.slots.iter().any(|slot| slot.ring.is_some())
+    }
+
+    /// Starts a queue's ring if the VMM has now said all that it needs.
+    pub fn start_if_ready(&mut self, index: usize) -> io::Result<()> {
+        let negotiated = self.features & VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits() != 0;
+        let slot = &mut self.slots[index];
+        // A VMM without protocol features has no message to enable a ring with.
+        slot.enabled |= !negotiated;
+        let (Some(addresses), Some(_), true, None) =
+            (slot.addresses, &slot.kick, slot.enabled, &slot.ring)
+        else {
+            return Ok(());
+        };
+        let queue = self.queue(&self.slots[index], addresses).ok_or_else(|| {
+            io::Error::other("a ring has a bad size, is misaligned or is outside shared memory")
+        })?;
+        let inflight = self.inflight.as_ref().map(|region| region.queue(index, queue.size()));
+        let ring = inflight.transpose().and_then(|record| Ring::start(queue, record, &self.memory));
+        self.arrived |= !self.is_running();
+        self.slots[index].ring = Some(ring.map_err(io::Error::other)?);
+        // The previous daemon may have died between a completion and its interrupt.
+        self.slots[index].interrupt();
+        Ok(())
+    }
+
+    fn queue(&self, slot: &Slot, addresses: RingAddresses) -> Option<Queue> {
+        let state = QueueState {
+            max_size: MAX_QUEUE_SIZE,
+            size: slot.size,
+            next_avail: slot.base,
+            next_used: slot.base,
+            event_idx_enabled: self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0,
+            ready: true,
+            desc_table: self.memory.translate(addresses.descriptors)?.0,
+            avail_ring: self.memory.translate(addresses.available)?.0,
+            used_ring: self.memory.translate(addresses.used)?.0,
+        };
+        Queue::try_from(state).ok().filter(|queue| queue.is_valid(&self.memory.guest))
+    }
+
+    /// Only for when nothing is in flight.
+    pub fn stop(&mut self, index: usize) {
+        self.announce();
+        let slot = &mut self.slots[index];
+        slot.kick = None;
+        if let Some(ring) = slot.ring.take() {
+            slot.base = ring.stop(&self.memory);
+        }
+        self.broken &= self.is_running();
+    }
+
+    /// The next request from any ring. New ones are left where they are unless `open`.
+    pub fn take(&mut self, open: bool) -> Result<Option<Request>, Fault> {
+        let count = if self.broken { 0 } else { self.slots.len() };
+        for index in (self.next_slot..count).chain(0..self.next_slot.min(count)) {
+            let Slot { ring: Some(ring), enabled, .. } = &mut self.slots[index] else { continue };
+            if let Some((head, chain)) = ring.take(&self.memory, open && *enabled)? {
+                self.next_slot = index + 1;
+                return Request::parse((index, head), chain, &self.memory, &self.export).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn has_recovered_requests(&self) -> bool {
+        !self.broken && self.slots.iter().flat_map(|it| &it.ring).any(Ring::has_recovered_requests)
+    }
+
+    pub fn complete(&mut self, request: &Request, status: Status) -> Result<(), Fault> {
+        self.memory.write(&[status as u8], request.status_address)?;
+        let Some(ring) = &mut self.slots[request.ring].ring else { return Ok(()) };
+        ring.give_back(&self.memory, request.head, request.written_bytes as u32 + 1)
+    }
+
+    /// Interrupts the guest for the requests completed since the last call, if it wants that.
+    pub fn announce(&mut self) {
+        for slot in &mut self.slots {
+            let wanted = slot.ring.as_mut().map(|ring| ring.wants_interrupt(&self.memory));
+            if wanted.is_some_and(|wanted| wanted.unwrap_or(true)) {
+                slot.interrupt();
+            }
+        }
+    }
+
+    /// Asks for kicks. Returns whether a request got in first.
+    pub fn arm(&mut self) -> Result<bool, Fault> {
+        let open = self.slots.iter_mut().filter(|slot| slot.enabled && !self.broken);
+        let mut rings = open.flat_map(|slot| &mut slot.ring);
+        rings.try_fold(false, |overtaken, ring| Ok(ring.arm(&self.memory)? | overtaken))
+    }
+
+    /// Stops the device if the guest has made a mistake.
+    pub fn contain<T>(&mut self, outcome: Result<T, Fault>) -> Option<T> {
+        let fault = match outcome {
+            Ok(value) => return Some(value),
+            Err(fault) => fault,
+        };
+        if !std::mem::replace(&mut self.broken, true) {
+            let disk = &self.export.name;
+            tracing::warn!(disk, %fault, "stopped a vhost-user device until its guest resets it");
+        }
+        None
+    }
+}

@@ -1,0 +1,103 @@
+//! Files that a VMM shares, mapped so that shrinking one cannot kill the daemon.
+//!
+//! Touching a mapping past the end of its file raises SIGBUS, and not every VMM seals its files.
+//! The handler puts blank private memory in the mapping's place, so that the access completes, and
+//! trips a [`Fuse`], which the device checks before it acts on anything that it has read.
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering, compiler_fence};
+use std::sync::{Arc, OnceLock};
+use std::{io, mem, ptr};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+use vm_memory::{FileOffset, MmapRegion};
+
+/// Blows when any mapping of one device loses its file.
+#[derive(Clone, Debug, Default)]
+pub struct Fuse(Rc<AtomicBool>);
+
+impl Fuse {
+    pub fn is_blown(&self) -> bool {
+        // The handler runs in the middle of an earlier access, which must not move past this.
+        compiler_fence(Ordering::SeqCst);
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+thread_local! {
+    /// A [`Mapping`] cannot leave its thread, and a fault is delivered to the thread that caused it.
+    static GUARDED: RefCell<Vec<(Arc<MmapRegion>, Fuse)>> = const { RefCell::new(Vec::new()) };
+}
+
+static FORMER_HANDLER: OnceLock<libc::sigaction> = OnceLock::new();
+
+/// Part of a shared file, guarded for as long as this lives.
+#[derive(Debug)]
+pub struct Mapping {
+    region: Arc<MmapRegion>,
+    _fuse: Fuse,
+}
+
+impl Mapping {
+    pub fn new(file: File, offset: u64, len: u64, fuse: &Fuse) -> io::Result<Self> {
+        let filesystem = rustix::fs::fstatfs(&file)?;
+        if filesystem.f_type == libc::HUGETLBFS_MAGIC
+            && !len.is_multiple_of(filesystem.f_bsize.unsigned_abs())
+        {
+            // The kernel would refuse to replace or unmap it.
+            return Err(io::Error::other("a shared region ends in the middle of a huge page"));
+        }
+        FORMER_HANDLER.get_or_init(install_handler);
+        let region = MmapRegion::from_file(FileOffset::new(file, offset), len as usize);
+        let region = Arc::new(region.map_err(io::Error::other)?);
+        GUARDED.with_borrow_mut(|guarded| guarded.push((Arc::clone(&region), fuse.clone())));
+        Ok(Self { region, _fuse: fuse.clone() })
+    }
+
+    pub fn region(&self) -> &Arc<MmapRegion> {
+        &self.region
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        GUARDED.with_borrow_mut(|all| all.retain(|(region, _)| !Arc::ptr_eq(region, &self.region)));
+    }
+}
+
+fn install_handler() -> libc::sigaction {
+    // SAFETY: all zeros is a valid `sigaction`, and `on_bus_error` has the signature that
+    // `SA_SIGINFO` calls for.
+    unsafe {
+        let (mut action, mut former): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        action.sa_sigaction = on_bus_error as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        libc::sigaction(libc::SIGBUS, &action, &mut former);
+        former
+    }
+}
+
+extern "C" fn on_bus_error(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
+    // SAFETY: the kernel passes a valid `siginfo_t`, which for SIGBUS holds an address.
+    let address = unsafe { (*info).si_addr() }.addr();
+    let rescue = |guarded: &RefCell<Vec<_>>| blank_out(&guarded.try_borrow().ok()?, address);
+    if let (None, Some(former)) = (GUARDED.try_with(rescue).ok().flatten(), FORMER_HANDLER.get()) {
+        // SAFETY: this puts back what the kernel gave us. The access then faults again, into it.
+        unsafe { libc::sigaction(libc::SIGBUS, former, ptr::null_mut()) };
+    }
+}
+
+fn blank_out(guarded: &[(Arc<MmapRegion>, Fuse)], address: usize) -> Option<()> {
+    let holds = |region: &MmapRegion| address.wrapping_sub(region.as_ptr().addr()) < region.size();
+    let (region, fuse) = guarded.iter().find(|(region, _)| holds(region))?;
+    fuse.0.store(true, Ordering::Relaxed);
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+    // SAFETY: the range is exactly a live mapping of ours, and is only ever accessed as volatile
+    // memory that another process may change at any time.
+    unsafe { mmap_anonymous(region.as_ptr().cast(), region.size(), access, flags) }.ok().map(drop)
+}

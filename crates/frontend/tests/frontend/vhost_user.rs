@@ -1,0 +1,198 @@
+//! vhost-user-blk, with good and bad guests and VMMs.
+
+use std::io::{Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+use std::os::unix::net::UnixStream;
+use std::thread;
+
+use tempfile::tempdir;
+use vhost::{VhostBackend, VhostUserDirtyLogRegion};
+use virtio_bindings::virtio_blk::*;
+
+use crate::memory_host::{DISK_BYTES, MemoryHost, wait_until};
+use crate::raw_nbd::RawNbd;
+use crate::raw_vhost::*;
+
+const OK: u32 = VIRTIO_BLK_S_OK;
+const IN: u32 = VIRTIO_BLK_T_IN;
+const OUT: u32 = VIRTIO_BLK_T_OUT;
+const GET_FEATURES: [u8; 12] = [1, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0];
+
+#[test]
+fn what_one_queue_writes_the_other_reads_however_the_buffers_are_cut() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, _vmm) = Guest::boot(&host, "a");
+    for len in [512, 4096, 65_536, 3 << 20] {
+        let mut data = vec![0; len as usize];
+        fastrand::fill(&mut data);
+        guest.poke(DATA, &data);
+        assert_eq!(guest.ask(0, OUT, 3, &[(DATA, 7, 0), (DATA + 7, len - 7, 0)]), OK);
+        let copy =
+            [(8 * DATA, len - 100, WRITABLE), (8 * DATA + u64::from(len) - 100, 100, WRITABLE)];
+        assert_eq!(guest.ask(1, IN, 3, &copy), OK);
+        assert!(guest.peek(8 * DATA, data.len()) == data);
+    }
+    assert!(guest.call.read().unwrap() > QUEUES as u64, "completions did not interrupt");
+}
+
+#[test]
+fn discard_and_write_zeroes_clear_exactly_their_range() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, _vmm) = Guest::boot(&host, "a");
+    let mut nbd = RawNbd::open(&host, "a");
+    for kind in [VIRTIO_BLK_T_DISCARD, VIRTIO_BLK_T_WRITE_ZEROES] {
+        assert_eq!(nbd.write(0, &[1; 2048]), 0);
+        guest.poke(DATA, &(1u128 | 2 << 64).to_le_bytes());
+        assert_eq!(guest.ask(0, kind, 0, &[(DATA, 16, 0)]), OK);
+        assert_eq!(nbd.read(0, 2048), [[1; 512], [0; 512], [0; 512], [1; 512]].concat());
+    }
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+}
+
+#[test]
+fn invalid_requests_fail_and_the_device_goes_on() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, _vmm) = Guest::boot(&host, "a");
+    assert_eq!(guest.ask(0, OUT, DISK_BYTES / 512, &[(DATA, 512, 0)]), VIRTIO_BLK_S_IOERR);
+    assert_eq!(guest.ask(0, OUT, u64::MAX, &[(DATA, 512, 0)]), VIRTIO_BLK_S_IOERR);
+    assert_eq!(guest.ask(0, OUT, 0, &[(DATA, 100, 0)]), VIRTIO_BLK_S_IOERR);
+    assert_eq!(guest.ask(0, IN, 0, &[(DATA, 33 << 20, WRITABLE)]), VIRTIO_BLK_S_IOERR);
+    assert_eq!(guest.ask(0, 99, 0, &[]), VIRTIO_BLK_S_UNSUPP);
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_GET_ID, 0, &[(DATA, 20, WRITABLE)]), OK);
+    assert_eq!(guest.peek(DATA, 2), b"a\0");
+}
+
+#[test]
+fn a_bad_descriptor_stops_that_device_alone() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    host.export("b", 1);
+    let (neighbour, _vmm) = Guest::boot(&host, "b");
+    let status = (DATA, 1, WRITABLE, 0);
+    let bad_chains: [&[_]; 7] = [
+        &[(DATA, 16, NEXT, 8)],
+        &[(DATA, 16, NEXT, 5000)],
+        &[(u64::MAX - 3, 16, NEXT, 9), status],
+        &[(DATA, 15, NEXT, 9), status],
+        &[(DATA, 16, 0, 0)],
+        &[(DATA, 1, WRITABLE | NEXT, 9), (DATA, 16, 0, 0)],
+        &[(descriptors(0) + 8 * 16, 16, INDIRECT, 0)],
+    ];
+    for chain in bad_chains {
+        let (guest, vmm) = Guest::boot(&host, "a");
+        guest.offer(0, 8, chain);
+        guest.submit(0, 0, VIRTIO_BLK_T_FLUSH, 0, &[]);
+        // Every ring gets a turn for each of these.
+        for _ in 0..2 {
+            assert_eq!(neighbour.ask(0, OUT, 0, &[(DATA, 512, 0)]), OK);
+        }
+        assert_eq!((vmm.get_vring_base(0).unwrap(), guest.completed(0)), (1, 0), "{chain:?}");
+    }
+}
+
+#[test]
+fn shrinking_shared_memory_ends_only_that_connection() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut nbd = RawNbd::open(&host, "a");
+    assert_eq!(nbd.write(0, &[1; 512]), 0);
+    let (guest, vmm) = Guest::boot(&host, "a");
+    guest.memory.set_len(DATA).unwrap();
+    guest.submit(0, 0, OUT, 0, &[(DATA, 512, 0)]);
+    wait_until("the VMM is hung up on", || vmm.get_features().is_err());
+    assert_eq!(nbd.read(0, 512), [1; 512]);
+}
+
+#[test]
+fn a_vmm_that_drips_or_never_reads_holds_nobody_up() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut nbd = RawNbd::open(&host, "a");
+    let mut vmm = UnixStream::connect(host.addresses("a").vhost_user).unwrap();
+    for byte in GET_FEATURES {
+        vmm.write_all(&[byte]).unwrap();
+        assert_eq!(nbd.write(0, &[1; 512]), 0);
+    }
+    vmm.read_exact(&mut [0; 20]).unwrap();
+    assert!(vmm.write_all(&GET_FEATURES.repeat(1 << 20)).is_err());
+    assert_eq!(nbd.write(0, &[1; 512]), 0);
+}
+
+#[test]
+fn a_guest_arrives_when_its_rings_start_and_no_sooner() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut guest = Guest::new();
+    let mut vmm = guest.connect(&host, "a");
+    assert_eq!(RawNbd::open(&host, "a").write(0, &[1; 512]), 0);
+    assert_eq!(host.with(|state| state.arrivals), 0);
+    guest.start_rings(&mut vmm);
+    assert_eq!(guest.ask(1, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+    assert_eq!(host.with(|state| state.arrivals), 1);
+}
+
+#[test]
+fn a_ring_is_reported_stopped_only_when_its_requests_have_finished() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+    host.stall(Some("a"));
+    guest.submit(0, 0, IN, 0, &[(DATA, 1 << 20, WRITABLE)]);
+    wait_until("the read is in", || host.waiting() == 1);
+    thread::scope(|scope| {
+        let stop = scope.spawn(|| (vmm.get_vring_base(0).unwrap(), guest.completed(0)));
+        thread::sleep(std::time::Duration::from_millis(100));
+        host.stall(None);
+        assert_eq!(stop.join().unwrap(), (2, 2));
+    });
+}
+
+#[test]
+fn every_page_written_for_a_migrating_guest_is_logged() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    let log = shared_file(4096);
+    let region =
+        VhostUserDirtyLogRegion { mmap_size: 4096, mmap_offset: 0, mmap_handle: log.as_raw_fd() };
+    vmm.set_log_base(0, Some(region)).unwrap();
+    assert_eq!(guest.ask(0, IN, 0, &[(DATA + 4000, 512, WRITABLE)]), OK);
+    assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
+
+    let mut bits = [0; 4096];
+    log.read_exact_at(&mut bits, 0).unwrap();
+    let pages = (0..8 * bits.len()).filter(|page| bits[page / 8] & 1 << (page % 8) != 0);
+    let dirty: Vec<_> = pages.map(|page| page as u64 * 4096).collect();
+    assert_eq!(dirty, [used(0), used(1), header_address(0, 0), DATA, DATA + 4096]);
+}
+
+#[test]
+fn after_a_crash_exactly_the_unfinished_requests_are_done_again() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (mut guest, _lost) = Guest::boot(&host, "a");
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+    host.stall(Some("a"));
+    guest.poke(DATA, &[7; 512]);
+    for head in [20, 10, 30] {
+        guest.submit(0, head, OUT, head.into(), &[(DATA, 512, 0)]);
+    }
+    wait_until("the writes are in", || host.waiting() == 3);
+    host.with(|state| state.frontends.answer(state.waiting.remove(1).id, Ok(Default::default())));
+    drop(host);
+    guest.submit(0, 40, OUT, 40, &[(DATA, 512, 0)]);
+
+    let host = MemoryHost::start(dir.path());
+    let mut vmm = guest.connect(&host, "a");
+    guest.start_rings(&mut vmm);
+    wait_until("all is complete", || guest.completed(0) >= 5);
+    assert_eq!(vmm.get_vring_base(0).unwrap(), 5);
+    let heads: Vec<_> = (1..5).map(|at| guest.peek_u16(used(0) + 4 + 8 * at)).collect();
+    assert_eq!(heads, [10, 20, 30, 40]);
+    assert_eq!(RawNbd::open(&host, "a").read(20 * 512, 512), [7; 512]);
+}
