@@ -29,7 +29,7 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
         set(&mut host, &["flash_size"], shape.flash_size.unwrap_or(1 << 30))?;
         set(&mut host, &["flash_latency"], time(shape.flash_latency()))?;
         set(&mut host, &["socket_dir"], dir.sockets(node))?;
-        set_given(&mut host, &["flash_sector"], shape.flash_sector)?;
+        set_given(&mut host, &["flash_sector_size"], shape.flash_sector)?;
         set_given(&mut host, &["polling"], shape.polling.as_ref())?;
         let rack = shape.racks.map(|racks| format!("rack{}", (number - 1) % racks + 1));
         set_given(&mut host, &["domain"], rack)?;
@@ -82,6 +82,7 @@ fn set_given(table: &mut Table, path: &[&str], value: Option<impl Serialize>) ->
 pub(super) fn issue_certificates(dir: &ClusterDir, shape: &Shape, network: Network) -> Result<()> {
     let authority = Authority::open(&dir.certs())?;
     authority.issue(Role::Admin, &[])?;
+    authority.issue(Role::Monitor, &[])?;
     for node in shape.nodes() {
         let role = match node {
             Node::Etcd => Role::Etcd,
