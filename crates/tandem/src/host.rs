@@ -50,7 +50,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn machine_name() -> anyhow::Result<HostId> {
+pub fn machine_name() -> anyhow::Result<HostId> {
     let full = std::fs::read_to_string("/proc/sys/kernel/hostname")?;
     Ok(full.trim().split('.').next().unwrap_or_default().to_ascii_lowercase().parse()?)
 }

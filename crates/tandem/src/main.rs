@@ -6,6 +6,7 @@ mod daemon;
 mod disk;
 mod global;
 mod host;
+mod libvirt;
 mod operate;
 mod tables;
 
@@ -47,6 +48,10 @@ enum Command {
     Config,
     /// Run a whole cluster on this machine
     Local(tandem_lab::local::Args),
+    /// Write under load, kill an owner, move a disk and verify every block, on a local cluster
+    Demo(tandem_lab::demo::Args),
+    /// Attach and move a guest's disks; libvirt runs this, with the guest's XML on stdin
+    LibvirtHook(libvirt::Args),
     /// Run the protocol through seeded faults on virtual time, and check every promise
     Sim(tandem_sim::Args),
     /// Break real processes under load, and check every promise from what clients saw
@@ -66,6 +71,11 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Local(args) => {
             global.print(&tandem_lab::local::run(args, global.timeout)?, |it| it.summary.clone())
         }
+        Command::Demo(args) => {
+            let report = tandem_lab::demo::run(&args, global.json)?;
+            global.print(&report, |_| "\nNothing was lost. The cluster is gone again.".into())
+        }
+        Command::LibvirtHook(args) => libvirt::run(&global, args),
         Command::Sim(args) => {
             let batch = tandem_sim::run(args, global.timeout)?;
             global.print(&batch, ToString::to_string)?;
