@@ -1,0 +1,93 @@
+//! A real etcd for one test, on a loopback address of its own.
+
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use tandem_registry::{Registry, Settings};
+use tempfile::TempDir;
+
+/// Far longer than anything should take, even on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Etcd {
+    dir: TempDir,
+    network: String,
+    members: Vec<Option<Child>>,
+}
+
+impl Etcd {
+    pub fn start(members: usize) -> Self {
+        let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(1..));
+        let dir = TempDir::new().unwrap();
+        let mut etcd = Self { dir, network, members: (0..members).map(|_| None).collect() };
+        (0..members).for_each(|member| etcd.revive(member));
+        etcd
+    }
+
+    pub fn address(&self, member: usize) -> String {
+        format!("{}.{}:7579", self.network, member + 1)
+    }
+
+    pub fn registry(&self) -> Registry {
+        let addresses = (0..self.members.len()).map(|member| self.address(member)).collect();
+        Registry::new(Settings { addresses, prefix: "/test".into(), credentials: None })
+    }
+
+    pub fn revive(&mut self, member: usize) {
+        let peer = |member: usize| format!("http://{}.{}:7580", self.network, member + 1);
+        let all: Vec<_> = (0..self.members.len()).map(|it| format!("m{it}={}", peer(it))).collect();
+        let client = format!("http://{}", self.address(member));
+        let child = Command::new("etcd")
+            .args(["--name", &format!("m{member}"), "--initial-cluster", &all.join(",")])
+            .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
+            .args(["--listen-peer-urls", &peer(member)])
+            .args(["--initial-advertise-peer-urls", &peer(member), "--data-dir"])
+            .arg(self.dir.path().join(member.to_string()))
+            .stderr(Stdio::null())
+            .spawn();
+        self.members[member] = Some(child.expect("etcd is installed: run scripts/install-deps"));
+    }
+
+    pub fn kill(&mut self, member: usize) {
+        if let Some(mut child) = self.members[member].take() {
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+    }
+
+    pub fn signal(&self, member: usize, signal: &str) {
+        let pid = self.members[member].as_ref().unwrap().id();
+        let kill = Command::new("sh").arg("-c").arg(format!("kill -{signal} {pid}")).status();
+        assert!(kill.unwrap().success());
+    }
+
+    /// Throws away all history before the present.
+    pub async fn compact(&self) {
+        let mut client = etcd_client::Client::connect([self.address(0)], None).await.unwrap();
+        let now = client.get("any", None).await.unwrap().header().unwrap().revision();
+        client.compact(now, None).await.unwrap();
+    }
+}
+
+impl Drop for Etcd {
+    fn drop(&mut self) {
+        (0..self.members.len()).for_each(|member| self.kill(member));
+    }
+}
+
+pub async fn in_time<T>(what: &str, future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, future).await.unwrap_or_else(|_| panic!("no sign of {what}"))
+}
+
+/// Repeats a call until etcd answers it.
+pub async fn answered<T>(call: impl AsyncFn() -> Result<T, tandem_registry::Error>) -> T {
+    let asking = async {
+        loop {
+            match call().await {
+                Err(tandem_registry::Error::Unavailable(_)) => {}
+                answer => return answer.unwrap(),
+            }
+        }
+    };
+    in_time("an answer from etcd", asking).await
+}

@@ -1,0 +1,254 @@
+//! The registry against a real etcd that is killed, paused and compacted.
+#![allow(clippy::unwrap_used)]
+
+mod etcd;
+
+use std::pin::pin;
+
+use etcd::{Etcd, answered, in_time};
+use tandem_log::{DiskId, FlashId, HostId, Seq};
+use tandem_protocol::{
+    DiskSpec, Entry, Holder, Policy, RegistryOp, RegistryReply, Revision, Stored, Volume,
+};
+use tandem_registry::{Disk, Error, Fleet, HostRecord, Insertion, Registry, Watches};
+use tokio::sync::watch;
+
+fn host(name: &str) -> HostId {
+    name.parse().unwrap()
+}
+
+fn entry(id: u64, name: &str, volume: &str) -> Entry {
+    Entry::new(DiskSpec {
+        id: DiskId(id),
+        name: name.into(),
+        size_bytes: 1 << 20,
+        copies: 2,
+        policy: Policy::WriteBack,
+        volume: Volume { uri: volume.into(), journal_bytes: 0 },
+        write_limit: None,
+        weight: 1,
+    })
+}
+
+fn record(flash: u64) -> HostRecord {
+    let (domain, peer, admin) = ("rack".into(), "a:1".into(), "a:2".into());
+    HostRecord { domain, flash: FlashId(flash), peer, admin, evacuating: false, retired: vec![] }
+}
+
+async fn create(registry: &Registry, id: u64) -> Disk {
+    let name = format!("d{id}");
+    answered(async || registry.insert(&entry(id, &name, &name)).await).await;
+    answered(async || registry.find(&name).await).await.unwrap()
+}
+
+/// Applies `change`, which must give the same result if it is applied twice.
+async fn amend(registry: &Registry, id: u64, change: impl Fn(&mut Entry)) {
+    loop {
+        let stored = answered(async || registry.get(DiskId(id)).await).await;
+        let mut entry = stored.entry.unwrap();
+        change(&mut entry);
+        if let Ok(Ok(_)) = registry.swap(stored.revision, &entry).await {
+            return;
+        }
+    }
+}
+
+async fn hold(registry: &Registry, id: u64, hosts: &[&str]) {
+    let holder = |name: &&str| Holder { host: host(name), flash: FlashId(1) };
+    amend(registry, id, |entry| entry.holders = hosts.iter().map(holder).collect()).await;
+}
+
+/// Follows disks and the fleet as the daemon of `h1` does.
+fn follow(
+    registry: Registry,
+    watches: Watches,
+) -> (watch::Receiver<Option<Stored>>, watch::Receiver<Fleet>) {
+    let (entries, fleet) = (watch::channel(None), watch::channel(Fleet::new()));
+    tokio::spawn(async move {
+        registry.join(host("h1"), &record(1)).await.unwrap();
+        let report = |stored| drop(entries.0.send_replace(Some(stored)));
+        tokio::join!(
+            registry.stay_live(host("h1")),
+            registry.follow_fleet(&fleet.0),
+            registry.follow_disks(&watches, report),
+        );
+    });
+    (entries.1, fleet.1)
+}
+
+async fn see_watermark(entries: &mut watch::Receiver<Option<Stored>>, at: u64) {
+    let reached = |stored: &Option<Stored>| {
+        stored.iter().flat_map(|it| &it.entry).any(|entry| entry.watermark == Seq(at))
+    };
+    in_time("the new watermark", entries.wait_for(reached)).await.unwrap();
+}
+
+async fn see_live(fleet: &mut watch::Receiver<Fleet>, name: &str, live: bool) {
+    let shown = fleet.wait_for(|fleet| fleet.get(&host(name)).is_some_and(|it| it.live == live));
+    in_time("the change in liveness", shown).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_name_and_a_volume_each_belong_to_one_disk_until_it_is_removed() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let insert = async |entry| answered(async || registry.insert(&entry).await).await;
+
+    insert(entry(1, "vm", "iscsi://ann:secret@san/iqn/1")).await;
+    assert_eq!(insert(entry(2, "vm", "iscsi://san/iqn/2")).await, Insertion::NameTaken);
+    let twin = entry(3, "twin", "iscsi://bob:other@san/iqn/1");
+    assert_eq!(insert(twin.clone()).await, Insertion::VolumeTaken("vm".into()));
+
+    let disk = answered(async || registry.find("vm").await).await.unwrap();
+    answered(async || registry.remove(&disk).await).await;
+    insert(twin).await;
+    assert!(answered(async || registry.find("twin").await).await.is_some());
+}
+
+#[tokio::test]
+async fn a_stale_swap_or_removal_changes_nothing_and_no_swap_revives_a_disk() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let stale = create(&registry, 1).await;
+    amend(&registry, 1, |entry| entry.watermark = Seq(8)).await;
+
+    let refused = answered(async || registry.swap(stale.revision, &stale.entry).await).await;
+    assert_eq!(refused.unwrap_err().entry.unwrap().watermark, Seq(8));
+    assert!(!answered(async || registry.remove(&stale).await).await);
+
+    let current = answered(async || registry.find("d1").await).await.unwrap();
+    answered(async || registry.remove(&current).await).await;
+    let refused = answered(async || registry.swap(Revision(0), &stale.entry).await).await;
+    let gone = refused.unwrap_err();
+    assert!(gone.entry.is_none() && gone.revision > current.revision);
+}
+
+#[tokio::test]
+async fn a_scan_finds_a_hosts_disks_as_it_gains_loses_and_regains_them() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let scan = async |names: &[&str]| {
+        let hosts: Vec<_> = names.iter().copied().map(host).collect();
+        let found = answered(async || registry.scan(&hosts).await).await;
+        found.iter().map(|disk| disk.entry.spec.id.0).collect::<Vec<_>>()
+    };
+    for (id, hosts) in [(1, ["h1", "h2"]), (2, ["h10", "h2"]), (3, ["h3", "h4"])] {
+        create(&registry, id).await;
+        hold(&registry, id, &hosts).await;
+    }
+    assert_eq!(scan(&["h1"]).await, [1]);
+    assert_eq!(scan(&["h1", "h2"]).await, [1, 2]);
+
+    // The scan that finds the role gone removes its key, racing with the role's return.
+    for _ in 0..10 {
+        hold(&registry, 1, &["h2"]).await;
+        assert!(scan(&["h1"]).await.is_empty());
+        hold(&registry, 1, &["h1"]).await;
+        assert_eq!(scan(&["h1"]).await, [1]);
+    }
+}
+
+#[tokio::test]
+async fn listings_and_scans_span_many_pages() {
+    const DISKS: u64 = 1100;
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    for first in (0..DISKS).step_by(50) {
+        let make = async |id| {
+            create(&registry, id).await;
+            hold(&registry, id, &["h1"]).await;
+        };
+        futures_util::future::join_all((first..first + 50).map(make)).await;
+    }
+    let all = answered(async || registry.disks().await).await;
+    assert!(all.iter().map(|disk| disk.entry.spec.id.0).eq(0..DISKS));
+    assert_eq!(answered(async || registry.scan(&[host("h1")]).await).await, all);
+}
+
+#[tokio::test]
+async fn a_host_waits_for_etcd_and_its_watches_outlive_a_restart_and_a_compaction() {
+    let mut etcd = Etcd::start(1);
+    let (registry, watches) = (etcd.registry(), Watches::default());
+    create(&registry, 1).await;
+    etcd.kill(0);
+    let (mut entries, mut fleet) = follow(etcd.registry(), watches.clone());
+    watches.watch(DiskId(1));
+    assert!(matches!(registry.serve(RegistryOp::Get(DiskId(1))).await, RegistryReply::Unknown));
+
+    etcd.revive(0);
+    see_watermark(&mut entries, 0).await;
+    see_live(&mut fleet, "h1", true).await;
+    for round in 1..=2 {
+        etcd.kill(0);
+        etcd.revive(0);
+        amend(&registry, 1, |entry| entry.watermark = Seq(round)).await;
+        etcd.compact().await;
+        see_watermark(&mut entries, round).await;
+    }
+
+    entries.mark_unchanged();
+    watches.unwatch(DiskId(1));
+    watches.watch(DiskId(1));
+    in_time("the entry, reported again", entries.changed()).await.unwrap();
+    let disk = answered(async || registry.find("d1").await).await.unwrap();
+    answered(async || registry.remove(&disk).await).await;
+    let removed = entries.wait_for(|stored| stored.as_ref().is_some_and(|it| it.entry.is_none()));
+    in_time("the removal", removed).await.unwrap();
+}
+
+#[tokio::test]
+async fn swaps_and_watches_go_on_whichever_member_is_paused() {
+    let etcd = Etcd::start(3);
+    let (registry, watches) = (etcd.registry(), Watches::default());
+    create(&registry, 1).await;
+    watches.watch(DiskId(1));
+    let (mut entries, mut fleet) = follow(etcd.registry(), watches);
+    see_watermark(&mut entries, 0).await;
+
+    for member in 0..3 {
+        etcd.signal(member, "STOP");
+        let watermark = member as u64 + 1;
+        amend(&registry, 1, |entry| entry.watermark = Seq(watermark)).await;
+        see_watermark(&mut entries, watermark).await;
+        see_live(&mut fleet, "h1", true).await;
+        etcd.signal(member, "CONT");
+    }
+}
+
+#[tokio::test]
+async fn a_paused_host_stops_being_live_and_is_live_again_when_it_wakes() {
+    let etcd = Etcd::start(1);
+    let (_, mut fleet) = follow(etcd.registry(), Watches::default());
+    let registry = etcd.registry();
+    registry.join(host("h2"), &record(2)).await.unwrap();
+
+    // It runs only while it is polled.
+    let mut renewals = pin!(registry.stay_live(host("h2")));
+    for _ in 0..2 {
+        tokio::select! {
+            () = &mut renewals => unreachable!(),
+            () = see_live(&mut fleet, "h2", true) => {}
+        }
+        see_live(&mut fleet, "h2", false).await;
+    }
+}
+
+#[tokio::test]
+async fn retired_flash_never_joins_again_but_new_flash_does() {
+    let etcd = Etcd::start(1);
+    let (registry, h1) = (etcd.registry(), host("h1"));
+    let joined = async || answered(async || registry.fleet().await).await[&h1].record.clone();
+    let store = async |new: HostRecord| {
+        answered(async || registry.update_host(h1, |_| Some(new.clone())).await).await;
+    };
+
+    store(HostRecord { evacuating: true, ..record(1) }).await;
+    registry.join(h1, &record(1)).await.unwrap();
+    assert!(joined().await.evacuating, "a restart does not end an evacuation");
+
+    store(HostRecord { evacuating: true, retired: vec![FlashId(1)], ..record(1) }).await;
+    assert!(matches!(registry.join(h1, &record(1)).await, Err(Error::Retired { .. })));
+    registry.join(h1, &record(2)).await.unwrap();
+    assert_eq!(joined().await, HostRecord { retired: vec![FlashId(1)], ..record(2) });
+    assert!(matches!(registry.join(h1, &record(1)).await, Err(Error::Retired { .. })));
+}
