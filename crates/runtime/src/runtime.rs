@@ -5,7 +5,6 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tandem_array::{ArrayClient, ClientOptions};
 use tandem_frontend::{Frontends, SocketStore};
@@ -58,7 +57,6 @@ impl Runtime {
     /// Opens the flash, formatting it if it is new, and binds the peers' port.
     pub fn open(settings: Settings) -> Result<Self, Error> {
         let kept_sockets = SocketStore::from_systemd();
-        raise_descriptor_limit();
         let poll = mio::Poll::new()?;
         let bell = Doorbell::new(poll.registry(), WAKE)?;
 
@@ -132,12 +130,4 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(socket.into())
-}
-
-/// The usual soft limit, 1,024, is too few for a fleet's links and a host's virtqueues.
-pub(crate) fn raise_descriptor_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }

@@ -226,7 +226,6 @@ fn garbage_gets_no_answer_and_silent_callers_lock_nobody_out() {
     garbage.write_all(b"GET / HTTP/1.0\r\n\r\n").unwrap();
     assert_eq!(garbage.read(&mut [0; 64]).unwrap_or(0), 0);
 
-    crate::runtime::raise_descriptor_limit();
     let connect = |_| TcpStream::connect(b.address).unwrap();
     let _silent: Vec<_> = (0..connector::MAX_STRANGERS + 10).map(connect).collect();
     a.send(&b, Lane::Fast, vec![1]);
