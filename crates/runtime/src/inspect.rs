@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -66,8 +67,12 @@ pub struct Damage {
 }
 
 impl Inspection {
-    /// Verifies every record at `path`. `progress` is told the bytes done and the total.
-    pub fn of(path: &Path, mut progress: impl FnMut(u64, u64)) -> Result<Self, FlashError> {
+    /// Verifies every record at `path`. `progress` is told the bytes done and the total, and
+    /// can end the work with an error.
+    pub fn of(
+        path: &Path,
+        mut progress: impl FnMut(u64, u64) -> io::Result<()>,
+    ) -> Result<Self, FlashError> {
         let file = File::open(path)?;
         // The lock is not kept, so that a daemon can start meanwhile.
         let in_use = File::open(path)?.try_lock_shared().is_err();
@@ -97,7 +102,7 @@ impl Inspection {
             };
             let damage = problem.map(|problem| Damage { segment, offset, problem });
             inspection.damaged_segments.extend(damage);
-            progress(start + geometry.segment_bytes, geometry.bytes());
+            progress(start + geometry.segment_bytes, geometry.bytes())?;
         }
         inspection.disks = disks.into_values().map(DiskRecords::with_runs_joined).collect();
         Ok(inspection)
@@ -249,7 +254,7 @@ mod tests {
     }
 
     fn inspect(scratch: &Scratch) -> Inspection {
-        Inspection::of(&scratch.settings.path, |_, _| ()).unwrap()
+        Inspection::of(&scratch.settings.path, |_, _| Ok(())).unwrap()
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod daemon;
 mod disk;
 mod global;
 mod host;
+mod inspect;
 mod libvirt;
 mod operate;
 mod tables;
@@ -46,6 +47,8 @@ enum Command {
     Certs,
     /// Check the config, and print it with its defaults filled in
     Config,
+    /// Verify every record on a host's flash, and list what is there
+    Inspect(inspect::Args),
     /// Run a whole cluster on this machine
     Local(tandem_lab::local::Args),
     /// Write under load, kill an owner, move a disk and verify every block, on a local cluster
@@ -68,6 +71,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Host(command) => host::run(&global, command),
         Command::Array(command) => array::run(&global, command),
         Command::Certs => certs::run(&global),
+        Command::Inspect(args) => inspect::run(&global, &args),
         Command::Local(args) => {
             global.print(&tandem_lab::local::run(args, global.timeout)?, |it| it.summary.clone())
         }
