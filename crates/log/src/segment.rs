@@ -138,6 +138,9 @@ impl Summary {
                 let start = Sector(word >> 24);
                 let range = start..start + (word >> 2 & 0x3f_ffff);
                 let outline = Outline::new(seq, kind, range, geometry.sector_bytes);
+                if !outline.is_sound() {
+                    return outlines;
+                }
                 seq = outline.seqs.end;
                 outlines.push(outline);
             }
