@@ -13,7 +13,7 @@ use tandem_log::record::{Header, Record};
 use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Seq, Span};
 
-use crate::flash::{FlashError, SEGMENTS_OFFSET, Superblock, is_blank};
+use crate::flash::{FlashError, SEGMENTS_OFFSET, Superblock, is_blank, length};
 
 /// What is on a host's flash.
 ///
@@ -92,9 +92,15 @@ impl Inspection {
             damaged_segments: Vec::new(),
         };
         let (geometry, mut disks) = (superblock.geometry, BTreeMap::new());
+        let length = length(&file)?;
         for segment in 0..geometry.segments {
             let start = u64::from(segment) * geometry.segment_bytes;
             let offset = SEGMENTS_OFFSET + start;
+            if offset + geometry.segment_bytes > length {
+                let problem = "the device ends here, though it was formatted larger".to_owned();
+                inspection.damaged_segments.push(Damage { segment, offset, problem });
+                break;
+            }
             let mut bytes = vec![0; geometry.segment_bytes as usize];
             let problem = match file.read_exact_at(&mut bytes, offset) {
                 Ok(()) => inspection.verify(&bytes.into(), &mut disks),

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use format::is_blank;
 pub use open::{FlashError, Medium};
-pub use superblock::{SEGMENTS_OFFSET, Superblock};
+pub use superblock::{SEGMENTS_OFFSET, Superblock, length};
 use tandem_protocol::{FlashFailed, FlashOp, OpId, Time, Urgency};
 
 use self::device::{Completion, Device, MAX_IN_FLIGHT, Ticket};
