@@ -1,0 +1,56 @@
+# The audit: judging the promises from outside
+
+## The problem
+
+The simulator runs the protocol, but not the daemon around it: sockets, io_uring, TLS, etcd's client, the
+command line. Its checkers also look inside the hosts. So a second check was designed from the promises alone,
+and is given only what a customer could see. It had to run for an hour in bounded memory, name the promise
+that broke, and work when the recorder itself loses power.
+
+## How to judge a history
+
+| option | cost | catches |
+| --- | --- | --- |
+| One writer for each block, and a table of last versions | a word a sector | lost writes; nothing about overlapping or unanswered ones |
+| A general linearizability search (Knossos, Porcupine) | exponential in concurrency; needs the whole history | everything |
+| **Unique writes, and Gibbons and Korach's test for each sector** | a few versions a sector, streaming | everything, except among several writes of zeros |
+
+Only the third was built. The first cannot express two guests on one hot block, and the second cannot stream.
+A read names the write that it saw, so no search is needed. Zeros are not unique: a read of zeros passes if any
+write of zeros fits, and binds later reads only if exactly one does.
+
+Sectors are judged apart because only a sector is atomic. The check is linearizability, which is more than
+"the latest acknowledged write": the design also says that only committed records are shown to reads.
+
+An unanswered write is usually allowed to land at any later time. That would excuse the bug that matters most,
+a dead owner's write coming back over a newer one. Here it may land only until its connection breaks or its
+attachment moves. The price is that guests never hang up with a write in flight, since a live host may then
+rightly carry it out later.
+
+## Power cuts
+
+A recorder sits on the owner's machine, and dies with it. If it lost the record of a write that landed, a later
+read would see data from nowhere. Allowing any unknown write from a dead recorder would be a hole in the check,
+so each burst waits until its record is safe: one sync or one round trip for up to eight requests.
+
+Widening every request by the clock skew would hide the loss of a write made just after another. So each moment
+carries its clock, and the skew counts only between different clocks.
+
+## Making faults bite
+
+- The array is slow (1,000 operations a second), so a sweep is always under way, and every story first waits
+  for 2 MiB of dirty data. Flash takes 300 µs, so that kills find writes in flight.
+- Load repairs what a fault lost by overwriting it. So a new VM reads the whole disk before it writes, and a guest
+  that loses its connection first reads its last 128 writes again.
+- A mirror is found by searching flash files for a write's bytes, not by believing `disk show`.
+- A paused host's guest has a full queue, so it would send nothing after the takeover. Its queue is deepened then.
+- Stories about mirrors end by destroying the owner as soon as it claims to be protected.
+
+## What failed
+
+Planted histories found two holes in the checker before it met a cluster.
+
+- Facts were judged one skew late but requests at once, so a write sent just after its attachment ended was not
+  seen as stale.
+- A write was forgotten once a later read had passed it by. A paused owner could then acknowledge it, and the
+  loss went unseen.
