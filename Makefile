@@ -3,7 +3,7 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TANDEM := target/release/tandem
 
-.PHONY: help deps build test demo lint deb sim chaos bench clean
+.PHONY: help deps build test demo lint deb sim chaos fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -35,6 +35,9 @@ sim: build ## Run 100,000 simulator seeds
 
 chaos: build ## Check the promises through an hour of faults on real processes
 	$(TANDEM) chaos --duration 1h --netns
+
+fuzz: deps ## Fuzz each decoder for FUZZ_SECONDS (60); needs a nightly toolchain
+	@fuzz/run $(FUZZ_SECONDS)
 
 clean: ## Remove everything built
 	cargo clean

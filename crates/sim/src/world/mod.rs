@@ -24,7 +24,7 @@ pub use guests::{Ask, Connection, Workload};
 pub(crate) use medium::Medium;
 pub(crate) use registry::describe;
 use tandem_log::DiskId;
-use tandem_protocol::{Entry, Event, Time};
+use tandem_protocol::{Entry, Event, Message, Time};
 
 use crate::dice::{Dice, ms};
 use crate::promises::{Promise, Promises, Verdict, ensure};
@@ -43,6 +43,7 @@ pub struct World {
     guests: guests::Guests,
     operator: operator::Operator,
     trap: Option<Trap>,
+    tamper: Box<dyn FnMut(Message) -> Message>,
     totals: Totals,
     step_limit: u64,
 }
@@ -62,6 +63,7 @@ impl World {
             guests: guests::Guests::default(),
             operator: operator::Operator::default(),
             trap: None,
+            tamper: Box::new(|message| message),
             totals: Totals::default(),
             step_limit: u64::MAX,
             agenda,
@@ -107,6 +109,11 @@ impl World {
         }
     }
 
+    /// Passes every arriving message through `tamper`. The promises do not cover peers that lie.
+    pub fn tamper_with_messages(&mut self, tamper: impl FnMut(Message) -> Message + 'static) {
+        self.tamper = Box::new(tamper);
+    }
+
     /// Lets time pass.
     pub fn run_for(&mut self, span: Duration) -> Verdict {
         let end = self.now() + span;
@@ -149,8 +156,9 @@ impl World {
                 let delay = Fault::Delayed(Node::of(from.host), to);
                 if agenda.suffers(delay) {
                     agenda.park(delay, Step::Arrive { from, to, message });
-                } else if let Some(daemon) = self.daemon(to) {
-                    self.deliver(daemon.process, Event::Message { from, message })?;
+                } else if let Some(process) = self.daemon(to).map(|daemon| daemon.process) {
+                    let message = (self.tamper)(message);
+                    self.deliver(process, Event::Message { from, message })?;
                 }
             }
             Step::Wake(process) => self.wake(process)?,

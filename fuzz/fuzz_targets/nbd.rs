@@ -1,0 +1,37 @@
+//! All that an NBD client can send: options, and then requests.
+#![no_main]
+
+use tandem_frontend::nbd::{Command, Handshake, Request, Step};
+use tandem_log::DiskId;
+use tandem_protocol::{Export, Generation, MAX_REQUEST_BYTES};
+
+const SIZE_BYTES: u64 = 1 << 32;
+
+fn negotiate(mut input: &[u8]) {
+    let export = Export {
+        disk: DiskId(1),
+        name: "d".into(),
+        size_bytes: SIZE_BYTES,
+        generation: Generation(1),
+    };
+    let (mut handshake, mut reply) = (Handshake::default(), Vec::new());
+    while let Ok(Some((used, Step::Negotiate))) = handshake.step(input, &export, &mut reply) {
+        input = &input[used..];
+    }
+}
+
+fn transmit(input: &[u8]) {
+    let Ok(Some(request)) = Request::decode(input, SIZE_BYTES) else { return };
+    let (offset, len, most) = match request.command {
+        Ok(Command::Read { offset, len }) => (offset, len, MAX_REQUEST_BYTES),
+        Ok(Command::Write { offset }) => (offset, request.payload_bytes as u64, MAX_REQUEST_BYTES),
+        Ok(Command::Zero { offset, len }) => (offset, len, SIZE_BYTES),
+        _ => return,
+    };
+    assert!(offset % 512 == 0 && len % 512 == 0 && len <= most && offset + len <= SIZE_BYTES);
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    negotiate(input);
+    transmit(input);
+});
