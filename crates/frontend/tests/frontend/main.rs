@@ -7,4 +7,5 @@ mod nbd_wire;
 mod raw_nbd;
 mod raw_vhost;
 mod sockets;
+mod systemd;
 mod vhost_user;

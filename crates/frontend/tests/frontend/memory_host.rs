@@ -77,14 +77,18 @@ pub struct MemoryHost {
 impl MemoryHost {
     /// Starts with one disk, `a`.
     pub fn start(socket_dir: &Path) -> Self {
+        let host = Self::start_empty(socket_dir, SocketStore::default());
+        host.export("a", 1);
+        host
+    }
+
+    pub fn start_empty(socket_dir: &Path, store: SocketStore) -> Self {
         let poll = Poll::new().unwrap();
         let waker = Waker::new(poll.registry(), Token(0)).unwrap();
         let (sender, errands) = mpsc::channel();
         let dir = socket_dir.to_owned();
-        let thread = Some(thread::spawn(move || run(poll, dir, &errands)));
-        let host = Self { socket_dir: socket_dir.into(), errands: Some(sender), waker, thread };
-        host.export("a", 1);
-        host
+        let thread = Some(thread::spawn(move || run(poll, dir, store, &errands)));
+        Self { socket_dir: socket_dir.into(), errands: Some(sender), waker, thread }
     }
 
     /// Runs `errand` on the loop's thread.
@@ -131,9 +135,9 @@ impl Drop for MemoryHost {
     }
 }
 
-fn run(mut poll: Poll, socket_dir: PathBuf, errands: &mpsc::Receiver<Errand>) {
+fn run(mut poll: Poll, socket_dir: PathBuf, store: SocketStore, errands: &mpsc::Receiver<Errand>) {
     let registry = poll.registry().try_clone().unwrap();
-    let frontends = Frontends::new(registry, Token(1), socket_dir, SocketStore::default()).unwrap();
+    let frontends = Frontends::new(registry, Token(1), socket_dir, store).unwrap();
     let disks = HashMap::new();
     let mut state = State { frontends, waiting: Vec::new(), stalled: None, arrivals: 0, disks };
     let mut events = Events::with_capacity(64);
