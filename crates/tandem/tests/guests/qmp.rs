@@ -1,0 +1,35 @@
+//! QEMU's machine protocol.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use serde_json::{Value, json};
+use tandem_lab::harness::{PATIENCE, wait_for};
+
+pub struct Qmp(BufReader<UnixStream>);
+
+impl Qmp {
+    pub fn connect(path: &Path) -> Result<Self> {
+        let socket = wait_for("QEMU to listen", || Ok(UnixStream::connect(path)?))?;
+        socket.set_read_timeout(Some(PATIENCE))?;
+        let mut qmp = Self(BufReader::new(socket));
+        qmp.call("qmp_capabilities", json!({}))?;
+        Ok(qmp)
+    }
+
+    /// Skips the greeting and any events on the way to the answer.
+    pub fn call(&mut self, command: &str, arguments: Value) -> Result<Value> {
+        let request = json!({"execute": command, "arguments": arguments});
+        self.0.get_ref().write_all(request.to_string().as_bytes())?;
+        for line in (&mut self.0).lines() {
+            let mut message: Value = serde_json::from_str(&line?)?;
+            ensure!(message["error"].is_null(), "{command}: {message}");
+            if let Some(answer) = message.get_mut("return") {
+                return Ok(answer.take());
+            }
+        }
+        bail!("QEMU exited during {command}")
+    }
+}

@@ -1,0 +1,178 @@
+//! A QEMU process, set up as `docs/front-ends.md` tells operators to.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tandem_lab::harness::{Attachment, run_tool, wait_for};
+use tempfile::TempDir;
+
+use crate::image::Image;
+use crate::qmp::Qmp;
+
+#[derive(Clone, Copy, Debug)]
+pub enum FrontEnd {
+    Nbd,
+    VhostUser,
+}
+
+/// All that the QEMUs of one guest have in common.
+pub struct Machine<'a> {
+    pub image: &'a Image,
+    pub front_end: FrontEnd,
+    /// One of the functions in `inside/init`.
+    pub job: &'static str,
+}
+
+impl Machine<'_> {
+    pub fn boot(&self, disk: &Attachment) -> Result<Vm> {
+        self.launch(disk, "")
+    }
+
+    /// Starts the destination of a live migration.
+    pub fn await_migration(&self, disk: &Attachment) -> Result<Vm> {
+        let mut vm = self.launch(disk, "-incoming defer")?;
+        vm.qmp.call("migrate-incoming", json!({"uri": vm.migration_uri()}))?;
+        Ok(vm)
+    }
+
+    fn launch(&self, disk: &Attachment, extra: &str) -> Result<Vm> {
+        let dir = TempDir::with_prefix_in("vm-", &self.image.dir)?;
+        let options = format!(
+            "-accel tcg -smp 2 -nodefaults -display none -no-reboot \
+             -machine q35,memory-backend=ram -m 256M \
+             -object memory-backend-memfd,id=ram,size=256M,share=on \
+             -serial file:console -qmp unix:qmp,server=on,wait=off {} {extra}",
+            self.disk_options(disk)?
+        );
+        let process = Command::new("setpriv")
+            .args(["--pdeathsig", "KILL"])
+            .arg(&self.image.qemu)
+            .args(options.split_whitespace())
+            .arg("-kernel")
+            .arg(&self.image.kernel)
+            .arg("-initrd")
+            .arg(&self.image.initrd)
+            .args(["-append", &format!("console=ttyS0 quiet no_timer_check job={}", self.job)])
+            .current_dir(&dir)
+            .stdin(Stdio::null())
+            .stderr(File::create(dir.path().join("errors"))?)
+            .spawn()?;
+        let process = Process { child: process, dir };
+        let qmp = Qmp::connect(&process.file("qmp")).with_context(|| process.output())?;
+        Ok(Vm { process, qmp })
+    }
+
+    fn disk_options(&self, disk: &Attachment) -> Result<String> {
+        Ok(match self.front_end {
+            FrontEnd::Nbd => format!(
+                "-drive id=disk,if=none,format=raw,file={},file.reconnect-delay=3600,werror=report \
+                 -device virtio-blk-pci,drive=disk",
+                disk.nbd
+            ),
+            FrontEnd::VhostUser => {
+                let help = run_tool(Command::new(&self.image.qemu).arg("-help"))?;
+                let retry =
+                    if help.contains("reconnect-ms") { "reconnect-ms=100" } else { "reconnect=1" };
+                format!(
+                    "-chardev socket,id=disk,path={},{retry} \
+                     -device vhost-user-blk-pci,chardev=disk,num-queues=2",
+                    disk.vhost_user
+                        .as_ref()
+                        .context("the disk has no vhost-user socket")?
+                        .display()
+                )
+            }
+        })
+    }
+}
+
+struct Process {
+    child: Child,
+    dir: TempDir,
+}
+
+impl Process {
+    fn file(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn output(&self) -> String {
+        let files = ["console", "errors"].map(|name| fs::read(self.file(name)).unwrap_or_default());
+        String::from_utf8_lossy(&files.concat()).into_owned()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// The highest figure that a guest has reported. Fails if it has reported any trouble.
+pub fn progress_in(console: &str) -> Result<Option<u64>> {
+    let troubled = ["FAILED", "I/O error", "Kernel panic"].iter().any(|it| console.contains(it));
+    ensure!(!troubled, "the guest is in trouble:\n{console}");
+    Ok(console.lines().filter_map(|line| line.strip_prefix("progress ")?.parse().ok()).max())
+}
+
+pub struct Vm {
+    process: Process,
+    qmp: Qmp,
+}
+
+impl Vm {
+    fn progress(&self) -> Result<Option<u64>> {
+        progress_in(&self.process.output())
+    }
+
+    pub fn wait_for_progress(&self, target: u64) -> Result<u64> {
+        wait_for(&format!("the guest to reach {target}"), || {
+            self.progress()
+                .map(|now| now.filter(|&now| now >= target))
+                .transpose()
+                .with_context(|| self.process.output())
+        })?
+    }
+
+    /// Waits until the guest has done and verified more I/O, all of it begun after this call.
+    pub fn expect_work(&self) -> Result<()> {
+        let now = self.wait_for_progress(0)?;
+        self.wait_for_progress(now + 4).map(drop)
+    }
+
+    /// Cuts the power, and returns the last progress.
+    pub fn kill(mut self) -> Result<Option<u64>> {
+        self.process.child.kill()?;
+        self.process.child.wait()?;
+        self.progress()
+    }
+
+    pub fn begin_migration(&mut self, to: &Self, bytes_per_second: u64) -> Result<()> {
+        // An emulated guest on a busy machine may never converge on a shorter pause.
+        let limits = json!({"max-bandwidth": bytes_per_second, "downtime-limit": 1000});
+        self.qmp.call("migrate-set-parameters", limits)?;
+        self.qmp.call("migrate", json!({"uri": to.migration_uri()})).map(drop)
+    }
+
+    pub fn cancel_migration(&mut self) -> Result<()> {
+        self.qmp.call("migrate_cancel", json!({})).map(drop)
+    }
+
+    pub fn wait_for_migration(&mut self, wanted: &str) -> Result<()> {
+        let report: Value = wait_for(&format!("the migration to be {wanted}"), || {
+            let report = self.qmp.call("query-migrate", json!({}))?;
+            ensure!(report["status"] == wanted || report["status"] == "failed", "{report}");
+            Ok(report)
+        })?;
+        ensure!(report["status"] == wanted, "{report}\n{}", self.process.output());
+        Ok(())
+    }
+
+    fn migration_uri(&self) -> String {
+        format!("unix:{}", self.process.file("migration").display())
+    }
+}
