@@ -27,8 +27,8 @@ lint: deps ## Check formatting, and run clippy
 deb: build ## Build the Debian package into target/debian
 	@packaging/build-deb $(TANDEM) target/debian
 
-bench: build ## Measure the main number on a local cluster
-	$(TANDEM) bench
+bench: build ## Measure Tandem beside the floor and its peers, and redraw docs/plots
+	scripts/bench $(TANDEM) $(BASELINE)
 
 sim: build ## Run 100,000 simulator seeds
 	$(TANDEM) sim --seeds 0..100000

@@ -55,6 +55,11 @@ enum Command {
     Demo(tandem_lab::demo::Args),
     /// Attach and move a guest's disks; libvirt runs this, with the guest's XML on stdin
     LibvirtHook(libvirt::Args),
+    /// Measure latency under load, beside the floor and other systems
+    Bench(Box<tandem_bench::Args>),
+    /// One host of the benchmark's floor
+    #[command(hide = true)]
+    BenchFloor(tandem_bench::floor::Args),
     /// Run the protocol through seeded faults on virtual time, and check every promise
     Sim(tandem_sim::Args),
     /// Break real processes under load, and check every promise from what clients saw
@@ -80,6 +85,10 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
             global.print(&report, |_| "\nNothing was lost. The cluster is gone again.".into())
         }
         Command::LibvirtHook(args) => libvirt::run(&global, args),
+        Command::Bench(args) => {
+            global.print(&tandem_bench::run(&args, global.timeout)?, ToString::to_string)
+        }
+        Command::BenchFloor(args) => tandem_bench::floor::run(&args),
         Command::Sim(args) => {
             let batch = tandem_sim::run(args, global.timeout)?;
             global.print(&batch, ToString::to_string)?;

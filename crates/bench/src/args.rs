@@ -1,0 +1,139 @@
+//! The command line.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{ValueEnum, value_parser};
+use tandem_admin::units::{parse_duration, parse_size};
+
+use crate::scenario::Scenario;
+use crate::subject::Subject;
+use crate::workload::Workload;
+
+/// The arguments of `tandem bench`. Where none is given, the scenario chooses.
+#[derive(clap::Args, Clone, Debug)]
+pub struct Args {
+    /// What to measure
+    #[arg(value_enum, default_value_t = Scenario::Latency)]
+    pub(crate) scenario: Scenario,
+    /// Whom to measure, in turn: tandem, floor, qemu, nbdkit, or NAME=PATH for another build
+    /// [default: tandem,floor for `latency`; else tandem]
+    #[arg(long, value_delimiter = ',', value_name = "LIST")]
+    subjects: Vec<Subject>,
+    /// Measure this build of tandem instead of the running one
+    #[arg(long, value_name = "PATH")]
+    pub(crate) binary: Option<PathBuf>,
+    /// Measure these NBD URIs or vhost-user sockets, one disk each. THEIR DATA IS OVERWRITTEN
+    #[arg(long = "uri", value_name = "URI", conflicts_with_all = ["subjects", "binary", "disks"])]
+    pub(crate) uris: Vec<String>,
+    /// How many times to measure each subject
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub(crate) runs: u32,
+    /// Draw the small writes' latencies into this SVG file
+    #[arg(long, value_name = "FILE")]
+    pub(crate) plot: Option<PathBuf>,
+    /// Also write the results to this file, as JSON
+    #[arg(long, value_name = "FILE")]
+    pub(crate) save: Option<PathBuf>,
+
+    /// The shape of the requests [default: peak]
+    #[arg(long, value_enum, help_heading = "The load")]
+    pub(crate) workload: Option<Workload>,
+    /// How the guests connect
+    #[arg(long, value_enum, default_value_t = FrontEnd::Nbd, help_heading = "The load")]
+    pub(crate) front_end: FrontEnd,
+    /// Writes a second for an average host [default: 8333]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    #[arg(help_heading = "The load")]
+    pub(crate) rate: Option<u32>,
+    /// How long to measure [default: 10s]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "The load")]
+    pub(crate) duration: Option<Duration>,
+    /// Disks on each host [default: 21]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    #[arg(help_heading = "The load")]
+    pub(crate) disks: Option<u16>,
+    /// Attach disks to the first N hosts only, so that the others just mirror
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    #[arg(help_heading = "The load")]
+    pub(crate) owners: Option<u16>,
+    /// Give every host the same load
+    #[arg(long, help_heading = "The load")]
+    pub(crate) even: bool,
+    /// The dirty data to start with, on each host or on the disks that will move
+    /// [default: 13% of the flash]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = "The load")]
+    pub(crate) dirty: Option<u64>,
+    /// What happens to the mirror in `mirror-loss`
+    #[arg(long, value_enum, default_value_t = Fault::Kill, help_heading = "The load")]
+    pub(crate) fault: Fault,
+    /// The generator's threads [default: by the load and the cores]
+    #[arg(long, value_name = "N", help_heading = "The load")]
+    pub(crate) threads: Option<usize>,
+
+    /// How many hosts [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    #[arg(help_heading = "The cluster")]
+    pub(crate) hosts: Option<u16>,
+    /// Where flash and array files go. Name a folder on a real disk to measure that disk
+    #[arg(long, default_value = "/dev/shm", help_heading = "The cluster")]
+    pub(crate) dir: PathBuf,
+    /// Each host's flash [default: enough that the run does not fill it]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = "The cluster")]
+    pub(crate) flash_size: Option<u64>,
+    /// The wait injected into every flash operation
+    #[arg(long, default_value = "20us", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(help_heading = "The cluster")]
+    pub(crate) flash_latency: Duration,
+    /// The flash's sector, 512 or 4K
+    #[arg(long, default_value = "512", value_name = "SIZE", value_parser = parse_size)]
+    #[arg(help_heading = "The cluster")]
+    pub(crate) flash_sector: u64,
+    /// The array's operations a second, for each host [default: 625]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    #[arg(help_heading = "The cluster")]
+    pub(crate) array_iops: Option<u32>,
+    /// How hosts wait for work: adaptive, always or never
+    #[arg(long, value_name = "MODE", help_heading = "The cluster")]
+    pub(crate) polling: Option<String>,
+    /// Turn off mutual TLS
+    #[arg(long, help_heading = "The cluster")]
+    pub(crate) no_tls: bool,
+    /// Set a field of the hosts' tuning, as in standbys=0
+    #[arg(long = "set", value_name = "KEY=VALUE", help_heading = "The cluster")]
+    pub(crate) tuning: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FrontEnd {
+    Nbd,
+    Vhost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    /// SIGKILL: its connections close
+    Kill,
+    /// SIGSTOP: it goes silent
+    Pause,
+}
+
+impl Args {
+    pub(crate) fn subjects(&self) -> Vec<Subject> {
+        let tandem = Subject::Tandem { name: "tandem".into(), binary: None };
+        if !self.uris.is_empty() {
+            vec![Subject::Uris]
+        } else if !self.subjects.is_empty() {
+            self.subjects.clone()
+        } else if self.scenario == Scenario::Latency && self.workload != Some(Workload::Debt) {
+            vec![tandem, Subject::Floor]
+        } else {
+            vec![tandem]
+        }
+    }
+}
+
+/// A choice as the command line spells it.
+pub fn spelling(choice: &impl ValueEnum) -> String {
+    choice.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+}

@@ -1,0 +1,87 @@
+//! The record of a run: one sample for each request.
+
+/// What kind of request it was.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Kind {
+    #[default]
+    SmallWrite,
+    LargeWrite,
+    Read,
+    ColdRead,
+    Flush,
+}
+
+/// How it ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fate {
+    #[default]
+    Done,
+    Failed,
+    /// It fell due, but its disk was so far behind that the run ended first. Its latency is how
+    /// long it had waited by then.
+    Unsent,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    /// When it was due, from the start of the run.
+    pub due_seconds: f32,
+    /// From then to its answer.
+    pub latency_us: f32,
+    /// The part of that for which the generator could have sent it, and had not.
+    pub lateness_us: f32,
+    pub kind: Kind,
+    pub fate: Fate,
+}
+
+impl Sample {
+    pub fn is_write(&self) -> bool {
+        matches!(self.kind, Kind::SmallWrite | Kind::LargeWrite)
+    }
+
+    pub fn done_seconds(&self) -> f64 {
+        f64::from(self.due_seconds) + f64::from(self.latency_us) / 1e6
+    }
+}
+
+/// One disk's part in a run.
+pub struct Track {
+    pub seat: super::Seat,
+    pub samples: Vec<Sample>,
+}
+
+/// A finished run.
+pub struct Record {
+    pub tracks: Vec<Track>,
+    /// The requests that count are those due in this span of seconds. Those before it warm up.
+    pub measured: std::ops::Range<f64>,
+    pub threads: super::Threads,
+}
+
+impl Record {
+    pub fn seconds(&self) -> f64 {
+        self.measured.end - self.measured.start
+    }
+
+    /// The measured requests of the chosen disks.
+    pub fn of(&self, chosen: impl Fn(&super::Seat) -> bool) -> impl Iterator<Item = &Sample> {
+        let tracks = self.tracks.iter().filter(move |track| chosen(&track.seat));
+        tracks.flat_map(|track| self.measured_in(track))
+    }
+
+    pub fn measured_in<'a>(&'a self, track: &'a Track) -> impl Iterator<Item = &'a Sample> {
+        track.samples.iter().filter(|sample| f64::from(sample.due_seconds) >= self.measured.start)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Sample> {
+        self.of(|_| true)
+    }
+
+    /// Writes acknowledged each second, whenever they were due.
+    pub fn achieved_writes_per_second(&self) -> f64 {
+        let samples = self.tracks.iter().flat_map(|track| &track.samples);
+        let done = samples.filter(|sample| sample.is_write() && sample.fate == Fate::Done);
+        let in_time = done.filter(|sample| self.measured.contains(&sample.done_seconds()));
+        in_time.count() as f64 / self.seconds()
+    }
+}

@@ -1,0 +1,210 @@
+//! The conditions of one trial: the command line, a scenario's defaults, and sizes that follow.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tandem_admin::units::format_size;
+
+use crate::args::Args;
+use crate::load::{Job, Pace, Seat, Threads};
+use crate::workload::{MIN_DISK_BYTES, Shape, Workload, skew};
+
+/// An average host at the fleet's peak.
+pub const PEAK_WRITES_PER_SECOND: f64 = 8333.0;
+/// An average host's share of the array.
+pub const ARRAY_OPS_PER_SECOND: f64 = 625.0;
+
+const MIB: u64 = 1 << 20;
+const MIN_FLASH_BYTES: u64 = 512 * MIB;
+const DIRTY_SHARE: f64 = 0.13;
+/// A run should leave flash no fuller than this, well short of where writers are slowed.
+const FULLEST: f64 = 0.7;
+/// What the fullest host holds, its own and others', as a multiple of what an average one writes.
+const FULLEST_HOST: f64 = 2.3;
+/// Each host's disks add up to this many times its flash, which keeps overwrites few.
+const DISKS_PER_FLASH: f64 = 4.0;
+/// Flash, array files and ledgers together, as a multiple of the flash.
+const SPACE_PER_FLASH: f64 = 1.4;
+
+/// What a scenario wants when the command line doesn't say.
+#[derive(Clone, Copy)]
+pub struct Defaults {
+    pub workload: Workload,
+    pub hosts: usize,
+    /// `None` for every host.
+    pub owners: Option<usize>,
+    pub disks: usize,
+    pub rate: f64,
+    pub seconds: f64,
+    pub dirty_bytes: Option<u64>,
+    pub flash_bytes: Option<u64>,
+}
+
+pub const DEFAULTS: Defaults = Defaults {
+    workload: Workload::Peak,
+    hosts: 3,
+    owners: None,
+    disks: 21,
+    rate: PEAK_WRITES_PER_SECOND,
+    seconds: 10.0,
+    dirty_bytes: None,
+    flash_bytes: None,
+};
+
+#[derive(Clone)]
+pub struct Plan<'a> {
+    pub args: &'a Args,
+    pub workload: Workload,
+    pub shape: Shape,
+    pub hosts: usize,
+    pub owners: usize,
+    pub disks: usize,
+    pub even_hosts: bool,
+    pub even_disks: bool,
+    /// Writes a second for an average owner.
+    pub rate: f64,
+    pub seconds: f64,
+    pub array_iops_per_host: f64,
+    dirty_bytes: Option<u64>,
+    flash_bytes: Option<u64>,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(args: &'a Args, defaults: Defaults) -> Result<Self> {
+        let uris = args.uris.len();
+        let hosts = args.hosts.map_or(if uris > 0 { 1 } else { defaults.hosts }, usize::from);
+        let owners = args.owners.map(usize::from).or(defaults.owners).unwrap_or(hosts);
+        ensure!((1..=hosts).contains(&owners), "this needs more hosts: raise --hosts");
+        ensure!(uris.is_multiple_of(owners), "give each of the --hosts the same number of URIs");
+        let seconds = args.duration.map_or(defaults.seconds, |span| span.as_secs_f64());
+        ensure!(seconds > 0.0, "--duration must be more than zero");
+        let workload = args.workload.unwrap_or(defaults.workload);
+        Ok(Self {
+            args,
+            workload,
+            shape: workload.shape(),
+            hosts,
+            owners,
+            disks: if uris > 0 {
+                uris / owners
+            } else {
+                args.disks.map_or(defaults.disks, usize::from)
+            },
+            even_hosts: args.even,
+            even_disks: false,
+            rate: args.rate.map_or(defaults.rate, f64::from),
+            seconds,
+            array_iops_per_host: args.array_iops.map_or(ARRAY_OPS_PER_SECOND, f64::from),
+            dirty_bytes: args.dirty.or(defaults.dirty_bytes),
+            flash_bytes: args.flash_size.or(defaults.flash_bytes),
+        })
+    }
+
+    pub fn warm_up_seconds(&self) -> f64 {
+        (self.seconds / 4.0).min(1.0)
+    }
+
+    /// The flash that one write of average size takes on one host.
+    pub fn record_bytes(&self) -> f64 {
+        self.shape.mean_write_bytes() + self.args.flash_sector as f64
+    }
+
+    pub fn flash_bytes(&self) -> u64 {
+        self.flash_bytes.unwrap_or_else(|| {
+            let writes = self.rate * (self.warm_up_seconds() + self.seconds);
+            let run = FULLEST_HOST * writes * self.record_bytes();
+            // A little more is written than stays dirty, because some of it is overwritten.
+            let log_per_dirty = 1.1 * self.record_bytes() / self.shape.mean_write_bytes();
+            let copies = if self.owners > 1 { 2.0 } else { 1.0 };
+            let needed = match self.dirty_bytes {
+                Some(bytes) => (run + copies * log_per_dirty * bytes as f64) / FULLEST,
+                None => run / (FULLEST - copies * log_per_dirty * DIRTY_SHARE).max(0.1),
+            };
+            (needed as u64).max(MIN_FLASH_BYTES).next_multiple_of(64 * MIB)
+        })
+    }
+
+    /// The dirty data to start with.
+    pub fn dirty_bytes(&self) -> u64 {
+        self.dirty_bytes.unwrap_or((self.flash_bytes() as f64 * DIRTY_SHARE) as u64)
+    }
+
+    /// Sizes the flash as if one host alone held the dirty data.
+    pub fn with_one_dirty_host(mut self) -> Self {
+        self.flash_bytes = Some(Self { owners: 1, ..self.clone() }.flash_bytes());
+        self
+    }
+
+    /// Shortens the run, if it must, until its cluster fits in the directory.
+    pub fn fit_in_dir(&mut self) -> Result<()> {
+        let room = room_bytes(&self.args.dir)?;
+        let (needed, asked) = (self.space_bytes(), self.seconds);
+        while self.space_bytes() > room {
+            self.seconds *= 0.9;
+            ensure!(
+                self.seconds >= 0.5,
+                "this run needs {} in {}, which has room for {}: make it smaller, or pass --dir",
+                format_size(needed),
+                self.args.dir.display(),
+                format_size(room)
+            );
+        }
+        if self.seconds < asked {
+            eprintln!("  there is only room for a run of {:.1} s", self.seconds);
+        }
+        Ok(())
+    }
+
+    fn space_bytes(&self) -> u64 {
+        (self.flash_bytes() as f64 * self.hosts as f64 * SPACE_PER_FLASH) as u64
+    }
+
+    /// Every disk, host by host. A disk's size follows its load, so all are equally dirty.
+    pub fn seats(&self) -> Vec<Seat> {
+        let hosts = if self.even_hosts { vec![1.0; self.owners] } else { skew::hosts(self.owners) };
+        let even = vec![1.0 / self.disks as f64; self.disks];
+        let disks = if self.even_disks { even } else { skew::disks(self.disks) };
+        let host_bytes = self.flash_bytes() as f64 * DISKS_PER_FLASH;
+        let mut seats = Vec::new();
+        for (host, host_share) in hosts.into_iter().enumerate() {
+            seats.extend(disks.iter().enumerate().map(|(rank, disk_share)| Seat {
+                name: format!("{}-d{}", host_name(host), rank + 1),
+                host,
+                rank,
+                share: host_share * disk_share,
+                size_bytes: ((host_bytes * disk_share) as u64).max(MIN_DISK_BYTES) / MIB * MIB,
+            }));
+        }
+        seats
+    }
+
+    /// A disk's part of the open-loop load.
+    pub fn job(&self, seat: &Seat) -> Job {
+        Job { shape: self.shape, pace: Pace::Open { writes_per_second: self.rate * seat.share } }
+    }
+
+    pub fn threads(&self) -> Threads {
+        let requests = self.rate * self.owners as f64 * self.shape.requests_per_write();
+        let threads =
+            Threads::choose(self.hosts, requests, requests * self.shape.mean_write_bytes());
+        Threads { count: self.args.threads.unwrap_or(threads.count), ..threads }
+    }
+}
+
+/// A host's name in a local cluster.
+pub fn host_name(host: usize) -> String {
+    format!("h{}", host + 1)
+}
+
+pub fn is_in_memory(dir: &Path) -> bool {
+    rustix::fs::statfs(dir).is_ok_and(|stats| stats.f_type == libc::TMPFS_MAGIC)
+}
+
+fn room_bytes(dir: &Path) -> Result<u64> {
+    let stats = rustix::fs::statvfs(dir).with_context(|| format!("can't use {}", dir.display()))?;
+    let mut free = stats.f_bavail * stats.f_frsize;
+    if is_in_memory(dir) {
+        free = free.min(crate::subject::usage::kib_field("/proc/meminfo", "MemAvailable:")?);
+    }
+    Ok(free / 10 * 9)
+}

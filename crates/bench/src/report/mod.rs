@@ -1,0 +1,189 @@
+//! What a benchmark found, for tables, JSON and plots alike.
+
+mod plot;
+mod summary;
+mod table;
+
+use indexmap::IndexMap;
+use serde::Serialize;
+use serde_json::Value;
+pub use summary::Summary;
+
+use crate::args::spelling;
+use crate::load::{Fate, Kind, Record, Sample, cores};
+use crate::plan::{Plan, host_name, is_in_memory};
+use crate::subject::Subject;
+use crate::subject::array::Bare;
+
+/// The main number's name among the figures.
+pub const MAIN_NUMBER: &str = "worst_host_p99_us";
+const WORST_HOST: &str = "worst_host";
+/// With more hosts than this, only the worst gets a row.
+const MAX_HOST_ROWS: usize = 8;
+
+/// Values in order, by names that end in their unit. One that is not known is `null`.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Figures(IndexMap<String, Value>);
+
+impl Figures {
+    pub fn set(&mut self, name: &str, value: impl Into<Value>) {
+        self.0.insert(name.to_owned(), value.into());
+    }
+
+    pub fn get(&self, name: &str) -> Option<f64> {
+        self.0.get(name)?.as_f64()
+    }
+
+    pub fn extend(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+}
+
+/// One run of one subject.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Report {
+    pub subject: String,
+    /// The figure that the scenario is about.
+    pub headline: &'static str,
+    pub conditions: Figures,
+    pub latency_us: IndexMap<String, Summary>,
+    pub figures: Figures,
+}
+
+impl Report {
+    pub fn new(subject: &Subject, plan: &Plan) -> Self {
+        let (args, mut conditions) = (plan.args, Figures::default());
+        conditions.set("scenario", spelling(&args.scenario));
+        conditions.set("workload", spelling(&plan.workload));
+        conditions.set("hosts", plan.hosts);
+        conditions.set("disks", plan.owners * plan.disks);
+        conditions.set("rate", plan.rate.round() as u64);
+        conditions.set("seconds", plan.seconds);
+        conditions.set("machine_cores", cores());
+        if !matches!(subject, Subject::Uris) {
+            conditions.set("front_end", spelling(&args.front_end));
+            conditions.set("flash_on", if is_in_memory(&args.dir) { "memory" } else { "disk" });
+        }
+        if matches!(subject, Subject::Tandem { .. } | Subject::Floor) {
+            conditions.set("flash_latency_us", args.flash_latency.as_secs_f64() * 1e6);
+        }
+        if matches!(subject, Subject::Tandem { .. }) {
+            conditions.set("flash_bytes", plan.flash_bytes());
+            conditions.set("array_iops_per_host", plan.array_iops_per_host);
+            conditions.set("tls", !args.no_tls);
+            conditions.set("polling", args.polling.as_deref().unwrap_or("default"));
+            conditions.set("tuning", args.tuning.clone());
+            conditions.set("result", "real processes, scaled sizes");
+        }
+        Self { subject: subject.name().to_owned(), conditions, ..Self::default() }
+    }
+
+    /// Leaves out a kind of request that never occurred.
+    pub fn add_latency(&mut self, name: &str, summary: Summary) {
+        if summary.count > 0 {
+            self.latency_us.insert(name.to_owned(), summary);
+        }
+    }
+
+    pub fn add_bare_array(&mut self, bare: Bare) {
+        self.add_latency("bare_array_writes", bare.writes);
+        self.add_latency("bare_array_reads", bare.reads);
+        self.figures.set("bare_array_writes_per_second", bare.writes_per_second);
+    }
+
+    /// Adds what every run of load reports, ahead of what is there already.
+    pub fn add_record(&mut self, record: &Record) {
+        let earlier = (std::mem::take(&mut self.latency_us), std::mem::take(&mut self.figures));
+        self.add_small_writes(record);
+        for (name, kind) in [
+            ("large_writes", Kind::LargeWrite),
+            ("cached_reads", Kind::Read),
+            ("cold_reads", Kind::ColdRead),
+            ("flushes", Kind::Flush),
+        ] {
+            self.add_latency(name, Summary::of_samples(record.all().filter(|it| it.kind == kind)));
+        }
+        self.add_latency("generator_lateness", Summary::of(record.all().map(|it| it.lateness_us)));
+
+        let count = |counted: fn(&Sample) -> bool| record.all().filter(|it| counted(it)).count();
+        let figures = &mut self.figures;
+        figures.set("offered_writes_per_second", count(Sample::is_write) as f64 / record.seconds());
+        figures.set("achieved_writes_per_second", record.achieved_writes_per_second());
+        figures.set("errors", count(|sample| sample.fate == Fate::Failed));
+        figures.set("unsent", count(|sample| sample.fate == Fate::Unsent));
+        figures.extend(earlier.1);
+        self.latency_us.extend(earlier.0);
+        self.conditions.set("generator_threads", record.threads.count);
+        self.conditions.set("generator_polls", record.threads.polling);
+    }
+
+    fn add_small_writes(&mut self, record: &Record) {
+        let small = |sample: &&Sample| sample.kind == Kind::SmallWrite;
+        let owners = record.tracks.iter().map(|track| track.seat.host + 1).max().unwrap_or(0);
+        let of_host = |host| Summary::of_samples(record.of(|seat| seat.host == host).filter(small));
+        let hosts: Vec<_> = (0..owners).map(of_host).collect();
+        let worst = Summary::worst(hosts.clone());
+        self.figures.set(MAIN_NUMBER, worst.p99);
+        self.figures
+            .set("worst_host_p99_9_us", hosts.iter().filter_map(|it| it.p99_9).reduce(f64::max));
+        self.add_latency(WORST_HOST, worst);
+        for (host, summary) in hosts.into_iter().enumerate().filter(|_| owners <= MAX_HOST_ROWS) {
+            self.add_latency(&host_name(host), summary);
+        }
+
+        let disks = record.tracks.iter().map(|track| record.measured_in(track).filter(small));
+        self.add_latency("worst_disk", Summary::worst(disks.map(Summary::of_samples)));
+
+        // What is left over after the last whole second counts with it.
+        let mut seconds = vec![Vec::new(); (record.seconds() as usize).max(1)];
+        for sample in record.all().filter(small) {
+            let second = (f64::from(sample.due_seconds) - record.measured.start) as usize;
+            let second = second.min(seconds.len() - 1);
+            seconds[second].push(sample.latency_us);
+        }
+        self.add_latency("worst_second", Summary::worst(seconds.into_iter().map(Summary::of)));
+    }
+}
+
+/// One subject's headline figure over all its runs.
+#[derive(Clone, Debug, Serialize)]
+struct Spread {
+    subject: String,
+    lowest: f64,
+    median: f64,
+    highest: f64,
+    /// The first subject's median over this one's.
+    first_over_this: f64,
+}
+
+/// Everything that one `tandem bench` measured. `Display` gives its tables.
+#[derive(Clone, Debug, Serialize)]
+pub struct Outcome {
+    headline: &'static str,
+    subjects: Vec<Spread>,
+    runs: Vec<Report>,
+}
+
+impl Outcome {
+    pub(crate) fn new(runs: Vec<Report>) -> Self {
+        let mut values = IndexMap::<&str, Vec<f64>>::new();
+        for run in &runs {
+            // A run without the figure sorts last, and shows as unknown.
+            let value = run.figures.get(run.headline).unwrap_or(f64::NAN);
+            values.entry(&run.subject).or_default().push(value);
+        }
+        let mut subjects: Vec<Spread> = Vec::new();
+        for (subject, mut values) in values {
+            values.sort_by(f64::total_cmp);
+            let median = (values[(values.len() - 1) / 2] + values[values.len() / 2]) / 2.0;
+            subjects.push(Spread {
+                subject: subject.to_owned(),
+                lowest: values[0],
+                median,
+                highest: values[values.len() - 1],
+                first_over_this: subjects.first().map_or(median, |first| first.median) / median,
+            });
+        }
+        Self { headline: runs.first().map_or("", |run| run.headline), subjects, runs }
+    }
+}

@@ -1,0 +1,62 @@
+//! The questions that the benchmark answers, each a short script over one trial.
+
+mod debt;
+mod failover;
+mod fleet;
+mod migration;
+mod mirror_loss;
+mod rate;
+mod steady;
+
+use anyhow::Result;
+
+use crate::args::Args;
+use crate::report::Report;
+use crate::subject::Subject;
+use crate::workload::Workload;
+
+/// The goal for the main number.
+pub const GOAL_US: f64 = 200.0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// The main number: p99 of small writes on the worst host
+    Latency,
+    /// The highest rate that holds p99 under 200 µs
+    Search,
+    /// The highest rate at any latency, in a closed loop
+    MaxRate,
+    /// Reads that hit flash, and misses beside the bare array's
+    Reads,
+    /// The cores that hosts use with nothing to do
+    Idle,
+    /// The wait and the repair when a mirror dies or goes silent
+    MirrorLoss,
+    /// The time to serve a dirty disk again: on another host, and after a crash
+    Failover,
+    /// The wait and the hit rate when ten disks leave a host at once
+    Migration,
+    /// Progress and fairness while bulk writers hold the cache full
+    Debt,
+    /// The cost of many hosts: `status`, etcd's writes and each host's cores
+    Fleet,
+}
+
+impl Scenario {
+    pub fn run(self, args: &Args, subject: &Subject) -> Result<Report> {
+        let scenario = match self {
+            Self::Latency if args.workload == Some(Workload::Debt) => debt::run,
+            Self::Latency => steady::latency,
+            Self::Search => rate::search,
+            Self::MaxRate => rate::highest,
+            Self::Reads => steady::reads,
+            Self::Idle => steady::idle,
+            Self::MirrorLoss => mirror_loss::run,
+            Self::Failover => failover::run,
+            Self::Migration => migration::run,
+            Self::Debt => debt::run,
+            Self::Fleet => fleet::run,
+        };
+        scenario(args, subject)
+    }
+}
