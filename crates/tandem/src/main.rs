@@ -8,8 +8,10 @@ mod global;
 mod host;
 mod inspect;
 mod libvirt;
+mod manual;
 mod operate;
 mod tables;
+mod top;
 
 use std::process::ExitCode;
 
@@ -34,6 +36,8 @@ struct Cli {
 enum Command {
     /// Show every host and disk
     Status,
+    /// Watch latency, dirty data, repair and migrations, by host and by disk
+    Top,
     /// Make, attach, move and drain disks
     #[command(subcommand)]
     Disk(disk::Command),
@@ -49,6 +53,16 @@ enum Command {
     Config,
     /// Verify every record on a host's flash, and list what is there
     Inspect(inspect::Args),
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Write a man page for each command
+    Man {
+        /// Where to put them
+        dir: std::path::PathBuf,
+    },
     /// Run a whole cluster on this machine
     Local(tandem_lab::local::Args),
     /// Write under load, kill an owner, move a disk and verify every block, on a local cluster
@@ -75,6 +89,9 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Disk(command) => disk::run(&global, command),
         Command::Host(command) => host::run(&global, command),
         Command::Array(command) => array::run(&global, command),
+        Command::Top => top::run(&global),
+        Command::Completions { shell } => manual::completions(shell),
+        Command::Man { dir } => manual::man_pages(&dir),
         Command::Certs => certs::run(&global),
         Command::Inspect(args) => inspect::run(&global, &args),
         Command::Local(args) => {

@@ -8,10 +8,10 @@ use futures_util::future::join_all;
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::Entry;
 use tandem_registry::Fleet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Operator, POLL};
-use crate::api::{CallError, HostStatus};
+use crate::api::{CallError, HostStatus, LatencyReport};
 use crate::error::Result;
 use crate::view::{Claim, ClusterView, DiskView, HostView, claimant};
 
@@ -83,6 +83,16 @@ impl Operator {
         let fleet = sleep(POLL).then(|()| self.registry.fleet()).map(|fleet| fleet.ok());
         let answers = self.ask_all(speaker, fleet.shared()).await;
         Ok(DiskView::new(&entry, newest_claims(&answers).remove(&entry.spec.id)))
+    }
+
+    /// The latency histograms of those of `hosts` that answer.
+    pub async fn latencies(
+        &self,
+        hosts: impl Iterator<Item = HostId>,
+    ) -> BTreeMap<HostId, LatencyReport> {
+        let ask = async |host| Some((host, self.client(host).await.ok()?.latencies().await.ok()?));
+        let answers = join_all(hosts.map(|host| timeout(HOST_PATIENCE, ask(host)))).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     /// Returns only if etcd is down and some host knows the disk.
