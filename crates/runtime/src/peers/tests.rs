@@ -3,6 +3,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
+use socket2::{SockFilter, SockRef};
 use tandem_log::FlashId;
 use tandem_protocol::Incarnation;
 use tandem_tls::{Authority, Credentials, Role};
@@ -182,13 +183,19 @@ fn a_peer_that_stops_reading_costs_bounded_memory_and_is_served_when_it_resumes(
 }
 
 #[test]
-fn a_connection_whose_data_goes_nowhere_is_given_up() {
-    let (mut a, b) = connected();
-    // More than the sockets can hold, and less than the queue can.
-    for _ in 0..(MAX_QUEUED_BYTES >> 20) - 2 {
-        a.send(&b, Lane::Fast, vec![0; 1 << 20]);
+fn a_connection_that_is_black_holed_either_way_is_replaced() {
+    let drop_every_packet = [SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
+    for sender_is_deaf in [false, true] {
+        let (mut a, mut b) = connected();
+        let deaf = if sender_is_deaf { &a } else { &b };
+        SockRef::from(&deaf.peers.connections[0].socket).attach_filter(&drop_every_packet).unwrap();
+        a.send(&b, Lane::Fast, vec![2]);
+        run_until(&mut a, &mut b, |a, _| !a.unreachable.is_empty());
+        a.send(&b, Lane::Fast, vec![3]);
+        run_until(&mut a, &mut b, |_, b| b.messages.last().is_some_and(|it| it.2 == [3]));
+        b.peers.enqueue(host("a"), Lane::Fast, vec![4]);
+        run_until(&mut a, &mut b, |a, _| !a.messages.is_empty());
     }
-    run_until(&mut a, &mut Node::new("c", None), |a, _| !a.unreachable.is_empty());
 }
 
 #[test]
