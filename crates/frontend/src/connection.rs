@@ -96,6 +96,18 @@ impl Intake<'_> {
     }
 }
 
+/// Thins out the log lines that a tenant can cause.
+#[derive(Debug, Default)]
+pub struct Complaints(u64);
+
+impl Complaints {
+    /// Counts one more, and says whether to log it.
+    pub fn worth_logging(&mut self) -> bool {
+        self.0 += 1;
+        self.0 < 16 || self.0.is_power_of_two()
+    }
+}
+
 /// What can be wrong with the range of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BadRange {

@@ -13,7 +13,7 @@ use tandem_protocol::Export;
 
 use super::{Client, Frontends, Role};
 use crate::budget::DiskBudget;
-use crate::connection::{Connection, Hangup, Session};
+use crate::connection::{Complaints, Connection, Hangup, Session};
 use crate::listener::{self, Protocol};
 use crate::{nbd, vhost_user};
 
@@ -29,15 +29,7 @@ pub(super) struct Offer {
     listeners: Vec<usize>,
     /// Oldest first.
     pub clients: Vec<usize>,
-    complaints: u64,
-}
-
-impl Offer {
-    /// Thins out the log lines that a client can cause.
-    pub fn may_complain(&mut self) -> bool {
-        self.complaints += 1;
-        self.complaints < 16 || self.complaints.is_power_of_two()
-    }
+    pub complaints: Complaints,
 }
 
 pub(super) struct Listener {
@@ -63,7 +55,7 @@ impl Frontends {
             budget: self.budget.open_disk(),
             listeners: Vec::new(),
             clients: Vec::new(),
-            complaints: 0,
+            complaints: Complaints::default(),
         };
         self.offers.insert(export.disk, offer);
         let listening = Protocol::ALL.into_iter().try_for_each(|kind| self.listen(export, kind));
@@ -131,7 +123,7 @@ impl Frontends {
         let progressed = accepted.is_ok();
         if let Err(error) = accepted.and_then(|(socket, _)| self.admit(socket, disk, protocol))
             && let Some(offer) = self.offers.get_mut(&disk)
-            && offer.may_complain()
+            && offer.complaints.worth_logging()
         {
             tracing::warn!(disk = offer.export.name, %error, "cannot accept a guest's connection");
         }

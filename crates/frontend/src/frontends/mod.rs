@@ -154,7 +154,7 @@ impl Frontends {
         let (disk, protocol) = (&client.session.export.name, client.protocol);
         if let Some(offer) = self.offers.get_mut(&client.session.export.disk) {
             offer.clients.retain(|&other| other != key);
-            if !matches!(hangup, Hangup::Left) && offer.may_complain() {
+            if !matches!(hangup, Hangup::Left) && offer.complaints.worth_logging() {
                 tracing::warn!(disk, ?protocol, reason = %hangup, "closed a guest's connection");
             }
         }

@@ -13,6 +13,7 @@ use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::inflight::InflightRegion;
 use super::memory::Memory;
 use super::ring::{Kick, Kicks, Ring};
+use crate::connection::Complaints;
 
 /// Where a ring's parts are in the VMM's address space.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,6 +57,7 @@ pub struct Device {
     pub arrived: bool,
     /// The guest has made a mistake, so nothing more is taken until every ring has been stopped.
     broken: bool,
+    complaints: Complaints,
     /// Where the search for the next request begins, so that queues take turns.
     next_slot: usize,
 }
@@ -71,6 +73,7 @@ impl Device {
             slots: Vec::new(),
             arrived: false,
             broken: false,
+            complaints: Complaints::default(),
             next_slot: 0,
         }
     }
@@ -174,7 +177,7 @@ impl Device {
             Ok(value) => return Some(value),
             Err(fault) => fault,
         };
-        if !std::mem::replace(&mut self.broken, true) {
+        if !std::mem::replace(&mut self.broken, true) && self.complaints.worth_logging() {
             let disk = &self.export.name;
             tracing::warn!(disk, %fault, "stopped a vhost-user device until its guest resets it");
         }
