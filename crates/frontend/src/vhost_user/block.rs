@@ -99,6 +99,7 @@ pub enum Command {
 pub struct Request {
     pub ring: usize,
     pub head: u16,
+    pub descriptors: usize,
     pub command: Command,
     /// The part of the data that has not been copied yet.
     pub data: Buffers,
@@ -110,7 +111,7 @@ pub struct Request {
 impl Request {
     pub fn parse(
         (ring, head): (usize, u16),
-        Chain { mut readable, mut writable }: Chain,
+        Chain { mut readable, mut writable, descriptors }: Chain,
         memory: &Memory,
         export: &Export,
     ) -> Result<Self, Fault> {
@@ -141,7 +142,7 @@ impl Request {
             _ => Some(Command::Finish(Status::Unsupported)),
         };
         let command = command.unwrap_or(Command::Finish(Status::IoError));
-        Ok(Self { ring, head, command, data, status_address, written_bytes })
+        Ok(Self { ring, head, descriptors, command, data, status_address, written_bytes })
     }
 }
 

@@ -86,6 +86,7 @@ impl Buffers {
 pub struct Chain {
     pub readable: Buffers,
     pub writable: Buffers,
+    pub descriptors: usize,
 }
 
 /// An array of descriptors: the ring's own, or an indirect one.
@@ -118,6 +119,7 @@ impl Chain {
         let (mut chain, mut index, mut indirect) = (Self::default(), head, false);
         for _ in 0..=MAX_DESCRIPTORS {
             let descriptor = table.get(memory, index)?;
+            chain.descriptors += 1;
             let (address, len) = (descriptor.addr(), descriptor.len());
             if descriptor.refers_to_indirect_table() {
                 if indirect || !len.is_multiple_of(DESCRIPTOR_BYTES) {

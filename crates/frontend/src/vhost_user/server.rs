@@ -18,6 +18,8 @@ use crate::connection::{Connection, Hangup, Intake, Session, TURN_BYTES, TURN_RE
 
 /// The tag of [`GuestOp::Arrive`], whose answer nobody waits for.
 const ARRIVAL: u64 = u64::MAX;
+/// Long chains of tiny buffers take time too, though they carry little data.
+const TURN_DESCRIPTORS: usize = 256;
 
 pub struct Server {
     control: Control,
@@ -60,12 +62,16 @@ impl Traffic {
         session: &Session,
         intake: &mut Intake,
     ) -> Result<bool, Fault> {
-        let (mut room_bytes, mut progressed) = (TURN_BYTES, false);
+        let (mut room_bytes, mut descriptors, mut progressed) = (TURN_BYTES, 0, false);
         for _ in 0..TURN_REQUESTS {
             let mut incoming = match self.incoming.take() {
                 Some(incoming) => incoming,
+                None if descriptors >= TURN_DESCRIPTORS => return Ok(true),
                 None => match device.take(open)? {
-                    Some(request) => Incoming { request, permit: None, data: Vec::new() },
+                    Some(request) => {
+                        descriptors += request.descriptors;
+                        Incoming { request, permit: None, data: Vec::new() }
+                    }
                     None => break,
                 },
             };
