@@ -2,9 +2,13 @@
 
 use std::io;
 
+use tandem_log::Epoch;
+use tandem_protocol::Volume;
+
 use crate::client::dial::dial;
+use crate::iscsi::probe;
 use crate::wire::{self, Answer, Call, Request, Response};
-use crate::{ArrayStats, ClientOptions, VolumeInfo, VolumeUri};
+use crate::{ArrayStats, BadUri, ClientOptions, VolumeInfo, VolumeUri};
 
 /// Makes and examines volumes. Calls need a tokio runtime, and wait for as long as the array lives.
 #[derive(Clone, Debug)]
@@ -24,6 +28,23 @@ pub enum AdminError {
     Refused(String),
 }
 
+impl From<BadUri> for AdminError {
+    fn from(error: BadUri) -> Self {
+        Self::Refused(error.to_string())
+    }
+}
+
+/// A volume that is fit for a disk.
+#[derive(Clone, Debug)]
+pub struct Adopted {
+    /// What to put in the disk's entry.
+    pub volume: Volume,
+    /// The epoch at which the entry must start, since a fence never moves back.
+    pub fence_epoch: Epoch,
+    /// Risks that the operator must be told of.
+    pub warnings: Vec<String>,
+}
+
 impl ArrayAdmin {
     /// Connects to nothing yet.
     pub fn new(options: ClientOptions) -> Self {
@@ -35,14 +56,47 @@ impl ArrayAdmin {
     /// It can be repeated until the volume is first used. After that it is refused, so that a new
     /// disk never shows old data.
     pub async fn create(&self, uri: &VolumeUri, size_bytes: u64) -> Result<VolumeInfo, AdminError> {
-        let VolumeUri::Test { address, name } = uri;
+        let VolumeUri::Test { address, name } = uri else {
+            return Err(AdminError::Refused("make the LUN on the SAN, then use `disk add`".into()));
+        };
         self.volume_call(address, Call::Create { volume: name.clone(), size_bytes }).await
     }
 
-    /// Checks that a volume exists and can be fenced. It changes no data.
+    /// Finds a volume, and changes nothing. A LUN's fence is known only to [`adopt`](Self::adopt).
     pub async fn inspect(&self, uri: &VolumeUri) -> Result<VolumeInfo, AdminError> {
-        let VolumeUri::Test { address, name } = uri;
-        self.volume_call(address, Call::Inspect { volume: name.clone() }).await
+        match uri {
+            VolumeUri::Test { address, name } => {
+                self.volume_call(address, Call::Inspect { volume: name.clone() }).await
+            }
+            VolumeUri::Iscsi(lun) => probe::inspect(lun.clone()).await,
+        }
+    }
+
+    /// Checks, by trying it, that a volume can fence a disk of `disk_bytes`. It changes no data.
+    pub async fn adopt(
+        &self,
+        volume: &Volume,
+        disk_bytes: u64,
+        allow_preempt_without_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        match volume.uri.parse()? {
+            VolumeUri::Iscsi(lun) => {
+                let journal = disk_bytes..disk_bytes + volume.journal_bytes;
+                probe::adopt(lun, journal, allow_preempt_without_abort).await
+            }
+            uri => {
+                let fence_epoch = self.inspect(&uri).await?.fence_epoch;
+                Ok(Adopted { volume: volume.clone(), fence_epoch, warnings: Vec::new() })
+            }
+        }
+    }
+
+    /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.
+    pub async fn give_back(&self, volume: &Volume, epoch: Epoch) -> Result<(), AdminError> {
+        match volume.uri.parse()? {
+            VolumeUri::Iscsi(lun) => probe::give_back(lun, epoch).await,
+            VolumeUri::Test { .. } => Ok(()),
+        }
     }
 
     /// The counters of the test array at `address`.

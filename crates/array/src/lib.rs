@@ -2,10 +2,11 @@
 //!
 //! A host does its I/O through an [`ArrayClient`], under the contract of
 //! [`ArrayOp`](tandem_protocol::ArrayOp). The operator's commands use an [`ArrayAdmin`].
-//! [`serve`] runs the test array.
+//! Both reach a test array or an iSCSI target, as a [`VolumeUri`] says. [`serve`] runs the test array.
 
 mod admin;
 mod client;
+mod iscsi;
 mod liveness;
 mod server;
 mod uri;
@@ -13,8 +14,9 @@ pub mod wire;
 
 use std::net::IpAddr;
 
-pub use admin::{AdminError, ArrayAdmin};
+pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
+pub use iscsi::Lun;
 pub use server::{Server, ServerConfig, ServerError, serve};
 pub use uri::{BadUri, VolumeUri};
 pub use wire::{ArrayStats, BudgetStats, VolumeInfo};

@@ -13,6 +13,8 @@ use socket2::{SockRef, TcpKeepalive};
 pub(crate) const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// How long a TCP handshake may take: two SYNs, after which the kernel's backoff grows long.
 pub(crate) const CONNECT_WITHIN: Duration = Duration::from_millis(2500);
+/// Keeps a caller that retries at once from spinning on a dead array.
+pub(crate) const REDIAL_AFTER: Duration = Duration::from_millis(100);
 
 const SILENCE_MS: u32 = 4000;
 

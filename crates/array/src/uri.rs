@@ -3,6 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use crate::Lun;
+
 /// A parsed [`Volume::uri`](tandem_protocol::Volume::uri).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VolumeUri {
@@ -13,12 +15,16 @@ pub enum VolumeUri {
         /// `NAME`.
         name: String,
     },
+    /// `iscsi://[USER%PASSWORD@]HOST[:PORT]/IQN/LUN`.
+    Iscsi(Lun),
 }
 
 /// The text is not a volume's URI. It is not quoted, since it may hold a password.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the volume's URI {0}: use tandem://HOST:PORT/NAME")]
-pub struct BadUri(&'static str);
+#[error(
+    "the volume's URI {0}: use iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN or tandem://HOST:PORT/NAME"
+)]
+pub struct BadUri(pub(crate) &'static str);
 
 impl VolumeUri {
     /// The volume `name` on the test array at `address`.
@@ -26,9 +32,12 @@ impl VolumeUri {
         format!("tandem://{address}/{name}").parse()
     }
 
-    /// The text to keep in the registry. Unlike `to_string`, it includes any password.
+    /// The text to keep in the registry. Unlike `to_string`, it includes any password and options.
     pub fn to_stored(&self) -> String {
-        self.to_string()
+        match self {
+            Self::Test { .. } => self.to_string(),
+            Self::Iscsi(lun) => lun.to_stored(),
+        }
     }
 }
 
@@ -47,6 +56,7 @@ impl FromStr for VolumeUri {
                 }
                 Ok(Self::Test { address: address.to_owned(), name: name.to_owned() })
             }
+            Some(("iscsi", rest)) => Lun::parse(rest).map(Self::Iscsi),
             _ => Err(BadUri("has an unknown scheme")),
         }
     }
@@ -56,11 +66,12 @@ impl fmt::Display for VolumeUri {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Test { address, name } => write!(f, "tandem://{address}/{name}"),
+            Self::Iscsi(lun) => lun.fmt(f),
         }
     }
 }
 
-fn has_port(address: &str) -> bool {
+pub(crate) fn has_port(address: &str) -> bool {
     address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
 }
 

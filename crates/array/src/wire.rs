@@ -11,7 +11,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tandem_tls::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 
 /// Names the protocol and its version.
 pub const HELLO: [u8; 8] = *b"TNDMARR1";
@@ -104,19 +105,22 @@ pub(crate) enum Lane {
 impl Lane {
     pub(crate) const COUNT: usize = 4;
     pub(crate) const WINDOW_BYTES: u32 = 64 << 20;
+
+    pub(crate) fn of(op: &ArrayOp) -> Self {
+        match op {
+            ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => Self::Control,
+            ArrayOp::Read { .. } => Self::Read,
+            ArrayOp::Write { durable: true, .. } | ArrayOp::Zero { durable: true, .. } => {
+                Self::Durable
+            }
+            ArrayOp::Write { .. } | ArrayOp::Zero { .. } => Self::Background,
+        }
+    }
 }
 
 impl Call {
     pub(crate) fn lane(&self) -> Lane {
-        let Self::Io { op, .. } = self else { return Lane::Control };
-        match op {
-            ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => Lane::Control,
-            ArrayOp::Read { .. } => Lane::Read,
-            ArrayOp::Write { durable: true, .. } | ArrayOp::Zero { durable: true, .. } => {
-                Lane::Durable
-            }
-            ArrayOp::Write { .. } | ArrayOp::Zero { .. } => Lane::Background,
-        }
+        if let Self::Io { op, .. } = self { Lane::of(op) } else { Lane::Control }
     }
 
     /// How much of its lane's window it takes. The floor bounds the number of small requests.
@@ -161,10 +165,6 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
 pub(crate) fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
 }
-
-/// A connection, with or without TLS.
-pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 pub(crate) struct FrameReader(BufReader<tokio::io::ReadHalf<Box<dyn Stream>>>);
 pub(crate) struct FrameWriter(BufWriter<tokio::io::WriteHalf<Box<dyn Stream>>>);

@@ -8,13 +8,14 @@ use std::net::TcpStream;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-use common::{Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
+use common::{Array, Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
 use tandem_array::{AdminError, ClientOptions, Server, ServerError, wire};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp};
 use tandem_tls::Role;
 
 contract_tests!(TestArray::fast());
+contract_tests!(TestArray::fast() => nothing_in_flight_lands_after_a_fence);
 
 #[test]
 fn a_fence_overtakes_any_backlog_and_voids_it() {

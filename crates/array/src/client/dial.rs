@@ -4,12 +4,12 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 
-use tandem_tls::Role;
+use tandem_tls::{Role, Stream};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::wire::{self, FrameReader, FrameWriter, Stream};
+use crate::wire::{self, FrameReader, FrameWriter};
 use crate::{ClientOptions, liveness};
 
 /// Connects, and runs `talk` until it ends or the array's machine goes silent.

@@ -8,18 +8,14 @@ use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
-use std::time::Duration;
 
 use tandem_protocol::{ArrayError, ArrayOp, OpId};
 use tokio::sync::Notify;
 
 use super::Complete;
 use super::dial::dial;
-use crate::ClientOptions;
 use crate::wire::{self, Answer, Call, FrameReader, FrameWriter, Lane, Request, Response};
-
-/// Keeps a caller that retries at once from spinning on a dead array.
-const REDIAL_AFTER: Duration = Duration::from_millis(100);
+use crate::{ClientOptions, liveness};
 
 pub(super) struct Link {
     window: RefCell<Window>,
@@ -109,7 +105,7 @@ impl Link {
             for op in self.window.take().into_ops() {
                 (self.complete)(op, Err(error.clone()));
             }
-            tokio::time::sleep(REDIAL_AFTER).await;
+            tokio::time::sleep(liveness::REDIAL_AFTER).await;
         }
     }
 

@@ -14,12 +14,13 @@ use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
 use self::link::Link;
+use crate::iscsi::Sessions;
 use crate::{ClientOptions, VolumeUri, wire};
 
 /// Where completions go.
 pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync>;
 
-/// Carries out [`ArrayOp`]s on threads of its own. Dropping it closes every connection.
+/// Carries out [`ArrayOp`]s on a thread of its own. Dropping it closes every connection.
 #[derive(Debug)]
 pub struct ArrayClient {
     /// Bounded by the caller, whose windows limit what it has in flight.
@@ -34,7 +35,7 @@ enum Order {
 
 impl ArrayClient {
     /// Connects to nothing yet. `complete` is called once for each submitted operation, from the
-    /// client's threads, and must not block.
+    /// client's thread, and must not block.
     pub fn start(
         options: ClientOptions,
         complete: impl Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync + 'static,
@@ -42,8 +43,8 @@ impl ArrayClient {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (orders, mut inbox) = mpsc::unbounded_channel();
         std::thread::Builder::new().name("array-client".into()).spawn(move || {
-            let mut router =
-                Router { options, complete: Arc::new(complete), links: HashMap::new() };
+            let (complete, links, luns) = (Arc::new(complete), HashMap::new(), Sessions::default());
+            let mut router = Router { options, complete, links, luns };
             LocalSet::new().block_on(&runtime, async {
                 while let Some(order) = inbox.recv().await {
                     router.route(order);
@@ -74,6 +75,7 @@ struct Router {
     complete: Complete,
     /// By the array's address.
     links: HashMap<String, Rc<Link>>,
+    luns: Sessions,
 }
 
 impl Router {
@@ -85,7 +87,11 @@ impl Router {
                 }
             }
             // The test array's connection is shared, and the array itself tracks its tokens.
-            Order::Release { volume, token } => drop((volume, token)),
+            Order::Release { volume, token } => {
+                if let Ok(VolumeUri::Iscsi(lun)) = volume.uri.parse() {
+                    self.luns.release(&lun, token);
+                }
+            }
         }
     }
 
@@ -103,6 +109,11 @@ impl Router {
                     Link::spawn(address.clone(), self.options.clone(), self.complete.clone())
                 });
                 link.submit(op, wire::Call::Io { volume: name, token, op: request });
+            }
+            VolumeUri::Iscsi(lun) => {
+                let (outcome, complete) =
+                    (self.luns.submit(lun, token, request), self.complete.clone());
+                tokio::task::spawn_local(async move { complete(op, outcome.await) });
             }
         }
         Ok(())

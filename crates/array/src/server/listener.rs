@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tandem_tls::Role;
+use tandem_tls::{Role, Stream};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -17,7 +17,7 @@ use tokio_rustls::TlsAcceptor;
 use super::Array;
 use super::connection::{self, ConnectionId};
 use crate::liveness;
-use crate::wire::{self, FrameReader, FrameWriter, Stream};
+use crate::wire::{self, FrameReader, FrameWriter};
 
 const MAX_CONNECTIONS: usize = 4096;
 const MAX_HANDSHAKES: usize = 1024;

@@ -1,13 +1,14 @@
 //! What [`ArrayOp`] promises, for any kind of array. Each check starts on an unfenced volume.
 
+use tandem_lab::harness::wait_until;
 use tandem_protocol::{ArrayError, ArrayOp};
 
-use super::{Host, is_broken, token, write};
+use super::{Array, Valve, is_broken, token, write};
 
 const MIB: u64 = 1 << 20;
 
-pub fn reads_return_what_was_written_or_zeroed(host: impl Fn() -> Host) {
-    let (mut host, token) = (host(), token(1, 0));
+pub fn reads_return_what_was_written_or_zeroed(array: &impl Array) {
+    let (mut host, token) = (array.host(), token(1, 0));
     host.fence(token);
     let mut data = vec![0; MIB as usize];
     fastrand::fill(&mut data);
@@ -24,8 +25,8 @@ pub fn reads_return_what_was_written_or_zeroed(host: impl Fn() -> Host) {
     assert!(host.read(token, 20 * MIB - 512, 1024) == [[0; 512], [1; 512]].concat());
 }
 
-pub fn invalid_requests_fail_and_harm_nothing(host: impl Fn() -> Host) {
-    let (mut host, token) = (host(), token(1, 0));
+pub fn invalid_requests_fail_and_harm_nothing(array: &impl Array) {
+    let (mut host, token) = (array.host(), token(1, 0));
     host.fence(token);
     for request in [
         write(1, 1, 512),
@@ -40,16 +41,16 @@ pub fn invalid_requests_fail_and_harm_nothing(host: impl Fn() -> Host) {
     assert!(host.read(token, 0, 512) == [0; 512][..]);
 }
 
-pub fn nothing_works_before_a_fence(host: impl Fn() -> Host) {
-    let mut host = host();
+pub fn nothing_works_before_a_fence(array: &impl Array) {
+    let mut host = array.host();
     assert!(is_broken(&host.run(token(1, 0), write(0, 1, 512))));
     host.fence(token(1, 0));
     assert!(is_broken(&host.run(token(2, 0), ArrayOp::Probe)));
     assert!(host.read(token(1, 0), 0, 512) == [0; 512][..]);
 }
 
-pub fn a_fenced_host_can_do_nothing(host: impl Fn() -> Host) {
-    let (mut old, mut new) = (host(), host());
+pub fn a_fenced_host_can_do_nothing(array: &impl Array) {
+    let (mut old, mut new) = (array.host(), array.host());
     old.fence(token(1, 7));
     old.run(token(1, 7), ArrayOp::Probe).unwrap();
     new.fence(token(2, 0));
@@ -67,32 +68,32 @@ pub fn a_fenced_host_can_do_nothing(host: impl Fn() -> Host) {
     assert!(new.read(token(2, 0), 0, 512) == [0; 512][..]);
 }
 
-pub fn a_host_can_fence_its_own_old_connection(host: impl Fn() -> Host) {
-    let mut host = host();
+pub fn a_host_can_fence_its_own_old_connection(array: &impl Array) {
+    let mut host = array.host();
     host.fence(token(1, 0));
     host.fence(token(1, 1));
     assert!(host.run(token(1, 0), write(0, 1, 512)).is_err());
     assert!(host.read(token(1, 1), 0, 512) == [0; 512][..]);
 }
 
-pub fn a_token_cannot_move_to_another_connection(host: impl Fn() -> Host) {
-    let (mut first, mut second) = (host(), host());
+pub fn a_token_cannot_move_to_another_connection(array: &impl Array) {
+    let (mut first, mut second) = (array.host(), array.host());
     first.fence(token(1, 0));
     assert!(is_broken(&second.run(token(1, 0), ArrayOp::Fence)));
     assert!(is_broken(&second.run(token(1, 0), ArrayOp::Flush)));
 }
 
-pub fn the_fence_outlives_its_owner(host: impl Fn() -> Host) {
-    let mut owner = host();
+pub fn the_fence_outlives_its_owner(array: &impl Array) {
+    let mut owner = array.host();
     owner.fence(token(5, 0));
     owner.release(token(5, 0));
     drop(owner);
-    assert_eq!(host().run(token(4, 9), ArrayOp::Fence), Err(ArrayError::Fenced));
-    host().fence(token(5, 1));
+    assert_eq!(array.host().run(token(4, 9), ArrayOp::Fence), Err(ArrayError::Fenced));
+    array.host().fence(token(5, 1));
 }
 
-pub fn nothing_in_flight_lands_after_a_fence(host: impl Fn() -> Host) {
-    let (mut old, mut new) = (host(), host());
+pub fn nothing_in_flight_lands_after_a_fence(array: &impl Array) {
+    let (mut old, mut new) = (array.host(), array.host());
     for epoch in (1..20).step_by(2) {
         let (stale, fresh) = (token(epoch, 0), token(epoch + 1, 0));
         old.fence(stale);
@@ -107,8 +108,22 @@ pub fn nothing_in_flight_lands_after_a_fence(host: impl Fn() -> Host) {
     }
 }
 
-pub fn of_racing_takers_the_highest_wins(host: impl Fn() -> Host) {
-    let mut hosts = [host(), host(), host(), host()];
+pub fn a_write_paused_halfway_does_not_land_after_a_fence(array: &impl Array) {
+    let valve = Valve::new(array.socket());
+    let (mut old, mut new) = (array.host_via(valve.address), array.host());
+    old.fence(token(1, 0));
+    valve.allow(100_000);
+    let paused = old.submit(token(1, 0), write(0, 1, MIB as usize));
+    wait_until("a pause", || valve.is_shut()).unwrap();
+    new.fence(token(2, 0));
+    new.run(token(2, 0), write(0, 2, MIB as usize)).unwrap();
+    valve.allow(usize::MAX);
+    assert!(old.wait(paused).is_err());
+    assert!(new.read(token(2, 0), 0, MIB).iter().all(|&byte| byte == 2));
+}
+
+pub fn of_racing_takers_the_highest_wins(array: &impl Array) {
+    let mut hosts = [array.host(), array.host(), array.host(), array.host()];
     for round in 0..10 {
         let mut tokens = [1, 2, 3, 4].map(|n| token(4 * round + n, 0));
         fastrand::shuffle(&mut tokens);
@@ -128,11 +143,11 @@ pub fn of_racing_takers_the_highest_wins(host: impl Fn() -> Host) {
     }
 }
 
-/// Makes a test of each check. `$start` gives an array that has a method `host`.
+/// Makes a test of each check. `$start` gives an [`Array`].
 #[macro_export]
 macro_rules! contract_tests {
     ($start:expr) => {
-        contract_tests!($start =>
+        $crate::contract_tests!($start =>
             reads_return_what_was_written_or_zeroed
             invalid_requests_fail_and_harm_nothing
             nothing_works_before_a_fence
@@ -140,7 +155,7 @@ macro_rules! contract_tests {
             a_host_can_fence_its_own_old_connection
             a_token_cannot_move_to_another_connection
             the_fence_outlives_its_owner
-            nothing_in_flight_lands_after_a_fence
+            a_write_paused_halfway_does_not_land_after_a_fence
             of_racing_takers_the_highest_wins
         );
     };
@@ -148,7 +163,7 @@ macro_rules! contract_tests {
         #[test]
         fn $check() {
             let array = $start;
-            $crate::common::contract::$check(|| array.host());
+            $crate::common::contract::$check(&array);
         }
     )*};
 }

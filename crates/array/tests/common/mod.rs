@@ -1,7 +1,11 @@
 //! A host as the tests need it, and what every kind of array must promise.
 #![allow(dead_code, clippy::unwrap_used)]
 
+pub mod contract;
+mod valve;
+
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -12,6 +16,7 @@ use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
+pub use valve::Valve;
 
 pub type Outcome = Result<Bytes, ArrayError>;
 
@@ -31,6 +36,18 @@ pub fn is_broken(outcome: &Outcome) -> bool {
 
 pub fn block_on<T>(future: impl Future<Output = T> + Send) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(future)
+}
+
+/// Any kind of array, with one volume.
+pub trait Array {
+    fn socket(&self) -> SocketAddr;
+
+    /// A new host, which reaches the array at `address`.
+    fn host_via(&self, address: SocketAddr) -> Host;
+
+    fn host(&self) -> Host {
+        self.host_via(self.socket())
+    }
 }
 
 /// A client that uses one volume.
@@ -150,9 +167,15 @@ impl TestArray {
     pub fn admin(&self) -> ArrayAdmin {
         ArrayAdmin::new(self.options(Role::Admin))
     }
+}
 
-    pub fn host(&self) -> Host {
-        Host::new(&self.uri("v").to_stored(), self.options(Role::Host("h1".parse().unwrap())))
+impl Array for TestArray {
+    fn socket(&self) -> SocketAddr {
+        self.config.listen
+    }
+
+    fn host_via(&self, address: SocketAddr) -> Host {
+        Host::new(&format!("tandem://{address}/v"), self.options(Role::Host("h1".parse().unwrap())))
     }
 }
 
@@ -161,5 +184,3 @@ fn credentials(dir: &TempDir, role: Role) -> Credentials {
     Authority::open(&certs).unwrap().issue(role, &[]).unwrap();
     Credentials::load(&certs, role).unwrap()
 }
-
-pub mod contract;

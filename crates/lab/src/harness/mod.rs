@@ -18,6 +18,7 @@ mod commands;
 mod faults;
 mod janitor;
 mod partition;
+mod san;
 mod wait;
 
 use std::path::{Path, PathBuf};
@@ -28,6 +29,7 @@ use anyhow::{Context, Result};
 pub use builder::Builder;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use faults::FlashSnapshot;
+pub use san::San;
 pub use wait::{PATIENCE, wait_for, wait_until};
 
 use crate::roster::{Member, Roster};

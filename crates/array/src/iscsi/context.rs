@@ -1,0 +1,234 @@
+//! A safe face on one libiscsi context. It never blocks, and never reconnects.
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ffi::{CStr, CString, c_int, c_void};
+use std::net::SocketAddr;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::ptr::null_mut;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use rustix::event::PollFlags;
+use tokio::sync::oneshot;
+
+use super::library::{self, Handle, Libiscsi, Task};
+use super::scsi::{Command, Fault, Transfer};
+use super::uri::Lun;
+
+/// Resolves when a step ends. It is dropped unresolved if the context is.
+pub(super) type Completion = oneshot::Receiver<Result<Bytes, Fault>>;
+type Completer = oneshot::Sender<Result<Bytes, Fault>>;
+
+/// What libiscsi has called back about, with a null task for connecting and logging in.
+type Finished = RefCell<Vec<(*mut Task, c_int)>>;
+
+pub(super) struct Context {
+    api: &'static Libiscsi,
+    handle: Handle,
+    lun: c_int,
+    /// On the heap, since libiscsi keeps its address.
+    finished: Rc<Finished>,
+    setup: Option<Completer>,
+    running: HashMap<*mut Task, (Buffers, Completer)>,
+    /// A target may fail a write early, while libiscsi still has its data queued to send.
+    failed: Vec<Buffers>,
+}
+
+/// A task and the memory that it points to.
+struct Buffers {
+    api: &'static Libiscsi,
+    task: *mut Task,
+    incoming: Vec<u8>,
+    outgoing: Bytes,
+}
+
+impl Drop for Buffers {
+    fn drop(&mut self) {
+        // SAFETY: `Context` drops this only once libiscsi has no more use for the task.
+        unsafe { (self.api.scsi_free_scsi_task)(self.task) }
+    }
+}
+
+unsafe extern "C" fn on_command(_: Handle, status: c_int, task: *mut c_void, list: *mut c_void) {
+    // SAFETY: `list` is a context's `finished`, which outlives its handle.
+    unsafe { &*list.cast::<Finished>() }.borrow_mut().push((task.cast(), status));
+}
+
+unsafe extern "C" fn on_setup(handle: Handle, status: c_int, _: *mut c_void, list: *mut c_void) {
+    // SAFETY: the same `list`.
+    unsafe { on_command(handle, status, null_mut(), list) }
+}
+
+fn c_string(text: &str) -> Result<CString, Fault> {
+    CString::new(text).map_err(|_| Fault::Lost("a name or password holds a NUL".into()))
+}
+
+impl Context {
+    pub(super) fn new(initiator: &str, lun: &Lun) -> Result<Self, Fault> {
+        let api = library::load().ok_or(Fault::NoLibrary)?;
+        let (initiator, target) = (c_string(initiator)?, c_string(&lun.target)?);
+        // SAFETY: it copies the string.
+        let handle = unsafe { (api.iscsi_create_context)(initiator.as_ptr()) };
+        if handle.is_null() {
+            return Err(Fault::Lost("libiscsi cannot make a context".into()));
+        }
+        let (finished, running, failed) = Default::default();
+        let this =
+            Self { api, handle, lun: lun.number.into(), finished, setup: None, running, failed };
+        // SAFETY: the handle is live, and these copy their strings.
+        unsafe {
+            // A new connection would resend writes, and hide that the target may have restarted.
+            (api.iscsi_set_noautoreconnect)(handle, 1);
+            // A registration belongs to the initiator's name and this number, so no session
+            // inherits another's.
+            let (high, low) = (fastrand::u32(..1 << 24), fastrand::u32(..1 << 16));
+            this.check((api.iscsi_set_isid_random)(handle, high, low))?;
+            this.check((api.iscsi_set_targetname)(handle, target.as_ptr()))?;
+            this.check((api.iscsi_set_session_type)(handle, library::SESSION_NORMAL))?;
+            this.check((api.iscsi_set_header_digest)(handle, library::DIGEST_CRC32C_OR_NONE))?;
+            if let Some(chap) = &lun.chap {
+                let (user, password) = (c_string(&chap.user)?, c_string(chap.password())?);
+                let set = api.iscsi_set_initiator_username_pwd;
+                this.check(set(handle, user.as_ptr(), password.as_ptr()))?;
+            }
+        }
+        Ok(this)
+    }
+
+    /// Starts connecting, and returns a copy of the socket to wait on.
+    pub(super) fn connect(&mut self, portal: SocketAddr) -> Result<(OwnedFd, Completion), Fault> {
+        let (api, portal) = (self.api, c_string(&portal.to_string())?);
+        // SAFETY: the handle is live. After a success it has an open socket.
+        let socket = unsafe {
+            self.check((api.iscsi_connect_async)(
+                self.handle,
+                portal.as_ptr(),
+                on_setup,
+                self.list(),
+            ))?;
+            BorrowedFd::borrow_raw((api.iscsi_get_fd)(self.handle))
+        };
+        Ok((socket.try_clone_to_owned()?, self.await_setup()))
+    }
+
+    pub(super) fn login(&mut self) -> Result<Completion, Fault> {
+        // SAFETY: the handle is live.
+        self.check(unsafe { (self.api.iscsi_login_async)(self.handle, on_setup, self.list()) })?;
+        Ok(self.await_setup())
+    }
+
+    fn await_setup(&mut self) -> Completion {
+        let (completer, completion) = oneshot::channel();
+        self.setup = Some(completer);
+        completion
+    }
+
+    pub(super) fn start(&mut self, command: &Command) -> Result<Completion, Fault> {
+        let (direction, incoming, outgoing) = match &command.transfer {
+            Transfer::None => (library::TRANSFER_NONE, Vec::new(), Bytes::new()),
+            Transfer::In(len) => (library::TRANSFER_READ, vec![0; *len], Bytes::new()),
+            Transfer::Out(data) => (library::TRANSFER_WRITE, Vec::new(), data.clone()),
+        };
+        let (api, cdb, len) = (self.api, &command.cdb, (incoming.len() + outgoing.len()) as c_int);
+        // SAFETY: it copies the CDB, which has at most 16 bytes.
+        let task =
+            unsafe { (api.scsi_create_task)(cdb.len() as c_int, cdb.as_ptr(), direction, len) };
+        if task.is_null() {
+            return Err(Fault::Lost("libiscsi cannot make a task".into()));
+        }
+        let mut buffers = Buffers { api, task, incoming, outgoing };
+        // SAFETY: the buffers are on the heap, hold `len` bytes, and stay with the task.
+        unsafe {
+            self.check(match command.transfer {
+                Transfer::None => 0,
+                Transfer::In(_) => {
+                    (api.scsi_task_add_data_in_buffer)(task, len, buffers.incoming.as_mut_ptr())
+                }
+                Transfer::Out(_) => {
+                    (api.scsi_task_add_data_out_buffer)(task, len, buffers.outgoing.as_ptr())
+                }
+            })?;
+            let send = api.iscsi_scsi_command_async;
+            self.check(send(self.handle, self.lun, task, on_command, null_mut(), self.list()))?;
+        }
+        let (completer, completion) = oneshot::channel();
+        self.running.insert(task, (buffers, completer));
+        Ok(completion)
+    }
+
+    /// What to poll the socket for.
+    pub(super) fn interest(&self) -> PollFlags {
+        // SAFETY: the handle is live.
+        PollFlags::from_bits_truncate(unsafe { (self.api.iscsi_which_events)(self.handle) } as u16)
+    }
+
+    /// Reads and writes as `ready` allows, and completes what has ended. An error is final.
+    pub(super) fn service(&mut self, ready: PollFlags) -> Result<(), Fault> {
+        // SAFETY: the handle is live, and so are the buffers of every task that it knows.
+        let code = unsafe { (self.api.iscsi_service)(self.handle, ready.bits().into()) };
+        for (task, status) in self.finished.take() {
+            self.finish(task, status)?;
+        }
+        self.check(code)?;
+        // SAFETY: the handle is live.
+        let queued = unsafe { (self.api.iscsi_out_queue_length)(self.handle) };
+        if queued == 0 && !self.interest().contains(PollFlags::OUT) {
+            self.failed.clear();
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, task: *mut Task, status: c_int) -> Result<(), Fault> {
+        // Anything wider than a SCSI status is libiscsi giving up.
+        let status = u8::try_from(status).map_err(|_| self.last_error())?;
+        let Some((mut buffers, completer)) = self.running.remove(&task) else {
+            if status != 0 {
+                return Err(self.last_error());
+            }
+            if let Some(setup) = self.setup.take_if(|_| task.is_null()) {
+                let _ = setup.send(Ok(Bytes::new()));
+            }
+            return Ok(());
+        };
+        // SAFETY: `buffers` keeps the task alive.
+        let task = unsafe { &*task };
+        let missing =
+            if task.residual_status == library::RESIDUAL_UNDERFLOW { task.residual } else { 0 };
+        let result = match Fault::of_status(status, task.sense_key as u8, task.sense_code as u16) {
+            None if missing == 0 || buffers.outgoing.is_empty() => {
+                let mut data = std::mem::take(&mut buffers.incoming);
+                data.truncate(data.len().saturating_sub(missing));
+                Ok(data.into())
+            }
+            fault => {
+                self.failed.push(buffers);
+                Err(fault.unwrap_or(Fault::Short))
+            }
+        };
+        let _ = completer.send(result);
+        Ok(())
+    }
+
+    fn list(&self) -> *mut c_void {
+        Rc::as_ptr(&self.finished).cast_mut().cast()
+    }
+
+    fn check(&self, code: c_int) -> Result<(), Fault> {
+        if code == 0 { Ok(()) } else { Err(self.last_error()) }
+    }
+
+    fn last_error(&self) -> Fault {
+        // SAFETY: it returns a terminated string inside the live context.
+        let text = unsafe { CStr::from_ptr((self.api.iscsi_get_error)(self.handle)) };
+        Fault::Lost(text.to_string_lossy().trim().trim_end_matches('.').to_owned())
+    }
+}
+
+impl Drop for Context {
+    fn drop(&mut self) {
+        // SAFETY: this runs before the fields that libiscsi points to are dropped.
+        unsafe { (self.api.iscsi_destroy_context)(self.handle) };
+    }
+}

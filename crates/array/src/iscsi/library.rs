@@ -1,0 +1,89 @@
+//! The part of libiscsi that we use. It is loaded on first use, so only hosts on a SAN need it.
+#![allow(unsafe_code)]
+
+use std::ffi::{c_char, c_int, c_void};
+use std::sync::OnceLock;
+
+use libloading::Library;
+
+/// Release 1.19 and later, which agree on everything in this file.
+const NAMES: [&str; 5] =
+    ["libiscsi.so.11", "libiscsi.so.10", "libiscsi.so.9", "libiscsi.so.8", "libiscsi.so.7"];
+
+pub(super) const SESSION_NORMAL: c_int = 2;
+pub(super) const DIGEST_CRC32C_OR_NONE: c_int = 2;
+pub(super) const TRANSFER_NONE: c_int = 0;
+pub(super) const TRANSFER_READ: c_int = 1;
+pub(super) const TRANSFER_WRITE: c_int = 2;
+pub(super) const RESIDUAL_UNDERFLOW: c_int = 1;
+
+/// `struct iscsi_context *`.
+pub(super) type Handle = *mut c_void;
+pub(super) type Callback = unsafe extern "C" fn(Handle, c_int, *mut c_void, *mut c_void);
+
+/// How `struct scsi_task` starts.
+#[repr(C)]
+pub(super) struct Task {
+    _request: [c_int; 4],
+    _cdb: [u8; 16],
+    pub residual_status: c_int,
+    pub residual: usize,
+    _sense_format: u8,
+    pub sense_key: c_int,
+    pub sense_code: c_int,
+}
+
+macro_rules! functions {
+    ($($name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
+        pub(super) struct Libiscsi {
+            $(pub $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
+            _library: Library,
+        }
+
+        impl Libiscsi {
+            fn open(name: &str) -> Result<Self, libloading::Error> {
+                // SAFETY: libiscsi is safe to initialise, the signatures are those of its headers,
+                // and the pointers live as long as the library beside them.
+                unsafe {
+                    let library = Library::new(name)?;
+                    Ok(Self {
+                        $($name: *library.get(stringify!($name).as_bytes())?,)*
+                        _library: library,
+                    })
+                }
+            }
+        }
+    };
+}
+
+functions! {
+    iscsi_create_context(*const c_char) -> Handle;
+    iscsi_destroy_context(Handle) -> c_int;
+    iscsi_get_error(Handle) -> *const c_char;
+    iscsi_set_targetname(Handle, *const c_char) -> c_int;
+    iscsi_set_session_type(Handle, c_int) -> c_int;
+    iscsi_set_header_digest(Handle, c_int) -> c_int;
+    iscsi_set_isid_random(Handle, u32, u32) -> c_int;
+    iscsi_set_initiator_username_pwd(Handle, *const c_char, *const c_char) -> c_int;
+    iscsi_set_noautoreconnect(Handle, c_int);
+    iscsi_connect_async(Handle, *const c_char, Callback, *mut c_void) -> c_int;
+    iscsi_login_async(Handle, Callback, *mut c_void) -> c_int;
+    iscsi_scsi_command_async(Handle, c_int, *mut Task, Callback, *mut c_void, *mut c_void) -> c_int;
+    iscsi_get_fd(Handle) -> c_int;
+    iscsi_which_events(Handle) -> c_int;
+    iscsi_out_queue_length(Handle) -> c_int;
+    iscsi_service(Handle, c_int) -> c_int;
+    scsi_create_task(c_int, *const u8, c_int, c_int) -> *mut Task;
+    scsi_task_add_data_in_buffer(*mut Task, c_int, *mut u8) -> c_int;
+    scsi_task_add_data_out_buffer(*mut Task, c_int, *const u8) -> c_int;
+    scsi_free_scsi_task(*mut Task);
+}
+
+/// `None` if it is not installed. It is looked for again next time, so installing needs no restart.
+pub(super) fn load() -> Option<&'static Libiscsi> {
+    static LOADED: OnceLock<Libiscsi> = OnceLock::new();
+    LOADED.get().or_else(|| {
+        let library = NAMES.iter().find_map(|name| Libiscsi::open(name).ok())?;
+        Some(LOADED.get_or_init(|| library))
+    })
+}

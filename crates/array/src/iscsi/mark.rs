@@ -1,0 +1,37 @@
+//! A copy of the fence in one sector of the LUN.
+//!
+//! Some targets forget their reservations when they restart. A stale owner would then find a LUN
+//! with no keys, and take it. So whoever takes the reservation also reads this sector and then
+//! writes it, both under that reservation.
+
+use crc_fast::CrcAlgorithm::Crc32Iscsi;
+use tandem_log::SECTOR_BYTES;
+
+use super::reservation::Key;
+use super::scsi::{Command, Fault, field};
+use super::session::Session;
+
+const MAGIC: &[u8; 8] = b"TNDMFNC1";
+
+/// The key in the sector at `offset`, or `None` if it holds anything else.
+pub(super) async fn read(session: &Session, offset: u64) -> Result<Option<Key>, Fault> {
+    let sector = session.insist(&Command::read(offset, SECTOR_BYTES)).await?;
+    let key = Key(field(&sector, MAGIC.len(), 8)?);
+    Ok((sector == encode(key)).then_some(key))
+}
+
+/// Raises the mark to `own`, which holds the reservation.
+pub(super) async fn raise(session: &Session, offset: u64, own: Key) -> Result<(), Fault> {
+    match read(session, offset).await? {
+        Some(key) if key > own => Err(Fault::Fenced),
+        Some(key) if key == own => Err(Fault::TokenUsed),
+        _ => session.run(&Command::write(offset, encode(own).into(), true)).await.map(drop),
+    }
+}
+
+fn encode(key: Key) -> Vec<u8> {
+    let mut sector = [*MAGIC, key.0.to_be_bytes()].concat();
+    sector.extend((crc_fast::checksum(Crc32Iscsi, &sector) as u32).to_be_bytes());
+    sector.resize(SECTOR_BYTES as usize, 0);
+    sector
+}

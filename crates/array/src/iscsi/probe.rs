@@ -1,0 +1,180 @@
+//! Trying a LUN's fencing before a disk is put on it, and giving the LUN back afterwards.
+//!
+//! The trial uses tokens of epoch zero, which every real owner outranks.
+
+use std::ops::Range;
+
+use tandem_log::{Epoch, SECTOR_BYTES};
+use tandem_protocol::{Token, Volume};
+use tokio::task::{LocalSet, spawn_blocking};
+
+use super::initiator::{login, login_and_take};
+use super::mark;
+use super::reservation::{Key, Registrar, Reservations};
+use super::scsi::{Command, Fault};
+use super::tenure::{Limits, Tenure};
+use super::uri::Lun;
+use crate::{AdminError, Adopted, VolumeInfo};
+
+/// Taken from the journal for the mark, when the LUN has not a sector to spare.
+const MARK_ROOM_BYTES: u64 = 1 << 20;
+
+const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it was fenced may \
+    still land, on top of newer data";
+
+pub(crate) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
+    on_own_thread(lun, async |lun| {
+        let size_bytes = Limits::read(&login(lun).await?).await?.size_bytes;
+        Ok(VolumeInfo { size_bytes, fence_epoch: Epoch(0) })
+    })
+    .await
+}
+
+pub(crate) async fn adopt(
+    lun: Lun,
+    journal: Range<u64>,
+    allow_no_abort: bool,
+) -> Result<Adopted, AdminError> {
+    on_own_thread(lun, async move |lun| examine(lun.clone(), journal, allow_no_abort).await).await
+}
+
+pub(crate) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let session = login(lun).await?;
+        let mut keys = Registrar { session: &session, abort: false }.keys().await?;
+        if let Some(sector) = lun.mark_sector {
+            keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);
+        }
+        let tenure = Tenure::begin(lun, next_key(&keys, epoch)?).await?;
+        Registrar { session: &tenure.session, abort: false }.register(Key::NONE).await
+    })
+    .await
+}
+
+async fn examine(
+    mut lun: Lun,
+    mut journal: Range<u64>,
+    allow_no_abort: bool,
+) -> Result<Adopted, Fault> {
+    let session = login(&lun).await?;
+    let lun_bytes = Limits::read(&session).await?.size_bytes;
+    // The operator gives up the space past the disk only by leaving room for a journal.
+    let mark_offset = (!journal.is_empty()).then(|| {
+        if journal.end >= lun_bytes {
+            journal.end -= MARK_ROOM_BYTES.min(journal.end - journal.start);
+        }
+        journal.end
+    });
+    lun.mark_sector = mark_offset.map(|offset| offset / SECTOR_BYTES);
+
+    let Fencing { aborts, persists } = try_fencing(&lun).await?;
+    lun.abort = aborts;
+    let mut warnings = Vec::new();
+    if !aborts && !allow_no_abort {
+        return Err(Fault::Unusable(format!(
+            "the target has no PREEMPT AND ABORT, so {NO_ABORT_RISK}. Use another target, or \
+             accept that risk with --allow-preempt-without-abort"
+        )));
+    } else if !aborts {
+        warnings.push(format!("fencing without PREEMPT AND ABORT has a risk: {NO_ABORT_RISK}"));
+    }
+    if !persists && mark_offset.is_none() {
+        warnings.push(
+            "the target forgets reservations when it restarts, and the LUN has no room past the \
+             disk to note them: after a restart, an old owner could write again"
+                .into(),
+        );
+    }
+
+    let mut fence_epoch = Epoch(0);
+    if let Some(offset) = mark_offset
+        && let Some(key) = mark::read(&session, offset).await?
+    {
+        fence_epoch = key.token()?.epoch;
+    }
+    let volume = Volume { uri: lun.to_stored(), journal_bytes: journal.end - journal.start };
+    Ok(Adopted { volume, fence_epoch, warnings })
+}
+
+struct Fencing {
+    aborts: bool,
+    persists: bool,
+}
+
+/// Has one session fence another, and leaves the LUN as it was.
+async fn try_fencing(lun: &Lun) -> Result<Fencing, Fault> {
+    let keys = Registrar { session: &login(lun).await?, abort: false }.keys().await;
+    let keys = keys.map_err(|fault| match fault {
+        Fault::Unsupported(_) => Fault::Unusable(
+            "the target has no SCSI-3 persistent reservations, so it cannot stop an old owner \
+             from writing: turn them on, or use another target"
+                .into(),
+        ),
+        fault => fault,
+    })?;
+    let first = next_key(&keys, Epoch(0))?.0;
+    let take =
+        async |step, abort| login_and_take(&Lun { abort, ..lun.clone() }, Key(first + step)).await;
+
+    let mut sessions = vec![take(0, false).await?];
+    let trial = async {
+        let old = Registrar { session: &sessions[0], abort: false };
+        let persists = old.register_durably(Key(first)).await.is_ok();
+        let (new, aborts) = match take(1, true).await {
+            Err(Fault::Unsupported(_)) => (take(2, false).await?, false),
+            taken => (taken?, true),
+        };
+        sessions.push(new);
+        // The bytes that are there already, in case the target lets them through.
+        let sector = sessions[1].insist(&Command::read(0, SECTOR_BYTES)).await?;
+        match sessions[0].insist(&Command::write(0, sector, false)).await {
+            Err(Fault::Conflict) => Ok(Fencing { aborts, persists }),
+            Err(fault) => Err(fault),
+            Ok(_) => Err(Fault::Unusable(
+                "the target does not enforce its reservations: use another target".into(),
+            )),
+        }
+    };
+    let fencing = trial.await;
+    if let Some(session) = sessions.last() {
+        Registrar { session, abort: false }.register(Key::NONE).await?;
+    }
+    fencing
+}
+
+/// A key of `epoch` above all of `keys`. A key of a later epoch means that a disk is on the LUN.
+fn next_key(keys: &[Key], epoch: Epoch) -> Result<Key, Fault> {
+    let mut next = Token { epoch, connection: 0 };
+    for key in keys {
+        let token = key.token()?;
+        next = next.max(Token { connection: token.connection + 1, ..token });
+    }
+    if next.epoch > epoch {
+        return Err(Fault::Unusable(
+            "another Tandem disk is on it: use `disk remove` there, or clear the LUN's \
+             reservations if that cluster is gone"
+                .into(),
+        ));
+    }
+    Key::of(next)
+}
+
+/// Sessions cannot move between threads, and callers' tasks can.
+async fn on_own_thread<T: Send + 'static>(
+    lun: Lun,
+    work: impl AsyncFnOnce(&Lun) -> Result<T, Fault> + Send + 'static,
+) -> Result<T, AdminError> {
+    let address = lun.to_string();
+    let result = spawn_blocking(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        LocalSet::new().block_on(&runtime, work(&lun))
+    });
+    result.await.unwrap_or_else(|error| Err(Fault::Lost(error.to_string()))).map_err(|fault| {
+        match fault {
+            Fault::Lost(reason) => {
+                AdminError::Unreachable { address, source: std::io::Error::other(reason) }
+            }
+            fault => AdminError::Refused(format!("cannot use {address}: {fault}")),
+        }
+    })
+}

@@ -1,0 +1,160 @@
+//! A fence that only rises, made of persistent reservations, which have no order of their own.
+//!
+//! A token is a key, and the holder of the reservation may write. Three rules give the order:
+//!
+//! 1. A key is removed only by a PREEMPT that names it, from a higher key. So the highest key on
+//!    the LUN never falls, and a taker that wakes from a pause can displace only those below it.
+//! 2. A taker registers *before* the look that counts. Of any two takers, then, either the lower
+//!    sees the higher and stops, or the higher sees the lower and removes it.
+//! 3. No taker gives up its key, not even a loser. It may hold the reservation by then, and a LUN without
+//!    one takes writes from anybody.
+
+use tandem_log::Epoch;
+use tandem_protocol::Token;
+
+use super::scsi::{Change, Command, Fault, Query, WRITE_EXCLUSIVE, field};
+use super::session::Session;
+
+/// A reservation key. Ours are a tag byte, 24 bits of epoch and 32 of connection, and so are
+/// ordered as their tokens are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Key(pub u64);
+
+impl Key {
+    /// Registering this gives up a session's key, and its reservation.
+    pub(super) const NONE: Self = Self(0);
+    const TAG: u64 = b'T' as u64;
+
+    pub(super) fn of(token: Token) -> Result<Self, Fault> {
+        if token.epoch.0 >> 24 != 0 || token.connection >> 32 != 0 {
+            return Err(Fault::Unusable(format!("{token:?} does not fit in a reservation key")));
+        }
+        Ok(Self(Self::TAG << 56 | token.epoch.0 << 32 | token.connection))
+    }
+
+    /// Fails if the key is another program's.
+    pub(super) fn token(self) -> Result<Token, Fault> {
+        if self.0 >> 56 != Self::TAG {
+            return Err(Fault::Unusable(format!(
+                "another program has registered the key {:#x} on it: stop that program, then \
+                 clear its reservations",
+                self.0
+            )));
+        }
+        Ok(Token { epoch: Epoch(self.0 >> 32 & 0xff_ffff), connection: self.0 & 0xffff_ffff })
+    }
+}
+
+/// What a taker can ask of a LUN. Each call is atomic, and anything may happen between two.
+pub(super) trait Reservations {
+    /// Every registered key.
+    async fn keys(&self) -> Result<Vec<Key>, Fault>;
+    /// The key that holds the reservation.
+    async fn holder(&self) -> Result<Option<Key>, Fault>;
+    async fn register(&self, own: Key) -> Result<(), Fault>;
+    /// A conflict unless `own` is still registered and there is no holder.
+    async fn reserve(&self, own: Key) -> Result<(), Fault>;
+    /// Removes `other`, and takes its reservation if it has it. A conflict unless both are there.
+    async fn preempt(&self, own: Key, other: Key) -> Result<(), Fault>;
+}
+
+/// Takes the reservation for `own`. On success no lower key has it, or can ever get it.
+///
+/// It gives up with a conflict if the LUN turns the same step down twice.
+pub(super) async fn take(lun: &impl Reservations, own: Key) -> Result<(), Fault> {
+    lun.register(own).await?;
+    let mut turned_down = None;
+    loop {
+        let keys = keys_up_to(lun, own).await?;
+        if !keys.contains(&own) {
+            return Err(Fault::Unusable("its reservations were cleared".into()));
+        }
+        let holder = lun.holder().await?;
+        // The holder goes first, as only it can do harm.
+        let lower = holder.into_iter().chain(keys).find(|&key| key < own);
+        let step = match lower {
+            Some(lower) => lun.preempt(own, lower).await,
+            None if holder == Some(own) => return Ok(()),
+            None => lun.reserve(own).await,
+        };
+        match step {
+            Err(Fault::Conflict) if turned_down != Some(lower) => turned_down = Some(lower),
+            step => step?,
+        }
+    }
+}
+
+/// The registered keys, unless one of them fences `own`.
+pub(super) async fn keys_up_to(lun: &impl Reservations, own: Key) -> Result<Vec<Key>, Fault> {
+    let keys = lun.keys().await?;
+    keys.iter().try_for_each(|key| key.token().map(drop))?;
+    if keys.iter().any(|&key| key > own) { Err(Fault::Fenced) } else { Ok(keys) }
+}
+
+/// The reservations of a real LUN.
+pub(super) struct Registrar<'a> {
+    pub session: &'a Session,
+    /// Whether preempting also aborts the commands that the loser has in the target.
+    pub abort: bool,
+}
+
+impl Registrar<'_> {
+    /// Registers `own`, and asks that the LUN keep its reservations through a power loss.
+    pub(super) async fn register_durably(&self, own: Key) -> Result<(), Fault> {
+        self.change(Change::RegisterAndIgnoreExistingKey, Key::NONE, own, true).await
+    }
+
+    async fn change(
+        &self,
+        change: Change,
+        own: Key,
+        other: Key,
+        persist: bool,
+    ) -> Result<(), Fault> {
+        self.session.insist(&Command::change(change, own.0, other.0, persist)).await.map(drop)
+    }
+}
+
+impl Reservations for Registrar<'_> {
+    async fn keys(&self) -> Result<Vec<Key>, Fault> {
+        let answer = self.session.insist(&Command::query(Query::Keys)).await?;
+        let count = field(&answer, 4, 4)? as usize / 8;
+        (1..=count).map(|n| field(&answer, 8 * n, 8).map(Key)).collect()
+    }
+
+    async fn holder(&self) -> Result<Option<Key>, Fault> {
+        decode_holder(&self.session.insist(&Command::query(Query::Reservation)).await?)
+    }
+
+    async fn register(&self, own: Key) -> Result<(), Fault> {
+        match self.register_durably(own).await {
+            Err(Fault::Unsupported(_) | Fault::Failed { .. }) => {
+                self.change(Change::RegisterAndIgnoreExistingKey, Key::NONE, own, false).await
+            }
+            result => result,
+        }
+    }
+
+    async fn reserve(&self, own: Key) -> Result<(), Fault> {
+        self.change(Change::Reserve, own, Key::NONE, false).await
+    }
+
+    async fn preempt(&self, own: Key, other: Key) -> Result<(), Fault> {
+        let change = if self.abort { Change::PreemptAndAbort } else { Change::Preempt };
+        self.change(change, own, other, false).await
+    }
+}
+
+/// The key in an answer to READ RESERVATION.
+pub(super) fn decode_holder(answer: &[u8]) -> Result<Option<Key>, Fault> {
+    if field(answer, 4, 4)? == 0 {
+        return Ok(None);
+    }
+    if field(answer, 21, 1)? != u64::from(WRITE_EXCLUSIVE) {
+        return Err(Fault::Unusable("another program has reserved it: stop that program".into()));
+    }
+    Ok(Some(Key(field(answer, 8, 8)?)))
+}
+
+#[cfg(test)]
+mod tests;

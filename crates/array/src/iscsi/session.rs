@@ -1,0 +1,159 @@
+//! One login to a LUN, as async calls. It needs a tokio `LocalSet`.
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::os::fd::{AsFd, OwnedFd};
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::net::lookup_host;
+use tokio::sync::Notify;
+use tokio::task::{self, JoinHandle};
+use tokio::time::{interval, sleep, timeout};
+
+use super::context::{Completion, Context};
+use super::scsi::{Command, Fault};
+use super::uri::Lun;
+use crate::liveness;
+
+const BUSY_PAUSE: Duration = Duration::from_millis(10);
+/// A target may drop a preempted session's commands without a word, so one that waits looks at the
+/// reservations this often.
+pub(super) const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A target queues only a few events for a session.
+pub(super) const MAX_ATTENTIONS: usize = 32;
+
+/// Dropping it closes the connection. Its registration stays on the LUN.
+pub(super) struct Session {
+    shared: Rc<Shared>,
+    driver: JoinHandle<()>,
+}
+
+struct Shared {
+    /// Or why the session has ended.
+    context: RefCell<Result<Context, Fault>>,
+    /// There may be something to send.
+    wake: Notify,
+}
+
+impl Session {
+    pub(super) async fn open(initiator: &str, lun: &Lun) -> Result<Self, Fault> {
+        let mut context = Context::new(initiator, lun)?;
+        let portal = lookup_host(&lun.portal).await?.next();
+        let portal = portal.ok_or_else(|| Fault::Lost("its name has no address".into()))?;
+        let (socket, connected) = context.connect(portal)?;
+        liveness::keep_alive(socket.as_fd())?;
+        #[allow(unsafe_code)]
+        // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped.
+        let socket = unsafe { AsyncFd::register(socket) }.map_err(std::io::Error::from)?;
+
+        let shared = Rc::new(Shared { context: RefCell::new(Ok(context)), wake: Notify::new() });
+        let driven = shared.clone();
+        let driver = task::spawn_local(async move {
+            let Err(fault) = driven.drive(socket).await;
+            driven.end(fault);
+        });
+        let session = Self { shared, driver };
+        let connected = timeout(liveness::CONNECT_WITHIN, session.wait(connected)).await;
+        connected.map_err(std::io::Error::from)??;
+        match session.wait(session.shared.with(Context::login)?).await {
+            // libiscsi tells a refusal from a broken connection only in its text.
+            Err(Fault::Lost(reason)) if reason.contains("Status:") => {
+                Err(Fault::Unusable(format!(
+                    "{reason}. Check the target's name and the CHAP password, and that it admits {initiator}"
+                )))
+            }
+            result => result.map(|_| session),
+        }
+    }
+
+    /// Runs a command, waiting for as long as the target is busy.
+    pub(super) async fn run(&self, command: &Command) -> Result<Bytes, Fault> {
+        loop {
+            match self.wait(self.shared.with(|context| context.start(command))?).await {
+                Err(Fault::Busy) => sleep(BUSY_PAUSE).await,
+                result => return result,
+            }
+        }
+    }
+
+    /// Runs a command that is safe to send twice, whatever news the target has. When takers race,
+    /// LIO aborts the commands of bystanders too.
+    pub(super) async fn insist(&self, command: &Command) -> Result<Bytes, Fault> {
+        for _ in 0..MAX_ATTENTIONS {
+            match self.run(command).await {
+                Err(Fault::Attention(_) | Fault::Aborted) => {}
+                result => return result,
+            }
+        }
+        self.run(command).await
+    }
+
+    /// Fails every command, now and from now on, with `fault` or with an earlier reason.
+    pub(super) fn end(&self, fault: Fault) -> Fault {
+        self.driver.abort();
+        self.shared.end(fault)
+    }
+
+    async fn wait(&self, completion: Completion) -> Result<Bytes, Fault> {
+        self.shared.wake.notify_one();
+        let ended = |_| Err(self.end(Fault::Lost("the session has ended".into())));
+        completion.await.unwrap_or_else(ended)
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+impl Shared {
+    fn with<T>(&self, call: impl FnOnce(&mut Context) -> Result<T, Fault>) -> Result<T, Fault> {
+        call(self.context.borrow_mut().as_mut().map_err(|fault| fault.clone())?)
+    }
+
+    fn end(&self, fault: Fault) -> Fault {
+        let mut context = self.context.borrow_mut();
+        let reason = context.as_ref().err().cloned().unwrap_or(fault);
+        *context = Err(reason.clone());
+        reason
+    }
+
+    async fn drive(&self, socket: AsyncFd<OwnedFd>) -> Result<Infallible, Fault> {
+        let mut checks = interval(liveness::CHECK_EVERY);
+        loop {
+            // libiscsi wants levels, and tokio reports edges. So `poll` decides, and tokio only
+            // says when to ask again.
+            let interest = self.with(|context| Ok(context.interest()))?;
+            let mut polled = [PollFd::new(&socket, interest | PollFlags::RDHUP)];
+            let _ = poll(&mut polled, Some(&Timespec::default()));
+            let ready = polled[0].revents();
+            if !ready.is_empty() {
+                let drained = rustix::io::ioctl_fionread(&socket).is_ok_and(|bytes| bytes == 0);
+                if let Some(error) = socket2::SockRef::from(&socket).take_error()? {
+                    return Err(error.into());
+                }
+                if drained && ready.intersects(PollFlags::RDHUP | PollFlags::HUP) {
+                    return Err(Fault::Lost("it closed the connection".into()));
+                }
+                self.with(|context| context.service(ready & interest))?;
+                task::yield_now().await;
+                continue;
+            }
+            let mut edges = Interest::READABLE;
+            if interest.contains(PollFlags::OUT) {
+                edges |= Interest::WRITABLE;
+            }
+            tokio::select! {
+                edge = socket.ready(edges) => edge?.clear_ready(),
+                () = self.wake.notified() => {}
+                _ = checks.tick() => liveness::check(socket.as_fd())?,
+            }
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! One token's use of a LUN, over one session.
+
+use std::cell::Cell;
+
+use bytes::Bytes;
+use tandem_log::SECTOR_BYTES;
+use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES};
+use tokio::sync::Semaphore;
+use tokio::time::sleep;
+
+use super::reservation::{self, Key, Registrar};
+use super::scsi::{Command, Fault, Query, field};
+use super::session::{LOOK_EVERY, MAX_ATTENTIONS, Session};
+use super::uri::Lun;
+use super::{initiator, mark};
+use crate::wire::Lane;
+
+/// Operations in the target from each lane. The rest wait here, where urgent ones can pass them.
+const LANE_DEPTH: usize = 32;
+const MAX_WRITE_SAME_BYTES: u64 = 16 << 20;
+/// The family of events that say that the LUN was reset, and may have lost its cache.
+const RESET_EVENTS: u16 = 0x29;
+
+pub(super) struct Tenure {
+    pub session: Session,
+    pub limits: Limits,
+    key: Key,
+    lanes: [Semaphore; Lane::COUNT],
+    confirming: Cell<bool>,
+    has_write_same: Cell<bool>,
+}
+
+/// What a LUN says of itself.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    pub size_bytes: u64,
+    transfer_bytes: u64,
+    write_same_bytes: u64,
+}
+
+impl Limits {
+    pub(super) async fn read(session: &Session) -> Result<Self, Fault> {
+        let capacity = session.insist(&Command::read_capacity()).await?;
+        let sector_bytes = field(&capacity, 8, 4)?;
+        if sector_bytes != SECTOR_BYTES {
+            return Err(Fault::Unusable(format!(
+                "its sectors have {sector_bytes} bytes: present it with sectors of {SECTOR_BYTES}"
+            )));
+        }
+        let page = match session.insist(&Command::block_limits()).await {
+            Err(Fault::Unsupported(_)) => Bytes::new(),
+            page => page?,
+        };
+        let limit = |at, len, most: u64| match field(&page, at, len) {
+            Ok(0) | Err(_) => most,
+            Ok(sectors) => most.min(sectors.saturating_mul(SECTOR_BYTES)),
+        };
+        Ok(Self {
+            size_bytes: field(&capacity, 0, 8)?.saturating_add(1).saturating_mul(SECTOR_BYTES),
+            transfer_bytes: limit(8, 4, MAX_ARRAY_BYTES),
+            write_same_bytes: limit(36, 8, MAX_WRITE_SAME_BYTES),
+        })
+    }
+}
+
+impl Tenure {
+    /// Logs in, and raises the fence to `key`.
+    pub(super) async fn begin(lun: &Lun, key: Key) -> Result<Self, Fault> {
+        let session = initiator::login_and_take(lun, key).await?;
+        let limits = Limits::read(&session).await?;
+        let lanes = [(); Lane::COUNT].map(|()| Semaphore::new(LANE_DEPTH));
+        let (confirming, has_write_same) = (Cell::new(false), Cell::new(true));
+        let tenure = Self { session, limits, key, lanes, confirming, has_write_same };
+        if let Some(sector) = lun.mark_sector {
+            let offset = sector.saturating_mul(SECTOR_BYTES);
+            let raised = tenure.watched(mark::raise(&tenure.session, offset, key)).await;
+            // If it was preempted meanwhile, that is the better reason.
+            tenure.confirm().await.and(raised)?;
+        }
+        Ok(tenure)
+    }
+
+    /// Carries out an operation whose range has been checked.
+    pub(super) async fn apply(&self, op: ArrayOp) -> Result<Bytes, Fault> {
+        let _turn = self.lanes[Lane::of(&op) as usize].acquire().await;
+        let mut read = Vec::new();
+        match op {
+            ArrayOp::Write { offset, data, durable } => {
+                return self.write(offset, data, durable).await.map(|()| Bytes::new());
+            }
+            ArrayOp::Read { offset, len } => {
+                for (at, step) in pieces(len, self.limits.transfer_bytes) {
+                    read.extend(self.run(&Command::read(offset + at, step)).await?);
+                }
+                if read.len() as u64 != len {
+                    return Err(Fault::Short);
+                }
+            }
+            ArrayOp::Zero { offset, len, durable } => self.zero(offset, len, durable).await?,
+            ArrayOp::Flush => drop(self.run(&Command::synchronize_cache()).await?),
+            ArrayOp::Fence | ArrayOp::Probe => {}
+        }
+        // The reservation stops only writes. Holding it now proves that we held it all along.
+        self.confirm().await?;
+        Ok(read.into())
+    }
+
+    async fn write(&self, offset: u64, data: Bytes, durable: bool) -> Result<(), Fault> {
+        for (at, step) in pieces(data.len() as u64, self.limits.transfer_bytes) {
+            let piece = data.slice(at as usize..(at + step) as usize);
+            self.run(&Command::write(offset + at, piece, durable)).await?;
+        }
+        Ok(())
+    }
+
+    async fn zero(&self, offset: u64, len: u64, durable: bool) -> Result<(), Fault> {
+        for (at, step) in pieces(len, self.limits.write_same_bytes) {
+            if self.has_write_same.get() {
+                match self.run(&Command::write_zeros(offset + at, step)).await {
+                    Ok(_) => continue,
+                    Err(Fault::Unsupported(_)) => self.has_write_same.set(false),
+                    Err(fault) => return Err(fault),
+                }
+            }
+            self.write(offset + at, vec![0; step as usize].into(), false).await?;
+        }
+        if durable {
+            self.run(&Command::synchronize_cache()).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs a command, and never sends it again without knowing that the reservation is still ours.
+    async fn run(&self, command: &Command) -> Result<Bytes, Fault> {
+        for _ in 0..MAX_ATTENTIONS {
+            let fault = match self.watched(self.session.run(command)).await {
+                Ok(data) => return Ok(data),
+                Err(fault) => fault,
+            };
+            self.end_if_reset(&fault)?;
+            self.confirm().await?;
+            if !matches!(fault, Fault::Attention(_)) {
+                return Err(fault);
+            }
+        }
+        Err(Fault::Busy)
+    }
+
+    async fn watched<T>(&self, work: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+        tokio::pin!(work);
+        loop {
+            tokio::select! {
+                result = &mut work => return result,
+                () = sleep(LOOK_EVERY) => if !self.confirming.replace(true) {
+                    self.confirm().await?;
+                    self.confirming.set(false);
+                },
+            }
+        }
+    }
+
+    /// Succeeds if the reservation is still ours. Otherwise it ends the session, and says why.
+    async fn confirm(&self) -> Result<(), Fault> {
+        for _ in 0..MAX_ATTENTIONS {
+            match self.session.run(&Command::query(Query::Reservation)).await {
+                Ok(answer) if reservation::decode_holder(&answer) == Ok(Some(self.key)) => {
+                    return Ok(());
+                }
+                Err(event @ Fault::Attention(_)) => self.end_if_reset(&event)?,
+                _ => break,
+            }
+        }
+        let registrar = Registrar { session: &self.session, abort: false };
+        let reason = reservation::keys_up_to(&registrar, self.key).await.err();
+        Err(self.session.end(reason.unwrap_or(Fault::Lost("its reservation has gone".into()))))
+    }
+
+    fn end_if_reset(&self, fault: &Fault) -> Result<(), Fault> {
+        match fault {
+            Fault::Attention(code) if code >> 8 == RESET_EVENTS => {
+                Err(self.session.end(Fault::Lost("it was reset".into())))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// The start and length of each piece of `0..len`.
+fn pieces(len: u64, most: u64) -> impl Iterator<Item = (u64, u64)> {
+    (0..len).step_by(most as usize).map(move |at| (at, most.min(len - at)))
+}

@@ -1,0 +1,130 @@
+//! `iscsi://[USER%PASSWORD@]HOST[:PORT]/IQN/LUN`, and what `disk add` appends to it.
+
+use std::fmt;
+
+use crate::uri::{BadUri, has_port};
+
+const DEFAULT_PORT: u16 = 3260;
+/// Where libiscsi's own tools look, so that a password need not be on a command line.
+const PASSWORD_VARIABLE: &str = "LIBISCSI_CHAP_PASSWORD";
+
+/// A LUN on an iSCSI target. Neither `Display` nor `Debug` shows its password.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Lun {
+    pub(super) chap: Option<Chap>,
+    pub(super) portal: String,
+    pub(super) target: String,
+    pub(super) number: u8,
+    /// `abort=no` turns it off, for a target that has only plain PREEMPT.
+    pub(super) abort: bool,
+    /// `mark=SECTOR`: where the fence is copied to, if there is room.
+    pub(super) mark_sector: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Chap {
+    pub user: String,
+    password: String,
+}
+
+impl Chap {
+    fn parse(text: &str) -> Result<Self, BadUri> {
+        let (user, password) = match text.split_once('%') {
+            Some((user, password)) => (user, password.to_owned()),
+            None => (text, std::env::var(PASSWORD_VARIABLE).unwrap_or_default()),
+        };
+        if user.is_empty() || password.is_empty() {
+            return Err(BadUri("needs both a user and a password"));
+        }
+        Ok(Self { user: user.to_owned(), password })
+    }
+
+    pub(super) fn password(&self) -> &str {
+        &self.password
+    }
+}
+
+impl fmt::Debug for Chap {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Chap").field("user", &self.user).finish_non_exhaustive()
+    }
+}
+
+impl Lun {
+    /// Parses what follows `iscsi://`. A password may hold any character.
+    pub(crate) fn parse(text: &str) -> Result<Self, BadUri> {
+        let (chap, text) = match text.rsplit_once('@') {
+            Some((chap, rest)) => (Some(Chap::parse(chap)?), rest),
+            None => (None, text),
+        };
+        let (path, options) = text.split_once('?').unwrap_or((text, ""));
+        let [host, target, number] = path.split('/').collect::<Vec<_>>()[..] else {
+            return Err(BadUri("needs a host, a target and a LUN"));
+        };
+        if host.is_empty() || target.is_empty() {
+            return Err(BadUri("needs a host and a target"));
+        }
+        let mut lun = Self {
+            chap,
+            portal: if has_port(host) { host.to_owned() } else { format!("{host}:{DEFAULT_PORT}") },
+            target: target.to_owned(),
+            number: number.parse().map_err(|_| BadUri("needs a LUN from 0 to 255"))?,
+            abort: true,
+            mark_sector: None,
+        };
+        for option in options.split_terminator('&') {
+            match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
+                Some(("abort", "no", _)) => lun.abort = false,
+                Some(("mark", _, Ok(sector))) => lun.mark_sector = Some(sector),
+                _ => return Err(BadUri("has an unknown option")),
+            }
+        }
+        Ok(lun)
+    }
+
+    pub(crate) fn to_stored(&self) -> String {
+        let chap = self.chap.as_ref().map(|chap| format!("{}%{}@", chap.user, chap.password));
+        let abort = (!self.abort).then(|| "abort=no".to_owned());
+        let mark = self.mark_sector.map(|sector| format!("mark={sector}"));
+        let options = abort.into_iter().chain(mark).collect::<Vec<_>>().join("&");
+        let Self { portal, target, number, .. } = self;
+        let uri =
+            format!("iscsi://{}{portal}/{target}/{number}?{options}", chap.unwrap_or_default());
+        uri.trim_end_matches('?').to_owned()
+    }
+}
+
+/// Only what identifies the LUN.
+impl fmt::Display for Lun {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "iscsi://{}/{}/{}", self.portal, self.target, self.number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::VolumeUri;
+
+    #[test]
+    fn a_password_is_stored_but_never_shown() {
+        let stored = "iscsi://vm%s3cret/@%?@[::1]:3261/iqn.2026-01.example:t/3?abort=no&mark=9";
+        let uri: VolumeUri = stored.parse().unwrap();
+        assert_eq!(uri.to_stored(), stored);
+        assert_eq!(uri.to_string(), "iscsi://[::1]:3261/iqn.2026-01.example:t/3");
+        assert!(!format!("{uri:?}").contains("s3cret"));
+    }
+
+    #[test]
+    fn the_port_is_optional() {
+        let uri: VolumeUri = "iscsi://san/iqn.x/0".parse().unwrap();
+        assert_eq!(uri.to_stored(), "iscsi://san:3260/iqn.x/0");
+    }
+
+    #[test]
+    fn malformed_uris_are_refused() {
+        for rest in ["", "san/iqn.x", "san/iqn.x/256", "/iqn.x/0", "u%@san/iqn.x/0", "s/i/0?abort"]
+        {
+            assert!(format!("iscsi://{rest}").parse::<VolumeUri>().is_err(), "{rest}");
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Real iSCSI targets, through the client.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::fs::OpenOptions;
+use std::net::SocketAddr;
+use std::os::unix::fs::FileExt;
+
+use common::{Array, Host, block_on, is_broken, token, write};
+use tandem_array::{AdminError, Adopted, ArrayAdmin, ClientOptions};
+use tandem_lab::harness::San;
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, Volume};
+
+const DISK_BYTES: u64 = 32 << 20;
+const LUN_BYTES: u64 = DISK_BYTES + JOURNAL_BYTES;
+
+fn admin() -> ArrayAdmin {
+    ArrayAdmin::new(ClientOptions::default())
+}
+
+fn adopt(uri: &str, journal_bytes: u64, allow_no_abort: bool) -> Result<Adopted, AdminError> {
+    block_on(admin().adopt(&Volume { uri: uri.into(), journal_bytes }, DISK_BYTES, allow_no_abort))
+}
+
+fn refusal(result: Result<Adopted, AdminError>) -> String {
+    match result {
+        Err(AdminError::Refused(reason)) => reason,
+        other => panic!("not refused: {other:?}"),
+    }
+}
+
+/// A LUN as `disk add` leaves it.
+struct Added {
+    san: San,
+    volume: Volume,
+}
+
+impl Added {
+    fn tgt(journal_bytes: u64) -> Self {
+        let san = San::tgt(LUN_BYTES).unwrap();
+        Self { volume: adopt(&san.uri(), journal_bytes, true).unwrap().volume, san }
+    }
+
+    fn lio() -> Self {
+        let san = San::lio(LUN_BYTES).unwrap();
+        let Adopted { volume, warnings, .. } = adopt(&san.uri(), 0, false).unwrap();
+        assert_eq!(warnings, [""; 0]);
+        Self { volume, san }
+    }
+}
+
+impl Array for Added {
+    fn socket(&self) -> SocketAddr {
+        self.san.portal()
+    }
+
+    fn host_via(&self, address: SocketAddr) -> Host {
+        let uri = self.volume.uri.replace(&self.socket().to_string(), &address.to_string());
+        Host::new(&uri, ClientOptions::default())
+    }
+}
+
+mod lio {
+    super::contract_tests!(super::Added::lio());
+    // Only PREEMPT AND ABORT can promise this.
+    super::contract_tests!(super::Added::lio() => nothing_in_flight_lands_after_a_fence);
+}
+
+mod tgt {
+    super::contract_tests!(super::Added::tgt(super::JOURNAL_BYTES));
+}
+
+#[test]
+fn a_target_without_abort_is_refused_unless_the_risk_is_accepted() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let lun = OpenOptions::new().write(true).open(san.lun_path()).unwrap();
+    lun.write_all_at(b"boot sector", 0).unwrap();
+    let before = std::fs::read(san.lun_path()).unwrap();
+
+    assert!(refusal(adopt(&san.uri(), JOURNAL_BYTES, false)).contains("no PREEMPT AND ABORT"));
+    let warnings =
+        |journal_bytes| adopt(&san.uri(), journal_bytes, true).unwrap().warnings.concat();
+    assert!(warnings(JOURNAL_BYTES).contains("may still land"));
+    assert!(!warnings(JOURNAL_BYTES).contains("forgets"));
+    assert!(warnings(0).contains("forgets"));
+    assert!(std::fs::read(san.lun_path()).unwrap() == before);
+}
+
+#[test]
+fn a_wrong_password_is_refused_and_not_repeated() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let reason = refusal(adopt(&san.uri().replace(San::PASSWORD, "a-wrong-password"), 0, true));
+    assert!(reason.contains("CHAP") && !reason.contains("a-wrong-password"), "{reason}");
+}
+
+#[test]
+fn a_lun_can_be_added_again_only_once_it_is_given_back() {
+    let lun = Added::tgt(JOURNAL_BYTES);
+    let mut host = lun.host();
+    host.fence(token(6, 2));
+    assert!(refusal(adopt(&lun.san.uri(), JOURNAL_BYTES, true)).contains("another Tandem disk"));
+    host.run(token(6, 2), write(0, 1, 512)).unwrap();
+
+    for _ in 0..2 {
+        block_on(admin().give_back(&lun.volume, Epoch(7))).unwrap();
+    }
+    assert!(host.run(token(6, 2), write(0, 2, 512)).is_err());
+    assert_eq!(adopt(&lun.san.uri(), JOURNAL_BYTES, true).unwrap().fence_epoch, Epoch(7));
+}
+
+#[test]
+fn a_target_that_forgets_its_reservations_does_not_lower_the_fence() {
+    let mut lun = Added::tgt(JOURNAL_BYTES);
+    let (mut old, mut new) = (lun.host(), lun.host());
+    old.fence(token(1, 0));
+    new.fence(token(2, 0));
+    lun.san.restart().unwrap();
+
+    assert!(is_broken(&old.run(token(1, 0), write(0, 1, 512))));
+    assert_eq!(old.run(token(1, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
+    assert!(is_broken(&new.run(token(2, 0), ArrayOp::Flush)));
+    new.fence(token(2, 1));
+    assert!(new.read(token(2, 1), 0, 512) == [0; 512][..]);
+}
+
+#[test]
+fn a_taker_that_pauses_at_any_command_never_displaces_a_higher_one() {
+    let lun = Added::tgt(0);
+    let (mut owner, mut high) = (lun.host(), lun.host());
+    // The valve shuts after the read that uses up its allowance, and no command is shorter.
+    for (round, allowance) in (1..).step_by(48).take(40).enumerate() {
+        let [first, second, third] = [1, 2, 3].map(|n| token(3 * round as u64 + n, 0));
+        owner.fence(first);
+        let valve = common::Valve::new(lun.socket());
+        valve.allow(allowance);
+        let mut slow = lun.host_via(valve.address);
+        let fence = slow.submit(second, ArrayOp::Fence);
+        tandem_lab::harness::wait_until("a pause", || valve.is_shut() || slow.completed() > 0)
+            .unwrap();
+        high.fence(third);
+        valve.allow(usize::MAX);
+        drop(slow.wait(fence));
+
+        assert_eq!(slow.run(second, write(0, 1, 512)), Err(ArrayError::Fenced));
+        assert_eq!(owner.run(first, write(0, 1, 512)), Err(ArrayError::Fenced));
+        high.run(third, write(0, 2, 512)).unwrap();
+    }
+}

@@ -1,0 +1,95 @@
+//! Real iSCSI targets for tests, each with one LUN behind CHAP.
+
+use std::fs::{self, File};
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+
+use super::wait_until;
+
+const TARGET: &str = "iqn.2026-01.invalid.tandem:test";
+const USER: &str = "tandem";
+
+/// A target in a process of its own. Dropping it stops that.
+pub struct San {
+    dir: TempDir,
+    script: PathBuf,
+    portal: SocketAddr,
+    process: Option<Child>,
+}
+
+impl San {
+    /// The CHAP password.
+    pub const PASSWORD: &str = "not-for-the-logs";
+
+    /// Debian's `tgt`, which has neither PREEMPT AND ABORT nor reservations that outlive it.
+    pub fn tgt(lun_bytes: u64) -> Result<Self> {
+        Self::start("serve-tgt", lun_bytes)
+    }
+
+    /// Linux's own target, in a QEMU guest.
+    pub fn lio(lun_bytes: u64) -> Result<Self> {
+        Self::start("serve-lio", lun_bytes)
+    }
+
+    fn start(script: &str, lun_bytes: u64) -> Result<Self> {
+        let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/harness/san").join(script);
+        // An address of its own, so that nothing takes its port before it listens.
+        let address = [127, 78, fastrand::u8(..), fastrand::u8(1..255)];
+        let portal = TcpListener::bind(SocketAddr::from((address, 0)))?.local_addr()?;
+        let mut san = Self { dir: tempfile::tempdir()?, script, portal, process: None };
+        File::create(san.lun_path())?.set_len(lun_bytes)?;
+        san.restart()?;
+        Ok(san)
+    }
+
+    /// Kills the target and starts it again. It keeps its data, and forgets its reservations.
+    pub fn restart(&mut self) -> Result<()> {
+        self.kill();
+        let log_path = self.dir.path().join("log");
+        let log = File::create(&log_path)?;
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "KILL"]).arg(&self.script).current_dir(self.dir.path());
+        command.args([&self.portal.to_string(), TARGET, USER, Self::PASSWORD]);
+        command.stdin(Stdio::null()).stderr(log.try_clone()?).stdout(log);
+        let process = self.process.insert(command.spawn().context("cannot run setpriv")?);
+
+        let log = || fs::read_to_string(&log_path).unwrap_or_default();
+        let is_ready = || log().contains("the target is ready");
+        let ended =
+            wait_until("the target", || is_ready() || !matches!(process.try_wait(), Ok(None)));
+        anyhow::ensure!(ended.is_ok() && is_ready(), "the target did not start:\n{}", log());
+        Ok(())
+    }
+
+    /// Where it listens.
+    pub fn portal(&self) -> SocketAddr {
+        self.portal
+    }
+
+    /// The LUN's URI, with the password.
+    pub fn uri(&self) -> String {
+        format!("iscsi://{USER}%{}@{}/{TARGET}/1", Self::PASSWORD, self.portal)
+    }
+
+    /// The file behind the LUN.
+    pub fn lun_path(&self) -> PathBuf {
+        self.dir.path().join("lun.raw")
+    }
+
+    fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            // It fails only if the process has gone already.
+            let _ = process.kill().and_then(|()| process.wait());
+        }
+    }
+}
+
+impl Drop for San {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
