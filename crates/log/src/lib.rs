@@ -2,7 +2,9 @@
 //!
 //! This crate holds the formats of that log and the index over it. It does no I/O.
 
+pub mod frame;
 mod ids;
+pub mod index;
 pub mod record;
 pub mod segment;
 

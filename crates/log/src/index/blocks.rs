@@ -1,0 +1,104 @@
+//! Whole aligned blocks, at one word each.
+//!
+//! The disk is cut into chunks of 4,096 blocks. A chunk is a sorted vector of words: 12 bits of
+//! address above 52 bits of version. So there is no table to rehash, the longest pause is one
+//! 32 KiB copy, and address order comes free.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::Version;
+
+pub(super) const CHUNK_BLOCKS: u64 = 1 << (u64::BITS - Version::BITS);
+/// A chunk's share of the tree's nodes, and its allocation's header.
+const CHUNK_OVERHEAD_BYTES: usize = 72;
+
+#[derive(Debug, Default)]
+pub(super) struct Blocks {
+    chunks: BTreeMap<u64, Vec<u64>>,
+    capacity_words: usize,
+}
+
+fn version(word: u64) -> Version {
+    Version(word & ((1 << Version::BITS) - 1))
+}
+
+/// Where `block`, or else the next one after it, is in the words of `chunk`.
+fn position(words: &[u64], chunk: u64, block: u64) -> usize {
+    match block.saturating_sub(chunk * CHUNK_BLOCKS) {
+        0 => 0,
+        slot => words.partition_point(|word| word >> Version::BITS < slot),
+    }
+}
+
+fn chunks_of(blocks: &Range<u64>) -> Range<u64> {
+    let first = blocks.start / CHUNK_BLOCKS;
+    first..blocks.end.div_ceil(CHUNK_BLOCKS).max(first)
+}
+
+impl Blocks {
+    /// Sets a block, and returns what it replaced.
+    pub fn insert(&mut self, block: u64, new: Version) -> Option<Version> {
+        let (chunk, slot) = (block / CHUNK_BLOCKS, block % CHUNK_BLOCKS);
+        let words = self.chunks.entry(chunk).or_default();
+        let at = position(words, chunk, block);
+        let word = slot << Version::BITS | new.0;
+        if let Some(old) = words.get_mut(at).filter(|old| **old >> Version::BITS == slot) {
+            return Some(version(std::mem::replace(old, word)));
+        }
+        if words.len() == words.capacity() {
+            // Doubling would waste a third of the memory on average.
+            words.reserve_exact(words.len() / 8 + 2);
+            self.capacity_words += words.capacity() - words.len();
+        }
+        words.insert(at, word);
+        None
+    }
+
+    /// Removes a range of blocks, and shows `removed` each that was there.
+    pub fn remove(&mut self, blocks: Range<u64>, mut removed: impl FnMut(Version)) {
+        if blocks.is_empty() {
+            return;
+        }
+        let mut emptied = Vec::new();
+        for (&chunk, words) in self.chunks.range_mut(chunks_of(&blocks)) {
+            let within = position(words, chunk, blocks.start)..position(words, chunk, blocks.end);
+            words.drain(within).map(version).for_each(&mut removed);
+            if words.is_empty() || words.capacity() > words.len() + words.len() / 4 + 4 {
+                self.capacity_words -= words.capacity();
+                words.shrink_to_fit();
+                self.capacity_words += words.capacity();
+            }
+            if words.is_empty() {
+                emptied.push(chunk);
+            }
+        }
+        for chunk in emptied {
+            self.chunks.remove(&chunk);
+        }
+    }
+
+    /// The blocks in a range, in order.
+    pub fn iter(&self, blocks: Range<u64>) -> impl Iterator<Item = (u64, Version)> {
+        self.chunks.range(chunks_of(&blocks)).flat_map(move |(&chunk, words)| {
+            words[position(words, chunk, blocks.start)..]
+                .iter()
+                .map(move |word| (chunk * CHUNK_BLOCKS + (word >> Version::BITS), version(*word)))
+                .take_while(move |(block, _)| *block < blocks.end)
+        })
+    }
+
+    /// The first block in a range that is wanted. Sweeps spend their time in this loop.
+    pub fn find(&self, blocks: Range<u64>, wanted: impl Fn(Version) -> bool) -> Option<u64> {
+        let found = self.chunks.range(chunks_of(&blocks)).find_map(|(&chunk, words)| {
+            let rest = &words[position(words, chunk, blocks.start)..];
+            let word = rest.iter().find(|word| wanted(version(**word)))?;
+            Some(chunk * CHUNK_BLOCKS + (word >> Version::BITS))
+        });
+        found.filter(|block| *block < blocks.end)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.capacity_words * size_of::<u64>() + self.chunks.len() * CHUNK_OVERHEAD_BYTES
+    }
+}

@@ -1,0 +1,221 @@
+//! The index: for each sector of a disk, the record that holds its latest data.
+//!
+//! It names records by sequence number, never by where they are stored. So it means the same on
+//! every host, and repair, eviction and migration move records without touching it. A sector that
+//! is not in the index is current on the array.
+
+mod blocks;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+
+use self::blocks::{Blocks, CHUNK_BLOCKS};
+use crate::record::{Kind, Outline, SECTOR_LIMIT};
+use crate::{Sector, Seq, Span};
+
+/// The sectors in a 4 KiB block.
+pub const BLOCK_SECTORS: u64 = 8;
+const WINDOW_SECTORS: u64 = CHUNK_BLOCKS * BLOCK_SECTORS;
+/// An entry in a B-tree whose nodes are two thirds full.
+const EXTENT_BYTES: usize = 40;
+
+/// Which record some sectors' data is in, and whether the array has it yet.
+///
+/// ```text
+/// | zero: 1 | dirty: 1 | the record's data, in blocks, less one: 3 | sequence number: 48 |
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version(u64);
+
+impl Version {
+    /// What a version of data needs. Zeros are never stored as blocks.
+    const BITS: u32 = 52;
+    const SIZE_SHIFT: u32 = 48;
+    const DIRTY: u64 = 1 << 51;
+    const ZERO: u64 = 1 << 52;
+
+    /// The record's sequence number.
+    pub fn seq(self) -> Seq {
+        Seq(self.0 % Seq::LIMIT.0)
+    }
+
+    /// Whether the array may still lack it.
+    pub fn is_dirty(self) -> bool {
+        self.0 & Self::DIRTY != 0
+    }
+
+    /// Whether it reads as zeros, so that there is no need to fetch the record.
+    pub fn is_zero(self) -> bool {
+        self.0 & Self::ZERO != 0
+    }
+
+    /// Log positions that take in the record's header and data.
+    pub fn seqs(self) -> Range<Seq> {
+        self.seq()..self.seq() + 1 + ((self.0 >> Self::SIZE_SHIFT & 7) + 1) * BLOCK_SECTORS
+    }
+
+    /// Whether a takeover from this watermark would replay the record.
+    pub fn is_logged(self, watermark: Seq) -> bool {
+        !self.seq().is_fill() && self.seq() >= watermark
+    }
+
+    /// The same data, now that the array has it.
+    pub fn settled(self) -> Self {
+        Self(self.0 & !Self::DIRTY)
+    }
+}
+
+/// Neighbouring sectors from one record.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Piece {
+    /// The sectors.
+    pub range: Range<Sector>,
+    /// Their data.
+    pub version: Version,
+}
+
+/// One disk's index.
+#[derive(Debug, Default)]
+pub struct Index {
+    blocks: Blocks,
+    /// Zeros, and parts of blocks. No sector is both here and in `blocks`.
+    extents: RangeMap<Sector, Version>,
+    sectors: u64,
+    dirty_sectors: u64,
+}
+
+/// The blocks that a range touches.
+fn blocks_of(range: &Range<Sector>) -> Range<u64> {
+    range.start.0 / BLOCK_SECTORS..range.end.0.div_ceil(BLOCK_SECTORS)
+}
+
+fn sectors_of(blocks: Range<u64>) -> Range<Sector> {
+    Sector(blocks.start * BLOCK_SECTORS)..Sector(blocks.end * BLOCK_SECTORS)
+}
+
+impl Index {
+    /// Makes a record the latest word on its range. Log records are dirty; fills are not.
+    pub fn apply(&mut self, outline: &Outline) {
+        let Outline { seqs, kind, range } = outline;
+        let dirty = if seqs.start.is_fill() { 0 } else { Version::DIRTY };
+        let shape = match kind {
+            Kind::Data => Some(((range.sectors() - 1) / BLOCK_SECTORS) << Version::SIZE_SHIFT),
+            Kind::Zero => Some(Version::ZERO),
+            Kind::Note => None,
+        };
+        self.set(range.clone(), shape.map(|shape| Version(seqs.start.0 | shape | dirty)));
+    }
+
+    /// Gives a range a version or, with `None`, leaves it to the array.
+    pub fn set(&mut self, range: Range<Sector>, version: Option<Version>) {
+        if range.is_empty() {
+            return;
+        }
+        self.split_block_at(range.start);
+        self.split_block_at(range.end);
+
+        let Self { blocks, extents, sectors, dirty_sectors } = self;
+        let mut forget = |count: u64, old: Version| {
+            *sectors -= count;
+            *dirty_sectors -= count * u64::from(old.is_dirty());
+        };
+        let mut overlapped = false;
+        for (extent, old) in extents.overlapping(&range) {
+            forget(extent.overlap(&range).map_or(0, |both| both.sectors()), *old);
+            overlapped = true;
+        }
+        if overlapped {
+            extents.remove(range.clone());
+        }
+
+        let whole = range.start.0.div_ceil(BLOCK_SECTORS)..range.end.0 / BLOCK_SECTORS;
+        match version {
+            Some(version) if !version.is_zero() && !whole.is_empty() => {
+                let replaced = whole.clone().filter_map(|block| blocks.insert(block, version));
+                replaced.for_each(|old| forget(BLOCK_SECTORS, old));
+                let middle = sectors_of(whole);
+                for edge in [range.start..middle.start, middle.end..range.end] {
+                    if !edge.is_empty() {
+                        extents.insert(edge, version);
+                    }
+                }
+            }
+            _ => {
+                blocks.remove(whole, |old| forget(BLOCK_SECTORS, old));
+                extents.extend(version.map(|version| (range.clone(), version)));
+            }
+        }
+        if let Some(version) = version {
+            *sectors += range.sectors();
+            *dirty_sectors += range.sectors() * u64::from(version.is_dirty());
+        }
+    }
+
+    /// Turns the block that `edge` cuts through into an extent, so that a part can be replaced.
+    fn split_block_at(&mut self, edge: Sector) {
+        if !edge.0.is_multiple_of(BLOCK_SECTORS) {
+            let block = edge.0 / BLOCK_SECTORS..edge.0 / BLOCK_SECTORS + 1;
+            let whole = sectors_of(block.clone());
+            self.blocks.remove(block, |version| self.extents.insert(whole.clone(), version));
+        }
+    }
+
+    /// What it has within a range, in address order.
+    pub fn pieces(&self, range: Range<Sector>) -> impl Iterator<Item = Piece> {
+        let blocks =
+            self.blocks.iter(blocks_of(&range)).map(|(n, version)| (sectors_of(n..n + 1), version));
+        let extents = self.extents.overlapping(range.clone()).map(|(at, v)| (at.clone(), *v));
+        let (mut blocks, mut extents) = (blocks.peekable(), extents.peekable());
+        let merged = std::iter::from_fn(move || match (blocks.peek(), extents.peek()) {
+            (Some(block), Some(extent)) if extent.0.start < block.0.start => extents.next(),
+            (Some(_), _) => blocks.next(),
+            (None, _) => extents.next(),
+        });
+        let mut clipped = merged
+            .filter_map(move |(at, version)| Some(Piece { range: at.overlap(&range)?, version }))
+            .peekable();
+        std::iter::from_fn(move || {
+            let mut piece = clipped.next()?;
+            while let Some(next) = clipped.next_if(|next| {
+                next.version == piece.version && next.range.start == piece.range.end
+            }) {
+                piece.range.end = next.range.end;
+            }
+            Some(piece)
+        })
+    }
+
+    /// The next stretch from `from` on that has anything in it, short enough to walk in one go.
+    pub fn window(&self, from: Sector) -> Option<Range<Sector>> {
+        let start = self.pieces(from..SECTOR_LIMIT.max(from)).next()?.range.start;
+        Some(start..Sector((start.0 + 1).next_multiple_of(WINDOW_SECTORS)))
+    }
+
+    /// The first dirty sector in a range whose record is older than `before`.
+    pub fn first_dirty(&self, range: Range<Sector>, before: Seq) -> Option<Sector> {
+        let due = |version: Version| version.is_dirty() && version.seq() < before;
+        let block = self.blocks.find(blocks_of(&range), due).map(|n| Sector(n * BLOCK_SECTORS));
+        let earlier = range.start..block.unwrap_or(range.end).max(range.start);
+        let extent = self.extents.overlapping(earlier).find(|(_, version)| due(**version));
+        extent.map(|(at, _)| at.start).or(block).map(|first| first.max(range.start))
+    }
+
+    /// How much of the disk it knows.
+    pub fn sectors(&self) -> u64 {
+        self.sectors
+    }
+
+    /// How much of that the array may lack.
+    pub fn dirty_sectors(&self) -> u64 {
+        self.dirty_sectors
+    }
+
+    /// The RAM that it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        (self.blocks.memory_bytes() + self.extents.len() * EXTENT_BYTES) as u64
+    }
+}

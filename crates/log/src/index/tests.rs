@@ -1,0 +1,57 @@
+use proptest::prelude::*;
+
+use super::*;
+
+fn outline(seq: u64, kind: Kind, range: Range<u64>) -> Outline {
+    Outline::new(Seq(seq), kind, Sector(range.start)..Sector(range.end), 512)
+}
+
+proptest! {
+    #[test]
+    fn it_agrees_with_a_table_of_every_sector(
+        writes in prop::collection::vec((0..3u64, 0..200u64, 1..=64u64, any::<bool>()), 1..80),
+    ) {
+        // The addresses straddle the boundary between two chunks.
+        let base = WINDOW_SECTORS - 120;
+        let mut index = Index::default();
+        let mut table = vec![None; 320];
+        for (seq, (kind, start, len, aligned)) in (0..).step_by(100).zip(writes) {
+            let (start, len) = if aligned { (start & !7, len.next_multiple_of(8)) } else { (start, len) };
+            let kind = Kind::from_code(kind).unwrap();
+            index.apply(&outline(seq, kind, base + start..base + start + len));
+            let said = (kind != Kind::Note).then_some((Seq(seq), kind == Kind::Zero));
+            table[start as usize..][..len as usize].fill(said);
+        }
+
+        let mut found = vec![None; 320];
+        let mut from = Sector(0);
+        while let Some(window) = index.window(from) {
+            from = window.end;
+            for Piece { range, version } in index.pieces(window) {
+                found[(range.start.0 - base) as usize..][..range.sectors() as usize]
+                    .fill(Some((version.seq(), version.is_zero())));
+            }
+        }
+        prop_assert_eq!(&found, &table);
+        for from in 0..320 {
+            let due = |at: &u64| table[*at as usize].is_some_and(|(seq, _)| seq < Seq(2000));
+            let first = index.first_dirty(Sector(base + from)..Sector(base + 320), Seq(2000));
+            prop_assert_eq!(first, (from..320).find(due).map(|at| Sector(base + at)));
+        }
+        prop_assert_eq!(index.dirty_sectors(), table.iter().flatten().count() as u64);
+
+        index.set(Sector(0)..SECTOR_LIMIT, None);
+        prop_assert_eq!((index.sectors(), index.memory_bytes()), (0, 0));
+    }
+}
+
+#[test]
+fn randomly_placed_blocks_cost_under_twelve_bytes_each() {
+    let mut index = Index::default();
+    let mut rng = fastrand::Rng::with_seed(1);
+    for seq in 0..500_000 {
+        let start = rng.u64(0..25_000_000) * BLOCK_SECTORS;
+        index.apply(&outline(seq * 9, Kind::Data, start..start + BLOCK_SECTORS));
+    }
+    assert!(index.memory_bytes() <= 12 * index.sectors() / BLOCK_SECTORS);
+}
