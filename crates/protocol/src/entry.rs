@@ -2,11 +2,18 @@
 
 use std::ops::Range;
 
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 
+use crate::rules::{Rule, holds};
+
 /// The size of the array journal, on volumes that have room for one.
 pub const JOURNAL_BYTES: u64 = 64 << 20;
+
+/// No owner numbers a record this many sectors past its commit point. An epoch starts that far
+/// past the end of the one before, so no position is ever used twice.
+pub(crate) const UNCOMMITTED_LIMIT_SECTORS: u64 = 8192;
 
 /// Random, and new at every start of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -156,5 +163,87 @@ impl Entry {
     /// Whether no epoch is open and the volume has everything.
     pub fn is_at_rest(&self) -> bool {
         self.owner.is_none() && self.watermark >= self.committed
+    }
+
+    /// Makes the newest claim on the log. From here on the old owner can change nothing.
+    pub(crate) fn claim(&mut self, taker: HostId) {
+        self.epoch = Epoch(self.epoch.0 + 1);
+        self.taker = Some(taker);
+    }
+
+    /// A right for `host` that no connection has been stamped with yet.
+    pub(crate) fn new_attachment(&mut self, host: HostId) -> Attachment {
+        self.generation = Generation(self.generation.0 + 1);
+        Attachment { host, generation: self.generation }
+    }
+
+    /// Moves the attachment. The old one's connections and any intent die with it.
+    pub(crate) fn reattach(&mut self, attachment: Attachment) {
+        self.attachment = Some(attachment);
+        self.migration = None;
+        self.claim(attachment.host);
+    }
+
+    /// Ends the open epoch, if there is one, at `end`.
+    pub(crate) fn close_epoch(&mut self, end: Seq) {
+        if self.owner.take().is_none() {
+            return;
+        }
+        self.write_set.clear();
+        self.committed = end;
+        if holds(Rule::VoidPastEnd) {
+            self.skip(UNCOMMITTED_LIMIT_SECTORS);
+        }
+    }
+
+    /// Voids the next positions after `committed`.
+    pub(crate) fn skip(&mut self, sectors: u64) {
+        let void = self.committed..self.committed + sectors;
+        self.committed = void.end;
+        self.void(void);
+    }
+
+    /// Declares that the log has no records in a range.
+    pub(crate) fn void(&mut self, seqs: Range<Seq>) {
+        let mut voids: RangeSet<Seq> = self.voids.drain(..).collect();
+        voids.insert(seqs);
+        self.voids = voids.into_iter().collect();
+        self.raise_watermark(self.watermark);
+    }
+
+    /// Opens the claimed epoch at `committed`. The owner comes first in the write set.
+    pub(crate) fn open_epoch(&mut self, write_set: Vec<Identity>) {
+        self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });
+        self.set_write_set(write_set);
+    }
+
+    pub(crate) fn set_write_set(&mut self, write_set: Vec<Identity>) {
+        for member in &write_set {
+            match self.holders.iter_mut().find(|holder| holder.host == member.host) {
+                Some(holder) => holder.flash = member.flash,
+                None => self.holders.push(Holder { host: member.host, flash: member.flash }),
+            }
+        }
+        self.write_set = write_set;
+    }
+
+    /// Raises the watermark, and on through any void that it lands in.
+    pub(crate) fn raise_watermark(&mut self, to: Seq) {
+        self.watermark = self.watermark.max(to);
+        for void in &self.voids {
+            if void.contains(&self.watermark) {
+                self.watermark = void.end;
+            }
+        }
+        self.voids.retain(|void| void.end > self.watermark);
+        self.committed = self.committed.max(self.watermark);
+    }
+
+    /// The positions between the watermark and `end` at which there must be records.
+    pub(crate) fn log_until(&self, end: Seq) -> RangeSet<Seq> {
+        let mut log: RangeSet<Seq> =
+            Some(self.watermark..end).into_iter().filter(|seqs| !seqs.is_empty()).collect();
+        self.voids.iter().for_each(|void| log.remove(void.clone()));
+        log
     }
 }

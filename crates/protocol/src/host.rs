@@ -1,8 +1,17 @@
 //! The face that a host shows to its driver.
 
-use tandem_log::Geometry;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
 
-use crate::{Action, Event, Identity, Time, Tuning};
+use futures_channel::oneshot;
+use tandem_log::{DiskId, Geometry};
+
+use crate::disk::{self, Disk};
+use crate::message::{Body, Reply, Request};
+use crate::node::{Answer, Node, Op, Stage};
+use crate::task::unless;
+use crate::*;
 
 /// What a host is started with.
 #[derive(Clone, Debug)]
@@ -17,33 +26,173 @@ pub struct HostConfig {
 
 /// One host. It starts by reading its flash and the registry, and lives on one thread.
 pub struct Host {
-    _config: HostConfig,
+    node: Rc<Node>,
+    /// Dropping a command's sender abandons it.
+    commands: BTreeMap<CommandId, oneshot::Sender<()>>,
 }
 
 impl Host {
     /// Starts a host on whatever its flash holds. New flash reads as zeros.
-    pub fn new(config: HostConfig, _now: Time) -> Self {
-        Self { _config: config }
+    pub fn new(config: HostConfig, now: Time) -> Self {
+        let node = Rc::new(Node::new(config));
+        node.clock.set(now);
+        node.spawn(Urgency::Background, start(node.clone()));
+        node.spawn(Urgency::Guest, fleet::heartbeat(node.clone()));
+        Self { node, commands: BTreeMap::new() }
     }
 
     /// Tells the host of an event. The whole write path runs in here, without [`Host::work`].
     ///
     /// `now` must be read after the event arrived, or a paused host could trust a dead lease.
-    pub fn handle(&mut self, _now: Time, _event: Event) {}
+    pub fn handle(&mut self, now: Time, event: Event) {
+        let node = &self.node;
+        node.clock.set(now);
+        let waiter = |op: OpId| node.ops.borrow_mut().try_remove(op.0 as usize);
+        match event {
+            Event::Guest(request) => match node.known_disk(request.disk) {
+                Some(disk) => disk.submit(request),
+                None => node.act(Action::Answer { id: request.id, result: Err(GuestError::Moved) }),
+            },
+            Event::Message { from, message } => receive(node, from, message.0),
+            Event::Unreachable(host) => node.lost_touch(host),
+            Event::FlashDone { op, result } => match waiter(op) {
+                Some(Op::Append(segment, offset)) => node.appended(segment, offset, result.is_ok()),
+                Some(Op::Flash(sender)) => drop(sender.send(result)),
+                _ => {}
+            },
+            Event::ArrayDone { op, result } => {
+                if let Some(Op::Array(sender)) = waiter(op) {
+                    drop(sender.send(result));
+                }
+            }
+            Event::RegistryDone { op, reply } => {
+                if let Some(Op::Registry(sender)) = waiter(op) {
+                    drop(sender.send(reply));
+                }
+            }
+            Event::Entry(stored) => {
+                if let Some(disk) = node.known_disk(stored.disk) {
+                    disk.observe(stored);
+                }
+            }
+            Event::Fleet(hosts) => {
+                node.fleet.borrow_mut().register(hosts);
+                node.greet_strangers();
+                node.fleet_changed.notify();
+            }
+            Event::Command { id, command } => self.command(id, command),
+            Event::Abandon(id) => drop(self.commands.remove(&id)),
+        }
+    }
+
+    fn command(&mut self, id: CommandId, command: Command) {
+        let (sender, abandoned) = oneshot::channel();
+        self.commands.retain(|_, sender| !sender.is_canceled());
+        self.commands.insert(id, sender);
+        let node = self.node.clone();
+        self.node.spawn(Urgency::Guest, async move {
+            if let Some(result) = unless(abandoned, disk::obey(&node, command)).await {
+                node.act(Action::CommandDone { id, result });
+            }
+        });
+    }
 
     /// Fires due timers and does a few microseconds of other work, guests' reads first.
     /// Returns whether more is ready. Call it after events, and when the deadline passes.
-    pub fn work(&mut self, _now: Time) -> bool {
-        false
+    pub fn work(&mut self, now: Time) -> bool {
+        self.node.clock.set(now);
+        self.node.clock.wake_due();
+        self.node.tasks.run_one()
     }
 
     /// The next thing for the driver to do.
     pub fn next_action(&mut self) -> Option<Action> {
-        None
+        self.node.actions.borrow_mut().pop_front()
     }
 
     /// When [`Host::work`] is next needed if nothing happens.
     pub fn deadline(&self) -> Option<Time> {
-        None
+        self.node.clock.deadline()
     }
+}
+
+impl Drop for Host {
+    /// Tasks, disks and owners all refer back to the node.
+    fn drop(&mut self) {
+        self.node.tasks.clear();
+        self.node.claims().iter().for_each(|owner| owner.end("the host is gone"));
+        self.node.tasks.clear();
+        drop(self.node.disks.take());
+    }
+}
+
+/// Every start goes through recovery: there is no other way in.
+async fn start(node: Rc<Node>) {
+    holder::recover(&node).await;
+    node.advance(Stage::Joining);
+    let held = node.store.borrow().disks();
+    for id in held {
+        Disk::follow(&node, id);
+    }
+    let mine = loop {
+        match node.registry(RegistryOp::Scan(vec![node.me.host])).await {
+            RegistryReply::Found(mine) => break mine,
+            _ => node.clock.sleep(Duration::from_millis(100)).await,
+        }
+    };
+    for stored in mine {
+        Disk::follow(&node, stored.disk).observe(stored);
+    }
+    node.advance(Stage::Running);
+    node.spawn(Urgency::Background, holder::scrub(node.clone()));
+    node.spawn(Urgency::Background, disk::seek_orphans(node.clone()));
+}
+
+fn receive(node: &Rc<Node>, from: Identity, body: Body) {
+    if from.host == node.me.host {
+        return;
+    }
+    node.heard_from(from);
+    match body {
+        Body::Ping => node.pong(from.host),
+        Body::Pong(health) => node.answered_by(from, health),
+        Body::Append { asked, record } => holder::append(node, from.host, asked, Some(record)),
+        Body::Renew { asked } => holder::append(node, from.host, asked, None),
+        Body::Ack { asked, seqs, health } => {
+            node.answered_by(from, health);
+            if let Some(owner) = node.known_disk(asked.disk).and_then(|disk| disk.claim()) {
+                owner.acknowledged(from, asked, seqs, health);
+            }
+        }
+        Body::Request { call, urgency, disk, request } => {
+            node.spawn(urgency, serve(node.clone(), from, call, urgency, disk, request));
+        }
+        Body::Reply { call, reply, health } => {
+            node.answered_by(from, health);
+            node.answer_call(call, Answer { from, health, reply });
+        }
+    }
+}
+
+async fn serve(
+    node: Rc<Node>,
+    from: Identity,
+    call: u64,
+    urgency: Urgency,
+    disk: DiskId,
+    request: Request,
+) {
+    node.reached(Stage::Joining).await;
+    let disk = Disk::follow(&node, disk);
+    let _watched = disk.in_use();
+    let reply = match request {
+        Request::Holder(epoch, request) => {
+            holder::serve(&disk, from.host, epoch, urgency, request).await
+        }
+        Request::Source(generation, request) => {
+            migration::serve(&disk, Attachment { host: from.host, generation }, request).await
+        }
+    };
+    let reply = reply.unwrap_or(Reply::Refused);
+    node.send(from.host, urgency.into(), Body::Reply { call, reply, health: node.health() });
 }

@@ -2,15 +2,36 @@
 //!
 //! A driver feeds a [`Host`] with [`Event`]s and carries out its [`Action`]s. The daemon and the
 //! simulator are the two drivers.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `holder` | records on this host's flash, for any disk |
+//! | `owner` | one epoch of one disk: writes, reads, destage and repair |
+//! | `takeover` | how an epoch begins after a failure |
+//! | `migration` | how one begins by agreement |
+//! | `disk` | which of those roles the registry's entry gives this host |
+//! | `fleet` | which peers answer, and which to mirror to |
+//! | `share` | this host's share of the array |
 
 mod boundary;
+mod disk;
 mod entry;
+mod fleet;
+mod holder;
 mod host;
 mod message;
+mod migration;
+mod node;
+mod owner;
+mod pace;
+pub mod rules;
+mod share;
+mod takeover;
+mod task;
 mod tuning;
 
 pub use boundary::*;
 pub use entry::*;
 pub use host::{Host, HostConfig};
-pub use message::*;
+pub use message::{BadMessage, Lane, MAX_MESSAGE_BYTES, Message, WIRE_VERSION};
 pub use tuning::*;

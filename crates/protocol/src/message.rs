@@ -1,7 +1,16 @@
 //! What hosts say to each other.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tandem_log::index::Piece;
+use tandem_log::record::Outline;
+use tandem_log::{DiskId, Epoch, Sector, Seq};
+
+use crate::holder::Fullness;
+use crate::owner::Frame;
+use crate::{Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
 pub const WIRE_VERSION: u16 = 1;
@@ -19,7 +28,7 @@ pub enum Lane {
 
 /// A message. Drivers carry it without looking inside.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Bytes);
+pub struct Message(pub(crate) Body);
 
 /// The bytes are not a message.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +48,153 @@ impl Message {
 
     /// About how long it is when encoded.
     pub fn size_hint(&self) -> usize {
-        self.0.len()
+        let payload = match &self.0 {
+            Body::Append { record: bytes, .. }
+            | Body::Request { request: Request::Holder(_, HolderRequest::Put(bytes)), .. }
+            | Body::Reply { reply: Reply::Bytes(bytes), .. } => bytes.len(),
+            Body::Reply { reply: Reply::Outlines(outlines), .. } => outlines.len() * 20,
+            Body::Reply { reply: Reply::Changes(changes), .. } => {
+                changes.patches.iter().map(|patch| (1 + patch.pieces.len()) * 18).sum()
+            }
+            _ => 0,
+        };
+        32 + payload
     }
+}
+
+impl From<Urgency> for Lane {
+    fn from(urgency: Urgency) -> Self {
+        match urgency {
+            Urgency::Guest => Self::Fast,
+            Urgency::Background => Self::Bulk,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Ping,
+    Pong(Health),
+    /// From an owner to a member of its write set: make this record durable.
+    Append {
+        asked: Asked,
+        record: Bytes,
+    },
+    /// The same without a record, for the lease alone.
+    Renew {
+        asked: Asked,
+    },
+    /// These positions are durable, and the sender had not been sealed when it said so.
+    Ack {
+        asked: Asked,
+        seqs: Range<Seq>,
+        health: Health,
+    },
+    Request {
+        call: u64,
+        urgency: Urgency,
+        disk: DiskId,
+        request: Request,
+    },
+    Reply {
+        call: u64,
+        reply: Reply,
+        health: Health,
+    },
+}
+
+/// Echoed in an acknowledgement, so that the lease counts from when the owner asked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Asked {
+    pub disk: DiskId,
+    pub epoch: Epoch,
+    pub at: Time,
+}
+
+/// What a holder says of itself in every answer.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Health {
+    pub fullness: Fullness,
+    /// Rises whenever it finds that it does not hold what it thought.
+    pub damage: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// From the taker of this epoch.
+    Holder(Epoch, HolderRequest),
+    /// From the destination of the migration with this generation.
+    Source(Generation, SourceRequest),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum HolderRequest {
+    /// Refuse older epochs from now on, and only then say what is durable here.
+    Seal,
+    /// Outline the records from the first that starts in this range, as far as is convenient.
+    Outlines(Range<Seq>),
+    /// Send the records that lie in this range, from the one at its start.
+    Fetch(Range<Seq>),
+    /// Make these records durable.
+    Put(Bytes),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SourceRequest {
+    /// Read for the destination's guest.
+    Read(Range<Sector>),
+    /// Send what has changed in the index since that step, or start from nothing. With
+    /// `hand_over`, stop serving first, and close the epoch once nothing is left to send.
+    Follow { after: Option<Step>, hand_over: bool },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Done,
+    Refused,
+    Damaged,
+    Bytes(Bytes),
+    Inventory(Inventory),
+    Outlines(Vec<Outline>),
+    Changes(Changes),
+}
+
+/// What a holder has of one disk's log.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    pub have: Vec<Range<Seq>>,
+    /// The highest commit point in any record that it has had.
+    pub committed: Seq,
+    /// The end of the last record that it had in this incarnation and can no longer produce.
+    pub damaged_until: Seq,
+}
+
+/// Names one reply in a stream of index changes, so that none is skipped or repeated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Step(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    pub step: Step,
+    pub patches: Vec<Patch>,
+    pub caught_up: bool,
+    pub closed: Option<Closed>,
+}
+
+/// All that the index has within a range.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Patch {
+    pub range: Range<Sector>,
+    pub pieces: Vec<Piece>,
+}
+
+/// A source's word that it has stopped for good, and what its successor needs besides the index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Closed {
+    pub epoch: Epoch,
+    pub end: Seq,
+    pub lineage: Epoch,
+    pub next_fill: Seq,
+    pub frames: Vec<Frame>,
+    pub journal_tail: u64,
 }

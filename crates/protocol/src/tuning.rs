@@ -20,6 +20,9 @@ pub enum Fallback {
 pub struct Tuning {
     /// Members of a write set beyond `copies`, which take late records without a registry change.
     pub standbys: usize,
+    /// How late a record must be, at the least, before it is sent to a standby.
+    #[serde(with = "humantime_serde")]
+    pub hedge_after: Duration,
     /// How many hosts this one chooses its mirrors from.
     pub partners: usize,
     /// How much log a disk writes before it changes a mirror.
@@ -43,6 +46,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             standbys: 1,
+            hedge_after: Duration::from_micros(500),
             partners: 12,
             rotate_bytes: 2 << 30,
             hold: Duration::from_secs(1),

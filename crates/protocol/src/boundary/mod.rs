@@ -43,7 +43,7 @@ impl Sub for Time {
 pub struct OpId(pub u64);
 
 /// Whether a guest is waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Urgency {
     /// One is.
     Guest,

@@ -1,0 +1,99 @@
+//! When a disk's host falls silent, another takes the disk over to repair and drain it.
+//!
+//! The attachment stays. If the host returns it takes the disk back, and its guest has only waited.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tandem_log::HostId;
+
+use super::Disk;
+use crate::fleet::HEARTBEAT;
+use crate::node::Node;
+use crate::task::either;
+use crate::{RegistryOp, RegistryReply};
+
+/// The first in line waits this long after a host becomes absent, the second twice as long, and so
+/// on, so that they do not fight.
+const TURN: Duration = Duration::from_secs(1);
+/// How many hosts look for each absent host's disks.
+const SEEKERS: usize = 2;
+const SCAN_INTERVALS: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(60);
+
+impl Disk {
+    /// Whether the disk needs an owner, and nobody who should give it one is there.
+    pub(super) fn is_orphan(&self) -> bool {
+        let Some(entry) = self.entry() else { return false };
+        let fleet = self.node.fleet.borrow();
+        let absent = |host| fleet.is_absent(host, self.node.now());
+        (!entry.is_at_rest() || entry.migration.is_some())
+            && entry.attachment.is_none_or(|attachment| absent(attachment.host))
+            && entry.taker.is_none_or(|taker| taker == self.node.me.host || absent(taker))
+    }
+
+    /// Holders come first, since they have the data.
+    fn place_in_line(&self) -> u32 {
+        let (fleet, me) = (self.node.fleet.borrow(), self.node.me.host);
+        let holders = self.entry().map(|entry| entry.holders.clone()).unwrap_or_default();
+        let able = |host: &HostId| fleet.is_live(*host) && fleet.in_service(*host);
+        let line: Vec<_> = holders.iter().map(|holder| holder.host).filter(able).collect();
+        let outsider = line.len() + if fleet.in_service(me) { 1 } else { 5 };
+        line.iter().position(|host| *host == me).unwrap_or(outsider) as u32
+    }
+
+    /// Returns when the disk has been an orphan until this host's turn.
+    pub(super) async fn orphaned(&self) {
+        let node = &self.node;
+        let mut since = None;
+        loop {
+            let epoch = self.entry().map(|entry| entry.epoch);
+            since = since.filter(|(seen, _)| *seen == epoch).or(Some((epoch, node.now())));
+            since = since.filter(|_| self.is_orphan());
+            if since.is_some_and(|(_, at)| node.now() - at >= TURN * (1 + self.place_in_line())) {
+                return;
+            }
+            let attachment = self.entry().and_then(|entry| entry.attachment);
+            if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host)) {
+                either(node.fleet_changed.next(), self.changed.next()).await;
+            } else {
+                node.clock.tick(HEARTBEAT).await;
+            }
+        }
+    }
+}
+
+/// The absent hosts that this one follows closely in the ring of names.
+fn wards(node: &Node) -> Vec<HostId> {
+    let fleet = node.fleet.borrow();
+    let hosts: Vec<_> = fleet.hosts().map(|info| info.host).collect();
+    let (before, after) = hosts.split_at(hosts.partition_point(|host| *host < node.me.host));
+    let mut live = 0;
+    let nearby = after.iter().skip(1).chain(before).rev().take_while(|host| {
+        live += usize::from(fleet.is_live(**host));
+        live < SEEKERS
+    });
+    nearby.copied().filter(|host| fleet.is_absent(*host, node.now())).collect()
+}
+
+/// Finds the orphans that no live host watches, such as a disk that had no mirror.
+pub async fn seek_orphans(node: Rc<Node>) {
+    let (mut last, mut interval, mut due) = (Vec::new(), SCAN_INTERVALS.start, node.now());
+    loop {
+        node.clock.tick(Duration::from_secs(1)).await;
+        let absent = wards(&node);
+        if absent != last {
+            (last, interval) = (absent.clone(), SCAN_INTERVALS.start);
+            due = node.now() + interval;
+        }
+        if absent.is_empty() || node.now() < due {
+            continue;
+        }
+        if let RegistryReply::Found(found) = node.registry(RegistryOp::Scan(absent)).await {
+            for stored in found {
+                Disk::follow(&node, stored.disk).observe(stored);
+            }
+            interval = (interval * 2).min(SCAN_INTERVALS.end);
+            due = node.now() + interval;
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The operator's commands.
+
+use std::rc::Rc;
+
+use futures_util::future::join_all;
+
+use super::Disk;
+use crate::holder::Fullness;
+use crate::node::{Node, Stage};
+use crate::owner::Owner;
+use crate::task::{OnDrop, unless};
+use crate::*;
+
+pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal> {
+    let id = match command {
+        Command::Report => return Ok(Outcome::Report(report(node))),
+        Command::Shutdown => return Ok(shut_down(node).await),
+        Command::Attach { disk, .. }
+        | Command::PrepareMigration(disk)
+        | Command::FinishMigration(disk)
+        | Command::AbortMigration(disk)
+        | Command::Drain(disk)
+        | Command::Detach(disk) => disk,
+    };
+    node.reached(Stage::Running).await;
+    let disk = Disk::follow(node, id);
+    let _watched = disk.in_use();
+    disk.refresh().await?;
+    match command {
+        Command::Attach { force, accept_loss, .. } => attach(&disk, force, accept_loss).await,
+        Command::PrepareMigration(_) => prepare_migration(&disk).await,
+        Command::FinishMigration(_) => finish_migration(&disk).await,
+        Command::AbortMigration(_) => {
+            disk.update(|entry| Ok(entry.migration.take())).await.map(drop)
+        }
+        Command::Drain(_) => drain(&disk).await,
+        Command::Detach(_) => detach(&disk).await,
+        Command::Report | Command::Shutdown => Ok(()),
+    }
+    .map(|()| Outcome::Done)
+}
+
+/// Waits until this host serves the disk, for as long as it has a reason to.
+async fn owner(disk: &Disk) -> Result<Rc<Owner>, Refusal> {
+    loop {
+        let changed = disk.changed.next();
+        let claim = disk.claim();
+        if let Some(owner) = disk.serving() {
+            return Ok(owner);
+        } else if claim.is_none() && disk.attached().is_none() {
+            return Err(Refusal::NotOwner);
+        } else if let Some(loss) = claim.and_then(|owner| owner.loss())
+            && disk.loss_accepted.get() == 0
+        {
+            return Err(Refusal::DataLost(loss));
+        }
+        changed.await;
+    }
+}
+
+async fn served_here(disk: &Disk) -> Result<(), Refusal> {
+    let served = owner(disk).await;
+    match (disk.attached(), disk.entry().and_then(|entry| entry.attachment)) {
+        (Some(_), _) => served.map(drop),
+        (None, Some(other)) => Err(Refusal::AttachedElsewhere(other.host)),
+        (None, None) => Err(Refusal::NotAttached),
+    }
+}
+
+async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), Refusal> {
+    let me = disk.node.me.host;
+    let accepted = &disk.loss_accepted;
+    accepted.set(accepted.get() + u32::from(accept_loss));
+    let _only_for_now = OnDrop(|| accepted.set(accepted.get() - u32::from(accept_loss)));
+
+    disk.update(|entry| {
+        match entry.attachment {
+            Some(attachment) if attachment.host == me => {}
+            Some(other) if !force => return Err(Refusal::AttachedElsewhere(other.host)),
+            _ => {
+                // A guest that was already on its way here keeps its connections.
+                let intent = entry.migration.filter(|intent| intent.host == me);
+                let attachment = intent.unwrap_or_else(|| entry.new_attachment(me));
+                entry.reattach(attachment);
+            }
+        }
+        Ok(())
+    })
+    .await?;
+
+    // An old verdict may predate a host's return, and an owner that serves cannot drop records.
+    let reopen = |owner: &Rc<Owner>| owner.loss().is_some() || (accept_loss && owner.has_holes());
+    if let Some(owner) = disk.claim().filter(reopen) {
+        owner.end("the operator asked for a new takeover");
+    }
+    served_here(disk).await
+}
+
+async fn prepare_migration(disk: &Rc<Disk>) -> Result<(), Refusal> {
+    let me = disk.node.me.host;
+    disk.update(|entry| {
+        match (entry.attachment.ok_or(Refusal::NotAttached)?, entry.migration) {
+            (attachment, _) if attachment.host == me => {}
+            (_, Some(intent)) if intent.host == me => {}
+            (_, Some(other)) => return Err(Refusal::Migrating(other.host)),
+            (_, None) => entry.migration = Some(entry.new_attachment(me)),
+        }
+        Ok(())
+    })
+    .await?;
+    let ready = || disk.caught_up.get() == disk.incoming() || disk.serving().is_some();
+    disk.changed.until(|| disk.incoming().is_none() || ready()).await;
+    disk.incoming().or(disk.attached()).map(drop).ok_or(Refusal::NotMigrating)
+}
+
+async fn finish_migration(disk: &Disk) -> Result<(), Refusal> {
+    if let Some(intent) = disk.incoming() {
+        disk.arrive(intent);
+        disk.changed.until(|| disk.incoming() != Some(intent)).await;
+    }
+    disk.attached().ok_or(Refusal::NotMigrating)?;
+    served_here(disk).await
+}
+
+async fn drain(disk: &Disk) -> Result<(), Refusal> {
+    while !disk.entry().ok_or(Refusal::NoSuchDisk)?.is_at_rest() {
+        let owner = owner(disk).await?;
+        if unless(owner.ended(), owner.drain()).await.is_some() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+async fn detach(disk: &Rc<Disk>) -> Result<(), Refusal> {
+    let release = |entry: &mut Entry| {
+        if let Some(intent) = entry.migration {
+            return Err(Refusal::Migrating(intent.host));
+        }
+        if entry.is_at_rest() && entry.attachment.take().is_some() {
+            entry.claim(disk.node.me.host);
+            (entry.taker, entry.holders) = (None, Vec::new());
+        }
+        Ok(entry.attachment.is_none())
+    };
+    while !disk.update(release).await? {
+        let owner = owner(disk).await?;
+        // The guest runs on through the long first drain, and waits only for the second.
+        unless(owner.ended(), owner.drain()).await;
+        owner.close(true, |entry| release(entry).map(drop)).await;
+    }
+    Ok(())
+}
+
+async fn shut_down(node: &Node) -> Outcome {
+    node.advance(Stage::Stopping);
+    let claims = node.claims();
+    join_all(claims.iter().map(|owner| owner.close(false, |_| Ok(())))).await;
+    Outcome::Done
+}
+
+fn report(node: &Node) -> HostReport {
+    let (claims, store) = (node.claims(), node.store.borrow());
+    let disks: Vec<_> = claims.iter().map(|owner| owner.report()).collect();
+    let drains = disks.iter().map(|disk| disk.figures.as_ref()?.seconds_to_drain);
+    let slow_from = (node.geometry.bytes() as f64 * Fullness::SLOW.fraction()) as u64;
+    HostReport {
+        ready: node.stage.get() == Stage::Running,
+        flash_failing: store.is_failing(node.now()),
+        flash_bytes: node.geometry.bytes(),
+        held_bytes: store.held_bytes(),
+        cached_bytes: store.cached_bytes(),
+        index_bytes: claims.iter().map(|owner| owner.index.borrow().memory_bytes()).sum(),
+        seconds_to_full: node.held_trend.seconds_for(slow_from.saturating_sub(store.held_bytes())),
+        seconds_to_drain: drains.into_iter().try_fold(0.0, |all, one| Some(one?.max(all))),
+        array_window: node.share.window(),
+        counters: node.counters.borrow().clone(),
+        disks,
+    }
+}

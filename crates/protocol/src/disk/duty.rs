@@ -1,0 +1,74 @@
+//! Doing what the entry asks of this host. Every claim on a disk starts here.
+
+use std::rc::Rc;
+
+use super::Disk;
+use crate::node::Stage;
+use crate::task::{either, unless};
+use crate::{Action, migration, takeover};
+
+pub async fn keep(disk: Rc<Disk>) {
+    let node = &disk.node;
+    if disk.revision.get().is_some() {
+        // What was seen before the last watch ended may be long out of date.
+        let _ = disk.refresh().await;
+    }
+    disk.changed.until(|| disk.revision.get().is_some()).await;
+
+    while let Some(entry) = disk.entry().filter(|_| disk.is_of_interest()) {
+        let changed = disk.changed.next();
+        let arrived = disk.incoming().filter(|intent| disk.arrived.get() == Some(*intent));
+        if node.stage.get() == Stage::Stopping {
+            changed.await;
+        } else if disk.claim().is_some() {
+            match arrived {
+                Some(intent) => migration::seize(&disk, intent).await,
+                None => changed.await,
+            }
+        } else if disk.attached().is_some() {
+            if entry.migration.is_some() && node.now() < disk.yielded_until.get() {
+                either(changed, node.clock.sleep_until(disk.yielded_until.get())).await;
+            } else {
+                takeover::begin(&disk).await;
+            }
+        } else {
+            let role = async {
+                match disk.incoming() {
+                    Some(intent) => migration::receive(&disk, intent).await,
+                    None => changed.await,
+                }
+            };
+            if unless(disk.orphaned(), role).await.is_none() {
+                takeover::begin(&disk).await;
+            }
+        }
+    }
+
+    disk.watched.set(false);
+    node.act(Action::Unwatch(disk.id));
+    if disk.entry().is_none() {
+        node.disks.borrow_mut().remove(&disk.id);
+    }
+}
+
+impl Disk {
+    fn is_of_interest(self: &Rc<Self>) -> bool {
+        self.entry().is_some_and(|entry| entry.concerns(self.node.me.host))
+            || self.export.borrow().is_some()
+            || self.node.store.borrow().holds_any(self.id)
+            || self.is_orphan()
+            || self.users.get() > 0
+    }
+
+    /// Keeps the entry watched for as long as the result lives.
+    pub fn in_use(self: &Rc<Self>) -> impl Sized + use<> {
+        let disk = self.clone();
+        disk.users.set(disk.users.get() + 1);
+        crate::task::OnDrop(move || {
+            disk.users.set(disk.users.get() - 1);
+            if disk.users.get() == 0 {
+                disk.changed.notify();
+            }
+        })
+    }
+}

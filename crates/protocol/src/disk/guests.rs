@@ -1,0 +1,126 @@
+//! Where a guest's request goes: to the owner here, to the owner elsewhere, or nowhere.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tandem_log::{SECTOR_BYTES, Sector};
+
+use super::Disk;
+use crate::rules::{Rule, holds};
+use crate::task::unless;
+use crate::*;
+
+/// The sectors that a request names, if it is valid for a disk of this size.
+fn sectors(op: &GuestOp, size_bytes: u64) -> Option<Range<Sector>> {
+    let (offset, len, limit) = match op {
+        GuestOp::Read { offset, len } => (*offset, *len, MAX_REQUEST_BYTES),
+        GuestOp::Write { offset, data } => (*offset, data.len() as u64, MAX_REQUEST_BYTES),
+        GuestOp::Zero { offset, len } => (*offset, *len, u64::MAX),
+        GuestOp::Flush | GuestOp::Arrive => (0, 0, 0),
+    };
+    let end = offset.checked_add(len).filter(|end| *end <= size_bytes && len <= limit)?;
+    (offset | len)
+        .is_multiple_of(SECTOR_BYTES)
+        .then_some(Sector(offset / SECTOR_BYTES)..Sector(end / SECTOR_BYTES))
+}
+
+impl Disk {
+    pub fn submit(self: &Rc<Self>, request: GuestRequest) {
+        let id = request.id;
+        let answer = |result| self.node.act(Action::Answer { id, result });
+        if let GuestOp::Flush = request.op {
+            // QEMU's source flushes after its guest has left, so this cannot depend on the attachment.
+            return answer(Ok(Bytes::new()));
+        }
+        let Some(entry) = self.entry() else { return answer(Err(GuestError::Moved)) };
+        let Some(range) = sectors(&request.op, entry.spec.size_bytes) else {
+            return answer(Err(GuestError::Invalid));
+        };
+        let is_read = matches!(request.op, GuestOp::Read { .. });
+        let stamped = |right: &Attachment| {
+            right.generation == request.generation || !holds(Rule::Generations)
+        };
+
+        if self.attached().is_some_and(|right| stamped(&right)) {
+            match self.serving() {
+                None => self.waiting.borrow_mut().push(request),
+                Some(_) if range.is_empty() => answer(Ok(Bytes::new())),
+                Some(owner) if is_read => self
+                    .read(request, async move { unless(owner.ended(), owner.read(range)).await }),
+                Some(owner) => owner.write(request, range),
+            }
+        } else if let Some(intent) = self.incoming().filter(stamped) {
+            if is_read {
+                let disk = self.clone();
+                self.read(request, async move { migration::forward(&disk, intent, range).await });
+            } else {
+                self.waiting.borrow_mut().push(request);
+                self.arrive(intent);
+            }
+        } else if !is_read && !holds(Rule::Intent) {
+            let right = Attachment { host: self.node.me.host, generation: request.generation };
+            let disk = self.clone();
+            self.node.spawn(Urgency::Guest, async move {
+                let _ = disk.update(|entry| Ok(entry.migration.replace(right))).await;
+                disk.submit(request);
+            });
+        } else {
+            answer(Err(GuestError::Moved));
+        }
+    }
+
+    /// Answers a read from `source`. If that gives up, the request starts over.
+    fn read(
+        self: &Rc<Self>,
+        request: GuestRequest,
+        source: impl Future<Output = Option<Result<Bytes, GuestError>>> + 'static,
+    ) {
+        let disk = self.clone();
+        self.node.spawn(Urgency::Guest, async move {
+            match source.await {
+                Some(result) => disk.node.act(Action::Answer { id: request.id, result }),
+                None => disk.submit(request),
+            }
+        });
+    }
+
+    /// The guest is here now, so ownership should follow.
+    pub(super) fn arrive(&self, intent: Attachment) {
+        if self.arrived.replace(Some(intent)) != Some(intent) {
+            self.changed.notify();
+        }
+    }
+
+    pub fn resubmit(self: &Rc<Self>) {
+        for request in self.waiting.take() {
+            self.submit(request);
+        }
+    }
+
+    /// After a disk moves away its export stays, with a dead stamp, so that a stale guest gets
+    /// errors rather than a socket that it would wait on for ever.
+    pub(super) fn update_export(&self) {
+        let entry = self.entry().filter(|entry| entry.attachment.is_some());
+        let Some(entry) = entry else { return self.withdraw() };
+        let Some(right) = self.attached().or(self.incoming()) else { return };
+        if self.export.borrow().as_ref().is_some_and(|it| it.generation == right.generation) {
+            return;
+        }
+        let DiskSpec { name, size_bytes, .. } = entry.spec.clone();
+        for other in self.node.disks.borrow().values().filter(|other| other.id != self.id) {
+            if other.export.borrow().as_ref().is_some_and(|export| export.name == name) {
+                other.withdraw();
+            }
+        }
+        let export = Export { disk: self.id, name, size_bytes, generation: right.generation };
+        self.export.replace(Some(export.clone()));
+        self.node.act(Action::Export(export));
+    }
+
+    fn withdraw(&self) {
+        if self.export.take().is_some() {
+            self.node.act(Action::Withdraw(self.id));
+        }
+    }
+}

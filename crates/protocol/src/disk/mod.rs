@@ -1,0 +1,170 @@
+//! A disk as one host knows it: its entry, and whatever role that gives this host.
+
+mod caretaker;
+mod commands;
+mod duty;
+mod guests;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tandem_log::{DiskId, Seq};
+
+pub use self::caretaker::seek_orphans;
+pub use self::commands::obey;
+use crate::node::Node;
+use crate::owner::{Owner, Phase};
+use crate::task::Signal;
+use crate::*;
+
+const REGISTRY_RETRY: Duration = Duration::from_millis(50);
+
+pub struct Disk {
+    pub id: DiskId,
+    pub node: Rc<Node>,
+    /// The entry, the claim or the claim's phase has changed.
+    pub changed: Signal,
+    /// The newest entry seen. It is kept even when nobody watches it, because it is the seal.
+    entry: RefCell<Option<Rc<Entry>>>,
+    revision: Cell<Option<Revision>>,
+    watched: Cell<bool>,
+    /// Commands and peers' requests in progress.
+    users: Cell<u32>,
+    pub claim: RefCell<Option<Rc<Owner>>>,
+
+    export: RefCell<Option<Export>>,
+    /// Guests' requests that wait for this host to own the disk.
+    waiting: RefCell<Vec<GuestRequest>>,
+
+    /// The migration whose guest has arrived here, and the one whose index has.
+    pub arrived: Cell<Option<Attachment>>,
+    pub caught_up: Cell<Option<Attachment>>,
+    /// After handing over, a source gives the destination until then to open its epoch.
+    pub yielded_until: Cell<Time>,
+    /// How many commands in progress accept the loss of data.
+    pub loss_accepted: Cell<u32>,
+}
+
+impl Disk {
+    /// The disk with this id, whose entry is watched from now until this host has no use for it.
+    pub fn follow(node: &Rc<Node>, id: DiskId) -> Rc<Self> {
+        let disk = node.disks.borrow_mut().entry(id).or_insert_with(|| Self::new(node, id)).clone();
+        if !disk.watched.replace(true) {
+            node.act(Action::Watch(id));
+            node.spawn(Urgency::Guest, duty::keep(disk.clone()));
+        }
+        disk
+    }
+
+    fn new(node: &Rc<Node>, id: DiskId) -> Rc<Self> {
+        Rc::new(Self {
+            id,
+            node: node.clone(),
+            changed: Signal::default(),
+            entry: RefCell::default(),
+            revision: Cell::default(),
+            watched: Cell::default(),
+            users: Cell::default(),
+            claim: RefCell::default(),
+            export: RefCell::default(),
+            waiting: RefCell::default(),
+            arrived: Cell::default(),
+            caught_up: Cell::default(),
+            yielded_until: Cell::default(),
+            loss_accepted: Cell::default(),
+        })
+    }
+
+    pub fn entry(&self) -> Option<Rc<Entry>> {
+        self.entry.borrow().clone()
+    }
+
+    /// This host's claim on the disk, in any phase.
+    pub fn claim(&self) -> Option<Rc<Owner>> {
+        self.claim.borrow().clone()
+    }
+
+    pub fn serving(&self) -> Option<Rc<Owner>> {
+        self.claim().filter(|owner| owner.phase() == Phase::Serving)
+    }
+
+    /// The attachment, if it is to this host.
+    pub fn attached(&self) -> Option<Attachment> {
+        self.entry()?.attachment.filter(|right| right.host == self.node.me.host)
+    }
+
+    /// The prepared migration, if it is to this host.
+    pub fn incoming(&self) -> Option<Attachment> {
+        self.entry()?.migration.filter(|right| right.host == self.node.me.host)
+    }
+
+    /// Takes in a version of the entry. A superseded claim ends before anything else can happen.
+    pub fn observe(self: &Rc<Self>, stored: Stored) {
+        if self.revision.get() >= Some(stored.revision) {
+            return;
+        }
+        self.revision.set(Some(stored.revision));
+        let entry = stored.entry.map(Rc::new);
+        self.entry.replace(entry.clone());
+
+        match (self.claim(), &entry) {
+            (Some(owner), Some(entry)) => owner.observe(entry.clone()),
+            (Some(owner), None) => owner.end("the disk was removed"),
+            (None, _) => {}
+        }
+        self.resubmit();
+        self.update_export();
+        let freed = |entry: Rc<Entry>| match rules::holds(rules::Rule::FreeBelowWatermark) {
+            true => entry.watermark,
+            false => entry.committed,
+        };
+        let watermark = entry.map_or(Seq::LIMIT, freed);
+        let will_be_read = self.export.borrow().is_some();
+        self.node.store.borrow_mut().release(self.id, watermark, will_be_read);
+        self.changed.notify();
+    }
+
+    /// Reads the entry, however long the registry takes to answer.
+    pub async fn refresh(self: &Rc<Self>) -> Result<Rc<Entry>, Refusal> {
+        loop {
+            if let RegistryReply::Current(stored) =
+                self.node.registry(RegistryOp::Get(self.id)).await
+            {
+                self.observe(*stored);
+                return self.entry().ok_or(Refusal::NoSuchDisk);
+            }
+            self.node.clock.sleep(REGISTRY_RETRY).await;
+        }
+    }
+
+    /// Replaces the entry as it is known now. `false` does not mean that the swap will not land.
+    pub async fn swap(self: &Rc<Self>, entry: Entry) -> bool {
+        let expected = self.revision.get().unwrap_or_default();
+        match self.node.registry(RegistryOp::Swap { expected, entry: entry.clone().into() }).await {
+            RegistryReply::Swapped(revision) => {
+                self.observe(Stored { disk: self.id, revision, entry: Some(entry) });
+                return true;
+            }
+            RegistryReply::Current(stored) => self.observe(*stored),
+            _ => self.node.clock.sleep(REGISTRY_RETRY).await,
+        }
+        false
+    }
+
+    /// Applies a change to the entry, over again until it lands or is refused. `change` may be
+    /// shown its own earlier result.
+    pub async fn update<T>(
+        self: &Rc<Self>,
+        mut change: impl FnMut(&mut Entry) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        loop {
+            let old = self.entry().ok_or(Refusal::NoSuchDisk)?;
+            let mut new = Entry::clone(&old);
+            let result = change(&mut new)?;
+            if new == *old || self.swap(new).await {
+                return Ok(result);
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! Which peers answer, and which of them this host mirrors to.
+//!
+//! Nothing here bears on safety: a wrong guess about a peer costs a repair or a wait.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+use tandem_log::{FlashId, HostId};
+
+use crate::holder::Fullness;
+use crate::message::{Body, Health};
+use crate::node::{Node, Stage, Totals};
+use crate::{HostInfo, Identity, Lane, Time};
+
+pub const HEARTBEAT: Duration = Duration::from_millis(200);
+/// Pings are counted rather than time, so a host that was itself paused blames nobody.
+const MISSED_PINGS_TO_BE_DOWN: u32 = 5;
+/// A host that the registry misses is still not absent if it has spoken this recently.
+const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
+
+pub struct Fleet {
+    me: HostId,
+    hosts: BTreeMap<HostId, HostInfo>,
+    peers: BTreeMap<HostId, Peer>,
+    partners: Vec<HostId>,
+    partner_count: usize,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Who it was when it last answered, unless it has since stopped answering.
+    up: Option<(Identity, Health)>,
+    missed_pings: u32,
+    last_heard: Option<Time>,
+}
+
+/// The same for both orders of a pair, so that partners tend to choose each other, and few pairs
+/// of hosts share data. When a host leaves, only its own pairs change.
+fn affinity(one: HostId, other: HostId) -> u64 {
+    let mix = |seed: u64| fastrand::Rng::with_seed(seed).u64(..);
+    let hash = |host: HostId| host.as_str().bytes().fold(0, |hash, b| mix(hash ^ u64::from(b)));
+    mix(hash(one) ^ hash(other))
+}
+
+impl Fleet {
+    pub fn new(me: HostId, partner_count: usize) -> Self {
+        let (hosts, peers) = Default::default();
+        Self { me, hosts, peers, partners: Vec::new(), partner_count }
+    }
+
+    pub fn register(&mut self, hosts: Vec<HostInfo>) {
+        self.hosts = hosts.into_iter().map(|info| (info.host, info)).collect();
+        let mut partners: Vec<_> = (self.hosts.keys().copied())
+            .filter(|host| self.in_service(*host) && !self.same_domain(*host, self.me))
+            .collect();
+        partners.sort_by_cached_key(|host| (!self.is_live(*host), affinity(self.me, *host)));
+        partners.truncate(self.partner_count);
+        self.partners = partners;
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = &HostInfo> {
+        self.hosts.values()
+    }
+
+    pub fn partners(&self) -> &[HostId] {
+        &self.partners
+    }
+
+    pub fn is_live(&self, host: HostId) -> bool {
+        self.hosts.get(&host).is_some_and(|info| info.live)
+    }
+
+    /// Whether a host is silent towards both the registry and this one.
+    pub fn is_absent(&self, host: HostId, now: Time) -> bool {
+        let heard = self.peers.get(&host).and_then(|peer| peer.last_heard);
+        host != self.me
+            && self.hosts.get(&host).is_some_and(|info| !info.live)
+            && heard.is_none_or(|at| now - at > SILENCE_TO_BE_ABSENT)
+    }
+
+    /// Whether a host takes new duty, and its copies count.
+    pub fn in_service(&self, host: HostId) -> bool {
+        let gone = |info: &HostInfo| info.evacuating || info.retired.contains(&info.flash);
+        !self.hosts.get(&host).is_some_and(gone)
+    }
+
+    pub fn is_retired(&self, host: HostId, flash: FlashId) -> bool {
+        self.hosts.get(&host).is_some_and(|info| info.retired.contains(&flash))
+    }
+
+    pub fn same_domain(&self, one: HostId, other: HostId) -> bool {
+        let domain = |host| self.hosts.get(&host).map(|info| &info.domain);
+        one == other || domain(one).is_some_and(|name| domain(other) == Some(name))
+    }
+
+    /// Who a peer is, and how it is, if it answers.
+    pub fn up(&self, host: HostId) -> Option<(Identity, Health)> {
+        self.peers.get(&host)?.up
+    }
+
+    /// Whether a peer answers, and has not even begun to miss pings.
+    pub fn is_prompt(&self, host: HostId) -> bool {
+        self.peers.get(&host).is_some_and(|peer| peer.up.is_some() && peer.missed_pings <= 1)
+    }
+
+    /// Partners with room, outside the fault domains of `taken` and of each other. Emptier hosts
+    /// come first, loosely, so that all owners do not pick the same one.
+    pub fn candidates(&self, taken: &[HostId], rng: &mut fastrand::Rng) -> Vec<Identity> {
+        let mut able: Vec<_> = (self.partners.iter())
+            .filter(|host| self.is_prompt(**host))
+            .filter_map(|host| self.up(*host))
+            .filter(|(_, health)| health.fullness.has_room())
+            .map(|(identity, health)| (health.fullness.0 + rng.u16(..200), identity))
+            .collect();
+        able.sort_by_key(|(score, _)| *score);
+        let mut chosen: Vec<Identity> = Vec::new();
+        for (_, identity) in able {
+            let mut others = taken.iter().copied().chain(chosen.iter().map(|other| other.host));
+            if !others.any(|other| self.same_domain(other, identity.host)) {
+                chosen.push(identity);
+            }
+        }
+        chosen
+    }
+}
+
+impl Node {
+    pub fn health(&self) -> Health {
+        self.store.borrow().health(self.now())
+    }
+
+    /// As [`Fleet::up`], for this host too.
+    pub fn standing_of(&self, host: HostId) -> Option<(Identity, Health)> {
+        if host == self.me.host {
+            Some((self.me, self.health()))
+        } else {
+            self.fleet.borrow().up(host)
+        }
+    }
+
+    pub fn pong(&self, to: HostId) {
+        if self.stage.get() > Stage::Recovering {
+            self.send(to, Lane::Fast, Body::Pong(self.health()));
+        }
+    }
+
+    /// Any message shows that its sender is alive, but not that it can hear this host.
+    pub fn heard_from(&self, from: Identity) {
+        self.fleet.borrow_mut().peers.entry(from.host).or_default().last_heard = Some(self.now());
+    }
+
+    pub fn answered_by(&self, from: Identity, mut health: Health) {
+        let mut fleet = self.fleet.borrow_mut();
+        let peer = fleet.peers.entry(from.host).or_default();
+        let before = peer.up.filter(|(identity, _)| *identity == from).map(|(_, health)| health);
+        health.damage = health.damage.max(before.map_or(0, |before| before.damage));
+        let gist = |health: Health| (health.damage, health.fullness.has_room());
+        if before.map(gist) != Some(gist(health)) {
+            self.fleet_changed.notify();
+        }
+        (peer.up, peer.missed_pings) = (Some((from, health)), 0);
+    }
+
+    pub fn lost_touch(&self, host: HostId) {
+        self.fail_calls_to(host);
+        if self.fleet.borrow_mut().peers.get_mut(&host).and_then(|peer| peer.up.take()).is_some() {
+            tracing::info!(peer = %host, "peer is not answering");
+            self.send(host, Lane::Fast, Body::Ping);
+            self.fleet_changed.notify();
+        }
+    }
+
+    /// The partners, and every holder of a disk that is here or on its way.
+    fn hosts_of_interest(&self) -> BTreeSet<HostId> {
+        let mut hosts: BTreeSet<_> = self.fleet.borrow().partners.iter().copied().collect();
+        for disk in self.disks.borrow().values() {
+            if let Some(entry) = disk.entry()
+                && (disk.claim().is_some() || disk.incoming().is_some())
+            {
+                hosts.extend(entry.holders.iter().map(|holder| holder.host));
+                hosts.extend(disk.claim().and_then(|owner| owner.warm_source.get()));
+            }
+        }
+        hosts.remove(&self.me.host);
+        hosts
+    }
+
+    /// Pings the hosts of interest that are not known to be up, ahead of the next heartbeat.
+    pub fn greet_strangers(&self) {
+        for host in self.hosts_of_interest() {
+            if self.fleet.borrow().up(host).is_none() {
+                self.send(host, Lane::Fast, Body::Ping);
+            }
+        }
+    }
+
+    fn ping(&self) {
+        let wanted = self.hosts_of_interest();
+        for (host, peer) in &mut self.fleet.borrow_mut().peers {
+            if !wanted.contains(host) {
+                (peer.up, peer.missed_pings) = (None, 0);
+            }
+        }
+        for host in wanted {
+            let missed = {
+                let mut fleet = self.fleet.borrow_mut();
+                let peer = fleet.peers.entry(host).or_default();
+                peer.missed_pings = peer.missed_pings.saturating_add(1);
+                peer.up.map(|_| peer.missed_pings - 1)
+            };
+            match missed {
+                Some(MISSED_PINGS_TO_BE_DOWN..) => self.lost_touch(host),
+                _ => self.send(host, Lane::Fast, Body::Ping),
+            }
+        }
+    }
+}
+
+/// The host's one periodic chore.
+pub async fn heartbeat(node: Rc<Node>) {
+    loop {
+        node.ping();
+        let mut totals = Totals::default();
+        let mut need = node.health().fullness;
+        for owner in node.claims() {
+            totals.disks += 1;
+            totals.weight += owner.weight();
+            totals.index_bytes += owner.index.borrow().memory_bytes();
+            need = need.max(if owner.exposed.get() { Fullness::FULL } else { owner.pressure() });
+            owner.heartbeat();
+        }
+        node.totals.set(totals);
+        node.share.set_need(need);
+        node.held_trend.sample(node.now(), node.store.borrow().held_bytes());
+        node.clock.tick(HEARTBEAT).await;
+    }
+}

@@ -1,0 +1,148 @@
+//! Finding out what the flash really holds: at a start, after a bad read, and slowly all the time.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use rangemap::RangeSet;
+use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
+use tandem_log::segment::{Run, Summary};
+use tandem_log::{DiskId, SECTOR_BYTES, Span};
+
+use super::store::{Location, SegmentId};
+use crate::Urgency;
+use crate::node::Node;
+use crate::pace::Pacer;
+
+const SEGMENTS_AT_ONCE: usize = 32;
+const SCAN_STEP_BYTES: u64 = 64 << 10;
+const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
+
+/// Reads every segment's first sector and summary. Only those left open are read through.
+pub async fn recover(node: &Rc<Node>) {
+    let segments = stream::iter((0..node.geometry.segments).map(SegmentId));
+    let mut found = segments
+        .map(|id| async move { (id, identify(node, id).await) })
+        .buffer_unordered(SEGMENTS_AT_ONCE);
+    while let Some((id, identified)) = found.next().await {
+        let Some((summary, on_flash)) = identified else { continue };
+        let mut store = node.store.borrow_mut();
+        store.segment(id).disk = summary.disk;
+        for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
+            store.hold(id, run.seqs.end);
+            store.shelve(id, run.clone());
+        }
+        let shelf = store.shelf(summary.disk);
+        shelf.committed = shelf.committed.max(summary.committed);
+        store.segment(id).summary = (!on_flash).then(|| Box::new(summary));
+    }
+    tracing::info!(held_bytes = node.store.borrow().held_bytes(), "read the flash");
+}
+
+/// What log records a segment has, and whether its own summary says so.
+async fn identify(node: &Node, id: SegmentId) -> Option<(Summary, bool)> {
+    let sector = node.geometry.sector_bytes;
+    let head = node.read_segment(id, 0..sector, Urgency::Background).await;
+    let first = head.as_ref().map(|head| Header::peek(head));
+    match (first, node.read_summary(id, sector).await) {
+        (Some(Ok(first)), Some(summary))
+            if summary.starts_with(first.disk, first.outline.seqs.start) =>
+        {
+            Some((summary, true))
+        }
+        (Some(Ok(first)), _) if first.outline.seqs.start.is_fill() => None,
+        (Some(Err(_)), None) if head.is_some_and(|head| head.iter().all(|byte| *byte == 0)) => None,
+        _ => Some((node.scan(id, None, None).await?, false)),
+    }
+}
+
+impl Node {
+    /// Summarises the intact records of a disk, or else of the first that is met, in a segment.
+    pub(super) async fn scan(
+        &self,
+        id: SegmentId,
+        disk: Option<DiskId>,
+        pacer: Option<&Pacer>,
+    ) -> Option<Summary> {
+        let mut summary = disk.map(Summary::new);
+        let (mut offset, size) = (0, self.geometry.segment_bytes);
+        while offset < size {
+            let end = size.min(offset + SCAN_STEP_BYTES + MAX_RECORD_SECTORS * SECTOR_BYTES);
+            let step = SCAN_STEP_BYTES.min(size - offset) as usize;
+            let window = self.read_segment(id, offset..end, Urgency::Background).await;
+            let window = window.unwrap_or_default();
+            summary = summary.or_else(|| {
+                let starts = (0..step.min(window.len())).step_by(SECTOR_BYTES as usize);
+                let first =
+                    starts.into_iter().find_map(|at| Record::parse(&window.slice(at..)).ok());
+                first.map(|record| Summary::new(record.header().disk))
+            });
+            let passed = summary.as_mut().map_or(0, |summary| summary.scan(&window, offset, step));
+            offset += (passed.max(step) as u64).next_multiple_of(self.geometry.sector_bytes);
+            if let Some(pacer) = pacer {
+                let rate = self.tuning.scrub_bytes_per_second as f64;
+                self.clock.sleep_until(pacer.charge(self.now(), step as u64, rate)).await;
+            }
+        }
+        summary
+    }
+
+    /// Maps the damage in a segment that gave a bad read. Callers share one pass over it.
+    pub(super) async fn verify(self: &Rc<Self>, id: SegmentId) {
+        if !std::mem::replace(&mut self.store.borrow_mut().segment(id).verifying, true) {
+            let node = self.clone();
+            self.spawn(Urgency::Guest, async move {
+                node.check(id, None).await;
+                node.store.borrow_mut().segment(id).verifying = false;
+                node.changed.notify();
+            });
+        }
+        self.changed.until(|| !self.store.borrow_mut().segment(id).verifying).await;
+    }
+
+    /// Compares a segment with what it should hold. Owners see the holder's damage count rise,
+    /// ask it again what it has, and repair the rest.
+    async fn check(&self, id: SegmentId, pacer: Option<&Pacer>) {
+        let (disk, life, expected) = {
+            let mut store = self.store.borrow_mut();
+            let segment = store.segment(id);
+            (segment.disk, segment.life, segment.runs.clone())
+        };
+        let found = self.scan(id, Some(disk), pacer).await.map(|it| it.runs).unwrap_or_default();
+
+        let bytes = |run: &Run| run.offset..run.offset + run.seqs.bytes();
+        let mut holes = RangeSet::new();
+        for run in &expected {
+            let same = found.iter().filter(|it| Location::of(id, it) == Location::of(id, run));
+            holes.extend(same.map(bytes).collect::<RangeSet<_>>().gaps(&bytes(run)));
+        }
+        let mut store = self.store.borrow_mut();
+        let segment = store.segment(id);
+        if segment.life == life && segment.holes != holes {
+            let damaged_bytes: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
+            tracing::warn!(%disk, segment = id.0, damaged_bytes, "a segment's damage has changed");
+            segment.holes = holes;
+            store.reshelve(disk);
+            store.damage += 1;
+            self.counters.borrow_mut().damaged_segments += 1;
+            self.fleet_changed.notify();
+        }
+    }
+}
+
+/// Finds rot in records that are still needed, while there is another copy of them.
+pub async fn scrub(node: Rc<Node>) {
+    let pacer = Pacer::default();
+    while node.tuning.scrub_bytes_per_second > 0 {
+        node.clock.tick(PAUSE_BETWEEN_SCRUBS).await;
+        let disks = node.store.borrow().disks();
+        for disk in disks {
+            let held: Vec<_> = node.store.borrow_mut().shelf(disk).held.iter().copied().collect();
+            for (_, id) in held {
+                if node.store.borrow_mut().segment(id).ticket.is_none() {
+                    node.check(id, Some(&pacer)).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! What is where on this host's flash. It keeps nothing in RAM per record, only per run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use rangemap::{RangeMap, RangeSet};
+use serde::{Deserialize, Serialize};
+use tandem_log::segment::{Run, Summary};
+use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
+
+use super::append::{Stream, Writer};
+use super::cache::{Cache, Class, Ticket};
+use crate::Time;
+use crate::message::{Health, Inventory};
+
+/// The part of a resource that is in use, in thousandths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fullness(pub u16);
+
+impl Fullness {
+    /// From here sweeps are kept short, so that space comes back within seconds.
+    pub const SHORT: Self = Self(550);
+    /// From here disks over their fair share are slowed.
+    pub const SLOW: Self = Self(700);
+    /// From here no new write is taken. The rest is for writes in flight, and for repair.
+    pub const STOP: Self = Self(900);
+    /// From here repair looks elsewhere.
+    pub const REPAIR: Self = Self(950);
+    pub const FULL: Self = Self(1000);
+
+    pub fn of(used: u64, total: u64) -> Self {
+        Self((used.saturating_mul(1000) / total.max(1)).min(1000) as u16)
+    }
+
+    pub fn has_room(self) -> bool {
+        self < Self::STOP
+    }
+
+    pub fn fraction(self) -> f64 {
+        f64::from(self.0.min(1000)) / 1000.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SegmentId(pub u32);
+
+#[derive(Default)]
+pub(super) struct Segment {
+    pub disk: DiskId,
+    /// Rises at each reuse, so that a read can tell reuse from damage.
+    pub life: u64,
+    /// It is needed until the watermark reaches this.
+    pub end: Seq,
+    /// Its place in the order of reuse, unless it is needed.
+    pub ticket: Option<Ticket>,
+    /// What is durable in it.
+    pub runs: Vec<Run>,
+    /// The byte ranges of records in `runs` that have failed verification.
+    pub holes: RangeSet<u64>,
+    /// Its summary, unless flash has a good one.
+    pub summary: Option<Box<Summary>>,
+    /// Present until its last write has finished.
+    pub writer: Option<Box<Writer>>,
+    pub hits: u16,
+    pub verifying: bool,
+}
+
+/// Where a run is. The origin is the same for all its records, so that they coalesce in a map.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Location {
+    pub segment: SegmentId,
+    origin: u64,
+}
+
+impl Location {
+    pub fn of(segment: SegmentId, run: &Run) -> Self {
+        Self { segment, origin: run.offset.wrapping_sub(run.seqs.start.0 * SECTOR_BYTES) }
+    }
+
+    /// The byte in the segment at which a position of the run is.
+    pub fn offset(self, seq: Seq) -> u64 {
+        self.origin.wrapping_add(seq.0 * SECTOR_BYTES)
+    }
+}
+
+/// What this host has of one disk.
+#[derive(Default)]
+pub(super) struct Shelf {
+    pub runs: RangeMap<Seq, Location>,
+    /// The segments still needed, by their ends.
+    pub held: BTreeSet<(Seq, SegmentId)>,
+    pub open: [Option<SegmentId>; Stream::COUNT],
+    pub watermark: Seq,
+    pub committed: Seq,
+    damaged: RangeSet<Seq>,
+    evicted_sectors: u64,
+}
+
+pub struct Store {
+    pub(super) geometry: Geometry,
+    pub(super) segments: Vec<Segment>,
+    pub(super) shelves: BTreeMap<DiskId, Shelf>,
+    pub(super) cache: Cache,
+    pub(super) damage: u64,
+    pub(super) failing_until: Time,
+}
+
+impl Store {
+    pub fn new(geometry: Geometry) -> Self {
+        let mut store = Self {
+            geometry,
+            segments: (0..geometry.segments).map(|_| Segment::default()).collect(),
+            shelves: BTreeMap::new(),
+            cache: Cache::default(),
+            damage: 0,
+            failing_until: Time(0),
+        };
+        for id in (0..geometry.segments).rev() {
+            store.offer(SegmentId(id), Class::Spare);
+        }
+        store
+    }
+
+    pub(super) fn segment(&mut self, id: SegmentId) -> &mut Segment {
+        &mut self.segments[id.0 as usize]
+    }
+
+    pub(super) fn shelf(&mut self, disk: DiskId) -> &mut Shelf {
+        self.shelves.entry(disk).or_default()
+    }
+
+    pub fn disks(&self) -> Vec<DiskId> {
+        self.shelves.keys().copied().collect()
+    }
+
+    pub fn holds_any(&self, disk: DiskId) -> bool {
+        self.shelves.get(&disk).is_some_and(|shelf| !shelf.held.is_empty())
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        (self.segments.len() - self.cache.len()) as u64 * self.geometry.segment_bytes
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        (self.cache.len() - self.cache.count(Class::Spare)) as u64 * self.geometry.segment_bytes
+    }
+
+    /// How much of a disk's clean data has been pushed out, ever.
+    pub fn evicted_sectors(&self, disk: DiskId) -> u64 {
+        self.shelves.get(&disk).map_or(0, |shelf| shelf.evicted_sectors)
+    }
+
+    pub fn is_failing(&self, now: Time) -> bool {
+        now < self.failing_until
+    }
+
+    /// Failing flash says that it is full, which keeps everyone's writes away from it.
+    pub fn health(&self, now: Time) -> Health {
+        let fullness = match self.is_failing(now) {
+            true => Fullness::FULL,
+            false => Fullness::of(self.held_bytes(), self.geometry.bytes()),
+        };
+        Health { fullness, damage: self.damage }
+    }
+
+    /// The rest of the run that a position is in.
+    pub(super) fn locate(&self, disk: DiskId, seq: Seq) -> Option<(Range<Seq>, Location)> {
+        let (run, location) = self.shelves.get(&disk)?.runs.get_key_value(&seq)?;
+        Some((seq..run.end, *location))
+    }
+
+    pub fn has_record(&self, disk: DiskId, seq: Seq) -> bool {
+        self.locate(disk, seq).is_some()
+    }
+
+    /// Whether there is no need to store these log positions.
+    pub fn has(&self, disk: DiskId, seqs: &Range<Seq>) -> bool {
+        self.shelves.get(&disk).is_some_and(|shelf| {
+            seqs.end <= shelf.watermark || shelf.runs.gaps(seqs).next().is_none()
+        })
+    }
+
+    pub fn inventory(&self, disk: DiskId) -> Inventory {
+        let Some(shelf) = self.shelves.get(&disk) else { return Inventory::default() };
+        let log = shelf.watermark.min(Seq::FIRST_FILL)..Seq::FIRST_FILL;
+        let have: RangeSet<Seq> = shelf.runs.overlapping(log).map(|(run, _)| run.clone()).collect();
+        let missing = shelf.damaged.iter().flat_map(|damaged| have.gaps(damaged));
+        let damaged_until = missing.map(|seqs| seqs.end).max().unwrap_or_default();
+        Inventory { have: have.into_iter().collect(), committed: shelf.committed, damaged_until }
+    }
+
+    /// Keeps a segment from reuse until the watermark reaches `end`.
+    pub(super) fn hold(&mut self, id: SegmentId, end: Seq) {
+        let segment = &mut self.segments[id.0 as usize];
+        let shelf = self.shelves.entry(segment.disk).or_default();
+        match segment.ticket.take() {
+            Some(ticket) => self.cache.remove(ticket),
+            None => drop(shelf.held.remove(&(segment.end, id))),
+        }
+        segment.end = segment.end.max(end);
+        shelf.held.insert((segment.end, id));
+    }
+
+    /// Lets a segment be reused. Until it is, it can still be read.
+    pub(super) fn offer(&mut self, id: SegmentId, class: Class) {
+        self.segments[id.0 as usize].ticket = Some(self.cache.insert(id, class));
+    }
+
+    /// Frees what lies below a watermark that the registry has.
+    pub fn release(&mut self, disk: DiskId, watermark: Seq, keep_as_cache: bool) {
+        let class = if keep_as_cache { Class::Probation } else { Class::Spare };
+        let shelf = self.shelf(disk);
+        shelf.watermark = shelf.watermark.max(watermark);
+        while let Some(&(end, id)) = self.shelf(disk).held.first()
+            && end <= watermark
+        {
+            self.shelf(disk).held.pop_first();
+            self.offer(id, class);
+        }
+    }
+
+    /// Forgets a disk's cached copies of array data.
+    pub fn drop_fills(&mut self, disk: DiskId) {
+        self.shelf(disk).runs.remove(Seq::FIRST_FILL..Seq::LIMIT);
+    }
+
+    /// Empties the segment that is least worth keeping, and gives it to `disk` as clean.
+    pub(super) fn recycle(&mut self, disk: DiskId, class: Class) -> Option<SegmentId> {
+        let id = self.evict()?;
+        let life = self.segment(id).life + 1;
+        let old = std::mem::replace(self.segment(id), Segment { disk, life, ..Segment::default() });
+        if let Some(shelf) = self.shelves.get_mut(&old.disk) {
+            shelf.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
+            for run in &old.runs {
+                let here = shelf.runs.overlapping(&run.seqs).filter(|(_, at)| at.segment == id);
+                for seqs in here.map(|(seqs, _)| seqs.clone()).collect::<Vec<_>>() {
+                    shelf.evicted_sectors += seqs.sectors();
+                    shelf.runs.remove(seqs);
+                }
+            }
+        }
+        self.offer(id, class);
+        Some(id)
+    }
+
+    /// Records that a run is durable.
+    pub(super) fn shelve(&mut self, id: SegmentId, run: Run) {
+        let location = Location::of(id, &run);
+        let segment = &mut self.segments[id.0 as usize];
+        self.shelves.entry(segment.disk).or_default().runs.insert(run.seqs.clone(), location);
+        match segment.runs.last_mut() {
+            Some(last) if last.seqs.end == run.seqs.start && Location::of(id, last) == location => {
+                last.seqs.end = run.seqs.end;
+            }
+            _ => segment.runs.push(run),
+        }
+    }
+
+    /// Maps a disk's records afresh after a change in some segment's holes. That also brings out
+    /// a good second copy that a damaged one had hidden.
+    pub(super) fn reshelve(&mut self, disk: DiskId) {
+        let shelf = self.shelves.entry(disk).or_default();
+        let mut runs = RangeMap::new();
+        for (id, segment) in (0..).zip(&self.segments).filter(|(_, it)| it.disk == disk) {
+            for run in &segment.runs {
+                let seq = |offset: u64| run.seqs.start + (offset - run.offset) / SECTOR_BYTES;
+                let bytes = run.offset..run.offset + run.seqs.bytes();
+                for good in segment.holes.gaps(&bytes) {
+                    runs.insert(seq(good.start)..seq(good.end), Location::of(SegmentId(id), run));
+                }
+                if !run.seqs.start.is_fill() && segment.holes.overlaps(&bytes) {
+                    shelf.damaged.insert(run.seqs.clone());
+                }
+            }
+        }
+        shelf.runs = runs;
+    }
+}

@@ -1,0 +1,171 @@
+//! The side of the host that the guest is moving to.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tandem_log::index::Index;
+use tandem_log::record::SECTOR_LIMIT;
+use tandem_log::{Epoch, HostId, Sector, Span};
+
+use crate::disk::Disk;
+use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
+use crate::owner::{Owner, cut};
+use crate::task::{breathe, unless};
+use crate::{Attachment, GuestError, Refusal, Urgency};
+
+/// A source that is silent for this long after the guest has arrived is taken over from.
+const SOURCE_PATIENCE: Duration = Duration::from_millis(500);
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+const FORWARDED_SECTORS: u64 = 512;
+
+fn source(disk: &Disk) -> Option<HostId> {
+    Some(disk.entry()?.owner?.host).filter(|host| *host != disk.node.me.host)
+}
+
+async fn ask_source(
+    disk: &Disk,
+    intent: Attachment,
+    urgency: Urgency,
+    patience: Duration,
+    request: SourceRequest,
+) -> Option<(HostId, Reply)> {
+    let (host, request) = (source(disk)?, Request::Source(intent.generation, request));
+    let call = disk.node.call(host, urgency, patience, disk.id, request);
+    Some((host, unless(disk.changed.until(|| source(disk) != Some(host)), call).await??.reply))
+}
+
+/// Follows the source's index until the guest arrives, and then takes the disk. Returns early if
+/// the intent is withdrawn.
+pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
+    let node = &disk.node;
+    let arrived = || disk.arrived.get() == Some(intent);
+    let (mut index, mut after, mut caught_up) = (Index::default(), None, false);
+    node.greet_strangers();
+
+    while disk.incoming() == Some(intent) {
+        let hand_over = caught_up && arrived();
+        let urgency = if arrived() { Urgency::Guest } else { Urgency::Background };
+        let request = SourceRequest::Follow { after, hand_over };
+        match ask_source(disk, intent, urgency, SOURCE_PATIENCE, request).await {
+            Some((source, Reply::Changes(Changes { step, patches, caught_up: done, closed }))) => {
+                apply(&mut index, patches).await;
+                if let Some(closed) = closed {
+                    return open(disk, intent, source, closed, index).await;
+                }
+                (after, caught_up) = (Some(step), done);
+                if !caught_up {
+                    continue;
+                }
+                if disk.caught_up.replace(Some(intent)) != Some(intent) {
+                    disk.changed.notify();
+                }
+            }
+            _ if arrived() => return seize(disk, intent).await,
+            _ => (index, after, caught_up) = (Index::default(), None, false),
+        }
+        node.clock.within(FOLLOW_INTERVAL, disk.changed.until(arrived)).await;
+    }
+}
+
+async fn apply(index: &mut Index, patches: Vec<Patch>) {
+    let mut steps = 0;
+    for Patch { range, pieces } in
+        patches.into_iter().filter(|patch| patch.range.end <= SECTOR_LIMIT)
+    {
+        index.set(range.clone(), None);
+        for piece in pieces
+            .into_iter()
+            .filter(|piece| piece.range.overlap(&range).as_ref() == Some(&piece.range))
+        {
+            index.set(piece.range, Some(piece.version));
+            steps += 1;
+            if steps % 64 == 0 {
+                breathe().await;
+            }
+        }
+    }
+}
+
+/// One swap moves the attachment, closes the source's epoch and opens this host's. The array's
+/// fence follows before anything is sent there.
+async fn open(disk: &Rc<Disk>, intent: Attachment, source: HostId, closed: Closed, index: Index) {
+    let (node, epoch) = (&disk.node, Epoch(closed.epoch.0.saturating_add(1)));
+    let Some(entry) = disk.entry() else { return };
+    let write_set = [vec![node.me], node.recruits(&entry, &[], &[])].concat();
+    let opened = disk.update(|entry| {
+        let is_open = entry.owner.is_some_and(|tenure| tenure.epoch == closed.epoch);
+        if entry.epoch == closed.epoch && is_open && entry.migration == Some(intent) {
+            entry.reattach(intent);
+            entry.close_epoch(closed.end);
+            entry.open_epoch(write_set.clone());
+        }
+        let mine =
+            entry.owner.is_some_and(|tenure| tenure.epoch == epoch) && entry.write_set == write_set;
+        mine.then_some(()).ok_or(Refusal::NotMigrating)
+    });
+    let Some(owner) = opened.await.ok().and_then(|()| Owner::claim(disk, epoch)) else { return };
+
+    owner.index.replace(index);
+    owner.clean.lineage.set(closed.lineage);
+    owner.clean.next_fill.set(closed.next_fill);
+    owner.journal.borrow_mut().frames = closed.frames.into();
+    owner.journal.borrow_mut().tail = closed.journal_tail;
+    owner.journal.borrow_mut().release(owner.entry().journal_head);
+    owner.warm_source.set(Some(source));
+    owner.serve();
+    node.counters.borrow_mut().handovers += 1;
+    tracing::info!(disk = entry.spec.name, %epoch, %source, "received by migration");
+}
+
+/// Moves the attachment without the source's help. A takeover follows.
+pub async fn seize(disk: &Rc<Disk>, intent: Attachment) {
+    let seized = disk.update(|entry| {
+        if entry.migration == Some(intent) {
+            entry.reattach(intent);
+        }
+        Ok(())
+    });
+    let _ = seized.await;
+}
+
+/// Reads through the owner, for a guest that has not arrived yet. Gives up when the intent ends.
+pub async fn forward(
+    disk: &Disk,
+    intent: Attachment,
+    range: Range<Sector>,
+) -> Option<Result<Bytes, GuestError>> {
+    let read = async {
+        let mut all = Vec::with_capacity(range.bytes() as usize);
+        for part in cut(range, FORWARDED_SECTORS) {
+            loop {
+                match forward_once(disk, intent, part.clone()).await {
+                    Some(data) => break all.extend_from_slice(&data?),
+                    None => disk.node.clock.sleep(FOLLOW_INTERVAL).await,
+                }
+            }
+        }
+        Ok(all.into())
+    };
+    unless(disk.changed.until(|| disk.incoming() != Some(intent)), read).await
+}
+
+async fn forward_once(
+    disk: &Disk,
+    intent: Attachment,
+    range: Range<Sector>,
+) -> Option<Result<Bytes, GuestError>> {
+    if let Some(caretaker) = disk.serving() {
+        return unless(caretaker.ended(), caretaker.read(range)).await;
+    }
+    let len = range.bytes();
+    match ask_source(disk, intent, Urgency::Guest, READ_PATIENCE, SourceRequest::Read(range))
+        .await?
+    {
+        (_, Reply::Bytes(data)) if data.len() as u64 == len => Some(Ok(data)),
+        (_, Reply::Damaged) => Some(Err(GuestError::Damaged)),
+        _ => None,
+    }
+}

@@ -1,0 +1,213 @@
+//! The state that all of a host's tasks share, and their way to the outside world.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use slab::Slab;
+use tandem_log::{DiskId, Geometry, HostId};
+
+use crate::disk::Disk;
+use crate::fleet::Fleet;
+use crate::holder::{SegmentId, Store};
+use crate::message::{Body, Health, Reply, Request};
+use crate::owner::Owner;
+use crate::pace::{Pacer, Trend};
+use crate::share::ArrayShare;
+use crate::task::{Clock, OnDrop, Scope, Signal, Tasks};
+use crate::*;
+
+pub struct Node {
+    pub me: Identity,
+    pub geometry: Geometry,
+    pub tuning: Tuning,
+    pub clock: Clock,
+    pub tasks: Tasks,
+    pub rng: RefCell<fastrand::Rng>,
+
+    pub store: RefCell<Store>,
+    pub fleet: RefCell<Fleet>,
+    pub fleet_changed: Signal,
+    pub disks: RefCell<BTreeMap<DiskId, Rc<Disk>>>,
+    pub share: ArrayShare,
+    pub repair_pace: Pacer,
+
+    pub stage: Cell<Stage>,
+    /// The stage has changed, or a segment has been verified.
+    pub changed: Signal,
+    pub totals: Cell<Totals>,
+    pub held_trend: Trend,
+    pub counters: RefCell<Counters>,
+
+    pub actions: RefCell<VecDeque<Action>>,
+    pub ops: RefCell<Slab<Op>>,
+    calls: RefCell<BTreeMap<u64, (HostId, oneshot::Sender<Answer>)>>,
+    forever: Scope,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Reading its flash. It answers nobody.
+    Recovering,
+    /// Asking the registry for its disks.
+    Joining,
+    Running,
+    Stopping,
+}
+
+/// Sums over the disks that this host owns, as of the last heartbeat.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub disks: u32,
+    pub weight: u64,
+    pub index_bytes: u64,
+}
+
+/// Who waits for an operation that the driver has.
+pub enum Op {
+    /// The store, for its write at this offset in a segment.
+    Append(SegmentId, u64),
+    Flash(oneshot::Sender<Result<Bytes, FlashFailed>>),
+    Array(oneshot::Sender<Result<Bytes, ArrayError>>),
+    Registry(oneshot::Sender<RegistryReply>),
+}
+
+/// A reply, and exactly who gave it.
+pub struct Answer {
+    pub from: Identity,
+    pub health: Health,
+    pub reply: Reply,
+}
+
+/// Operations always complete, so a sender is dropped only with the host.
+async fn completion<T>(receiver: oneshot::Receiver<T>) -> T {
+    match receiver.await {
+        Ok(result) => result,
+        Err(oneshot::Canceled) => std::future::pending().await,
+    }
+}
+
+impl Node {
+    pub fn new(config: HostConfig) -> Self {
+        let HostConfig { identity: me, geometry, tuning } = config;
+        Self {
+            me,
+            geometry,
+            clock: Clock::default(),
+            tasks: Tasks::default(),
+            rng: fastrand::Rng::with_seed(me.incarnation.0).into(),
+            store: Store::new(geometry).into(),
+            fleet: Fleet::new(me.host, tuning.partners).into(),
+            fleet_changed: Signal::default(),
+            disks: RefCell::default(),
+            share: ArrayShare::default(),
+            repair_pace: Pacer::default(),
+            stage: Stage::Recovering.into(),
+            changed: Signal::default(),
+            totals: Cell::default(),
+            held_trend: Trend::default(),
+            counters: RefCell::default(),
+            actions: RefCell::default(),
+            ops: RefCell::default(),
+            calls: RefCell::default(),
+            forever: Scope::default(),
+            tuning,
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.clock.now()
+    }
+
+    pub fn spawn(&self, urgency: Urgency, task: impl Future<Output = ()> + 'static) {
+        self.tasks.spawn(&self.forever, urgency, task);
+    }
+
+    pub fn advance(&self, stage: Stage) {
+        self.stage.set(self.stage.get().max(stage));
+        self.changed.notify();
+    }
+
+    pub async fn reached(&self, stage: Stage) {
+        self.changed.until(|| self.stage.get() >= stage).await;
+    }
+
+    pub fn known_disk(&self, id: DiskId) -> Option<Rc<Disk>> {
+        self.disks.borrow().get(&id).cloned()
+    }
+
+    /// This host's claims: the disks that it owns or is taking over.
+    pub fn claims(&self) -> Vec<Rc<Owner>> {
+        self.disks.borrow().values().filter_map(|disk| disk.claim()).collect()
+    }
+
+    pub fn act(&self, action: Action) {
+        self.actions.borrow_mut().push_back(action);
+    }
+
+    pub fn send(&self, to: HostId, lane: Lane, body: Body) {
+        self.act(Action::Send { to, lane, message: Message(body) });
+    }
+
+    pub fn expect(&self, op: Op) -> OpId {
+        OpId(self.ops.borrow_mut().insert(op) as u64)
+    }
+
+    pub async fn flash(&self, urgency: Urgency, request: FlashOp) -> Result<Bytes, FlashFailed> {
+        let (sender, receiver) = oneshot::channel();
+        self.act(Action::Flash { op: self.expect(Op::Flash(sender)), urgency, request });
+        completion(receiver).await
+    }
+
+    pub async fn array(
+        &self,
+        volume: Arc<Volume>,
+        token: Token,
+        request: ArrayOp,
+    ) -> Result<Bytes, ArrayError> {
+        let (sender, receiver) = oneshot::channel();
+        self.act(Action::Array { op: self.expect(Op::Array(sender)), volume, token, request });
+        completion(receiver).await
+    }
+
+    pub async fn registry(&self, request: RegistryOp) -> RegistryReply {
+        let (sender, receiver) = oneshot::channel();
+        self.act(Action::Registry { op: self.expect(Op::Registry(sender)), request });
+        completion(receiver).await
+    }
+
+    /// Asks a peer, once. Gives up when patience runs out, or the peer is found to be down.
+    pub async fn call(
+        &self,
+        to: HostId,
+        urgency: Urgency,
+        patience: Duration,
+        disk: DiskId,
+        request: Request,
+    ) -> Option<Answer> {
+        // Random, so that a late reply to an earlier incarnation matches nothing.
+        let call = self.rng.borrow_mut().u64(..);
+        let (sender, receiver) = oneshot::channel();
+        self.calls.borrow_mut().insert(call, (to, sender));
+        let _forget = OnDrop(|| drop(self.calls.borrow_mut().remove(&call)));
+        self.send(to, urgency.into(), Body::Request { call, urgency, disk, request });
+        self.clock.within(patience, receiver).await?.ok()
+    }
+
+    pub fn answer_call(&self, call: u64, answer: Answer) {
+        let mut calls = self.calls.borrow_mut();
+        if calls.get(&call).is_some_and(|(callee, _)| *callee == answer.from.host)
+            && let Some((_, sender)) = calls.remove(&call)
+        {
+            let _ = sender.send(answer);
+        }
+    }
+
+    pub fn fail_calls_to(&self, host: HostId) {
+        self.calls.borrow_mut().retain(|_, (callee, _)| *callee != host);
+    }
+}

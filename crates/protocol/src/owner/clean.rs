@@ -1,0 +1,160 @@
+//! Clean data: admitting it, fetching it from a migration's source, and forgetting it.
+//!
+//! A *fill* is a record outside the log, on this host only, that copies what the array has.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use futures_util::{StreamExt, stream};
+use tandem_log::index::{Piece, Version};
+use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Outline, Record};
+use tandem_log::{Epoch, Sector, Seq, Span};
+
+use super::fetch::{Part, join};
+use super::locks::Mode;
+use super::{Owner, cut};
+use crate::Urgency;
+use crate::holder::{Fullness, Stream, Then};
+use crate::rules::{Rule, holds};
+use crate::task::breathe;
+
+/// Reads that follow one another for this long are a scan.
+const SCAN_SECTORS: u64 = 1024;
+const WARM_READS_AT_ONCE: usize = 4;
+/// How many pieces a walk looks at between rests.
+const STRIDE: usize = 64;
+
+pub struct Clean {
+    /// The epoch of the last takeover. Fills are numbered afresh after each, and on through
+    /// migrations, so a takeover discards all clean data by no longer trusting it.
+    pub lineage: Cell<Epoch>,
+    pub next_fill: Cell<Seq>,
+    run: Cell<(Sector, Sector)>,
+}
+
+impl Clean {
+    pub fn new(lineage: Epoch) -> Self {
+        Self { lineage: lineage.into(), next_fill: Seq::FIRST_FILL.into(), run: Cell::default() }
+    }
+
+    pub fn trusts(&self, record: &Record, epoch: Epoch) -> bool {
+        !record.seqs().start.is_fill()
+            || (self.lineage.get()..=epoch).contains(&record.header().epoch)
+    }
+
+    /// Where a read's misses should be kept.
+    pub fn stream_for(&self, read: &Range<Sector>) -> Stream {
+        let (start, end) = self.run.get();
+        let start = if read.start == end { start } else { read.start };
+        self.run.set((start, read.end));
+        if read.end - start > SCAN_SECTORS { Stream::Scan } else { Stream::Fill }
+    }
+}
+
+impl Owner {
+    /// Whether a fill may stand in for a version. One that a takeover would replay must stay in
+    /// the index, or a write-through would not know to supersede it.
+    fn is_worth_filling(&self, version: Version) -> bool {
+        !version.is_dirty() && !version.is_logged(self.watermark()) && !self.is_local(version)
+    }
+
+    /// Keeps what came from elsewhere. The caller has held a lock on it since it made the parts.
+    pub(super) fn admit_fills(&self, parts: &[Part], stream: Stream) {
+        let wanted = |part: &Part| {
+            let unchanged =
+                || matches!(&self.parts(&part.range)[..], [now] if now.version == part.version);
+            part.data.is_some()
+                && part.version.is_none_or(|version| self.is_worth_filling(version))
+                && (unchanged() || !holds(Rule::FillBehindWrites))
+        };
+        let runs: Vec<_> =
+            parts.split(|part| !wanted(part)).filter(|run| !run.is_empty()).collect();
+        if runs.is_empty()
+            || !self.node.health().fullness.has_room()
+            || self.index_fullness() >= Fullness::SLOW
+        {
+            return;
+        }
+        for run in runs {
+            let (whole, data) = (run[0].range.start..run[run.len() - 1].range.end, join(run));
+            for range in cut(whole.clone(), MAX_DATA_SECTORS) {
+                let skip = (whole.start..range.start).bytes() as usize;
+                self.fill(&range, &data[skip..][..range.bytes() as usize], stream);
+            }
+        }
+    }
+
+    /// The index names the fill at once. Until it is on flash, reads of it simply miss.
+    fn fill(&self, range: &Range<Sector>, data: &[u8], stream: Stream) {
+        let (seq, align) = (self.clean.next_fill.get(), self.node.geometry.sector_bytes);
+        let outline = Outline::new(seq, Kind::Data, range.clone(), align);
+        self.clean.next_fill.set(outline.seqs.end);
+        let header = Header { disk: self.disk.id, epoch: self.epoch, committed: Seq(0), outline };
+        let record = [Record::new(header, data)];
+        if self.node.append(self.disk.id, stream, &record, Then::Nothing) > 0 {
+            self.change_index(range, |index| index.apply(record[0].outline()));
+        }
+    }
+
+    /// The next few pieces from `from` on, which it moves past them.
+    async fn stride(&self, from: &mut Sector) -> Option<Vec<Piece>> {
+        breathe().await;
+        let index = self.index.borrow();
+        let pieces: Vec<_> = index.pieces(index.window(*from)?).take(STRIDE).collect();
+        *from = pieces.last()?.range.end;
+        Some(pieces)
+    }
+
+    /// After a migration, copies the source's clean data: once at the start, and once more for
+    /// what was dirty then and has been destaged since.
+    pub(super) async fn warm_up(self: Rc<Self>) {
+        let Some(source) = self.warm_source.get() else { return };
+        for watermark in [Seq(0), self.committed()] {
+            self.changed.until(|| self.watermark() >= watermark).await;
+            let mut from = Sector(0);
+            while let Some(pieces) = self.stride(&mut from).await {
+                let cold = pieces.into_iter().filter(|piece| self.is_worth_filling(piece.version));
+                let warm = |piece: Piece| self.warm(piece.range);
+                stream::iter(cold).for_each_concurrent(WARM_READS_AT_ONCE, warm).await;
+                if !self.node.fleet.borrow().is_live(source) {
+                    break;
+                }
+            }
+        }
+        self.warm_source.set(None);
+    }
+
+    async fn warm(self: &Rc<Self>, range: Range<Sector>) {
+        self.pace_copy(range.bytes(), false).await;
+        let _lock = self.lock(range.clone(), Mode::Shared).await;
+        let mut parts = self.parts(&range);
+        self.gather(&mut parts, Urgency::Background).await;
+        self.admit_fills(&parts, Stream::Fill);
+    }
+
+    /// Drops from the index what has been evicted from flash, once there is enough of it to pay
+    /// for the walk. When index memory is short, it drops all that is clean.
+    pub(super) async fn keep_index_small(self: Rc<Self>) {
+        let evicted = || self.node.store.borrow().evicted_sectors(self.disk.id);
+        loop {
+            let (evicted_then, watermark_then) = (evicted(), self.watermark());
+            let tight = || self.index_fullness() >= Fullness::SHORT;
+            let stale = || evicted() - evicted_then > self.index.borrow().sectors() / 8;
+            let due = || stale() || (tight() && self.watermark() > watermark_then);
+            self.changed.until(|| self.warm_source.get().is_none() && due()).await;
+
+            let mut from = Sector(0);
+            while let Some(pieces) = self.stride(&mut from).await {
+                for Piece { range, version } in pieces {
+                    let clean = !version.is_dirty() && !version.is_logged(self.watermark());
+                    let useless = version.is_zero() || !self.is_local(version) || tight();
+                    // A read in progress tells by the index whether its range has been written.
+                    if clean && useless && !self.locks.borrow().overlaps(&range) {
+                        self.change_index(&range, |index| index.set(range.clone(), None));
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! One pass through the disk in address order, making every array operation count.
+//!
+//! A write starts at a sector that is due, and takes along all dirty data in the next 64 KiB that
+//! it can reach. Gaps are bridged with cached clean data or, when the array has reads to spare,
+//! with what the array already has there.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tandem_log::index::{Piece, Version};
+use tandem_log::record::MAX_RANGE_SECTORS;
+use tandem_log::{Sector, Seq, Span};
+
+use super::Owner;
+use super::array::OPERATION_SECTORS;
+use super::fetch::{Part, join};
+use super::locks::Mode;
+use crate::rules::{Rule, holds};
+use crate::task::{Signal, breathe};
+use crate::{ArrayOp, Token, Urgency};
+
+/// A long pass flushes as it goes, so that a broken connection costs little of its work.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Pass {
+    tasks: Cell<u32>,
+    task_ended: Signal,
+    unflushed: RefCell<Vec<Written>>,
+    failed: Cell<bool>,
+}
+
+struct Written {
+    range: Range<Sector>,
+    /// The commit point when its data was chosen.
+    before: Seq,
+    token: Token,
+}
+
+enum Plan {
+    Zeros,
+    /// Clean parts come from flash.
+    Merge(Vec<Part>),
+    /// Clean parts come from the array.
+    Patch(Vec<Part>),
+}
+
+impl Owner {
+    /// Destages every dirty sector whose record is before `due`. Returns whether the array has
+    /// flushed them all.
+    pub(super) async fn destage(self: &Rc<Self>, due: Seq, give_up: impl Fn() -> bool) -> bool {
+        let pass = Rc::new(Pass::default());
+        let (mut from, mut flushed_at) = (Sector(0), self.node.now());
+        while let Some(start) = self.next_due(from, due).await {
+            if give_up() {
+                pass.failed.set(true);
+                break;
+            }
+            let reach = self.reach(start);
+            let lock = self.lock(reach.clone(), Mode::Shared).await;
+            let permit = self.array_turn().await;
+            let Some((range, plan)) = self.plan(&reach, due) else { continue };
+            from = range.end;
+
+            let before = self.committed();
+            self.spawn_in(&pass, async move |owner, pass| {
+                let _held = (lock, permit);
+                owner.carry_out(range, plan, before, pass).await
+            });
+            if self.node.now() - flushed_at >= FLUSH_INTERVAL {
+                flushed_at = self.node.now();
+                self.spawn_in(&pass, async |owner, pass| owner.flush(pass).await);
+            }
+        }
+        pass.task_ended.until(|| pass.tasks.get() == 0).await;
+        self.flush(&pass).await.is_some() && !pass.failed.get()
+    }
+
+    fn spawn_in(
+        self: &Rc<Self>,
+        pass: &Rc<Pass>,
+        task: impl AsyncFnOnce(&Self, &Pass) -> Option<()> + 'static,
+    ) {
+        let pass = pass.clone();
+        pass.tasks.set(pass.tasks.get() + 1);
+        self.spawn(Urgency::Background, |owner| async move {
+            if task(&owner, &pass).await.is_none() {
+                pass.failed.set(true);
+            }
+            pass.tasks.set(pass.tasks.get() - 1);
+            pass.task_ended.notify();
+        });
+    }
+
+    async fn next_due(&self, mut from: Sector, due: Seq) -> Option<Sector> {
+        loop {
+            breathe().await;
+            let index = self.index.borrow();
+            let window = index.window(from).filter(|_| index.dirty_sectors() > 0)?;
+            from = window.end;
+            if let Some(start) = index.first_dirty(window, due) {
+                return Some(start);
+            }
+        }
+    }
+
+    /// The most that one operation from `start` could cover.
+    fn reach(&self, start: Sector) -> Range<Sector> {
+        let first = self.index.borrow().pieces(start..start + MAX_RANGE_SECTORS).next();
+        let zeros = first.filter(|piece| piece.version.is_zero()).map(|piece| piece.range.end);
+        start..zeros.unwrap_or(start).max(start + OPERATION_SECTORS)
+    }
+
+    /// Chooses what to write, unless what was due has been overwritten during the wait.
+    fn plan(&self, reach: &Range<Sector>, due: Seq) -> Option<(Range<Sector>, Plan)> {
+        let Piece { range, version } = self.index.borrow().pieces(reach.clone()).next()?;
+        if range.start != reach.start || !version.is_dirty() || version.seq() >= due {
+            return None;
+        }
+        if version.is_zero() && range.sectors() >= OPERATION_SECTORS {
+            return Some((range, Plan::Zeros));
+        }
+        let mut parts = self.parts(&(reach.start..reach.start + OPERATION_SECTORS));
+        let dirty_end =
+            |parts: &[Part]| parts.iter().rposition(Part::is_dirty).map_or(0, |at| at + 1);
+        let at_hand =
+            |part: &Part| part.is_dirty() || part.version.is_some_and(|it| self.is_local(it));
+        let bridged = dirty_end(&parts[..parts.iter().take_while(|part| at_hand(part)).count()]);
+
+        let patch =
+            bridged < dirty_end(&parts) && self.node.share.reads_are_cheaper(self.node.now());
+        parts.truncate(if patch { dirty_end(&parts) } else { bridged });
+        let range = reach.start..parts.last()?.range.end;
+        Some((range, if patch { Plan::Patch(parts) } else { Plan::Merge(parts) }))
+    }
+
+    async fn carry_out(
+        &self,
+        range: Range<Sector>,
+        plan: Plan,
+        before: Seq,
+        pass: &Pass,
+    ) -> Option<()> {
+        let write = async |range: Range<Sector>, data| {
+            self.fenced().await;
+            let asked = self.node.now();
+            let (_, token) = self.attempt(ArrayOp::write(&range, data, false)).await?;
+            self.node.share.wrote_in(self.node.now() - asked);
+            pass.unflushed.borrow_mut().push(Written { range, before, token });
+            Some(())
+        };
+        let parts = match plan {
+            Plan::Zeros => return write(range, None).await,
+            Plan::Merge(mut parts) => {
+                self.gather(&mut parts, Urgency::Background).await;
+                parts
+            }
+            Plan::Patch(mut parts) => {
+                parts
+                    .iter_mut()
+                    .for_each(|part| part.version = part.version.filter(|it| it.is_dirty()));
+                let (old, _) = self.attempt(ArrayOp::read(&range)).await?;
+                self.gather(&mut parts, Urgency::Background).await;
+                let clean = parts.iter_mut().filter(|part| !part.is_dirty());
+                clean.for_each(|part| part.fill_from(range.start, &old));
+                parts
+            }
+        };
+        // There is one run, unless a record could not be had after all.
+        for run in
+            parts.split(|part| part.data.is_none()).filter(|run| run.iter().any(Part::is_dirty))
+        {
+            write(run[0].range.start..run[run.len() - 1].range.end, Some(join(run))).await?;
+        }
+        parts.iter().all(|part| part.data.is_some() || !part.is_dirty()).then_some(())
+    }
+
+    /// Marks clean what has been written, once the same connection has flushed it.
+    async fn flush(&self, pass: &Pass) -> Option<()> {
+        let written = pass.unflushed.take();
+        let Some(last) = written.last() else { return Some(()) };
+        let flushed = match holds(Rule::FlushBeforeWatermark) {
+            true => self.attempt(ArrayOp::Flush).await?.1,
+            false => last.token,
+        };
+        for some in written.chunks(16) {
+            some.iter().filter(|it| it.token == flushed).for_each(|it| self.settle(it));
+            breathe().await;
+        }
+        written.iter().all(|it| it.token == flushed).then_some(())
+    }
+
+    fn settle(&self, written: &Written) {
+        let is_written = |version: Version| version.is_dirty() && version.seq() < written.before;
+        let pieces: Vec<_> = self
+            .index
+            .borrow()
+            .pieces(written.range.clone())
+            .filter(|it| is_written(it.version))
+            .collect();
+        for Piece { range, version } in pieces {
+            self.sweeps.settled_bytes.set(self.sweeps.settled_bytes.get() + range.bytes());
+            self.change_index(&range, |index| index.set(range.clone(), Some(version.settled())));
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Which holder has which part of the log.
+//!
+//! What a holder said counts only while it answers as the same incarnation with the same damage
+//! count. After any change it is asked again, which catches old flash, empty flash and rot.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use tandem_log::{HostId, Seq};
+
+use super::Owner;
+use crate::message::{Health, HolderRequest, Inventory, Reply};
+use crate::{Entry, Identity, Urgency};
+
+const INVENTORY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Only holders that the entry is known to list.
+pub struct Holdings(BTreeMap<HostId, Holding>);
+
+#[derive(Default)]
+struct Holding {
+    /// Who said what is in `have`, and its damage count then.
+    said_by: Option<(Identity, u64)>,
+    have: RangeSet<Seq>,
+    /// Whether `have` is all that it has, and not just what it has acknowledged since.
+    complete: bool,
+    /// It has nothing of use from here on.
+    until: Seq,
+}
+
+impl Holdings {
+    pub fn new(entry: &Entry, me: HostId) -> Self {
+        let hosts = entry.holders.iter().map(|holder| holder.host).chain([me]);
+        Self(
+            hosts.map(|host| (host, Holding { until: Seq::LIMIT, ..Holding::default() })).collect(),
+        )
+    }
+
+    /// The epoch is open: nobody has anything of use past its start yet.
+    pub fn open(&mut self, entry: &Entry) {
+        self.0.values_mut().for_each(|holding| holding.until = holding.until.min(entry.committed));
+    }
+
+    pub fn list(&mut self, host: HostId) {
+        self.0.entry(host).or_default();
+    }
+
+    pub fn unlist(&mut self, host: HostId) {
+        self.0.remove(&host);
+    }
+
+    pub fn may_have_above(&self, host: HostId, watermark: Seq) -> bool {
+        self.0.get(&host).is_some_and(|holding| holding.until > watermark)
+    }
+
+    fn current(&mut self, from: Identity, health: Health) -> Option<&mut Holding> {
+        let holding = self.0.get_mut(&from.host)?;
+        match holding.said_by {
+            Some((identity, damage)) if identity == from && damage == health.damage => {}
+            Some((identity, damage)) if identity == from && damage > health.damage => return None,
+            _ => {
+                let said_by = Some((from, health.damage));
+                *holding = Holding { said_by, until: holding.until, ..Holding::default() };
+            }
+        }
+        Some(holding)
+    }
+
+    pub fn add(&mut self, from: Identity, health: Health, seqs: Range<Seq>) {
+        if let Some(holding) = self.0.get_mut(&from.host) {
+            holding.until = holding.until.max(seqs.end);
+        }
+        if let Some(holding) = self.current(from, health).filter(|_| !seqs.is_empty()) {
+            holding.have.insert(seqs);
+        }
+    }
+
+    fn add_inventory(&mut self, from: Identity, health: Health, inventory: &Inventory) {
+        inventory.have.iter().for_each(|seqs| self.add(from, health, seqs.clone()));
+        if let Some(holding) = self.current(from, health) {
+            holding.complete = true;
+            holding.until = holding.until.min(holding.have.last().map_or(Seq(0), |last| last.end));
+        }
+    }
+
+    pub fn trim(&mut self, watermark: Seq) {
+        if watermark > Seq(0) {
+            self.0.values_mut().for_each(|holding| holding.have.remove(Seq(0)..watermark));
+        }
+    }
+}
+
+/// What can be said of one holder now.
+pub enum Sight<'a> {
+    Down,
+    /// It answers, but has yet to say all that it has.
+    Partial(&'a RangeSet<Seq>),
+    Complete(&'a RangeSet<Seq>),
+}
+
+impl<'a> Sight<'a> {
+    pub fn have(&self) -> Option<&'a RangeSet<Seq>> {
+        match self {
+            Self::Down => None,
+            Self::Partial(have) | Self::Complete(have) => Some(have),
+        }
+    }
+}
+
+impl Owner {
+    /// Looks at every holder.
+    pub(super) fn survey<T>(&self, look: impl FnOnce(&[(HostId, Sight)]) -> T) -> T {
+        let (holdings, nothing) = (self.holdings.borrow(), RangeSet::new());
+        let sights = holdings.0.iter().map(|(host, holding)| {
+            let sight = match self.node.standing_of(*host) {
+                None => Sight::Down,
+                Some((identity, health)) if holding.said_by != Some((identity, health.damage)) => {
+                    Sight::Partial(&nothing)
+                }
+                Some(_) if holding.complete => Sight::Complete(&holding.have),
+                Some(_) => Sight::Partial(&holding.have),
+            };
+            (*host, sight)
+        });
+        look(&sights.collect::<Vec<_>>())
+    }
+
+    /// Seals a holder, and learns what it has.
+    pub async fn take_inventory(&self, host: HostId) -> Option<(Identity, Inventory)> {
+        let answer =
+            self.ask(host, Urgency::Guest, INVENTORY_PATIENCE, HolderRequest::Seal).await?;
+        let Reply::Inventory(mut inventory) = answer.reply else { return None };
+        inventory.have.retain(|seqs| !seqs.is_empty());
+        self.holdings.borrow_mut().add_inventory(answer.from, answer.health, &inventory);
+        Some((answer.from, inventory))
+    }
+
+    /// The holders that answer and may have a record: those known to have it first, this host
+    /// before the others.
+    pub(super) fn sources(&self, seq: Seq) -> Vec<HostId> {
+        let mut sources: Vec<_> = self.survey(|holders| {
+            let rank = |(host, sight): &(HostId, Sight)| {
+                let has = sight.have()?.contains(&seq);
+                let prompt = self.node.fleet.borrow().is_prompt(*host);
+                (has || matches!(sight, Sight::Partial(_))).then_some((
+                    !has,
+                    *host != self.node.me.host,
+                    !prompt,
+                    *host,
+                ))
+            };
+            holders.iter().filter_map(rank).collect()
+        });
+        sources.sort_unstable();
+        sources.into_iter().map(|(.., host)| host).collect()
+    }
+
+    /// The committed log with fewer than `copies` copies in different fault domains, on hosts
+    /// that answer and are in service. What the array journal has needs no copies.
+    pub(super) fn underprotected(&self) -> RangeSet<Seq> {
+        let log = self.log_outside_journal();
+        let fleet = self.node.fleet.borrow();
+        let mut domains: Vec<(HostId, RangeSet<Seq>)> = Vec::new();
+        self.survey(|holders| {
+            for (host, sight) in holders.iter().filter(|(host, _)| fleet.in_service(*host)) {
+                let have = sight.have().into_iter().flat_map(RangeSet::iter).cloned();
+                match domains.iter_mut().find(|(other, _)| fleet.same_domain(*other, *host)) {
+                    Some((_, all)) => all.extend(have),
+                    None => domains.push((*host, have.collect())),
+                }
+            }
+        });
+        // `at_least[n]` has more than `n` copies in the domains seen so far.
+        let mut at_least = vec![RangeSet::new(); self.copies()];
+        for (_, have) in domains {
+            for n in (1..at_least.len()).rev() {
+                let gained: Vec<_> = at_least[n - 1].intersection(&have).collect();
+                at_least[n].extend(gained);
+            }
+            at_least[0].extend(have);
+        }
+        log.iter().flat_map(|seqs| at_least[self.copies() - 1].gaps(seqs)).collect()
+    }
+
+    pub(super) fn log_outside_journal(&self) -> RangeSet<Seq> {
+        let mut log = self.entry().log_until(self.committed());
+        self.journal.borrow().seqs().for_each(|seqs| log.remove(seqs));
+        log
+    }
+
+    /// The committed log that no holder has, as far as waiting could change that.
+    pub(super) fn holes(&self) -> RangeSet<Seq> {
+        let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
+        let retired = |host| {
+            entry.holders.iter().any(|it| it.host == host && fleet.is_retired(host, it.flash))
+        };
+        let mut holes = self.log_outside_journal();
+        self.survey(|holders| {
+            for (host, sight) in holders {
+                match sight {
+                    Sight::Complete(have) => {
+                        have.iter().for_each(|seqs| holes.remove(seqs.clone()))
+                    }
+                    _ if retired(*host) => {}
+                    _ => holes.clear(),
+                }
+            }
+        });
+        holes
+    }
+
+    pub fn has_holes(&self) -> bool {
+        !self.holes().is_empty()
+    }
+}

@@ -1,0 +1,82 @@
+//! A stale owner must not answer from its cache.
+//!
+//! An acknowledgement shows that a member was not sealed, and a round trip to the array that it
+//! was not fenced, when the owner asked. A taker does both, and then waits for longer than a lease
+//! lasts. So no later owner has acknowledged anything within a lease of that moment.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::Owner;
+use crate::message::Body;
+use crate::rules::{Rule, holds};
+use crate::task::{Signal, unless};
+use crate::{ArrayOp, Lane, Time};
+
+const LEASE: Duration = Duration::from_millis(400);
+/// A lease, and a quarter more for clocks that disagree.
+pub const LEASE_WAIT: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Lease {
+    array_from: Cell<Option<Time>>,
+    probing: Cell<bool>,
+    /// Until when reads want to be covered.
+    wanted_until: Cell<Time>,
+    wanted: Signal,
+    pub(super) renewed: Signal,
+}
+
+impl Owner {
+    fn lease_covers(&self, moment: Time) -> bool {
+        let covers = |from: Option<Time>| from.is_some_and(|from| moment < from + LEASE);
+        let members = &self.mirrors.borrow().members;
+        covers(self.lease.array_from.get())
+            || members.iter().filter(|member| covers(member.lease_from)).count()
+                >= self.copies() - 1
+    }
+
+    /// A read must see what was acknowledged before it arrived. So the lease need only cover its
+    /// arrival, and any answer to a later question will do, however slow.
+    pub(super) async fn await_lease(&self) {
+        let arrived = self.node.now();
+        if !self.lease_covers(arrived + LEASE / 2) {
+            self.lease.wanted_until.set(arrived + LEASE / 2);
+            self.lease.wanted.notify();
+        }
+        self.lease.renewed.until(|| self.lease_covers(arrived) || !holds(Rule::ReadLease)).await;
+    }
+
+    /// Renews only for reads, so an idle disk costs nothing.
+    pub(super) async fn keep_lease(self: Rc<Self>) {
+        let lease = &self.lease;
+        loop {
+            let wanted = lease.wanted_until.get();
+            if wanted == Time(0) || self.lease_covers(wanted) {
+                lease.wanted.next().await;
+                continue;
+            }
+            for member in self.member_hosts() {
+                self.node.send(member, Lane::Fast, Body::Renew { asked: self.asking() });
+            }
+            let renewed = || lease.renewed.until(|| self.lease_covers(wanted));
+            let patience = if self.is_mirrored() { self.hedge_delay() * 2 } else { Duration::ZERO };
+            if self.node.clock.within(patience, renewed()).await.is_none() {
+                if !lease.probing.replace(true) {
+                    self.spawn(crate::Urgency::Guest, Self::probe);
+                }
+                unless(self.node.clock.sleep(RETRY), renewed()).await;
+            }
+        }
+    }
+
+    async fn probe(self: Rc<Self>) {
+        let asked = self.node.now();
+        self.insist(ArrayOp::Probe).await;
+        self.lease.array_from.set(Some(asked));
+        self.lease.probing.set(false);
+        self.lease.renewed.notify();
+    }
+}

@@ -1,0 +1,275 @@
+//! One claim on one disk: from the takeover or handover that opens its epoch, until it ends.
+//!
+//! A write passes through `write` (admission), `commit` and `mirrors`, all in plain calls. The
+//! other modules are tasks, which end with the claim.
+
+mod array;
+mod clean;
+mod commit;
+mod credit;
+mod destage;
+mod fetch;
+mod holdings;
+mod journal;
+mod lease;
+mod locks;
+mod mirrors;
+mod read;
+mod repair;
+mod report;
+mod steward;
+mod sweep;
+mod through;
+mod write;
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use tandem_log::index::Index;
+use tandem_log::{Epoch, HostId, Sector, Seq};
+
+pub use self::journal::Frame;
+pub use self::lease::LEASE_WAIT;
+use crate::disk::Disk;
+use crate::migration::Follower;
+use crate::node::Node;
+use crate::takeover::Trouble;
+use crate::task::{OnDrop, Scope, Signal, unless};
+use crate::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Opening,
+    Serving,
+    /// Finishing what is in flight. It never serves again.
+    Closing,
+    Ended,
+}
+
+pub struct Owner {
+    pub node: Rc<Node>,
+    pub disk: Rc<Disk>,
+    pub epoch: Epoch,
+    entry: RefCell<Rc<Entry>>,
+    phase: Cell<Phase>,
+    scope: Scope,
+    /// Wakes the tasks: at each heartbeat, and when anything changes but the commit point.
+    changed: Signal,
+    /// A record has committed, or a lock has been released.
+    progress: Signal,
+
+    pub index: RefCell<Index>,
+    writes: RefCell<write::Writes>,
+    tail: RefCell<commit::Tail>,
+    alarm: commit::Alarm,
+    mirrors: RefCell<mirrors::Mirrors>,
+    holdings: RefCell<holdings::Holdings>,
+    pub journal: RefCell<journal::Journal>,
+    array: array::Connection,
+    locks: RefCell<locks::Locks>,
+    lease: lease::Lease,
+    credit: credit::Credit,
+    sweeps: sweep::Sweeps,
+    pub clean: clean::Clean,
+
+    /// Whether some of the log is short of copies that repair cannot give it.
+    pub exposed: Cell<bool>,
+    /// The host that this one was handed the disk by, while its cache is still of use.
+    pub warm_source: Cell<Option<HostId>>,
+    pub follower: RefCell<Option<Follower>>,
+    pub trouble: RefCell<Option<Trouble>>,
+    figures: RefCell<DiskFigures>,
+}
+
+impl Owner {
+    /// Takes up a claim that this host has just made, unless it is already superseded.
+    pub fn claim(disk: &Rc<Disk>, epoch: Epoch) -> Option<Rc<Self>> {
+        let stopping = disk.node.stage.get() == node::Stage::Stopping;
+        let entry = disk.entry().filter(|entry| entry.epoch == epoch && !stopping)?;
+        let owner = Rc::new(Self {
+            node: disk.node.clone(),
+            disk: disk.clone(),
+            epoch,
+            phase: Phase::Opening.into(),
+            scope: Scope::default(),
+            changed: Signal::default(),
+            progress: Signal::default(),
+            index: RefCell::default(),
+            writes: RefCell::default(),
+            tail: RefCell::default(),
+            alarm: Default::default(),
+            mirrors: RefCell::default(),
+            holdings: holdings::Holdings::new(&entry, disk.node.me.host).into(),
+            journal: RefCell::default(),
+            array: array::Connection::new(&entry.spec.volume),
+            locks: RefCell::default(),
+            lease: Default::default(),
+            credit: Default::default(),
+            sweeps: Default::default(),
+            clean: clean::Clean::new(epoch),
+            exposed: Cell::default(),
+            warm_source: Cell::default(),
+            follower: RefCell::default(),
+            trouble: RefCell::default(),
+            figures: RefCell::default(),
+            entry: entry.into(),
+        });
+        disk.claim.replace(Some(owner.clone()));
+        disk.node.store.borrow_mut().drop_fills(disk.id);
+        disk.node.greet_strangers();
+        owner.spawn(Urgency::Guest, Self::keep_fenced);
+        Some(owner)
+    }
+
+    /// Starts to serve, once the entry shows this epoch open.
+    pub fn serve(self: &Rc<Self>) {
+        if self.phase() != Phase::Opening {
+            return;
+        }
+        let entry = self.entry();
+        self.tail.replace(commit::Tail::new(entry.committed));
+        self.holdings.borrow_mut().open(&entry);
+        self.enlist(&entry.write_set[1..]);
+        self.trouble.take();
+        self.enter(Phase::Serving);
+
+        self.spawn(Urgency::Guest, Self::chase_late_records);
+        self.spawn(Urgency::Guest, Self::keep_journal);
+        self.spawn(Urgency::Guest, Self::keep_lease);
+        self.spawn(Urgency::Guest, Self::keep_entry);
+        self.spawn(Urgency::Background, Self::keep_protected);
+        self.spawn(Urgency::Background, Self::keep_sweeping);
+        self.spawn(Urgency::Background, Self::keep_index_small);
+        self.spawn(Urgency::Background, Self::warm_up);
+        self.disk.resubmit();
+    }
+
+    /// Stops taking requests, and waits until every write that has begun is committed.
+    pub async fn quiesce(&self) {
+        self.enter(Phase::Closing);
+        self.progress
+            .until(|| self.tail.borrow().is_empty() && self.locks.borrow().is_quiet())
+            .await;
+    }
+
+    /// Closes the epoch, so that the next takeover needs to hear from nobody. `also` is the rest
+    /// of the same swap. Whatever happens, the claim ends.
+    pub async fn close(
+        self: &Rc<Self>,
+        drained: bool,
+        mut also: impl FnMut(&mut Entry) -> Result<(), Refusal>,
+    ) {
+        let _end = OnDrop(|| self.end("closed"));
+        if self.phase() == Phase::Opening {
+            return;
+        }
+        let close = async {
+            self.quiesce().await;
+            if drained {
+                self.drain().await;
+            }
+            let end = self.committed();
+            let change = |entry: &mut Entry| {
+                entry.close_epoch(end);
+                also(entry)
+            };
+            self.disk.update(change).await
+        };
+        unless(self.ended(), close).await;
+    }
+
+    /// Gives up the claim. Writes that were not acknowledged go back to the disk, which keeps
+    /// them for the next claim or fails them, as the attachment decides.
+    pub fn end(&self, reason: &str) {
+        if self.phase() == Phase::Ended {
+            return;
+        }
+        tracing::info!(disk = self.entry().spec.name, epoch = %self.epoch, reason, "claim ended");
+        self.disk.claim.take();
+        self.enter(Phase::Ended);
+        self.node.tasks.cancel(&self.scope);
+        self.release_volume();
+        for request in self.writes.take().into_requests() {
+            self.disk.submit(request);
+        }
+    }
+
+    pub fn observe(&self, entry: Rc<Entry>) {
+        let open = entry.owner.is_some_and(|tenure| tenure.epoch == self.epoch);
+        if entry.epoch != self.epoch || (!open && self.phase() > Phase::Opening) {
+            return self.end("superseded");
+        }
+        if entry.migration.is_none() {
+            self.follower.take();
+        }
+        self.journal.borrow_mut().release(entry.journal_head);
+        self.entry.replace(entry);
+        self.changed.notify();
+    }
+
+    pub fn heartbeat(self: &Rc<Self>) {
+        if self.phase() > Phase::Opening {
+            self.sweeps.sample(self.node.now());
+            self.vary_mirrors();
+            self.changed.notify();
+        }
+    }
+
+    fn enter(&self, phase: Phase) {
+        self.phase.set(self.phase().max(phase));
+        self.changed.notify();
+        self.disk.changed.notify();
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.phase.get()
+    }
+
+    pub async fn ended(&self) {
+        self.disk.changed.until(|| self.phase() == Phase::Ended).await;
+    }
+
+    /// Runs a task until it returns or the claim ends.
+    pub fn spawn<F>(self: &Rc<Self>, urgency: Urgency, task: impl FnOnce(Rc<Self>) -> F)
+    where
+        F: Future<Output = ()> + 'static,
+    {
+        self.node.tasks.spawn(&self.scope, urgency, task(self.clone()));
+    }
+
+    pub fn entry(&self) -> Rc<Entry> {
+        self.entry.borrow().clone()
+    }
+
+    fn watermark(&self) -> Seq {
+        self.entry.borrow().watermark
+    }
+
+    fn copies(&self) -> usize {
+        self.entry.borrow().spec.copies
+    }
+
+    pub fn weight(&self) -> u64 {
+        self.entry.borrow().spec.weight.max(1).into()
+    }
+
+    /// Every change to the index goes through here, so that a migration's destination hears of it.
+    fn change_index(&self, range: &Range<Sector>, change: impl FnOnce(&mut Index)) {
+        change(&mut self.index.borrow_mut());
+        if let Some(follower) = &mut *self.follower.borrow_mut() {
+            follower.changed.insert(range.clone());
+        }
+    }
+}
+
+/// Cuts a range into parts of at most `limit` sectors. Every cut falls between two blocks.
+pub fn cut(range: Range<Sector>, limit: u64) -> impl Iterator<Item = Range<Sector>> {
+    let mut rest = range;
+    std::iter::from_fn(move || {
+        let block = tandem_log::index::BLOCK_SECTORS;
+        let whole = rest.end - rest.start <= limit;
+        let end = if whole { rest.end } else { Sector((rest.start.0 + limit) / block * block) };
+        Some(std::mem::replace(&mut rest.start, end)..end).filter(|part| !part.is_empty())
+    })
+}

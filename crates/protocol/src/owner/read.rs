@@ -1,0 +1,102 @@
+//! A guest's read.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
+use tandem_log::{Sector, Span};
+
+use super::array::operations;
+use super::fetch::{Part, join};
+use super::locks::Mode;
+use super::{Owner, cut};
+use crate::holder::Stream;
+use crate::{ArrayOp, GuestError, Urgency};
+
+/// A large read is done in slices, so that no step of it holds up other guests for long.
+const SLICE_SECTORS: u64 = 256;
+const SLICES_AT_ONCE: usize = 8;
+const RETRY: Duration = Duration::from_millis(10);
+
+impl Owner {
+    pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<Bytes, GuestError> {
+        let stream = self.clean.stream_for(&range);
+        self.await_lease().await;
+        let (data, missed) = if range.sectors() <= SLICE_SECTORS {
+            self.read_slice(range, stream).await?
+        } else {
+            let whole = (Vec::with_capacity(range.bytes() as usize), false);
+            let slices =
+                stream::iter(cut(range, SLICE_SECTORS)).map(|it| self.read_slice(it, stream));
+            let gather = async |(mut all, any): (Vec<u8>, bool), (data, missed): (Bytes, bool)| {
+                all.extend_from_slice(&data);
+                Ok((all, any || missed))
+            };
+            let (all, missed) = slices.buffered(SLICES_AT_ONCE).try_fold(whole, gather).await?;
+            (all.into(), missed)
+        };
+        let mut figures = self.figures.borrow_mut();
+        *(if missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
+        Ok(data)
+    }
+
+    /// Returns the data, and whether any came from the array.
+    async fn read_slice(
+        self: &Rc<Self>,
+        range: Range<Sector>,
+        stream: Stream,
+    ) -> Result<(Bytes, bool), GuestError> {
+        loop {
+            let lock = self.lock(range.clone(), Mode::Shared).await;
+            let mut parts = self.parts(&range);
+            self.gather(&mut parts, Urgency::Guest).await;
+
+            let stranded = parts.iter().filter(|part| part.is_dirty() && part.data.is_none());
+            let stranded: Vec<_> = stranded.filter_map(|part| part.version).collect();
+            if stranded.is_empty() {
+                let missed = self.read_misses(&mut parts).await;
+                self.admit_fills(&parts, stream);
+                return Ok((join(&parts), missed));
+            }
+            // Its holders may come back, or it may be destaged or overwritten meanwhile.
+            drop(lock);
+            let (holes, now) = (self.holes(), self.parts(&range));
+            let hopeless = |version| now.iter().any(|part| part.version == Some(version));
+            if stranded.into_iter().any(|it| holes.contains(&it.seq()) && hopeless(it)) {
+                return Err(GuestError::Damaged);
+            }
+            self.node.clock.sleep(RETRY).await;
+        }
+    }
+
+    /// Reads from the array what no flash had, in as few operations as can be.
+    async fn read_misses(&self, parts: &mut [Part]) -> bool {
+        let mut spans: Vec<Range<Sector>> = Vec::new();
+        for part in parts.iter().filter(|part| part.data.is_none()) {
+            match spans.last_mut() {
+                Some(last)
+                    if last.end == part.range.start
+                        || operations(&(last.start..part.range.end))
+                            < operations(last) + operations(&part.range) =>
+                {
+                    last.end = part.range.end;
+                }
+                _ => spans.push(part.range.clone()),
+            }
+        }
+        let reads = spans.iter().map(|span| async {
+            let asked = self.node.now();
+            let bytes = self.insist(ArrayOp::read(span)).await;
+            self.node.share.read_in(self.node.now(), self.node.now() - asked);
+            bytes
+        });
+        for (span, bytes) in spans.iter().zip(join_all(reads).await) {
+            let missing =
+                |part: &&mut Part| part.data.is_none() && span.contains(&part.range.start);
+            parts.iter_mut().filter(missing).for_each(|part| part.fill_from(span.start, &bytes));
+        }
+        !spans.is_empty()
+    }
+}

@@ -1,0 +1,97 @@
+//! What an owner tells the operator.
+
+use tandem_log::{SECTOR_BYTES, Span};
+
+use super::{Owner, Phase};
+use crate::holder::Fullness;
+use crate::*;
+
+impl Owner {
+    /// What is lost, if a takeover has found that waiting will not help.
+    pub fn loss(&self) -> Option<String> {
+        let trouble = self.trouble.borrow();
+        trouble.as_ref().filter(|it| it.waiting_for.is_empty()).map(|it| it.what.clone())
+    }
+
+    pub fn report(&self) -> DiskReport {
+        let entry = self.entry();
+        let mut holders = vec![self.node.me.host];
+        for host in self.member_hosts().into_iter().chain(entry.holders.iter().map(|it| it.host)) {
+            if !holders.contains(&host) {
+                holders.push(host);
+            }
+        }
+        let (state, detail) = self.state();
+        DiskReport {
+            disk: self.disk.id,
+            name: entry.spec.name.clone(),
+            epoch: self.epoch,
+            state,
+            detail,
+            waiting_for: self
+                .trouble
+                .borrow()
+                .iter()
+                .flat_map(|it| it.waiting_for.clone())
+                .collect(),
+            holders,
+            figures: (self.phase() > Phase::Opening).then(|| self.figures()),
+        }
+    }
+
+    fn state(&self) -> (DiskState, Option<String>) {
+        let array =
+            self.array.trouble.borrow().as_ref().map(|why| format!("waiting for the array: {why}"));
+        if let Some(trouble) = &*self.trouble.borrow() {
+            let lost = trouble.waiting_for.is_empty();
+            return (
+                if lost { DiskState::Lost } else { DiskState::Waiting },
+                Some(trouble.advice()),
+            );
+        }
+        if self.phase() == Phase::Opening {
+            return (DiskState::Recovering, array);
+        }
+        let holes = self.has_holes().then(|| {
+            "every copy of some dirty data is damaged: overwrite it, or attach with --accept-loss".into()
+        });
+        let detail = holes.or(array);
+        if self.disk.attached().is_none() {
+            (DiskState::Caretaker, detail)
+        } else if self.entry().spec.policy == Policy::WriteThrough {
+            (DiskState::WriteThrough, detail)
+        } else if !self.can_write_back() {
+            (DiskState::WriteThrough, detail.or(Some(self.why_not_write_back().into())))
+        } else if self.allowed_bytes_per_second().is_some() {
+            (DiskState::Throttled, detail)
+        } else {
+            (DiskState::WriteBack, detail)
+        }
+    }
+
+    fn figures(&self) -> DiskFigures {
+        let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
+        let log_bytes = self.log_bytes();
+        // Until the watermark has passed it, a takeover would make the log dirty again.
+        let dirty_bytes =
+            (self.index.borrow().dirty_sectors() * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES));
+        let sound = |member: &Identity| {
+            let same = fleet.up(member.host).is_some_and(|(identity, _)| identity == *member);
+            same && fleet.is_prompt(member.host) && fleet.in_service(member.host)
+        };
+        let headroom = (Fullness::SLOW.fraction() - self.pressure().fraction()).max(0.0);
+        let headroom_bytes = (headroom * self.node.geometry.bytes() as f64) as u64;
+        DiskFigures {
+            dirty_bytes,
+            log_bytes,
+            underprotected_bytes: self.underprotected().iter().map(Span::bytes).sum(),
+            write_set_sound: entry.write_set.iter().skip(1).all(sound),
+            seconds_to_full: self.node.held_trend.seconds_for(headroom_bytes),
+            seconds_to_drain: match dirty_bytes {
+                0 => Some(0.0),
+                _ => self.sweeps.settling.seconds_for(dirty_bytes),
+            },
+            ..self.figures.borrow().clone()
+        }
+    }
+}

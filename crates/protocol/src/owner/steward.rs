@@ -1,0 +1,136 @@
+//! The one task that changes the entry during an epoch: the write set, the holders and the
+//! watermark. Being alone, it never races with itself.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tandem_log::HostId;
+
+use super::Owner;
+use super::mirrors::Member;
+use crate::rules::{Rule, holds};
+use crate::task::either;
+use crate::{Entry, Identity, Policy};
+
+/// Time for a connection that merely broke to be made again.
+const RECONNECT_GRACE: Duration = Duration::from_millis(3);
+const MAX_STANDBYS: usize = 4;
+
+impl Owner {
+    pub(super) async fn keep_entry(self: Rc<Self>) {
+        loop {
+            self.choose_active();
+            if !self.unfit_members().is_empty() {
+                self.node.clock.sleep(RECONNECT_GRACE).await;
+            }
+            let leaving = self.unfit_members();
+            let staying: Vec<_> = (self.mirrors.borrow().members.iter())
+                .map(|member| member.identity)
+                .filter(|member| !leaving.contains(&member.host))
+                .collect();
+            let joining = self.node.recruits(&self.entry(), &staying, &leaving);
+
+            // A swap that times out may still land. So a member stops counting before the swap,
+            // and only a swap that is known to have landed makes one count.
+            if holds(Rule::StopCountingFirst) {
+                leaving.iter().for_each(|host| self.dismiss(*host));
+                self.choose_active();
+            }
+            if !holds(Rule::ListBeforeCounting) {
+                self.enlist(&joining);
+            }
+            let mut entry = self.next_entry([&[self.node.me], &staying[..], &joining].concat());
+            if entry == *self.entry() && joining.is_empty() && leaving.is_empty() {
+                either(self.changed.next(), self.node.fleet_changed.next()).await;
+                continue;
+            }
+            if holds(Rule::RaiseCommitted) {
+                entry.committed = entry.committed.max(self.committed());
+            }
+            if self.disk.swap(entry).await {
+                leaving.iter().for_each(|host| self.dismiss(*host));
+                if holds(Rule::ListBeforeCounting) {
+                    self.enlist(&joining);
+                }
+                if !(leaving.is_empty() && joining.is_empty()) {
+                    let joining: Vec<_> = joining.iter().map(|member| member.host).collect();
+                    tracing::info!(
+                        disk = self.entry().spec.name,
+                        ?leaving,
+                        ?joining,
+                        "changed the write set"
+                    );
+                }
+            }
+            // The swap's outcome may have ended this claim, and then this task must not go on.
+            crate::task::breathe().await;
+        }
+    }
+
+    /// Members that are down, restarted or out of service, and one that could be bettered.
+    fn unfit_members(&self) -> Vec<HostId> {
+        let (mirrors, fleet) = (self.mirrors.borrow(), self.node.fleet.borrow());
+        let hosts = || mirrors.members.iter().map(|member| member.identity.host);
+        let gone =
+            |it: &Member| self.health_of(it).is_none() || !fleet.in_service(it.identity.host);
+        let replaceable = |member: &Member| {
+            let full = self.health_of(member).is_some_and(|health| !health.fullness.has_room());
+            let mut rng = self.node.rng.borrow_mut();
+            (member.spent || full)
+                && !fleet.candidates(&hosts().collect::<Vec<_>>(), &mut rng).is_empty()
+        };
+        let members = mirrors.members.iter();
+        let unfit = members.clone().filter(|it| gone(it));
+        let worn = members.filter(|it| !gone(it)).find(|it| replaceable(it));
+        unfit.chain(worn).map(|member| member.identity.host).collect()
+    }
+
+    fn next_entry(&self, write_set: Vec<Identity>) -> Entry {
+        let mut entry = Entry::clone(&self.entry());
+        entry.raise_watermark(self.sweeps.swept());
+        entry.journal_head = self.journal.borrow().head_at(entry.watermark);
+
+        // A holder, too, is forgotten before the swap that drops it.
+        let (mut holdings, fleet) = (self.holdings.borrow_mut(), self.node.fleet.borrow());
+        let watermark = entry.watermark;
+        entry.holders.retain(|holder| {
+            let needed = write_set.iter().any(|member| member.host == holder.host)
+                || (holdings.may_have_above(holder.host, watermark)
+                    && !fleet.is_retired(holder.host, holder.flash));
+            if !needed {
+                holdings.unlist(holder.host);
+            }
+            needed
+        });
+        entry.set_write_set(write_set);
+        entry
+    }
+}
+
+impl crate::node::Node {
+    /// How many members a disk's write set should have besides its owner.
+    pub fn wanted_members(&self, entry: &Entry) -> usize {
+        match entry.spec.policy {
+            Policy::WriteBack => entry.spec.copies - 1 + self.tuning.standbys.min(MAX_STANDBYS),
+            Policy::WriteThrough => 0,
+        }
+    }
+
+    /// Partners to fill a write set up with. Those who are leaving it are the last choice.
+    pub fn recruits(
+        &self,
+        entry: &Entry,
+        staying: &[Identity],
+        leaving: &[HostId],
+    ) -> Vec<Identity> {
+        let wanted = self.wanted_members(entry).saturating_sub(staying.len());
+        if wanted == 0 {
+            return Vec::new();
+        }
+        let taken: Vec<_> = staying.iter().map(|member| member.host).collect();
+        let mut found = self.fleet.borrow().candidates(&taken, &mut self.rng.borrow_mut());
+        found.sort_by_key(|candidate| leaving.contains(&candidate.host));
+        found.truncate(wanted);
+        found
+    }
+}

@@ -1,0 +1,171 @@
+//! When to sweep, and how far.
+//!
+//! A sweep picks a position in the log and destages everything still live before it. When the
+//! array has flushed, the watermark rises to that position, and holders free their space.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tandem_log::record::MAX_RECORD_SECTORS;
+use tandem_log::{SECTOR_BYTES, Seq, Span};
+
+use super::Owner;
+use crate::Time;
+use crate::holder::Fullness;
+use crate::pace::Trend;
+use crate::rules::{Rule, holds};
+use crate::share::{Permit, Turn};
+
+/// Each sweep ends in a registry write. A host makes one this often, unless it is in a hurry.
+const REGISTRY_INTERVAL: Duration = Duration::from_millis(300);
+/// When space is short, a sweep is sized to take this long.
+const SHORT_SWEEP_SECONDS: f64 = 1.5;
+const RETRY: Duration = Duration::from_millis(100);
+/// How much more of the array a disk gets while it is drained or exposed.
+const URGENT_WEIGHT: u64 = 8;
+
+#[derive(Default)]
+pub struct Sweeps {
+    /// The watermark to be, once the registry has it.
+    swept: Cell<Seq>,
+    resting: Cell<bool>,
+    hurried: Cell<bool>,
+    drains_asked: Cell<u64>,
+    drains_done: Cell<u64>,
+    turn: Turn,
+    pub(super) settled_bytes: Cell<u64>,
+    pub(super) settling: Trend,
+}
+
+impl Sweeps {
+    pub fn swept(&self) -> Seq {
+        self.swept.get()
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.resting.get()
+    }
+
+    /// A write is waiting for the watermark.
+    pub fn hurry(&self) {
+        self.hurried.set(true);
+    }
+
+    pub fn sample(&self, now: Time) {
+        self.settling.sample(now, self.settled_bytes.get());
+    }
+
+    fn is_draining(&self) -> bool {
+        self.drains_asked.get() > self.drains_done.get()
+    }
+}
+
+impl Owner {
+    /// Returns when everything committed so far is in place on the array, and the registry knows.
+    pub async fn drain(&self) {
+        let (sweeps, target) = (&self.sweeps, self.committed());
+        let ticket = sweeps.drains_asked.get() + 1;
+        sweeps.drains_asked.set(ticket);
+        self.changed.notify();
+        self.changed
+            .until(|| sweeps.drains_done.get() >= ticket && self.watermark() >= target)
+            .await;
+    }
+
+    pub(super) async fn array_turn(&self) -> Permit {
+        let urgent = self.sweeps.is_draining() || self.exposed.get();
+        let weight = self.weight() * if urgent { URGENT_WEIGHT } else { 1 };
+        self.node.share.permit(&self.sweeps.turn, weight).await
+    }
+
+    fn swept(&self) -> Seq {
+        self.sweeps.swept().max(self.watermark())
+    }
+
+    fn space_is_short(&self) -> bool {
+        self.pressure() >= Fullness::SHORT || self.journal_is_filling()
+    }
+
+    fn short_sweep_sectors(&self) -> u64 {
+        let bytes = (self.credit.freeing_bytes_per_second() * SHORT_SWEEP_SECONDS) as u64;
+        bytes.max(self.node.geometry.segment_bytes) / SECTOR_BYTES
+    }
+
+    pub(super) async fn keep_sweeping(self: Rc<Self>) {
+        let sweeps = &self.sweeps;
+        let mut last_start = Time(0);
+        loop {
+            self.rest(last_start).await;
+            last_start = self.node.now();
+            sweeps.hurried.set(false);
+
+            let (from, drains) = (self.swept(), sweeps.drains_asked.get());
+            let draining = sweeps.is_draining();
+            let to = if self.space_is_short() && !draining {
+                self.boundary_after(from + self.short_sweep_sectors()).await
+            } else {
+                self.committed()
+            };
+            // An ordinary sweep skips a block that is overwritten meanwhile. A drain must not:
+            // the volume would have neither version.
+            let due = if draining && holds(Rule::DrainSkipsNothing) { Seq::LIMIT } else { to };
+            let too_long = || self.space_is_short() && to - from > 4 * self.short_sweep_sectors();
+            let give_up = || !draining && (sweeps.is_draining() || too_long());
+
+            let log_bytes = self
+                .entry()
+                .log_until(to)
+                .iter()
+                .map(|seqs| (seqs.start.max(from)..seqs.end).bytes())
+                .sum::<u64>();
+            if self.destage(due, give_up).await {
+                let seconds = (self.node.now() - last_start).as_secs_f64();
+                self.credit.freed(log_bytes as f64 / seconds.max(0.001));
+                sweeps.swept.set(to);
+                sweeps.drains_done.set(drains);
+                self.changed.notify();
+            } else {
+                if !give_up() {
+                    self.node.clock.sleep(RETRY).await;
+                }
+                sweeps.hurry();
+            }
+        }
+    }
+
+    /// Waits for dirty data, and then a little for overwrites of it, unless there is a need.
+    async fn rest(&self, last_start: Time) {
+        let sweeps = &self.sweeps;
+        let backlog = || self.committed() - self.swept();
+        let hold = self.node.tuning.hold;
+        let dirty_since = Cell::new((backlog() > 0).then_some(last_start));
+        let due = || {
+            let now = self.node.now();
+            dirty_since.set(dirty_since.get().or((backlog() > 0).then_some(now)));
+            let frees_space = backlog() * SECTOR_BYTES >= self.node.geometry.segment_bytes;
+            let needed = sweeps.hurried.get() || (frees_space && self.space_is_short());
+            let interval = hold.max(REGISTRY_INTERVAL * self.node.totals.get().disks);
+            let ripe = |since| now >= since + hold && now >= last_start + interval;
+            sweeps.is_draining() || dirty_since.get().is_some_and(|since| needed || ripe(since))
+        };
+        sweeps.resting.set(true);
+        self.changed.until(due).await;
+        sweeps.resting.set(false);
+    }
+
+    /// The start of a record soon after `seq`, or else the commit point.
+    async fn boundary_after(&self, seq: Seq) -> Seq {
+        let log = self.entry().log_until(self.committed());
+        let Some(run) = log.iter().find(|run| run.end > seq) else { return self.committed() };
+        let nearby = seq.max(run.start)..seq.max(run.start) + MAX_RECORD_SECTORS;
+        if nearby.end >= run.end {
+            return run.end;
+        }
+        let journaled = self.journal.borrow().seqs().find(|frame| frame.contains(&nearby.start));
+        match journaled {
+            Some(frame) => frame.end.min(run.end),
+            None => self.fetch_outlines(nearby).await.first().map_or(run.end, |it| it.seqs.start),
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Admission: which write goes next, and whether to the log or through to the array.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use slab::Slab;
+use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
+use tandem_log::{Sector, Span};
+
+use super::commit::Waiter;
+use super::through::Manner;
+use super::{Owner, Phase, cut};
+use crate::*;
+
+/// Larger writes queue apart, and only a little of them is ever ahead of a small one.
+const SMALL_WRITE_SECTORS: u64 = 32;
+/// From this size a write costs the array as much now as it would later, so a disk that is short
+/// of flash loses nothing by sending it straight there.
+const STREAMING_SECTORS: u64 = 256;
+/// How long writes wait for a new mirror before they go through to the array.
+const MIRROR_GRACE: Duration = Duration::from_millis(15);
+
+#[derive(Clone, Copy)]
+pub struct WriteKey(usize);
+
+#[derive(Default)]
+pub struct Writes {
+    all: Slab<Write>,
+    small: VecDeque<usize>,
+    large: VecDeque<usize>,
+    large_uncommitted_bytes: u64,
+    arrivals: u64,
+    /// Since when writes have found no way into the log.
+    unmirrored_since: Option<Time>,
+}
+
+struct Write {
+    request: GuestRequest,
+    arrival: u64,
+    range: Range<Sector>,
+    /// Where the part that has not been admitted starts.
+    admitted: Sector,
+    unfinished_parts: u32,
+}
+
+impl Write {
+    fn is_large(&self) -> bool {
+        matches!(self.request.op, GuestOp::Write { .. })
+            && self.range.sectors() > SMALL_WRITE_SECTORS
+    }
+
+    /// Its data for a part of its range, or `None` for zeros.
+    fn data(&self, part: &Range<Sector>) -> Option<Bytes> {
+        let GuestOp::Write { data, .. } = &self.request.op else { return None };
+        let from = (self.range.start..part.start).bytes() as usize;
+        Some(data.slice(from..from + part.bytes() as usize))
+    }
+}
+
+impl Writes {
+    pub fn into_requests(self) -> impl Iterator<Item = GuestRequest> {
+        let mut writes: Vec<_> = self.all.into_iter().map(|(_, write)| write).collect();
+        writes.sort_by_key(|write| write.arrival);
+        writes.into_iter().map(|write| write.request)
+    }
+
+    /// The oldest write, passing over large ones while their window is full.
+    fn next(&self, large_window_bytes: u64) -> Option<usize> {
+        let large =
+            self.large.front().filter(|_| self.large_uncommitted_bytes < large_window_bytes);
+        large
+            .into_iter()
+            .chain(self.small.front())
+            .copied()
+            .min_by_key(|key| self.all[*key].arrival)
+    }
+
+    /// Takes up to `limit` sectors from a write at the head of its queue.
+    fn take(&mut self, key: usize, limit: u64) -> (Range<Sector>, Option<Bytes>) {
+        let write = &mut self.all[key];
+        let rest = write.admitted..write.range.end;
+        let part = cut(rest, limit).next().expect("a queued write has sectors left");
+        write.admitted = part.end;
+        write.unfinished_parts += 1;
+        if part.end == write.range.end {
+            if write.is_large() { &mut self.large } else { &mut self.small }.pop_front();
+        }
+        (part.clone(), write.data(&part))
+    }
+}
+
+enum Route {
+    Log,
+    Through(Manner),
+    /// Wait, until then or until the next commit.
+    Wait(Option<Time>),
+}
+
+impl Owner {
+    pub fn write(self: &Rc<Self>, request: GuestRequest, range: Range<Sector>) {
+        {
+            let writes = &mut *self.writes.borrow_mut();
+            writes.arrivals += 1;
+            let (arrival, admitted) = (writes.arrivals, range.start);
+            let write = Write { request, arrival, range, admitted, unfinished_parts: 0 };
+            let queue = if write.is_large() { &mut writes.large } else { &mut writes.small };
+            queue.push_back(writes.all.insert(write));
+        }
+        self.admit();
+    }
+
+    pub(super) fn admit(self: &Rc<Self>) {
+        while self.phase() == Phase::Serving {
+            let window = self.node.tuning.large_write_window_bytes.max(1);
+            let Some(key) = self.writes.borrow().next(window) else { return };
+            let (is_zero, is_large, sectors) = {
+                let write = &self.writes.borrow().all[key];
+                (
+                    matches!(write.request.op, GuestOp::Zero { .. }),
+                    write.is_large(),
+                    write.range.sectors(),
+                )
+            };
+            match self.route(!is_zero && sectors >= STREAMING_SECTORS) {
+                Route::Log => {
+                    let limit = if is_zero { MAX_RANGE_SECTORS } else { MAX_DATA_SECTORS };
+                    let (part, data) = self.writes.borrow_mut().take(key, limit);
+                    let large_bytes = if is_large { part.bytes() } else { 0 };
+                    self.writes.borrow_mut().large_uncommitted_bytes += large_bytes;
+                    let kind = if is_zero { Kind::Zero } else { Kind::Data };
+                    let waiter = Waiter::Guest { key: WriteKey(key), large_bytes };
+                    let log_bytes = self.log(kind, part, &data.unwrap_or_default(), waiter);
+                    self.spend(1, log_bytes);
+                }
+                Route::Through(manner) => {
+                    let (part, data) = self.writes.borrow_mut().take(key, u64::MAX);
+                    self.spend(
+                        if is_zero { 1 } else { part.sectors().div_ceil(MAX_DATA_SECTORS) },
+                        0,
+                    );
+                    self.spawn(Urgency::Guest, |owner| async move {
+                        owner.write_through(part, data, manner).await;
+                        owner.finish_part(WriteKey(key), 0);
+                    });
+                }
+                Route::Wait(until) => return until.into_iter().for_each(|at| self.alarm.set(at)),
+            }
+        }
+    }
+
+    fn route(&self, streaming: bool) -> Route {
+        let now = self.node.now();
+        if now < self.credit.limit.next() {
+            return Route::Wait(Some(self.credit.limit.next()));
+        }
+        if self.entry.borrow().spec.policy == Policy::WriteThrough {
+            return Route::Through(Manner::First);
+        }
+        if !self.tail_has_room() {
+            return Route::Wait(None);
+        }
+        if !self.can_write_back() {
+            return self.route_without_mirrors();
+        }
+        if self
+            .writes
+            .borrow_mut()
+            .unmirrored_since
+            .take()
+            .is_some_and(|at| now - at > MIRROR_GRACE)
+        {
+            tracing::info!(disk = self.entry().spec.name, "back to write-back");
+        }
+        match self.allowed_bytes_per_second() {
+            Some(_) if streaming => Route::Through(Manner::InTurn),
+            Some(_) if now < self.credit.space.next() => {
+                Route::Wait(Some(self.credit.space.next()))
+            }
+            _ => Route::Log,
+        }
+    }
+
+    fn route_without_mirrors(&self) -> Route {
+        let now = self.node.now();
+        let since = *self.writes.borrow_mut().unmirrored_since.get_or_insert_with(|| {
+            tracing::warn!(
+                disk = self.entry().spec.name,
+                why = self.why_not_write_back(),
+                "falling back to the array"
+            );
+            now
+        });
+        if now < since + MIRROR_GRACE {
+            Route::Wait(Some(since + MIRROR_GRACE))
+        } else if self.node.tuning.fallback == Fallback::Data && self.journal_bytes() > 0 {
+            if self.journal_has_room() { Route::Log } else { Route::Wait(Some(now + MIRROR_GRACE)) }
+        } else if self.is_mirrored() && !self.node.store.borrow().is_failing(now) {
+            // Only space is lacking, and going first would starve the destage that frees it.
+            Route::Through(Manner::InTurn)
+        } else {
+            Route::Through(Manner::First)
+        }
+    }
+
+    /// Acknowledges a write once its last part is safe.
+    pub(super) fn finish_part(&self, WriteKey(key): WriteKey, large_bytes: u64) {
+        let mut writes = self.writes.borrow_mut();
+        writes.large_uncommitted_bytes = writes.large_uncommitted_bytes.saturating_sub(large_bytes);
+        let Some(write) = writes.all.get_mut(key) else { return };
+        write.unfinished_parts -= 1;
+        if write.unfinished_parts == 0 && write.admitted == write.range.end {
+            let id = writes.all.remove(key).request.id;
+            self.figures.borrow_mut().guest_writes += 1;
+            self.node.act(Action::Answer { id, result: Ok(Bytes::new()) });
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! The rules that keep the promises, by name.
+//!
+//! The code asks [`holds`] wherever it applies one, so a search for a rule's name finds it. In the
+//! daemon the answer is the constant `true`. The simulator's tests take one rule away at a time,
+//! to show that it is needed and that the checkers would notice.
+
+/// A rule of the protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    /// What an epoch wrote past its end is void, and those positions are never used again.
+    VoidPastEnd,
+    /// A swap that changes the write set raises `committed` to the commit point.
+    RaiseCommitted,
+    /// A member stops counting before the swap that drops it, whatever that swap's outcome.
+    StopCountingFirst,
+    /// A member counts only after the swap that lists it.
+    ListBeforeCounting,
+    /// Connections die with their attachment's generation.
+    Generations,
+    /// A record commits only with all its copies, or in the journal.
+    CommitWithCopies,
+    /// A segment's writes count in order, because recovery knows it by its first record.
+    SegmentOrder,
+    /// A read needs a lease.
+    ReadLease,
+    /// A slow fill never replaces a newer write.
+    FillBehindWrites,
+    /// Acknowledgements and answers count only for the listed incarnation.
+    Incarnations,
+    /// A sealed holder refuses older epochs.
+    Seal,
+    /// A takeover waits out the leases of an owner that it could not seal.
+    WaitOutLeases,
+    /// A takeover goes on only when no acknowledged record can be out of sight.
+    Quorum,
+    /// The adopted log reaches every known commit point.
+    ReachCommitted,
+    /// The adopted tail gets its copies before it is served.
+    ProtectTail,
+    /// A write moves ownership only under a recorded intent.
+    Intent,
+    /// Holders free records only below the registry's watermark.
+    FreeBelowWatermark,
+    /// Array writes lock their range.
+    RangeLock,
+    /// An owner fences its own failed connection before it writes again.
+    FenceOwnConnection,
+    /// The watermark passes only what the array has flushed.
+    FlushBeforeWatermark,
+    /// A write-through over a logged record is followed by a note.
+    Supersede,
+    /// A drain's sweep skips nothing.
+    DrainSkipsNothing,
+}
+
+#[cfg(feature = "sabotage")]
+thread_local!(static WAIVED: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) });
+
+/// Takes a rule away from every host on this thread, or gives it back.
+#[cfg(feature = "sabotage")]
+pub fn waive(rule: Option<Rule>) {
+    WAIVED.set(rule);
+}
+
+/// Whether a rule is in force.
+#[cfg(feature = "sabotage")]
+pub fn holds(rule: Rule) -> bool {
+    WAIVED.get() != Some(rule)
+}
+
+/// Whether a rule is in force.
+#[cfg(not(feature = "sabotage"))]
+pub const fn holds(_: Rule) -> bool {
+    true
+}

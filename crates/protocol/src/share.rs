@@ -1,0 +1,125 @@
+//! This host's share of the array, and each disk's share of that.
+//!
+//! Hosts share the array without a coordinator. Each sizes its window so as to keep a few of its
+//! own requests in the array's queue, as FAST TCP does. The array then divides itself in
+//! proportion to those few, so a host in greater need keeps more.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+
+use crate::Time;
+use crate::holder::Fullness;
+
+const MAX_WINDOW: f64 = 256.0;
+/// Latency up to this multiple of the best ever seen is jitter rather than a queue.
+const JITTER: f64 = 1.2;
+/// How long destage leaves the array's reads alone after a guest's read has had to queue.
+const READS_RESERVED_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct ArrayShare(Rc<State>);
+
+#[derive(Default)]
+struct State {
+    /// The window, less the one request that is always allowed.
+    extra_window: Cell<f64>,
+    in_flight: Cell<u32>,
+    need: Cell<Fullness>,
+    best_latency: Cell<Option<Duration>>,
+    congested: Cell<bool>,
+    reads_reserved_until: Cell<Time>,
+    /// By virtual finishing time, then by arrival.
+    waiting: RefCell<BTreeMap<(u64, u64), oneshot::Sender<Permit>>>,
+    virtual_now: Cell<u64>,
+    arrivals: Cell<u64>,
+}
+
+/// A disk's place in the weighted queue for permits.
+#[derive(Default)]
+pub struct Turn(Cell<u64>);
+
+/// Leave to have one request at the array.
+pub struct Permit(Option<Rc<State>>);
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if let Some(state) = self.0.take() {
+            state.in_flight.set(state.in_flight.get() - 1);
+            state.grant();
+        }
+    }
+}
+
+impl State {
+    fn window(&self) -> f64 {
+        1.0 + self.extra_window.get()
+    }
+
+    fn grant(self: &Rc<Self>) {
+        while self.in_flight.get() < self.window() as u32 {
+            let Some(((finish, _), sender)) = self.waiting.borrow_mut().pop_first() else { return };
+            self.virtual_now.set(finish);
+            match sender.send(Permit(Some(self.clone()))) {
+                Ok(()) => self.in_flight.set(self.in_flight.get() + 1),
+                Err(mut unwanted) => unwanted.0 = None,
+            }
+        }
+    }
+
+    fn unqueued_latency(&self) -> Option<Duration> {
+        self.best_latency.get().map(|best| best.mul_f64(JITTER))
+    }
+}
+
+impl ArrayShare {
+    pub async fn permit(&self, turn: &Turn, weight: u64) -> Permit {
+        let state = &self.0;
+        turn.0.set(turn.0.get().max(state.virtual_now.get()) + (1 << 20) / weight.max(1));
+        let arrival = state.arrivals.replace(state.arrivals.get() + 1);
+        let (sender, receiver) = oneshot::channel();
+        state.waiting.borrow_mut().insert((turn.0.get(), arrival), sender);
+        state.grant();
+        receiver.await.unwrap_or(Permit(None))
+    }
+
+    /// Learns from a write of at most one operation, while its permit is still held.
+    pub fn wrote_in(&self, latency: Duration) {
+        let state = &self.0;
+        state.best_latency.set(Some(state.best_latency.get().map_or(latency, |b| b.min(latency))));
+        let unqueued = state.unqueued_latency().unwrap_or(latency);
+        let speed = (unqueued.as_secs_f64() / latency.as_secs_f64().max(1e-9)).min(JITTER);
+        state.congested.set(speed < 1.0);
+
+        let (window, queued) = (state.window(), 1.0 + 7.0 * state.need.get().fraction());
+        let step = (window * speed + queued - window) / window / 2.0;
+        // A window that is not being used has not been tested, and must not grow.
+        if step < 0.0 || !state.waiting.borrow().is_empty() {
+            state.extra_window.set((state.extra_window.get() + step).clamp(0.0, MAX_WINDOW - 1.0));
+            state.grant();
+        }
+    }
+
+    /// Learns from a guest's read of at most one operation.
+    pub fn read_in(&self, now: Time, latency: Duration) {
+        if self.0.unqueued_latency().is_some_and(|unqueued| latency > unqueued) {
+            self.0.reads_reserved_until.set(now + READS_RESERVED_FOR);
+        }
+    }
+
+    /// Whether writes are scarce and reads are not, so that a read is worth a saved write.
+    pub fn reads_are_cheaper(&self, now: Time) -> bool {
+        self.0.congested.get() && now >= self.0.reads_reserved_until.get()
+    }
+
+    pub fn set_need(&self, need: Fullness) {
+        self.0.need.set(need);
+    }
+
+    pub fn window(&self) -> u32 {
+        self.0.window() as u32
+    }
+}

@@ -1,0 +1,210 @@
+//! How an epoch begins without its predecessor's help. Fail-over, a restart and the caretaker all
+//! take this one path. It moves an index, and never waits for the data.
+
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::{join, join_all};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use rangemap::RangeSet;
+use tandem_log::index::Index;
+use tandem_log::record::{MAX_RECORD_SECTORS, Outline};
+use tandem_log::{HostId, Seq};
+
+pub use self::verdict::Trouble;
+use self::verdict::{Adoption, Evidence};
+use crate::disk::Disk;
+use crate::owner::{LEASE_WAIT, Owner};
+use crate::rules::{Rule, holds};
+use crate::task::{breathe, unless};
+use crate::{Identity, Refusal, Urgency};
+
+const RETRY: Duration = Duration::from_millis(100);
+/// Once it could go on, a takeover still waits this long for the other holders: hearing from the
+/// old owner saves waiting out its leases.
+const STRAGGLER_GRACE: Duration = Duration::from_millis(20);
+/// How long a takeover waits for partners to answer before it opens without mirrors.
+const PARTNER_GRACE: Duration = Duration::from_millis(300);
+/// After a loss nobody knows how far the old log reached. This is further than any flash holds.
+const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
+
+/// Step 1: claim the log. Nothing else changes, so a takeover that dies can be run again.
+pub async fn begin(disk: &Rc<Disk>) {
+    let seen = disk.entry().map(|entry| entry.epoch);
+    let claimed = disk.update(|entry| {
+        if Some(entry.epoch) != seen {
+            return Err(Refusal::NotOwner);
+        }
+        entry.claim(disk.node.me.host);
+        Ok(entry.epoch)
+    });
+    if let Some(owner) = claimed.await.ok().and_then(|epoch| Owner::claim(disk, epoch)) {
+        owner.spawn(Urgency::Background, take_over);
+    }
+}
+
+async fn take_over(owner: Rc<Owner>) {
+    let (node, began) = (&owner.node, owner.node.now());
+    let previous = owner.entry().owner.map(|tenure| tenure.host);
+
+    // Step 2, at the array: fence it, and only then read its journal.
+    owner.fenced().await;
+    let (journaled, journal_committed) = owner.load_journal().await;
+
+    while attempt(&owner, &journaled, journal_committed).await.is_none() {
+        node.clock.sleep(RETRY).await;
+    }
+    owner.serve();
+    node.counters.borrow_mut().takeovers += 1;
+    tracing::info!(
+        disk = owner.entry().spec.name,
+        epoch = %owner.epoch,
+        ?previous,
+        caretaker = owner.disk.attached().is_none(),
+        dirty_sectors = owner.index.borrow().dirty_sectors(),
+        took = ?node.now() - began,
+        "took over",
+    );
+}
+
+async fn attempt(owner: &Rc<Owner>, journaled: &[Outline], journal_committed: Seq) -> Option<()> {
+    let node = &owner.node;
+
+    // Step 2, at the holders; step 3, is anything out of sight; and step 4, how far does it reach.
+    let journal = journaled.iter().map(|outline| outline.seqs.clone()).collect();
+    let mut evidence = Evidence { answers: BTreeMap::new(), journal, journal_committed };
+    let adoption = match seal(owner, &mut evidence).await {
+        Ok(adoption) => adoption,
+        Err(trouble) => {
+            if owner.trouble.replace(Some(trouble.clone())) != Some(trouble.clone()) {
+                tracing::warn!(disk = owner.entry().spec.name, "{}", trouble.advice());
+                owner.disk.changed.notify();
+            }
+            return None;
+        }
+    };
+    owner.trouble.take();
+    let must_wait = !evidence.owner_has_stopped(&owner.entry()) && holds(Rule::WaitOutLeases);
+    let leases_end = node.now() + if must_wait { LEASE_WAIT } else { Duration::ZERO };
+
+    // Step 5: what was perhaps never acknowledged will now be read, so it needs its copies.
+    let write_set = recruit(owner).await;
+    let (index, protected) = join(
+        load_index(owner, &adoption.log, journaled),
+        protect_tail(owner, &adoption, &write_set),
+    )
+    .await;
+    owner.index.replace(protected.and(index)?);
+    node.clock.sleep_until(leases_end).await;
+
+    let opened = owner.disk.update(|entry| {
+        if entry.epoch != owner.epoch {
+            return Err(Refusal::NotOwner);
+        }
+        if entry.owner.is_none_or(|tenure| tenure.epoch != owner.epoch) {
+            entry.close_epoch(adoption.end);
+            if let Some(holes) = &adoption.lost {
+                holes.iter().for_each(|hole| entry.void(hole.clone()));
+                entry.skip(SKIP_AFTER_LOSS_SECTORS);
+            }
+            entry.open_epoch(write_set.clone());
+        }
+        Ok(())
+    });
+    opened.await.ok()
+}
+
+/// Seals every holder that answers, until the evidence allows a verdict.
+async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, Trouble> {
+    let (node, entry) = (&owner.node, owner.entry());
+    let others =
+        entry.holders.iter().map(|holder| holder.host).filter(|host| *host != node.me.host);
+    let hosts: Vec<HostId> = others.chain([node.me.host]).collect();
+    let mut answers: FuturesUnordered<_> =
+        hosts.iter().map(|host| owner.take_inventory(*host)).collect();
+
+    let judge = |evidence: &Evidence| evidence.judge(&entry, &node.fleet.borrow(), false);
+    let mut deadline = None;
+    loop {
+        let answer = match deadline {
+            Some(at) => unless(node.clock.sleep_until(at), answers.next()).await.flatten(),
+            None => answers.next().await,
+        };
+        let Some(answer) = answer else { break };
+        evidence.answers.extend(answer.map(|(from, inventory)| (from.host, (from, inventory))));
+        if deadline.is_none() && judge(evidence).is_ok() {
+            deadline = Some(node.now() + STRAGGLER_GRACE);
+        }
+    }
+    evidence.judge(&entry, &node.fleet.borrow(), owner.disk.loss_accepted.get() > 0)
+}
+
+/// The new write set, this host first.
+async fn recruit(owner: &Owner) -> Vec<Identity> {
+    let node = &owner.node;
+    let wanted = || node.wanted_members(&owner.entry()).min(owner.entry().spec.copies - 1);
+    let enough = || node.recruits(&owner.entry(), &[], &[]).len() >= wanted();
+    node.clock.within(PARTNER_GRACE, node.fleet_changed.until(enough)).await;
+    [vec![node.me], node.recruits(&owner.entry(), &[], &[])].concat()
+}
+
+/// Replays the log's outlines in order, from the holders' summaries. No data is read.
+async fn load_index(owner: &Owner, log: &RangeSet<Seq>, journaled: &[Outline]) -> Option<Index> {
+    let mut index = Index::default();
+    for seqs in log.iter() {
+        let mut next = seqs.start;
+        while next < seqs.end {
+            let fetched;
+            let outlines = match journaled.binary_search_by_key(&next, |it| it.seqs.start) {
+                Ok(at) => &journaled[at..],
+                Err(_) => {
+                    fetched = owner.fetch_outlines(next..seqs.end).await;
+                    &fetched[..]
+                }
+            };
+            let from = next;
+            for (count, outline) in outlines.iter().enumerate() {
+                if outline.seqs.start != next || next >= seqs.end {
+                    break;
+                }
+                index.apply(outline);
+                next = outline.seqs.end;
+                if count % 64 == 63 {
+                    breathe().await;
+                }
+            }
+            if next == from {
+                return None;
+            }
+        }
+    }
+    Some(index)
+}
+
+/// Reads and verifies the records past the last known commit point, and copies them to the new
+/// write set or, failing that, to the array journal.
+async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]) -> Option<()> {
+    let mut tail = adoption.tail.clone();
+    owner.journal.borrow().seqs().for_each(|seqs| tail.remove(seqs));
+    write_set.iter().for_each(|member| owner.expect_holder(member.host));
+    let copies = owner.entry().spec.copies;
+
+    for Range { mut start, end } in tail.into_iter().filter(|_| holds(Rule::ProtectTail)) {
+        while start < end {
+            let chunk = start..end.min(start + 4 * MAX_RECORD_SECTORS);
+            let records = owner.fetch(chunk, Urgency::Guest).await;
+            start = records.last()?.seqs().end;
+            let puts = write_set.iter().map(|member| owner.put(member.host, &records));
+            let made = join_all(puts).await.into_iter().filter(|durable| *durable).count();
+            if made < copies && !owner.journal_tail(&records).await {
+                owner.trouble.replace(Some(Trouble::no_room_for_tail(&owner.node)));
+                return None;
+            }
+        }
+    }
+    Some(())
+}

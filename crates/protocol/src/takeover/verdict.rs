@@ -1,0 +1,157 @@
+//! Steps 3 and 4 of a takeover: given who has answered and what they hold, may it go on?
+
+use std::collections::BTreeMap;
+
+use rangemap::RangeSet;
+use tandem_log::{HostId, Seq, Span};
+
+use crate::fleet::Fleet;
+use crate::message::Inventory;
+use crate::node::Node;
+use crate::rules::{Rule, holds};
+use crate::{Entry, Identity};
+
+pub struct Evidence {
+    /// From holders that have been sealed.
+    pub answers: BTreeMap<HostId, (Identity, Inventory)>,
+    pub journal: RangeSet<Seq>,
+    pub journal_committed: Seq,
+}
+
+/// The log that a new epoch inherits.
+pub struct Adoption {
+    /// Where the old epoch ends.
+    pub end: Seq,
+    /// The positions of its records.
+    pub log: RangeSet<Seq>,
+    /// Those that are not known to have committed.
+    pub tail: RangeSet<Seq>,
+    /// If the operator has accepted a loss: the positions that are given up.
+    pub lost: Option<RangeSet<Seq>>,
+}
+
+/// Why a takeover cannot go on.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Trouble {
+    pub what: String,
+    /// If there is nobody to wait for, the data is lost.
+    pub waiting_for: Vec<HostId>,
+}
+
+fn names(hosts: &[HostId]) -> String {
+    hosts.iter().map(HostId::as_str).collect::<Vec<_>>().join(", ")
+}
+
+impl Trouble {
+    pub fn no_room_for_tail(node: &Node) -> Self {
+        let what = "the last writes need another copy, and the array journal has no room".into();
+        let partners = node.fleet.borrow().partners().to_vec();
+        Self { what, waiting_for: if partners.is_empty() { vec![node.me.host] } else { partners } }
+    }
+
+    pub fn advice(&self) -> String {
+        let Self { what, waiting_for } = self;
+        match &waiting_for[..] {
+            [] => format!(
+                "data is lost: {what}; `disk attach --force --accept-loss` opens what is left"
+            ),
+            hosts => format!(
+                "waiting for {}: {what}; start them, or `host retire` one whose flash is gone for good",
+                names(hosts)
+            ),
+        }
+    }
+}
+
+impl Evidence {
+    /// Whether the old owner is known to answer no more reads.
+    pub fn owner_has_stopped(&self, entry: &Entry) -> bool {
+        let sealed =
+            |listed: &Identity| self.answers.get(&listed.host).is_some_and(|(it, _)| it.is(listed));
+        entry.write_set.first().is_none_or(sealed)
+    }
+
+    pub fn judge(
+        &self,
+        entry: &Entry,
+        fleet: &Fleet,
+        accept_loss: bool,
+    ) -> Result<Adoption, Trouble> {
+        let inventories = || self.answers.values().map(|(_, inventory)| inventory);
+        let mut found = self.journal.clone();
+        found.extend(inventories().flat_map(|inventory| inventory.have.iter().cloned()));
+        let seen = inventories().map(|inventory| inventory.committed);
+        let committed = seen.fold(entry.committed.max(self.journal_committed), Seq::max);
+
+        // The longest run without a gap. A closed epoch has nothing past its end.
+        let limit = if entry.owner.is_some() { Seq::FIRST_FILL } else { entry.committed };
+        let expected = entry.log_until(limit);
+        let end =
+            expected.iter().find_map(|seqs| found.gaps(seqs).next()).map_or(limit, |gap| gap.start);
+
+        let trouble = self.out_of_sight(entry, fleet, end.max(committed)).or_else(|| {
+            (end < committed && holds(Rule::ReachCommitted))
+                .then(|| self.missing(entry, fleet, &found, committed))
+        });
+        let (end, lost) = match trouble {
+            None => (end, None),
+            Some(trouble) if accept_loss && trouble.waiting_for.is_empty() => {
+                let last =
+                    found.last().map_or(committed, |last| last.end.min(limit).max(committed));
+                (last, Some(entry.log_until(last).iter().flat_map(|it| found.gaps(it)).collect()))
+            }
+            Some(trouble) => return Err(trouble),
+        };
+        let log: RangeSet<Seq> = entry.log_until(end).intersection(&found).collect();
+        let tail = log.iter().filter_map(|seqs| seqs.overlap(&(committed..end))).collect();
+        Ok(Adoption { end, log, tail, lost })
+    }
+
+    /// Step 3. An acknowledged record is on `copies` members of the write set. It is in sight if
+    /// one of them is sealed and intact, or if all have answered and one still has its flash.
+    fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<Trouble> {
+        let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
+        for listed in &entry.write_set {
+            match self.answers.get(&listed.host) {
+                None if fleet.is_retired(listed.host, listed.flash) => &mut lost,
+                None => &mut silent,
+                Some((it, _)) if it.is(listed) && it.flash != listed.flash => continue,
+                Some((it, has)) if it.flash != listed.flash || has.damaged_until > end => &mut lost,
+                Some((it, _)) if !it.is(listed) => &mut restarted,
+                Some(_) => continue,
+            }
+            .push(listed.host);
+        }
+        let spare = entry.spec.copies - 1;
+        let doubtful = silent.len() + lost.len() + restarted.len();
+        if doubtful <= spare || (silent.is_empty() && lost.len() <= spare) || !holds(Rule::Quorum) {
+            return None;
+        }
+        let what = match silent.is_empty() {
+            true => {
+                format!("the last writes were on {}, whose flash is gone or damaged", names(&lost))
+            }
+            false => "they may have the only copies of acknowledged writes".into(),
+        };
+        Some(Trouble { what, waiting_for: silent })
+    }
+
+    /// Step 4 has failed: the log is known to reach further than what has been found.
+    fn missing(
+        &self,
+        entry: &Entry,
+        fleet: &Fleet,
+        found: &RangeSet<Seq>,
+        committed: Seq,
+    ) -> Trouble {
+        let log = entry.log_until(committed);
+        let bytes: u64 = log.iter().flat_map(|seqs| found.gaps(seqs)).map(|gap| gap.bytes()).sum();
+        let silent = entry.holders.iter().filter(|holder| {
+            !self.answers.contains_key(&holder.host) && !fleet.is_retired(holder.host, holder.flash)
+        });
+        Trouble {
+            what: format!("{bytes} bytes of acknowledged writes are on no holder that answers"),
+            waiting_for: silent.map(|holder| holder.host).collect(),
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! A small deterministic executor.
+//!
+//! The write path is plain function calls. Everything with several steps (takeover, destage,
+//! repair) is an `async fn`, so that it reads from top to bottom. Tasks run one poll at a time,
+//! which lets the driver put a guest's write between any two of them.
+
+mod clock;
+mod signal;
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
+
+use futures_util::future::LocalBoxFuture;
+use slab::Slab;
+
+pub use self::clock::Clock;
+pub use self::signal::Signal;
+use crate::Urgency;
+
+/// However busy the guests are, background tasks get one poll in this many.
+const BACKGROUND_SHARE: u32 = 4;
+
+/// Tasks that are cancelled together.
+#[derive(Clone, Default)]
+pub struct Scope {
+    cancelled: Rc<Cell<bool>>,
+}
+
+#[derive(Default)]
+pub struct Tasks {
+    tasks: RefCell<Slab<Task>>,
+    ready: Arc<Ready>,
+    polls: Cell<u32>,
+}
+
+struct Task {
+    /// Out while it is being polled.
+    future: Option<LocalBoxFuture<'static, ()>>,
+    alarm: Arc<Alarm>,
+    scope: Scope,
+}
+
+/// A queue for each urgency. The mutex is never contended: wakers must be `Sync`.
+#[derive(Default)]
+struct Ready(Mutex<[VecDeque<usize>; 2]>);
+
+impl Ready {
+    fn queues(&self) -> MutexGuard<'_, [VecDeque<usize>; 2]> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+struct Alarm {
+    key: usize,
+    urgency: Urgency,
+    /// Set while the task is queued, and for good once it has ended.
+    muted: AtomicBool,
+    ready: Arc<Ready>,
+}
+
+impl Wake for Alarm {
+    fn wake(self: Arc<Self>) {
+        if !self.muted.swap(true, Relaxed) {
+            self.ready.queues()[self.urgency as usize].push_back(self.key);
+        }
+    }
+}
+
+impl Tasks {
+    pub fn spawn(&self, scope: &Scope, urgency: Urgency, task: impl Future<Output = ()> + 'static) {
+        let mut tasks = self.tasks.borrow_mut();
+        let (key, ready) = (tasks.vacant_key(), self.ready.clone());
+        let alarm = Arc::new(Alarm { key, urgency, muted: false.into(), ready });
+        alarm.clone().wake();
+        tasks.insert(Task { future: Some(Box::pin(task)), alarm, scope: scope.clone() });
+    }
+
+    /// None of the scope's tasks is polled again. One that is running goes on to its next wait.
+    pub fn cancel(&self, scope: &Scope) {
+        scope.cancelled.set(true);
+        for (_, task) in self.tasks.borrow().iter().filter(|(_, task)| task.scope.cancelled.get()) {
+            task.alarm.clone().wake();
+        }
+    }
+
+    /// Polls one task. Returns whether more are ready.
+    pub fn run_one(&self) -> bool {
+        self.polls.set(self.polls.get().wrapping_add(1));
+        let first = usize::from(self.polls.get().is_multiple_of(BACKGROUND_SHARE));
+        let next = {
+            let mut queues = self.ready.queues();
+            queues[first].pop_front().or_else(|| queues[1 - first].pop_front())
+        };
+        let Some(key) = next else { return false };
+        self.poll(key);
+        self.ready.queues().iter().any(|queue| !queue.is_empty())
+    }
+
+    fn poll(&self, key: usize) {
+        // A task that woke itself in its last poll leaves its key in the queue.
+        let taken = self.tasks.borrow_mut().get_mut(key).and_then(|task| {
+            Some((task.future.take()?, task.alarm.clone(), task.scope.cancelled.get()))
+        });
+        let Some((mut future, alarm, cancelled)) = taken else { return };
+        alarm.muted.store(false, Relaxed);
+        let waker = Waker::from(alarm);
+        if cancelled || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+            self.tasks.borrow_mut().remove(key).alarm.muted.store(true, Relaxed);
+        } else {
+            self.tasks.borrow_mut()[key].future = Some(future);
+        }
+    }
+
+    /// Drops every task, and with them their references to the host.
+    pub fn clear(&self) {
+        drop(self.tasks.take());
+    }
+}
+
+/// Runs `work`, unless `stop` comes first.
+pub async fn unless<T>(stop: impl Future, work: impl Future<Output = T>) -> Option<T> {
+    let (mut stop, mut work) = (pin!(stop), pin!(work));
+    poll_fn(|context| match stop.as_mut().poll(context) {
+        Poll::Ready(_) => Poll::Ready(None),
+        Poll::Pending => work.as_mut().poll(context).map(Some),
+    })
+    .await
+}
+
+/// Waits for whichever comes first.
+pub async fn either(one: impl Future, other: impl Future) {
+    unless(one, other).await;
+}
+
+/// Lets everything else that is ready have its turn.
+pub async fn breathe() {
+    let mut rested = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut rested, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+/// Runs a closure when it is dropped, so that a cancelled task cleans up too.
+pub struct OnDrop<F: FnMut()>(pub F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        (self.0)();
+    }
+}
