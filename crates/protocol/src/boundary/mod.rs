@@ -69,6 +69,7 @@ pub struct FlashFailed;
 /// Something that happened.
 #[derive(Debug)]
 #[allow(missing_docs)]
+#[allow(clippy::large_enum_variant, reason = "events are passed on, never stored in bulk")]
 pub enum Event {
     /// A guest asks for something.
     Guest(GuestRequest),

@@ -132,8 +132,11 @@ impl Node {
 
 /// Finds rot in records that are still needed, while there is another copy of them.
 pub async fn scrub(node: Rc<Node>) {
+    if node.tuning.scrub_bytes_per_second == 0 {
+        return;
+    }
     let pacer = Pacer::default();
-    while node.tuning.scrub_bytes_per_second > 0 {
+    loop {
         node.clock.tick(PAUSE_BETWEEN_SCRUBS).await;
         let disks = node.store.borrow().disks();
         for disk in disks {
