@@ -43,6 +43,7 @@ fn tuning(rng: &mut Rng) -> Tuning {
     Tuning {
         standbys: rng.pick(&[0, 1, 1, 1, 2]),
         partners: rng.pick(&[4, 12]),
+        hedge_after: rng.pick(&[us(20), us(500), ms(5)]),
         rotate_bytes: rng.pick(&[128 << 10, 1 << 20, 2 << 30]),
         hold: rng.pick(&[ms(5), ms(200), secs(1), secs(5), secs(20)]),
         repair_bytes_per_second: rng.pick(&[1 << 20, 500_000_000]),

@@ -103,7 +103,9 @@ impl World {
 
     /// Takes a host out of service, or puts it back.
     pub fn set_evacuating(&mut self, node: Node, evacuating: bool) {
-        self.registry.amend(node, &mut self.agenda, |info| info.evacuating = evacuating);
+        if self.registry.info(node).evacuating != evacuating {
+            self.registry.amend(node, &mut self.agenda, |info| info.evacuating = evacuating);
+        }
     }
 
     /// Declares gone for good every flash of this host that an entry names, and its last one.

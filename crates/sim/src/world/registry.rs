@@ -114,6 +114,10 @@ impl Registry {
         }
     }
 
+    pub fn info(&self, node: Node) -> &HostInfo {
+        &self.hosts[node.0].info
+    }
+
     /// Changes what the registry says of a host, and tells everybody.
     pub fn amend(&mut self, node: Node, agenda: &mut Agenda, change: impl FnOnce(&mut HostInfo)) {
         change(&mut self.hosts[node.0].info);
