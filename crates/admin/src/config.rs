@@ -192,6 +192,9 @@ impl Config {
         addresses.extend(self.array.iter().map(|it| ("array.address".into(), &*it.address)));
         for (name, host) in &self.hosts {
             name.as_str().parse::<HostId>().map_err(|error| error.to_string())?;
+            if ![512, 4096].contains(&host.flash_sector_size) {
+                return Err(format!("hosts.{name}.flash_sector_size must be 512 or 4096"));
+            }
             addresses.push((format!("hosts.{name}.peer"), &host.peer));
             addresses.push((format!("hosts.{name}.admin"), &host.admin));
         }

@@ -1,0 +1,56 @@
+//! A wrong config says what is wrong with it.
+#![allow(clippy::unwrap_used)]
+
+use tandem_admin::Config;
+use tandem_admin::config::{ConfigError, listen_address};
+
+const GOOD: &str = r#"
+[etcd]
+endpoints = ["https://etcd.example.net:2379"]
+
+[hosts.h1]
+peer = "h1.example.net:7410"
+admin = "10.0.0.1:7411"
+flash = "h1.flash"
+flash_size = "64M"
+"#;
+
+fn load(text: &str) -> Result<Config, ConfigError> {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("tandem.toml"), text).unwrap();
+    Config::load(&dir.path().join("tandem.toml"))
+}
+
+#[test]
+fn a_short_config_has_tls_and_absolute_paths_and_survives_being_printed() {
+    let config = load(GOOD).unwrap();
+    let host = config.host("h1".parse().unwrap()).unwrap();
+    assert!(config.tls && config.certs.is_absolute() && host.flash.is_absolute());
+    assert_eq!(host.flash_size, Some(64 << 20));
+    assert!(config.etcd.addresses().eq(["etcd.example.net:2379"]));
+    assert_eq!(load(&toml::to_string(&config).unwrap()).unwrap(), config);
+}
+
+#[test]
+fn a_host_listens_on_its_own_address_or_for_a_name_on_all() {
+    let listen = |address, chosen| listen_address(address, chosen).to_string();
+    assert_eq!(listen("10.0.0.1:7411", None), "10.0.0.1:7411");
+    assert_eq!(listen("h1.example.net:7410", None), "0.0.0.0:7410");
+    assert_eq!(listen("10.0.0.1:7411", "[::]:1".parse().ok()), "[::]:1");
+}
+
+#[test]
+fn each_mistake_is_named() {
+    for (right, wrong, hint) in [
+        ("flash_size", "flash_sise", "flash_sise"),
+        ("\"64M\"", "\"64X\"", "is not a size"),
+        (":7410", "", "hosts.h1.peer"),
+        ("h1.example.net:7410", "10.0.0.1:7411", "are both"),
+        ("hosts.h1", "hosts.H_1", "is not a host name"),
+        ("\"https://etcd.example.net:2379\"", "", "etcd.endpoints is empty"),
+        ("flash_size = \"64M\"", "flash_sector_size = 1000", "512 or 4096"),
+    ] {
+        let message = load(&GOOD.replace(right, wrong)).unwrap_err().to_string();
+        assert!(message.contains(hint) && message.contains("tandem.toml"), "{message}");
+    }
+}
