@@ -38,8 +38,9 @@ impl Holdings {
         )
     }
 
-    /// The epoch is open: nobody has anything of use past its start yet.
+    /// The epoch is open: only the listed count, and nobody has anything past its start yet.
     pub fn open(&mut self, entry: &Entry) {
+        self.0.retain(|host, _| entry.holders.iter().any(|holder| holder.host == *host));
         self.0.values_mut().for_each(|holding| holding.until = holding.until.min(entry.committed));
     }
 
