@@ -131,10 +131,7 @@ impl Inspection {
         let summary = Summary::decode(bytes, &geometry).ok().filter(|summary| {
             first.as_ref().is_none_or(|it| summary.starts_with(it.disk, it.outline.seqs.start))
         });
-        // A segment is given up by zeroing its first sector.
-        if bytes[..SECTOR_BYTES as usize].iter().all(|&byte| byte == 0) {
-            return None;
-        }
+        let never_used = bytes[..SECTOR_BYTES as usize].iter().all(|&byte| byte == 0);
         let (records, problem) = match (summary, first) {
             (Some(summary), _) => {
                 self.closed_segments += 1;
@@ -144,6 +141,7 @@ impl Inspection {
                 self.open_segments += 1;
                 verify_open(bytes, first.disk)
             }
+            (None, None) if never_used => return None,
             (None, None) => return Some("it starts with neither a record nor zeros".into()),
         };
         if let Some(disk) = records.first().map(|record| record.header().disk) {
@@ -281,6 +279,13 @@ mod tests {
             let damaged = inspect(&scratch).damaged_segments;
             assert!(damaged.iter().map(|it| it.offset).eq([start(segment)]), "{damaged:?}");
         }
+    }
+
+    #[test]
+    fn a_closed_segment_whose_start_was_zeroed_is_damaged_rather_than_unused() {
+        let (scratch, start) = written();
+        scratch.overwrite(start(3), &[0; 512]);
+        assert_eq!(inspect(&scratch).damaged_segments[0].segment, 3);
     }
 
     #[test]
