@@ -50,7 +50,7 @@ impl fmt::Display for State {
 #[allow(missing_docs)]
 pub struct DiskView {
     pub name: String,
-    pub size: Option<u64>,
+    pub size: u64,
     pub owner: Option<HostId>,
     pub epoch: Epoch,
     pub holders: Vec<HostId>,
@@ -98,7 +98,7 @@ impl DiskView {
         }
         let view = Self {
             name: spec.name.clone(),
-            size: Some(spec.size_bytes),
+            size: spec.size_bytes,
             owner: entry.owner.map(|owner| owner.host),
             epoch: entry.epoch,
             holders,
@@ -131,6 +131,8 @@ impl DiskView {
         let settled = figures.filter(|it| it.write_set_sound || it.underprotected_bytes > 0);
         Self {
             name: report.name.clone(),
+            size: report.size_bytes,
+            policy: Some(report.policy),
             owner: figures.map(|_| host).or(self.owner),
             epoch: report.epoch,
             holders: if report.holders.is_empty() { self.holders } else { report.holders.clone() },

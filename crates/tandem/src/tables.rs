@@ -72,7 +72,7 @@ pub fn disk_row(disk: &DiskView) -> [String; 9] {
     [
         disk.name.clone(),
         disk.state.to_string(),
-        size(disk.size),
+        format_size(disk.size),
         known(disk.owner) + &moving,
         list(&disk.holders),
         size(disk.dirty_bytes),
@@ -104,7 +104,7 @@ pub fn disk(disk: &DiskView) -> String {
     let always = [
         ("name", disk.name.clone()),
         ("state", disk.state.to_string()),
-        ("size", size(disk.size)),
+        ("size", format_size(disk.size)),
         ("volume", known(disk.volume.as_ref())),
         ("policy", known(disk.policy.as_ref().map(word))),
         ("copies", known(disk.copies)),

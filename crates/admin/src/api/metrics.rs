@@ -7,7 +7,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tandem_protocol::{Counters, DiskFigures, HostReport};
+use tandem_protocol::{Counters, DiskFigures, DiskReport, HostReport, Policy};
 use tandem_registry::Fleet;
 
 use super::latency::BOUNDS_MICROS;
@@ -123,6 +123,9 @@ impl Scrape {
         let labels =
             disks.iter().zip(&states).map(|(it, state)| [("disk", &*it.name), ("state", state)]);
         page.gauge("disk_state", "What it is doing", labels.map(|labels| (labels, 1.0)))?;
+        let wanted = |it: &DiskReport| (it.policy == Policy::WriteBack).into();
+        let policies = disks.iter().map(|it| ([("disk", &*it.name)], wanted(it)));
+        page.gauge("disk_write_back_wanted", "Whether its policy is write-back", policies)?;
         let epochs = disks.iter().map(|it| ([("disk", &*it.name)], it.epoch.0 as f64));
         page.gauge("disk_epoch", "The epoch of this host's claim", epochs)
     }

@@ -1,7 +1,9 @@
 //! Attaching, draining and detaching.
 
+use std::collections::BTreeSet;
+
 use tandem_log::HostId;
-use tandem_protocol::{Entry, Generation};
+use tandem_protocol::Entry;
 use tandem_registry::Disk;
 
 use super::Operator;
@@ -30,21 +32,13 @@ impl Operator {
         let route = async |disk: &Disk| match disk.entry.attachment {
             _ if !disk.entry.is_at_rest() => Ok(ask_the_owner(&disk.entry)),
             None => Ok(Step::Done),
-            Some(_) => self.detach_closed(disk).await,
+            // Its host closed it on the way down, so it has no owner, and any host can let it go.
+            Some(_) => {
+                let host = self.any_live_host(&disk.entry, &BTreeSet::new()).await?;
+                Ok(host.map_or(Step::Wait, Step::Ask))
+            }
         };
         self.pursue(name, Verb::Detach, route).await
-    }
-
-    /// A host that was shut down with nothing dirty leaves its disk attached but without an owner
-    /// to ask. No epoch is open, so nobody serves it, and ending the attachment takes only a swap.
-    async fn detach_closed(&self, disk: &Disk) -> Result<Step> {
-        let generation = Generation(disk.entry.generation.0 + 1);
-        let detached =
-            Entry { attachment: None, migration: None, generation, ..disk.entry.clone() };
-        Ok(match self.registry.swap(disk.revision, &detached).await {
-            Ok(Ok(_)) => Step::Done,
-            _ => Step::Wait,
-        })
     }
 
     /// Asks for something that only `host` can do, and that gives the disk sockets there.

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use serde::de::IgnoredAny;
 use tandem_log::HostId;
-use tandem_protocol::Entry;
 use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
@@ -45,7 +44,7 @@ impl Operator {
         let mut entry = self.disk(name).await?.entry;
         let mut tried = BTreeSet::new();
         while let Some(intent) = entry.migration {
-            match self.who_can_abort(&entry, &tried).await? {
+            match self.any_live_host(&entry, &tried).await? {
                 Some(host) => {
                     tried.insert(host);
                     self.note(format!("{host} has not answered"));
@@ -67,16 +66,5 @@ impl Operator {
             }
         }
         Ok(entry.attachment.map(|right| right.host))
-    }
-
-    async fn who_can_abort(
-        &self,
-        entry: &Entry,
-        tried: &BTreeSet<HostId>,
-    ) -> Result<Option<HostId>> {
-        let fleet = self.patiently(|| self.registry.fleet()).await?;
-        let involved = entry.migration.iter().chain(&entry.attachment).map(|right| right.host);
-        let live = |host: &HostId| fleet.get(host).is_some_and(|member| member.live);
-        Ok(involved.chain(fleet.keys().copied()).filter(live).find(|host| !tried.contains(host)))
     }
 }

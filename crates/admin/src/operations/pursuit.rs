@@ -3,12 +3,13 @@
 //! A paused or firewalled host neither answers nor fails. So the entry is watched throughout, and
 //! a call is dropped as soon as the entry points to someone else.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tandem_log::HostId;
-use tandem_protocol::DiskState;
+use tandem_protocol::{DiskState, Entry};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
@@ -91,6 +92,18 @@ impl Operator {
             }
             sleep(POLL).await;
         }
+    }
+
+    /// For what any host can do: the destination if it is live, or the attached host, or another.
+    pub(super) async fn any_live_host(
+        &self,
+        entry: &Entry,
+        tried: &BTreeSet<HostId>,
+    ) -> Result<Option<HostId>> {
+        let fleet = self.patiently(|| self.registry.fleet()).await?;
+        let involved = entry.migration.iter().chain(&entry.attachment).map(|right| right.host);
+        let live = |host: &HostId| fleet.get(host).is_some_and(|member| member.live);
+        Ok(involved.chain(fleet.keys().copied()).filter(live).find(|host| !tried.contains(host)))
     }
 
     /// Keeps saying why `host` has not finished: its own trouble, or else the disk's.

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, HostId};
 
+use crate::Policy;
+
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct CommandId(pub u64);
@@ -140,6 +142,10 @@ pub struct DiskReport {
     pub disk: DiskId,
     /// Its name.
     pub name: String,
+    /// Its size.
+    pub size_bytes: u64,
+    /// When its operator wants writes acknowledged. `state` says when they are.
+    pub policy: Policy,
     /// The epoch of this claim. Of two reports on one disk, the higher epoch is right.
     pub epoch: Epoch,
     /// What it is doing.

@@ -25,6 +25,8 @@ impl Owner {
         DiskReport {
             disk: self.disk.id,
             name: entry.spec.name.clone(),
+            size_bytes: entry.spec.size_bytes,
+            policy: entry.spec.policy,
             epoch: self.epoch,
             state,
             detail,
