@@ -83,6 +83,7 @@ pub(super) fn issue_certificates(dir: &ClusterDir, shape: &Shape, network: Netwo
     let authority = Authority::open(&dir.certs())?;
     authority.issue(Role::Admin, &[])?;
     authority.issue(Role::Monitor, &[])?;
+    authority.issue(Role::Monitor, &[])?;
     for node in shape.nodes() {
         let role = match node {
             Node::Etcd => Role::Etcd,
