@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use tandem_log::HostId;
 use tandem_protocol::Entry;
 use tandem_registry::Disk;
+use tokio::time::sleep;
 
-use super::Operator;
 use super::pursuit::Step;
+use super::{Operator, POLL};
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb};
 use crate::error::Result;
@@ -49,14 +50,24 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<Sockets> {
-        let fleet = self.patiently(|| self.registry.fleet());
-        let (_, fleet) = tokio::try_join!(self.disk(name), fleet)?;
-        if fleet.get(&host).is_some_and(|it| it.record.is_retired())
-            && self.trouble_of(host).await.is_some()
-        {
-            return Err(Error::Retired(host));
+        self.disk(name).await?;
+        tokio::select! {
+            answer = self.insist(host, name, verb, overrides) => answer,
+            () = self.is_gone_for_good(host) => Err(Error::Retired(host)),
         }
-        self.insist(host, name, verb, overrides).await
+    }
+
+    /// Returns only if `host` is retired and silent. A prompt answer from it spares the check.
+    async fn is_gone_for_good(&self, host: HostId) {
+        loop {
+            sleep(10 * POLL).await;
+            let fleet = self.registry.fleet().await.unwrap_or_default();
+            if fleet.get(&host).is_some_and(|it| it.record.is_retired())
+                && self.trouble_of(host).await.is_some()
+            {
+                return;
+            }
+        }
     }
 }
 

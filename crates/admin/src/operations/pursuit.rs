@@ -44,7 +44,7 @@ impl Operator {
         let mut step = next_step().await?;
         while step != Step::Done {
             let asking = async {
-                let Step::Ask(host) = step else { match self.narrate(name).await {} };
+                let Step::Ask(host) = step else { match self.narrate(name, None).await {} };
                 self.insist::<IgnoredAny>(host, name, verb, Overrides::default()).await
             };
             let rerouted = async {
@@ -81,7 +81,7 @@ impl Operator {
                     Ok(answer) => return Ok(answer),
                     Err(error) => error,
                 },
-                never = self.narrate_call(host, name) => match never {},
+                never = self.narrate(name, Some(host)) => match never {},
             };
             match error {
                 CallError::Answered(problem) if !may_pass(problem.code, verb) => {
@@ -106,22 +106,17 @@ impl Operator {
         Ok(involved.chain(fleet.keys().copied()).filter(live).find(|host| !tried.contains(host)))
     }
 
-    /// Keeps saying why `host` has not finished: its own trouble, or else the disk's.
-    async fn narrate_call(&self, host: HostId, name: &str) -> Infallible {
-        sleep(NARRATION_PERIOD).await;
-        while let Some(trouble) = self.trouble_of(host).await {
-            self.note(trouble);
-            sleep(NARRATION_PERIOD).await;
-        }
-        self.narrate(name).await
-    }
-
-    async fn narrate(&self, name: &str) -> Infallible {
+    /// Keeps saying what the wait is for: the trouble of the host that was asked, or the disk's.
+    async fn narrate(&self, name: &str, asked: Option<HostId>) -> Infallible {
         loop {
-            if let Ok(view) = self.show(name).await {
+            sleep(NARRATION_PERIOD).await;
+            if let Some(host) = asked
+                && let Some(trouble) = self.trouble_of(host).await
+            {
+                self.note(trouble);
+            } else if let Ok(view) = self.show(name).await {
                 self.progress.send_replace(progress_of(&view));
             }
-            sleep(NARRATION_PERIOD).await;
         }
     }
 }

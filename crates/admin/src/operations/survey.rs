@@ -98,7 +98,8 @@ impl Operator {
     /// Returns only if etcd is down and some host knows the disk.
     async fn show_without_etcd(&self, name: &str) -> DiskView {
         let down = self.etcd_seems_down().shared();
-        sleep(2 * POLL).await;
+        // Asking every host is dear, so etcd gets a head start.
+        timeout(4 * POLL, down.clone()).await.ok();
         loop {
             let asking = self.ask_all(self.config.hosts.keys().copied(), std::future::ready(None));
             let (answers, ()) = tokio::join!(asking, down.clone());
