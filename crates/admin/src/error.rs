@@ -35,8 +35,8 @@ pub enum Error {
     VolumeInUse(String),
     #[error("the volume has only {volume_bytes} bytes: lower --size, or grow the volume")]
     VolumeTooSmall { volume_bytes: u64 },
-    #[error("cannot use the volume {uri}: {error}")]
-    Volume { uri: String, error: tandem_array::AdminError },
+    #[error(transparent)]
+    Volume(tandem_array::AdminError),
     #[error(transparent)]
     BadUri(#[from] tandem_array::BadUri),
     #[error(

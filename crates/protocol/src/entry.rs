@@ -45,12 +45,20 @@ pub enum Policy {
 }
 
 /// A disk's place on the array.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Volume {
     /// Where it is, in a form that only the array client reads.
     pub uri: String,
     /// The size of the journal, which starts where the disk ends. Zero if there is no room.
     pub journal_bytes: u64,
+}
+
+/// Leaves out the password that a URI may have before an `@`.
+impl std::fmt::Debug for Volume {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let place = self.uri.rsplit_once('@').map_or(&*self.uri, |(_, place)| place);
+        write!(f, "{place} with a journal of {} bytes", self.journal_bytes)
+    }
 }
 
 /// What the operator chose for a disk. Only the limit and the weight may change.

@@ -26,12 +26,15 @@ pub enum Command {
     Add {
         #[command(flatten)]
         disk: Choices,
-        /// iscsi://HOST:PORT/IQN/LUN, or tandem://HOST:PORT/NAME or NAME.raw on the test array
+        /// iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, or tandem://HOST:PORT/NAME or NAME.raw on the test array
         #[arg(long, value_name = "URI")]
         volume: String,
         /// How much of the volume is the disk. If 64M remain, the journal overwrites them
         #[arg(long, value_parser = parse_size)]
         size: Option<u64>,
+        /// Accept a target on which a fenced owner's writes in flight can still land
+        #[arg(long)]
+        allow_preempt_without_abort: bool,
     },
     /// Serve a disk from a host, and print its sockets
     Attach {
@@ -85,6 +88,9 @@ pub enum Command {
     Remove {
         /// The disk
         name: String,
+        /// Leave the LUN's reservation in place, and so do without the SAN
+        #[arg(long)]
+        keep_fence: bool,
     },
 }
 
@@ -128,9 +134,11 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             let spec = act(global, CHANGE_LIMIT, async |it| it.create(&disk.into(), size).await)?;
             print_spec(global, &spec)
         }
-        Command::Add { disk, volume, size } => {
+        Command::Add { disk, volume, size, allow_preempt_without_abort: allow } => {
             let disk = disk.into();
-            let spec = act(global, CHANGE_LIMIT, async |it| it.add(&disk, &volume, size).await)?;
+            let (spec, warnings) =
+                act(global, CHANGE_LIMIT, async |it| it.add(&disk, &volume, size, allow).await)?;
+            warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             print_spec(global, &spec)
         }
         Command::Attach { name, host, force, accept_loss } => {
@@ -156,8 +164,8 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             let spec = act(global, CHANGE_LIMIT, async |it| it.set_limits(&name, limits).await)?;
             print_spec(global, &spec)
         }
-        Command::Remove { name } => {
-            act(global, CHANGE_LIMIT, async |it| it.remove(&name).await)?;
+        Command::Remove { name, keep_fence } => {
+            act(global, CHANGE_LIMIT, async |it| it.remove(&name, keep_fence).await)?;
             global.confirm(&name, "is removed; its volume is a plain image")
         }
     }

@@ -52,11 +52,13 @@ impl NewDisk {
 
     /// Accepts a disk that an earlier run of the same command made.
     fn accept(&self, spec: DiskSpec, uri: &VolumeUri, size_bytes: Option<u64>) -> Result<DiskSpec> {
+        // Without the password, and what `disk add` has noted about the target.
+        let place = |uri: VolumeUri| uri.to_string();
         let differences = [
             ("size", size_bytes.is_some_and(|size| size != spec.size_bytes)),
             ("number of copies", self.copies != spec.copies),
             ("policy", self.policy != spec.policy),
-            ("volume", uri.to_stored() != spec.volume.uri),
+            ("volume", spec.volume.uri.parse().map(place) != Ok(uri.to_string())),
         ];
         match differences.into_iter().find(|(_, differs)| *differs) {
             Some((field, _)) => Err(Error::Different { name: spec.name, field }),
@@ -97,30 +99,54 @@ impl Operator {
         new.check(Some(size_bytes))?;
         let uri = VolumeUri::test(&self.config.array()?.address, &new.name)?;
         let array = self.array();
-        self.register(new, &uri, Some(size_bytes), || {
-            array.create(&uri, size_bytes + JOURNAL_BYTES)
+        self.register(new, &uri, Some(size_bytes), async || {
+            let create = || array.create(&uri, size_bytes + JOURNAL_BYTES);
+            new.entry(&uri, self.ask_array(create).await?, Some(size_bytes))
         })
         .await
     }
 
-    /// Makes a disk of the first `size_bytes` of an existing volume, or else of all of it.
+    /// Makes a disk of the first `size_bytes` of an existing volume, or else of all of it. It also
+    /// returns the risks that the operator must be told of.
     pub async fn add(
         &self,
         new: &NewDisk,
         volume: &str,
         size_bytes: Option<u64>,
-    ) -> Result<DiskSpec> {
+        allow_preempt_without_abort: bool,
+    ) -> Result<(DiskSpec, Vec<String>)> {
         new.check(size_bytes)?;
-        let uri = self.locate(volume)?;
-        let array = self.array();
-        self.register(new, &uri, size_bytes, || array.inspect(&uri)).await
+        let (uri, array, mut warnings) = (self.locate(volume)?, self.array(), Vec::new());
+        let spec = self.register(new, &uri, size_bytes, async || {
+            let entry =
+                new.entry(&uri, self.ask_array(|| array.inspect(&uri)).await?, size_bytes)?;
+            let spec = entry.spec;
+            let adopt = || array.adopt(&spec.volume, spec.size_bytes, allow_preempt_without_abort);
+            let adopted = self.ask_array(adopt).await?;
+            warnings = adopted.warnings;
+            let spec = DiskSpec { volume: adopted.volume, ..spec };
+            Ok(Entry { epoch: adopted.fence_epoch, ..Entry::new(spec) })
+        });
+        Ok((spec.await?, warnings))
     }
 
-    /// Forgets a disk that is at rest. Its volume stays, as a plain image.
-    pub async fn remove(&self, name: &str) -> Result<()> {
-        while let Some(disk) = self.find(name).await? {
+    /// Forgets a disk that is at rest. Its volume stays, as a plain image, and is opened to other
+    /// programs unless `keep_fence`.
+    pub async fn remove(&self, name: &str, keep_fence: bool) -> Result<()> {
+        while let Some(mut disk) = self.find(name).await? {
             if disk.entry.attachment.is_some() || !disk.entry.is_at_rest() {
                 return Err(Error::InUse(name.to_owned()));
+            }
+            if !keep_fence {
+                // An epoch of our own outranks every old owner, and yields to an attach that races.
+                disk.entry.epoch.0 += 1;
+                match self.patiently(|| self.registry.swap(disk.revision, &disk.entry)).await? {
+                    Ok(revision) => disk.revision = revision,
+                    Err(_) => continue,
+                }
+                let array = self.array();
+                self.ask_array(|| array.give_back(&disk.entry.spec.volume, disk.entry.epoch))
+                    .await?;
             }
             self.patiently(|| self.registry.remove(&disk)).await?;
         }
@@ -143,32 +169,37 @@ impl Operator {
     }
 
     /// The volume is prepared first, so that no entry ever names one that does not exist.
-    async fn register<F: Future<Output = std::result::Result<VolumeInfo, AdminError>>>(
+    async fn register(
         &self,
         new: &NewDisk,
         uri: &VolumeUri,
         size_bytes: Option<u64>,
-        prepare: impl Fn() -> F,
+        mut prepare: impl AsyncFnMut() -> Result<Entry>,
     ) -> Result<DiskSpec> {
         loop {
             if let Some(existing) = self.find(&new.name).await? {
                 return new.accept(existing.entry.spec, uri, size_bytes);
             }
-            let volume = match prepare().await {
-                Ok(volume) => volume,
-                Err(error @ AdminError::Unreachable { .. }) => {
-                    self.note(error);
-                    sleep(POLL).await;
-                    continue;
-                }
-                Err(error) => return Err(Error::Volume { uri: uri.to_string(), error }),
-            };
-            let entry = new.entry(uri, volume, size_bytes)?;
+            let entry = prepare().await?;
             match self.patiently(|| self.registry.insert(&entry)).await? {
                 Insertion::Made => return Ok(entry.spec),
                 Insertion::NameTaken => {}
                 Insertion::VolumeTaken(user) => return Err(Error::VolumeInUse(user)),
             }
+        }
+    }
+
+    /// Repeats a call to the array until it is answered.
+    async fn ask_array<T, F>(&self, call: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = std::result::Result<T, AdminError>>,
+    {
+        loop {
+            match call().await {
+                Err(error @ AdminError::Unreachable { .. }) => self.note(error),
+                result => return result.map_err(Error::Volume),
+            }
+            sleep(POLL).await;
         }
     }
 
