@@ -46,7 +46,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         if !cert_path.exists() {
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             write_pair(&lock, (&key_path, &key), (&cert_path, &params.self_signed(&key)?))?;
         }
 
@@ -81,7 +81,7 @@ impl Authority {
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         // Keeping the key means that a crash between the two files leaves a matching pair.
         let old_key = fs::read_to_string(&paths.key).ok().and_then(|k| KeyPair::from_pem(&k).ok());
-        let key = old_key.map_or_else(KeyPair::generate, Ok)?;
+        let key = old_key.map_or_else(new_key, Ok)?;
         if !paths.key.exists() {
             // It certifies the key that was lost.
             let _ = fs::remove_file(&paths.cert);
@@ -104,6 +104,12 @@ impl Authority {
         leaf.verify_for_usage(algorithms.all, &anchors, &[], later, usage, None, None).is_ok()
             && names.iter().all(|name| leaf.verify_is_valid_for_subject_name(name).is_ok())
     }
+}
+
+/// ring has assembly for P-256 but not for P-384, the default, and `status` shakes hands with
+/// every host.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn params(subject: &str, names: Vec<String>, days: u32) -> Result<CertificateParams, TlsError> {

@@ -97,7 +97,8 @@ pub(crate) fn provider() -> CryptoProvider {
     // Every mirrored write is encrypted and decrypted, so the fastest cipher goes first.
     let cipher_suites =
         vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
-    CryptoProvider { cipher_suites, ..ring::default_provider() }
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
 }
 
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
