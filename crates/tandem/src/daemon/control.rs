@@ -16,7 +16,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::peers;
+use super::peers::AddressBook;
 
 /// How long a clean shutdown may take. Leaving without one costs the next start a takeover.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(5);
@@ -104,10 +104,11 @@ impl Control {
     /// Returns only if this host's flash is retired while it runs, say from behind a partition.
     async fn take_part(&self, told: &watch::Sender<Fleet>) -> Result<(), tandem_registry::Error> {
         let latest = watch::Sender::default();
+        let addresses = AddressBook::new(&self.handle);
         let following = async {
             let deliver = |stored| self.handle.deliver(Event::Entry(stored));
             tokio::join!(
-                peers::resolve(latest.subscribe(), &self.handle),
+                addresses.resolve_names(latest.subscribe()),
                 self.registry.stay_live(self.host),
                 self.registry.follow_fleet(&latest),
                 self.registry.follow_disks(&self.watches, deliver),
@@ -115,12 +116,17 @@ impl Control {
         };
         tokio::select! {
             _ = following => {}
-            () = self.tell_of_fleet(latest.subscribe(), told) => {}
+            () = self.tell_of_fleet(latest.subscribe(), &addresses, told) => {}
         }
         Err(tandem_registry::Error::Retired { host: self.host, flash: self.record.flash })
     }
 
-    async fn tell_of_fleet(&self, mut latest: watch::Receiver<Fleet>, told: &watch::Sender<Fleet>) {
+    async fn tell_of_fleet(
+        &self,
+        mut latest: watch::Receiver<Fleet>,
+        addresses: &AddressBook<'_>,
+        told: &watch::Sender<Fleet>,
+    ) {
         while latest.changed().await.is_ok() {
             let fleet = latest.borrow_and_update().clone();
             if fleet
@@ -129,6 +135,7 @@ impl Control {
             {
                 return;
             }
+            addresses.publish(&fleet);
             self.handle
                 .deliver(Event::Fleet(fleet.iter().map(|(host, it)| it.info(*host)).collect()));
             told.send_replace(fleet);

@@ -1,11 +1,11 @@
 //! Turning hosts' registered addresses into IP addresses, so that the data path never waits for DNS.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::join_all;
 use tandem_registry::Fleet;
 use tandem_runtime::Handle;
 use tokio::net::lookup_host;
@@ -15,32 +15,57 @@ use tokio::time::{Instant, timeout_at};
 const REFRESH_PERIOD: Duration = Duration::from_secs(30);
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
 
-/// Keeps the data path's addresses current. A name that stops resolving keeps its last address.
-pub async fn resolve(mut fleet: watch::Receiver<Fleet>, handle: &Handle) {
-    let mut known = BTreeMap::<String, SocketAddr>::new();
-    let mut refresh_at = Instant::now() + REFRESH_PERIOD;
-    loop {
-        let refresh = timeout_at(refresh_at, fleet.changed()).await.is_err();
-        if refresh {
-            refresh_at = Instant::now() + REFRESH_PERIOD;
-        }
-        let peers: BTreeMap<_, _> =
-            fleet.borrow().iter().map(|(host, it)| (*host, it.record.peer.clone())).collect();
-        let wanted = peers.values().filter(|name| refresh || !known.contains_key(*name));
-        let lookups: FuturesUnordered<_> =
-            wanted.map(async |name| (name, look_up(name).await)).collect();
-        // Each batch is published as it comes, so that one slow name holds up no other.
-        let mut batches = lookups.ready_chunks(peers.len().max(1));
+pub struct AddressBook<'a> {
+    handle: &'a Handle,
+    /// A name that stops resolving keeps its last address.
+    resolved: RefCell<BTreeMap<String, SocketAddr>>,
+}
+
+impl<'a> AddressBook<'a> {
+    pub fn new(handle: &'a Handle) -> Self {
+        Self { handle, resolved: RefCell::default() }
+    }
+
+    /// Gives the data path every address that is known now.
+    pub fn publish(&self, fleet: &Fleet) {
+        let known =
+            fleet.iter().filter_map(|(host, it)| Some((*host, self.find(&it.record.peer)?)));
+        self.handle.set_peers(known.collect());
+    }
+
+    /// Looks up new names as they come, and all of them now and then.
+    pub async fn resolve_names(&self, mut fleet: watch::Receiver<Fleet>) {
+        let mut refresh_at = Instant::now() + REFRESH_PERIOD;
         loop {
-            let found = peers.iter().filter_map(|(host, name)| Some((*host, *known.get(name)?)));
-            handle.set_peers(found.collect());
-            let Some(batch) = batches.next().await else { break };
-            known
-                .extend(batch.into_iter().filter_map(|(name, found)| Some((name.clone(), found?))));
+            let refresh = timeout_at(refresh_at, fleet.changed()).await.is_err();
+            if refresh {
+                refresh_at = Instant::now() + REFRESH_PERIOD;
+            }
+            let is_due = |peer: &String| match refresh {
+                true => peer.parse::<SocketAddr>().is_err(),
+                false => self.find(peer).is_none(),
+            };
+            let in_service = |fleet: &Fleet| -> Vec<_> {
+                let records = fleet.values().map(|it| &it.record).filter(|it| !it.is_retired());
+                records.map(|it| it.peer.clone()).filter(is_due).collect()
+            };
+            let due = in_service(&fleet.borrow());
+            // Each is published as it comes, so that one slow name holds up no other.
+            let lookups = due.iter().map(async |name| {
+                let Some(address) = look_up(name).await else { return };
+                if self.resolved.borrow_mut().insert(name.clone(), address) != Some(address) {
+                    self.publish(&fleet.borrow());
+                }
+            });
+            join_all(lookups).await;
+            if due.iter().any(|name| self.find(name).is_none()) {
+                refresh_at = refresh_at.min(Instant::now() + RETRY_PERIOD);
+            }
         }
-        if peers.values().any(|name| !known.contains_key(name)) {
-            refresh_at = refresh_at.min(Instant::now() + RETRY_PERIOD);
-        }
+    }
+
+    fn find(&self, peer: &str) -> Option<SocketAddr> {
+        peer.parse().ok().or_else(|| self.resolved.borrow().get(peer).copied())
     }
 }
 
