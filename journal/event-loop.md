@@ -47,6 +47,10 @@ perhaps a gain, and within the noise. It stays, because it is what makes a share
 A sleep ends by a `timerfd`, because `epoll_wait` counts in milliseconds. Other threads write an `eventfd` only if
 the loop has said that it is asleep.
 
+A deadline less than 25 µs away, which is nearly always injected flash latency, is spun out in every mode. The table
+above is from before that. In three pairs of runs on two cores at 2,000 writes/s, sleeping mode's p50 fell from
+657–705 to 410–464, and the daemons used 7% *less* processor time: the timer and two switches cost more than the wait.
+
 ## The order within a turn
 
 Records go to mirrors first, then answers to guests, then writes to flash: the mirror's copy has the longest way to
@@ -77,6 +81,8 @@ truncated file into `SIGBUS`, and would speed up only the stand-in for flash. I 
   The reason is BBR's periodic window of four packets, which on a real network is one record for each round trip.
 
 ## Wrong guesses
+
+I took it that a loop which must not hog its core should sleep through every wait. See the 25 µs above.
 
 I expected the millisecond tails seen with a sleeping load generator to be two pollers on one core. The daemons'
 scheduler statistics showed about 2 ms of waiting in 2.5 s, and the generator's 250 ms: it was being woken behind

@@ -29,6 +29,8 @@ const SLICE_DIVISOR: u32 = 4;
 const LONGEST_SLICE: Duration = Duration::from_micros(500);
 /// A fast message of this size carries a guest's data. Heartbeats are smaller.
 const GUEST_MESSAGE_BYTES: usize = 1024;
+/// Setting a timer, sleeping and waking use more of the core than spinning for this long does.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 const EVENTS_PER_TURN: usize = 256;
 
 /// The kinds of background work, which take it in turns. Each returns whether it did anything.
@@ -131,7 +133,7 @@ impl EventLoop {
     fn prepare_to_sleep(&mut self, now: Time) -> io::Result<bool> {
         let deadlines = [self.host.deadline(), self.flash.deadline(), self.guests.deadline()];
         match deadlines.into_iter().flatten().min() {
-            Some(deadline) if deadline <= now => return Ok(false),
+            Some(deadline) if deadline <= now + SHORTEST_SLEEP => return Ok(false),
             Some(deadline) => self.alarm.ring_by(deadline)?,
             None => {}
         }

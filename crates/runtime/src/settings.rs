@@ -48,7 +48,7 @@ pub struct FlashSettings {
 pub enum Polling {
     /// Never sleep, and so use a whole core.
     Always,
-    /// Sleep whenever there is nothing to do.
+    /// Sleep whenever there is nothing to do, unless a timer is only microseconds away.
     Never,
     /// Poll while guests are active and nothing else wants the core.
     #[default]
