@@ -1,6 +1,7 @@
 //! A real Linux guest under QEMU, through migrations, restarts and the loss of its host.
 
 mod image;
+mod libvirt;
 mod qmp;
 mod vm;
 
