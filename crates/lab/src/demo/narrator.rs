@@ -88,7 +88,7 @@ impl Narrator {
             let [p50, p99] = [latency.p50_us, latency.p99_us].map(time);
             self.say(format!("{name:12}{p50:>9}{p99:>9}  {bar}"));
         }
-        self.say("");
+        self.print(None, "");
         self.say("`tandem bench` measures a fleet's peak, with many disks on every host.");
     }
 }
