@@ -1,7 +1,7 @@
 //! vhost-user-blk, with good and bad guests and VMMs.
 
 use std::io::{Read, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::thread;
@@ -9,6 +9,7 @@ use std::thread;
 use tempfile::tempdir;
 use vhost::{VhostBackend, VhostUserDirtyLogRegion};
 use virtio_bindings::virtio_blk::*;
+use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
 use crate::memory_host::{DISK_BYTES, MemoryHost, wait_until};
 use crate::raw_nbd::RawNbd;
@@ -195,4 +196,46 @@ fn after_a_crash_exactly_the_unfinished_requests_are_done_again() {
     let heads: Vec<_> = (1..5).map(|at| guest.peek_u16(used(0) + 4 + 8 * at)).collect();
     assert_eq!(heads, [10, 20, 30, 40]);
     assert_eq!(RawNbd::open(&host, "a").read(20 * 512, 512), [7; 512]);
+}
+
+/// Mostly the values at which arithmetic goes wrong.
+fn awkward(rng: &mut fastrand::Rng) -> u64 {
+    let values = [0, 1, 2, 16, 64, 512, 4096, DATA, (64 << 20) - 1, 1 << 63, u64::MAX, rng.u64(..)];
+    values[rng.usize(..values.len())]
+}
+
+#[test]
+fn random_chains_and_messages_leave_other_disks_served() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    host.export("b", 1);
+    let mut neighbour = RawNbd::open(&host, "b");
+    let rng = &mut fastrand::Rng::with_seed(1);
+    for _ in 0..500 {
+        let (guest, vmm) = Guest::boot(&host, "a");
+        guest
+            .poke(DATA, &(u128::from(rng.u8(..15)) | u128::from(awkward(rng)) << 64).to_le_bytes());
+        let mut chain = vec![(DATA, 16, NEXT, 1)];
+        for next in 2..6 {
+            chain.push((awkward(rng), awkward(rng) as u32, rng.u16(..5), next % 5));
+        }
+        guest.offer(0, 0, &chain);
+        assert_eq!(neighbour.write(0, &[1; 512]), 0);
+
+        let body: Vec<_> = (0..rng.usize(..6)).flat_map(|_| awkward(rng).to_ne_bytes()).collect();
+        let header = [rng.u32(..45), 1, body.len() as u32].map(u32::to_ne_bytes);
+        let message = [header.as_flattened(), &body];
+        let files = [guest.memory.as_raw_fd()];
+        let socket = Socket(vmm.as_raw_fd());
+        socket.send_with_fds(&message, &files[..rng.usize(..2)]).unwrap();
+        assert_eq!(neighbour.write(0, &[1; 512]), 0);
+    }
+}
+
+struct Socket(RawFd);
+
+impl ScmSocket for Socket {
+    fn socket_fd(&self) -> RawFd {
+        self.0
+    }
 }
