@@ -24,7 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A flash cache for VMs' disks that acknowledges each write from two hosts.
 #[derive(Parser)]
-#[command(name = "tandem", version)]
+#[command(name = "tandem", args_override_self = true, version)]
 struct Cli {
     #[command(flatten)]
     global: Global,

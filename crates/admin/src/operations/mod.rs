@@ -8,6 +8,7 @@ mod migration;
 mod pursuit;
 mod survey;
 
+use std::cell::Cell;
 use std::time::Duration;
 
 pub use catalog::{Limits, NewDisk};
@@ -23,6 +24,8 @@ use crate::{Config, Error};
 
 /// The pause before looking or asking again.
 const POLL: Duration = Duration::from_millis(100);
+/// Lets `status` answer within two seconds, whatever is silent.
+const PATIENCE: Duration = Duration::from_millis(1500);
 
 /// An operator's connection to a cluster.
 pub struct Operator {
@@ -30,6 +33,8 @@ pub struct Operator {
     credentials: Option<Credentials>,
     registry: Registry,
     progress: watch::Sender<Progress>,
+    /// How long a host or etcd has to answer before a view is made without it.
+    patience: Cell<Duration>,
 }
 
 /// What the present operation is waiting for.
@@ -46,7 +51,13 @@ impl Operator {
     pub fn new(config: Config) -> Result<Self> {
         let credentials = config.credentials(Role::Admin)?;
         let registry = config.registry(credentials.clone());
-        Ok(Self { config, credentials, registry, progress: watch::Sender::default() })
+        Ok(Self {
+            config,
+            credentials,
+            registry,
+            progress: watch::Sender::default(),
+            patience: PATIENCE.into(),
+        })
     }
 
     /// Follows what operations are waiting for.
@@ -60,6 +71,7 @@ impl Operator {
         limit: Duration,
         operation: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        self.patience.set(PATIENCE.min(limit / 2));
         self.note("etcd has not answered");
         timeout(limit, operation).await.unwrap_or_else(|_| {
             let etcd = self.registry.trouble().map(tandem_registry::Error::Unavailable);

@@ -15,12 +15,8 @@ use crate::api::{CallError, HostStatus, LatencyReport};
 use crate::error::Result;
 use crate::view::{Claim, ClusterView, DiskView, HostView, claimant};
 
-/// How long a host has to answer.
-const HOST_PATIENCE: Duration = Duration::from_millis(1500);
-/// The same for one whose lease has lapsed, and which is more likely gone than busy.
+/// How long a host whose lease has lapsed has to answer. It is more likely gone than busy.
 const ABSENT_HOST_PATIENCE: Duration = Duration::from_millis(500);
-/// How long etcd has to answer before hosts' reports are shown without it.
-const ETCD_PATIENCE: Duration = Duration::from_millis(1500);
 
 pub(super) type Answer = std::result::Result<HostStatus, CallError>;
 pub(super) type Answers = BTreeMap<HostId, Answer>;
@@ -91,7 +87,7 @@ impl Operator {
         hosts: impl Iterator<Item = HostId>,
     ) -> BTreeMap<HostId, LatencyReport> {
         let ask = async |host| Some((host, self.client(host).await.ok()?.latencies().await.ok()?));
-        let answers = join_all(hosts.map(|host| timeout(HOST_PATIENCE, ask(host)))).await;
+        let answers = join_all(hosts.map(|host| timeout(self.patience.get(), ask(host)))).await;
         answers.into_iter().flatten().flatten().collect()
     }
 
@@ -107,12 +103,12 @@ impl Operator {
             {
                 return DiskView::default().with_claim(claim);
             }
-            sleep(HOST_PATIENCE).await;
+            sleep(self.patience.get()).await;
         }
     }
 
     fn etcd_seems_down(&self) -> impl Future<Output = ()> {
-        let deadline = Instant::now() + ETCD_PATIENCE;
+        let deadline = Instant::now() + self.patience.get();
         async move {
             while self.registry.trouble().is_none() && Instant::now() < deadline {
                 sleep(POLL).await;
@@ -122,7 +118,7 @@ impl Operator {
 
     /// What keeps a host from serving, if anything does.
     pub(super) async fn trouble_of(&self, host: HostId) -> Option<String> {
-        let answer = self.ask(host, sleep(HOST_PATIENCE)).await;
+        let answer = self.ask(host, sleep(self.patience.get())).await;
         let ready = answer.as_ref().is_ok_and(|it| it.report.ready && it.etcd_trouble.is_none());
         HostView::new(host, None, &answer).detail.filter(|_| !ready)
     }
@@ -132,7 +128,7 @@ impl Operator {
         hosts: impl IntoIterator<Item = HostId>,
         fleet: impl Future<Output = Option<Fleet>> + Clone,
     ) -> Answers {
-        let deadline = Instant::now() + HOST_PATIENCE;
+        let deadline = Instant::now() + self.patience.get();
         let asks = hosts.into_iter().map(async |host| {
             let absent = async {
                 sleep(ABSENT_HOST_PATIENCE).await;
