@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tandem_client::Client;
-use tandem_lab::harness::{Builder, Cluster, PATIENCE, wait_for};
+use tandem_client::{Client, Error};
+use tandem_lab::harness::{Builder, Cluster, PATIENCE, wait_for, wait_until};
 
 const DATA: [u8; 4096] = [7; 4096];
 
@@ -42,6 +42,14 @@ fn wait_for_host(cluster: &Cluster, index: usize, field: &str, value: bool) -> R
     wait_for(field, || {
         let host = cluster.status()?["hosts"][index].take();
         ensure!(host[field] == value, "{host}");
+        Ok(())
+    })
+}
+
+fn wait_to_hear_that_h1_lacks_etcd(cluster: &Cluster) -> Result<()> {
+    wait_for("h1 to say why it waits", || {
+        let status = cluster.status()?;
+        ensure!(status["hosts"][0]["detail"].to_string().contains("cannot reach etcd"), "{status}");
         Ok(())
     })
 }
@@ -85,7 +93,7 @@ fn a_removed_disks_volume_can_be_added_again_with_its_data() -> Result<()> {
         run(&cluster, "disk remove vm")?;
     }
 
-    assert_refused(&cluster, "disk create vm --size 16M", "cannot use the volume")?;
+    assert_refused(&cluster, "disk create vm --size 16M", "has been used")?;
     assert_refused(&cluster, "disk add old --volume vm.raw --size 1G", "has only")?;
     assert_eq!(run(&cluster, "disk add whole --volume vm.raw")?["journal_bytes"], 0);
     run(&cluster, "disk remove whole")?;
@@ -200,7 +208,7 @@ fn a_retired_host_comes_back_only_with_new_flash() -> Result<()> {
         run(&cluster, "host retire h3")?;
     }
     cluster.resume("h3")?;
-    tandem_lab::harness::wait_until("h3 to stop by itself", || !cluster.is_alive("h3"))?;
+    wait_until("h3 to stop by itself", || !cluster.is_alive("h3"))?;
     assert_refused(&cluster, "host run h3", "was retired")?;
 
     cluster.wipe_flash("h3")?;
@@ -215,13 +223,29 @@ fn a_host_started_while_etcd_is_down_waits_for_it() -> Result<()> {
     dirty_disk(&cluster)?;
     cluster.kill_together(&["etcd", "h1"])?;
     cluster.start("h1")?;
-    wait_for("h1 to say why it waits", || {
-        let status = cluster.status()?;
-        ensure!(status["hosts"][0]["detail"].to_string().contains("cannot reach etcd"), "{status}");
-        Ok(())
-    })?;
+    wait_to_hear_that_h1_lacks_etcd(&cluster)?;
     cluster.start("etcd")?;
     let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
     assert_eq!(guest.read(0, 4096)?, DATA);
+    Ok(())
+}
+
+#[test]
+fn a_host_cut_off_from_etcd_says_so_and_hears_what_it_missed_once_healed() -> Result<()> {
+    if !Builder::can_use_netns() {
+        return Ok(());
+    }
+    let cluster = cluster().netns().up()?;
+    let mut stale = dirty_disk(&cluster)?;
+    cluster.isolate("h1")?;
+    wait_for_host(&cluster, 0, "registered", false)?;
+    wait_to_hear_that_h1_lacks_etcd(&cluster)?;
+    cluster.force_attach("vm", "h2")?;
+    cluster.drain("vm")?;
+
+    cluster.heal()?;
+    wait_for_host(&cluster, 0, "registered", true)?;
+    assert!(matches!(stale.write(0, &DATA), Err(Error::Refused(_) | Error::Lost(_))));
+    assert_eq!(cluster.show("vm")?.owner.as_deref(), Some("h2"));
     Ok(())
 }
