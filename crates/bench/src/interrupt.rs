@@ -7,6 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+const GRACE: Duration = Duration::from_secs(15);
+
 static INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// From now on a signal makes [`check`] fail. A second one ends the process at once.
@@ -19,6 +21,10 @@ pub fn install(timeout: Option<Duration>) -> Result<()> {
         std::thread::spawn(move || {
             std::thread::sleep(timeout);
             INTERRUPTED.store(true, Ordering::Relaxed);
+            // A command that hangs never gets to `check`. The cluster's janitor cleans up.
+            std::thread::sleep(GRACE);
+            eprintln!("tandem: out of time, and a command on the cluster does not return");
+            std::process::exit(1);
         });
     }
     Ok(())

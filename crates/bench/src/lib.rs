@@ -5,6 +5,7 @@
 //! [`workload`] at it through the [`load`] generator, and fills in a [`report`].
 
 mod args;
+mod destage;
 pub mod floor;
 mod interrupt;
 mod load;

@@ -7,9 +7,10 @@ use anyhow::{Context, Result, bail, ensure};
 use tandem_client::Client;
 use tandem_lab::harness::{Cluster, PATIENCE};
 
+use crate::destage::Reading;
 use crate::load::{Control, Expect, Guest, Job, Load, Pace, Record, Seat};
 use crate::parallel;
-use crate::plan::{ARRAY_OPS_PER_SECOND, PEAK_WRITES_PER_SECOND, Plan, host_name};
+use crate::plan::{Plan, host_name};
 use crate::report::Report;
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
@@ -129,7 +130,7 @@ impl<'a> Trial<'a> {
                 .run(&mut self.guests, |_| Some(flat_out(PEER_FILL_WRITES)), until_done)
                 .map(drop);
         };
-        for _ in 0..FILL_ROUNDS {
+        for round in 0..FILL_ROUNDS {
             let disks = cluster::disks(cluster)?;
             let mut hosts = vec![(0, 0.0); self.plan.hosts];
             for seat in self.guests.iter().map(|guest| &guest.seat).filter(|seat| chosen(seat)) {
@@ -148,6 +149,9 @@ impl<'a> Trial<'a> {
                 chosen(seat).then_some(flat_out(requests))
             };
             load.run(&mut self.guests, job, until_done)?;
+            if round == 0 {
+                array::await_busy(cluster)?;
+            }
         }
         bail!("the cache will not stay dirty: pass a lower --array-iops, or --dirty 0")
     }
@@ -165,31 +169,24 @@ impl<'a> Trial<'a> {
         script: impl FnOnce(&Control<'_>) -> Result<T>,
     ) -> Result<(Record, T)> {
         let (cluster, servers) = (self.cluster().ok(), self.servers()?);
-        let read = |cluster: &Arc<Cluster>| -> Result<_> {
-            Ok((cluster::dirty_bytes(cluster)?, array::stats(cluster)?))
-        };
         let load = Load {
             threads: self.plan.threads(),
             warm_up_seconds: self.plan.warm_up_seconds(),
             expected_seconds: self.plan.seconds,
         };
-        let before = cluster.as_ref().map(read).transpose()?;
+        let before = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
         let mut costs = Default::default();
         let metered = |control: &Control<'_>| {
             let meter = Meter::start(servers);
             script(control).inspect(|_| meter.read(&mut costs))
         };
         let (record, outcome) = load.run(&mut self.guests, |seat| Some(job(seat)), metered)?;
-        let after = cluster.as_ref().map(read).transpose()?;
+        let after = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
 
         self.report.add_record(&record);
-        let figures = &mut self.report.figures;
-        figures.extend(costs);
-        if let (Some((dirty_before, before)), Some((dirty_after, after))) = (before, after) {
-            let busy = after.writes.busy.saturating_sub(before.writes.busy);
-            figures.set("dirty_at_start_bytes", dirty_before);
-            figures.set("dirty_at_end_bytes", dirty_after);
-            figures.set("array_busy_share", busy.div_duration_f64(after.uptime - before.uptime));
+        self.report.figures.extend(costs);
+        if let Some((before, after)) = before.zip(after) {
+            self.report.figures.extend(after.since(&before, &record, &self.plan));
         }
         Ok((record, outcome))
     }
@@ -225,11 +222,7 @@ impl<'a> Trial<'a> {
             guest.check_image(&cluster.array_path(&guest.seat.name))?;
             Ok(guest.ledger.fewest_array_ops())
         })?;
-        let writes_per_op =
-            self.guests.iter().map(|it| it.ledger.writes()).sum::<u64>() as f64 / ops;
-        figures.set("guest_writes_per_array_op", writes_per_op);
         figures.set("array_ops_over_fewest", ops / fewest.iter().sum::<u64>() as f64);
-        figures.set("full_size_peak_lasts_hours", peak_hours(&self.plan, writes_per_op));
         Ok(())
     }
 }
@@ -248,14 +241,4 @@ fn attach(cluster: &Cluster, plan: &Plan, seats: &[Seat]) -> Result<Vec<Client>>
         cluster.create_disk(&seat.name, &seat.size_bytes.to_string())?;
         cluster::connect(&cluster.attach(&seat.name, &host_name(seat.host))?, plan.args.front_end)
     })
-}
-
-/// How long an average host of 3 TB, starting with 400 GB dirty and mirroring as much, can take
-/// the peak. `None` if the array keeps up for ever.
-fn peak_hours(plan: &Plan, writes_per_array_op: f64) -> Option<f64> {
-    let (flash_bytes, dirty_bytes, copies) = (3e12, 400e9, 2.0);
-    let room_for_writes =
-        flash_bytes / copies / plan.record_bytes() - dirty_bytes / plan.shape.mean_write_bytes();
-    let excess_per_second = PEAK_WRITES_PER_SECOND - ARRAY_OPS_PER_SECOND * writes_per_array_op;
-    (excess_per_second > 0.0).then(|| room_for_writes / excess_per_second / 3600.0)
 }

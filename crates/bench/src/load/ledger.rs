@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
-use tandem_client::{Stamp, stamp};
+use tandem_client::{SECTOR_BYTES, Stamp, stamp};
 
 const ARRAY_OP_SECTORS: usize = 128;
 const CLAIMED: u32 = 1 << 31;
@@ -31,7 +31,7 @@ pub struct Ledger {
     /// For each sector, the version last acknowledged and the `CLAIMED` bit.
     sectors: Vec<u32>,
     last_version: u32,
-    writes: u64,
+    written_sectors: u64,
     checked_sectors: u64,
 }
 
@@ -42,11 +42,11 @@ impl Ledger {
         if expect == Expect::Everything {
             sectors.fill(0);
         }
-        Self { run, disk, expect, sectors, last_version: 0, writes: 0, checked_sectors: 0 }
+        Self { run, disk, expect, sectors, last_version: 0, written_sectors: 0, checked_sectors: 0 }
     }
 
-    pub fn writes(&self) -> u64 {
-        self.writes
+    pub fn written_bytes(&self) -> u64 {
+        self.written_sectors * SECTOR_BYTES as u64
     }
 
     /// The array operations that it takes to write just what was written, all at once.
@@ -85,7 +85,7 @@ impl Ledger {
 
     /// Records a write and releases its sectors. One that failed, `None`, may have landed or not.
     pub fn record(&mut self, range: Range<u64>, version: Option<u32>) {
-        self.writes += 1;
+        self.written_sectors += range.end - range.start;
         let version = version.filter(|_| self.expect != Expect::Nothing);
         self.slice(range).fill(version.unwrap_or(UNKNOWN));
     }

@@ -1,13 +1,14 @@
 //! At peak, the ten busiest disks of the busiest host move to the other hosts at once.
 
 use anyhow::{Result, ensure};
+use serde_json::Value;
 
 use crate::args::{Args, FrontEnd};
 use crate::load::{Control, Kind, Seat};
 use crate::parallel;
 use crate::plan::{DEFAULTS, Defaults, Plan, host_name};
 use crate::report::{Report, Summary};
-use crate::subject::{Subject, array, cluster};
+use crate::subject::{Subject, cluster};
 use crate::trial::Trial;
 use crate::workload::WARM;
 
@@ -18,7 +19,7 @@ fn moves(seat: &Seat) -> bool {
 }
 
 pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
-    let defaults = Defaults { dirty_bytes: Some(100 << 20), ..DEFAULTS };
+    let defaults = Defaults { dirty_bytes: Some(100 << 20), seconds: 5.0, ..DEFAULTS };
     let mut plan = Plan::new(args, defaults)?.with_one_dirty_host();
     ensure!(plan.hosts > 1, "the disks need somewhere to go: raise --hosts");
     plan.shape = WARM;
@@ -44,17 +45,23 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
                 early.map_or_else(|| cluster::connect(&there, args.front_end), Ok)
             })
         })?;
-        control.wait(2.0)?;
-        Ok((started, switched))
+        control.wait(switched + 1.0 - control.now())?;
+        // A disk's counts start when its owner takes over.
+        let views =
+            parallel::map(&moving, |seat| cluster.json::<Value>(&["disk", "show", &seat.name]))?;
+        let total = |count| views.iter().map(|view| view[count].as_f64()).sum::<Option<f64>>();
+        let hit_share = total("read_hits")
+            .zip(total("read_misses"))
+            .map(|(hits, misses)| hits / (hits + misses));
+        control.wait(1.0)?;
+        Ok((started, switched, hit_share))
     };
-    let (record, (started, switched)) = trial.run(|seat| plan.job(seat), script)?;
+    let (record, (started, switched, hit_share)) = trial.run(|seat| plan.job(seat), script)?;
     parallel::map(&moving, |seat| cluster.finish_migration(&seat.name))?;
 
     let first_second =
         record.of(moves).filter(|it| (switched..switched + 1.0).contains(&it.due_seconds.into()));
-    let reads: Vec<_> = first_second.filter(|it| it.kind == Kind::Read).collect();
-    // Seen from outside, so a hit that waited for the switch this long counts as a miss.
-    let hits = reads.iter().filter(|it| it.latency_us < array::LATENCY.as_secs_f32() * 1e6).count();
+    let reads = first_second.filter(|it| it.kind == Kind::Read);
     let (moved, others) =
         (Summary::of_samples(record.of(moves)), Summary::of_samples(record.of(|it| !moves(it))));
 
@@ -62,7 +69,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     report.figures.set("disks_moved", moving.len());
     report.figures.set("prepare_seconds", switched - started);
     report.figures.set("longest_wait_us", moved.max.unwrap_or(0.0).max(others.max.unwrap_or(0.0)));
-    report.figures.set("first_second_hit_share", hits as f64 / reads.len() as f64);
+    report.figures.set("first_second_hit_share", hit_share);
     report.add_latency("first_second_reads", Summary::of_samples(reads));
     report.add_latency("requests_of_moved_disks", moved);
     report.add_latency("requests_of_other_disks", others);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tandem_admin::Config;
-use tandem_array::{ArrayAdmin, ArrayClient, ArrayStats, ClientOptions, VolumeUri};
+use tandem_array::{ArrayAdmin, ArrayClient, ArrayStats, BudgetStats, ClientOptions, VolumeUri};
 use tandem_lab::harness::{Cluster, PATIENCE, wait_for};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayOp, OpId, Token, Volume};
@@ -83,12 +83,36 @@ pub fn stats(cluster: &Cluster) -> Result<ArrayStats> {
     Ok(block_on(admin(&config)?.stats(&config.array()?.address))??)
 }
 
-/// Restarts the array without its limits, so that the final drain takes seconds and not hours.
+/// Waits a while for destage to use the array. A disk that has just been swept rests before its
+/// next sweep, and a run that began then would be measured without destage.
+pub fn await_busy(cluster: &Cluster) -> Result<()> {
+    let mut before = stats(cluster)?;
+    for _ in 0..40 {
+        std::thread::sleep(Duration::from_millis(250));
+        let after = stats(cluster)?;
+        if busy_share(&before, &after, |it| it.writes) > 0.8 {
+            break;
+        }
+        before = after;
+    }
+    Ok(())
+}
+
+/// How much of one of its budgets the array used between two readings.
+pub fn busy_share(
+    before: &ArrayStats,
+    after: &ArrayStats,
+    budget: fn(&ArrayStats) -> BudgetStats,
+) -> f64 {
+    let busy = budget(after).busy.saturating_sub(budget(before).busy);
+    busy.div_duration_f64(after.uptime.saturating_sub(before.uptime))
+}
+
+/// Restarts the array with a vast budget, so that the final drain takes seconds and not hours.
 pub fn unthrottle(cluster: &Cluster) -> Result<()> {
     let mut config: toml::Table = std::fs::read_to_string(cluster.config_path())?.parse()?;
     let array = config.get_mut("array").and_then(toml::Value::as_table_mut).context("no array")?;
     array.insert("iops".into(), 10_000_000.into());
-    array.insert("latency".into(), "0s".into());
     std::fs::write(cluster.config_path(), config.to_string())?;
     cluster.stop("array")?;
     cluster.start("array")?;
