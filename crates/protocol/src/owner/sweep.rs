@@ -102,7 +102,8 @@ impl Owner {
 
             let (from, drains) = (self.swept(), sweeps.drains_asked.get());
             let draining = sweeps.is_draining();
-            let to = if self.space_is_short() && !draining {
+            let short = self.space_is_short() && !draining;
+            let to = if short {
                 self.boundary_after(from + self.short_sweep_sectors()).await
             } else {
                 self.committed()
@@ -110,15 +111,16 @@ impl Owner {
             // An ordinary sweep skips a block that is overwritten meanwhile. A drain must not:
             // the volume would have neither version.
             let due = if draining && holds(Rule::DrainSkipsNothing) { Seq::LIMIT } else { to };
-            let too_long = || self.space_is_short() && to - from > 4 * self.short_sweep_sectors();
-            let give_up = || !draining && (sweeps.is_draining() || too_long());
-
             let log_bytes = self
                 .entry()
                 .log_until(to)
                 .iter()
                 .map(|seqs| (seqs.start.max(from)..seqs.end).bytes())
                 .sum::<u64>();
+            // A long sweep makes way for short ones when space runs short. A short one always ends.
+            let is_long = || !short && log_bytes / SECTOR_BYTES > 4 * self.short_sweep_sectors();
+            let give_up =
+                || !draining && (sweeps.is_draining() || (self.space_is_short() && is_long()));
             if self.destage(due, give_up).await {
                 let seconds = (self.node.now() - last_start).as_secs_f64();
                 self.credit.freed(log_bytes as f64 / seconds.max(0.001));
