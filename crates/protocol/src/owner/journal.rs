@@ -183,8 +183,9 @@ impl Owner {
             self.journal.borrow().frames.iter().find(|it| it.seqs.contains(&seqs.start)).cloned();
         let Some(Frame { position, seqs: all }) = frame else { return Vec::new() };
         let start = position + frame::HEADER_BYTES + (all.start..seqs.start).bytes();
-        let bytes =
-            self.read_journal(start..start + (seqs.start..seqs.end.min(all.end)).bytes()).await;
+        // A record's checksum covers its padding too.
+        let len = seqs.bytes().next_multiple_of(self.node.geometry.sector_bytes);
+        let bytes = self.read_journal(start..start + len.min((seqs.start..all.end).bytes())).await;
         let mut records = Record::parse_run(self.disk.id, &bytes);
         if records.first().is_none_or(|first| first.seqs().start != seqs.start) {
             records.clear();
