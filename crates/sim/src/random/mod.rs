@@ -19,7 +19,7 @@ use crate::promises::ensure;
 use crate::{Fault, Node, Promise, Totals, Verdict, World};
 
 /// Far more than any sound run takes.
-const STEP_LIMIT: u64 = 20_000_000;
+const STEP_LIMIT: u64 = 5_000_000;
 
 /// Plays one seed.
 pub fn play(seed: u64) -> (Totals, Verdict) {

@@ -106,7 +106,7 @@ impl World {
     pub(super) fn stop(&mut self, node: Node) {
         let machine = &mut self.machines[node.0];
         let Some(daemon) = machine.daemon.take() else { return };
-        machine.flash.lose_power(&mut self.agenda.rng);
+        machine.flash.lose_power(node, &mut self.agenda.rng, &mut self.promises);
         self.array.cut_off(node, &mut self.agenda);
         self.registry.forget(daemon.process);
         self.promises.process_ended(daemon.process);
@@ -153,6 +153,7 @@ impl World {
             } else if more && slices > 0 {
                 more = trace::inside(process.node, || daemon.host.work(reading));
                 slices -= 1;
+                self.totals.count_step(now);
             } else {
                 let deadline = daemon.host.deadline().map(|at| daemon.clock.shows(at));
                 let due = if more { Some(now) } else { deadline }.map(|due| due.max(now + us(5)));

@@ -11,6 +11,7 @@ use tandem_protocol::{Event, FlashFailed, FlashOp, OpId};
 use super::agenda::{Agenda, Step};
 use super::medium::Medium;
 use super::{Fault, Process};
+use crate::Node;
 use crate::dice::{Dice, secs};
 use crate::promises::{Promise, Promises, Verdict, ensure};
 use crate::stamp::SECTOR;
@@ -70,7 +71,9 @@ impl Flash {
                 if agenda.suffers(Fault::FlashFails(by.node))
                     || agenda.suffers(Fault::FlashWritesFail(by.node)) =>
             {
-                self.tear(offset, &data, &mut agenda.rng);
+                promises
+                    .protection
+                    .reached_flash(by.node, &self.tear(offset, &data, &mut agenda.rng));
                 Err(FlashFailed)
             }
             FlashOp::Write { offset, data } => {
@@ -82,16 +85,17 @@ impl Flash {
         Event::FlashDone { op, result }
     }
 
-    pub fn lose_power(&mut self, rng: &mut Rng) {
+    pub fn lose_power(&mut self, node: Node, rng: &mut Rng, promises: &mut Promises) {
         for request in std::mem::take(&mut self.in_flight).into_values() {
             if let FlashOp::Write { offset, data } = request {
-                self.tear(offset, &data, rng);
+                promises.protection.reached_flash(node, &self.tear(offset, &data, rng));
             }
         }
     }
 
     /// Writes nothing, everything, or a mixture of old sectors, new sectors and noise.
-    fn tear(&mut self, offset: u64, data: &[u8], rng: &mut Rng) {
+    /// Returns what is there afterwards.
+    fn tear(&mut self, offset: u64, data: &[u8], rng: &mut Rng) -> Bytes {
         let (kept_in_8, noise) = rng.pick(&[(0, 0), (8, 0), (4, 0), (7, 8)]);
         for (sector, bytes) in (offset / SECTOR_BYTES..).zip(data.chunks(SECTOR)) {
             if rng.u32(..8) < kept_in_8 {
@@ -101,6 +105,7 @@ impl Flash {
                 self.rot(sector, rng);
             }
         }
+        self.medium.read(offset / SECTOR_BYTES, data.len() as u64 / SECTOR_BYTES)
     }
 
     pub fn rot(&mut self, sector: u64, rng: &mut Rng) {
