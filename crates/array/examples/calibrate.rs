@@ -11,7 +11,8 @@ use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, Server, ServerConfig,
 use tandem_protocol::{ArrayOp, OpId, Token, Volume};
 
 const VOLUMES: usize = 8;
-const BLOCKS: u64 = 16 << 10;
+/// Few, so that the time does not go into finding fresh memory for the files.
+const BLOCKS: u64 = 512;
 const RUN: Duration = Duration::from_secs(3);
 
 fn main() -> Result<(), Box<dyn Error>> {

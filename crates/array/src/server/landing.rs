@@ -33,8 +33,9 @@ impl Landing {
             let (queue, jobs) = mpsc::channel::<(Instant, Job)>();
             let pool = pool.clone();
             thread::Builder::new().name("array-landing".into()).spawn(move || {
+                let mut timer = Timer { latency, wake_up: Duration::ZERO };
                 for (due, job) in jobs {
-                    thread::sleep(due.saturating_duration_since(Instant::now()));
+                    timer.wait_for(due);
                     land(job, &pool);
                 }
             })?;
@@ -47,6 +48,27 @@ impl Landing {
     pub(super) fn begin(&self, job: Job, start: Instant) {
         let queue = &self.queues[job.volume.number() % self.queues.len()];
         assert!(queue.send((start + self.latency, job)).is_ok(), "a landing thread has panicked");
+    }
+}
+
+/// Counts the array's own wake-ups as part of its latency. In a VM each takes over 100 µs.
+struct Timer {
+    latency: Duration,
+    /// A moving average of how late a sleep ends.
+    wake_up: Duration,
+}
+
+impl Timer {
+    /// On arrival, here, and to send the answer.
+    const WAKE_UPS: u32 = 3;
+
+    fn wait_for(&mut self, due: Instant) {
+        let allowance = (self.wake_up * Self::WAKE_UPS).min(self.latency / 12);
+        let (now, until) = (Instant::now(), due - allowance);
+        if until > now {
+            thread::sleep(until - now);
+            self.wake_up = (self.wake_up * 15 + until.elapsed().min(self.latency)) / 16;
+        }
     }
 }
 
