@@ -106,11 +106,17 @@ impl Owner {
             };
             let mut ranked: Vec<_> = mirrors.members.iter().filter_map(rank).collect();
             ranked.sort_unstable();
-            ranked.iter().take(self.copies() - 1).fold(0, |active, (.., bit)| active | bit)
+            // More than enough are active during a hedge, which only an acknowledgement ends.
+            let fit = ranked.iter().filter(|(full, standby, _)| !full && !standby).count();
+            ranked.iter().take(fit.max(self.copies() - 1)).fold(0, |active, (.., bit)| active | bit)
         };
-        if self.mirrors.borrow().active != MemberSet(active) {
-            self.activate(MemberSet(active));
-            self.alarm.set(self.node.now());
+        let (before, active) = (self.mirrors.borrow().active, MemberSet(active));
+        if before != active {
+            self.activate(active);
+            // Merely dropping a spare gives waiting records nothing new to try.
+            if !before.has(active) || !self.is_mirrored() {
+                self.alarm.set(self.node.now());
+            }
         }
     }
 
