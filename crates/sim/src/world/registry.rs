@@ -79,8 +79,8 @@ impl Registry {
     }
 
     fn stored(&self, disk: DiskId) -> Stored {
-        let (revision, entry) = self.entries[&disk].clone();
-        Stored { disk, revision, entry: Some(entry) }
+        let (revision, entry) = self.entries.get(&disk).cloned().unzip();
+        Stored { disk, revision: revision.unwrap_or_default(), entry }
     }
 
     pub fn submit(&mut self, by: Process, op: OpId, request: RegistryOp, agenda: &mut Agenda) {
@@ -155,9 +155,9 @@ impl Registry {
                 agenda.park(fault, Step::Registry(step));
             }
             RegistryStep::Notify { to, disk, stored } => {
-                let latest = self.entries[&disk].0;
+                let latest = self.entries.get(&disk).map(|(revision, _)| *revision);
                 let stored = stored.map_or_else(|| self.stored(disk), |stored| *stored);
-                let skipped = stored.revision < latest && agenda.rng.bool();
+                let skipped = Some(stored.revision) < latest && agenda.rng.bool();
                 return (!skipped).then_some((to, Event::Entry(stored)));
             }
             RegistryStep::Fleet(to) => {
