@@ -110,9 +110,11 @@ impl Storm<'_> {
         let trial = &mut *self.trial;
         trial.mend()?;
         trial.cluster.hosts().iter().try_for_each(|host| trial.wait_for_host(host, true))?;
-        for disk in trial.disks() {
+        trial.at_once(trial.disks(), |disk| {
             trial.read_back(disk, NothingLost)?;
-            trial.progress(disk)?;
+            trial.progress(disk)
+        })?;
+        for disk in trial.disks() {
             if trial.rng.bool() {
                 trial.stop_stale_vms(disk)?;
             }

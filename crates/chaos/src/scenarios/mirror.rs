@@ -7,48 +7,51 @@ use super::owner::dirty_disk;
 use crate::check::Check::NothingAcknowledgedIsLost as NothingLost;
 use crate::trial::{DiskId, Trial};
 
-/// Destroys the owner as soon as the cluster claims that it could bear that.
+/// Destroys the owner as soon as it claims that this would lose nothing. The array has been down
+/// since before the fault, so only repair can have made that true.
 fn owner_can_go(trial: &mut Trial, disk: DiskId, dead: &[&str]) -> Result<()> {
     let owner = trial.host(disk);
-    trial.dirty(disk)?;
+    trial.mark(disk)?;
+    ensure!(trial.protected(disk)?.dirty_bytes > Some(0), "there was nothing to repair");
     trial.destroy(&[&owner])?;
+    trial.restart("array")?;
     let heir = trial.other_host(&[dead, &[&owner]].concat())?;
     trial.take_over(disk, &heir, NothingLost)
 }
 
 /// Writes go on while it is dead.
 pub fn killed(trial: &mut Trial) -> Result<()> {
-    replaced(trial, |trial, disk, mirror| {
-        trial.kill(&[mirror])?;
-        trial.progress(disk)
-    })
+    let disk = dirty_disk(trial)?;
+    let mirror = trial.mirror(disk)?;
+    trial.kill(&[&mirror])?;
+    trial.progress(disk)?;
+    trial.dirty(disk)?;
+    trial.kill(&["array"])?;
+    returns(trial, disk, &mirror)
 }
 
 /// It comes straight back, as if it still had everything.
 pub fn wiped(trial: &mut Trial) -> Result<()> {
-    replaced(trial, |trial, _, mirror| trial.destroy(&[mirror]))
+    let disk = dirty_disk(trial)?;
+    trial.kill(&["array"])?;
+    let mirror = trial.mirror(disk)?;
+    trial.destroy(&[&mirror])?;
+    returns(trial, disk, &mirror)
 }
 
 pub fn rolled_back(trial: &mut Trial) -> Result<()> {
-    replaced(trial, |trial, disk, mirror| {
-        let old = trial.cluster.snapshot_flash(mirror)?;
-        trial.progress(disk)?;
-        // The pause for the copy may have made the owner turn to another mirror.
-        trial.dirty(disk)?;
-        trial.roll_back(mirror, &old)
-    })
+    let disk = dirty_disk(trial)?;
+    let old = [trial.cluster.snapshot_flash("h2")?, trial.cluster.snapshot_flash("h3")?];
+    trial.progress(disk)?;
+    trial.kill(&["array"])?;
+    let mirror = trial.mirror(disk)?;
+    trial.roll_back(&mirror, &old[usize::from(mirror == "h3")])?;
+    returns(trial, disk, &mirror)
 }
 
-fn replaced(
-    trial: &mut Trial,
-    fault: impl FnOnce(&mut Trial, DiskId, &str) -> Result<()>,
-) -> Result<()> {
-    let disk = dirty_disk(trial)?;
-    let mirror = trial.mirror(disk)?;
-    fault(trial, disk, &mirror)?;
-    trial.restart(&mirror)?;
-    trial.wait_for_host(&mirror, true)?;
-    trial.progress(disk)?;
+fn returns(trial: &mut Trial, disk: DiskId, mirror: &str) -> Result<()> {
+    trial.restart(mirror)?;
+    trial.wait_for_host(mirror, true)?;
     owner_can_go(trial, disk, &[])
 }
 
@@ -57,22 +60,18 @@ pub fn second_death_after_takeover(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     let mirror = trial.mirror(disk)?;
     trial.destroy(&["h1"])?;
-    trial.take_over(disk, &mirror, NothingLost)?;
+    trial.force_attach(disk, &mirror)?;
+    trial.kill(&["array"])?;
     owner_can_go(trial, disk, &["h1"])
 }
 
-/// The array takes nothing meanwhile, so only repair can have saved the data.
 pub fn second_death_after_repair(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     trial.kill(&["array"])?;
     let mirror = trial.mirror(disk)?;
     trial.destroy(&[&mirror])?;
     trial.wait_for_host(&mirror, false)?;
-    ensure!(trial.protected(disk)?.dirty_bytes > Some(0), "there was nothing to repair");
-    trial.destroy(&["h1"])?;
-    trial.restart("array")?;
-    let heir = trial.other_host(&["h1", &mirror])?;
-    trial.take_over(disk, &heir, NothingLost)
+    owner_can_go(trial, disk, &[&mirror])
 }
 
 pub fn three_copies_two_deaths(trial: &mut Trial) -> Result<()> {

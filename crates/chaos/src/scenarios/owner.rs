@@ -94,9 +94,13 @@ fn outlived(trial: &mut Trial, outage: Outage) -> Result<()> {
     trial.vm(disk).quiesce()?;
     ensure!(trial.cover(disk, Op::Write, 0..DISK_SECTORS)?.rejected == 0, "writes were refused");
     trial.drain(disk)?;
+    // It must find out for itself, with no word from etcd.
+    trial.pause("etcd")?;
+    trial.heal()?;
+    trial.resume("h1")?;
+    std::thread::sleep(TIME_TO_DO_HARM);
     trial.mend()?;
     trial.stale_vm_is_refused(disk)?;
-    std::thread::sleep(TIME_TO_DO_HARM);
     trial.check_array(disk, StaleOwnerNeverDestages)
 }
 

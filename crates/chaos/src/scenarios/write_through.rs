@@ -49,17 +49,15 @@ pub fn alone_then_rejoined(trial: &mut Trial) -> Result<()> {
 pub fn mirror_space_full(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     let hogs = [trial.add_disk("h2", &[])?, trial.add_disk("h3", &[])?];
-    let flooded = std::thread::scope(|scope| {
-        let trial = &*trial;
-        let flood = |hog| scope.spawn(move || trial.cover(hog, Op::Write, 0..DISK_SECTORS));
-        let floods = hogs.map(flood);
+    trial.at_once([disk, hogs[0], hogs[1]], |each| {
+        if each != disk {
+            return trial.cover(each, Op::Write, 0..DISK_SECTORS).map(drop);
+        }
         trial.wait_for_disk(disk, "to run out of space", |view| {
             ["throttled", "write-through"].contains(&view.state.as_str())
         })?;
-        trial.progress(disk)?;
-        anyhow::Ok(floods.into_iter().all(|flood| matches!(flood.join(), Ok(Ok(_)))))
+        trial.progress(disk)
     })?;
-    ensure!(flooded, "a peer's own writes were not served");
     trial.destroy(&["h1"])?;
     trial.take_over(disk, "h2", Protected)
 }

@@ -11,6 +11,7 @@ mod vm;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io;
+use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -199,6 +200,21 @@ impl Trial {
     /// Every disk.
     pub fn disks(&self) -> impl Iterator<Item = DiskId> + use<> {
         (0..self.disks.len()).map(DiskId)
+    }
+
+    /// Does `job` for these disks side by side.
+    pub fn at_once(
+        &self,
+        disks: impl IntoIterator<Item = DiskId>,
+        job: impl Fn(DiskId) -> Result<()> + Sync,
+    ) -> Result<()> {
+        std::thread::scope(|scope| {
+            let job = &job;
+            let threads: Vec<_> =
+                disks.into_iter().map(|it| scope.spawn(move || job(it))).collect();
+            let mut results = threads.into_iter().map(|thread| thread.join());
+            results.try_for_each(|result| result.unwrap_or_else(|panic| resume_unwind(panic)))
+        })
     }
 
     /// A disk's name.

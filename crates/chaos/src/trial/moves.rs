@@ -98,18 +98,30 @@ impl Trial {
         self.make_stale(disk, old)
     }
 
-    /// `disk attach --force` at another host. The old VM runs on. The new one reads the whole
-    /// disk back for `check` before it writes.
-    pub fn take_over(&mut self, disk: DiskId, host: &str, check: Check) -> Result<()> {
+    /// `disk attach --force` at another host. The old VM runs on, and the new one only reads.
+    pub fn force_attach(&mut self, disk: DiskId, host: &str) -> Result<()> {
         self.inject("forced attach", format_args!("{} to {host}", self.name(disk)));
-        self.attach(disk, host, &["--force"], check)
+        self.attach(disk, host, &["--force"])
+    }
+
+    /// A forced attach, after which the whole disk is read back for `check` before it is written.
+    pub fn take_over(&mut self, disk: DiskId, host: &str, check: Check) -> Result<()> {
+        self.force_attach(disk, host)?;
+        self.boot(disk, check)
+    }
+
+    fn boot(&mut self, disk: DiskId, check: Check) -> Result<()> {
+        self.read_back(disk, check)?;
+        self.vm(disk).run();
+        self.progress(disk)
     }
 
     /// The same, with `--accept-loss`.
     pub fn accept_loss(&mut self, disk: DiskId, host: &str) -> Result<()> {
         self.inject("accepted loss", self.name(disk));
         self.recorder.note(Fact::LossAccepted(self.name(disk)))?;
-        self.attach(disk, host, &["--force", "--accept-loss"], Check::ReadsAreLatest)
+        self.attach(disk, host, &["--force", "--accept-loss"])?;
+        self.boot(disk, Check::ReadsAreLatest)
     }
 
     /// `disk detach`, a look at the array, and `disk attach` at `host`, which may be the same.
@@ -122,10 +134,11 @@ impl Trial {
         self.cluster.detach(&name).context("detach cannot be repeated")?;
         self.check_array(disk, Check::DrainIsABarrier)?;
         self.vm(disk).forbid_connecting();
-        self.attach(disk, host, &[], Check::NothingAcknowledgedIsLost)
+        self.attach(disk, host, &[])?;
+        self.boot(disk, Check::NothingAcknowledgedIsLost)
     }
 
-    fn attach(&mut self, disk: DiskId, host: &str, flags: &[&str], check: Check) -> Result<()> {
+    fn attach(&mut self, disk: DiskId, host: &str, flags: &[&str]) -> Result<()> {
         let name = self.name(disk);
         self.expect_at(disk, host);
         self.expect_move(disk)?;
@@ -137,9 +150,7 @@ impl Trial {
         if let Some(incoming) = self.disks[disk.0].incoming.take() {
             self.make_stale(disk, incoming)?;
         }
-        self.read_back(disk, check)?;
-        self.vm(disk).run();
-        self.progress(disk)
+        Ok(())
     }
 
     /// `disk migrate --to`. Returns when a VM is reading there.

@@ -71,7 +71,7 @@ impl Trial {
             ensure!(before.iter().zip(&now).all(moved), "from {before:?} to only {now:?}");
             Ok(())
         })
-        .with_context(|| format!("{:?}", self.cluster.show(&vm.via.disk)))
+        .inspect_err(|_| self.say(self.cluster.run(&["status"]).unwrap_or_default()))
     }
 
     /// Waits until every guest of a disk's VM has had many more writes acknowledged.
