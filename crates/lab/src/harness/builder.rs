@@ -86,7 +86,8 @@ impl Builder {
     pub fn up(self) -> Result<Cluster> {
         let parent = self.parent.unwrap_or_else(scratch_dir);
         let dir = tempfile::Builder::new().prefix("tandem-").tempdir_in(&parent);
-        let dir = dir.with_context(|| format!("can't make a directory in {}", parent.display()))?;
+        let dir =
+            dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
         let dir = dir.keep().canonicalize()?;
         let cluster = Cluster {
             _janitor: Janitor::watch(&self.binary, &dir)?,

@@ -38,7 +38,7 @@ pub struct DiskView {
 /// Runs any program to its end and returns its stdout. The error holds all that it printed.
 pub fn run_tool(command: &mut Command) -> Result<String> {
     let output = command.stdin(Stdio::null()).output();
-    let output = output.with_context(|| format!("can't run {command:?}"))?;
+    let output = output.with_context(|| format!("cannot run {command:?}"))?;
     let stdout = String::from_utf8_lossy(&output.stdout);
     let stderr = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{command:?}: {}\n{stdout}{stderr}", output.status);

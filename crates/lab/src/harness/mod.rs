@@ -128,7 +128,7 @@ impl Drop for Cluster {
             eprintln!("the cluster's logs are in {}", saved.display());
         }
         if let Err(error) = std::fs::remove_dir_all(&self.dir) {
-            eprintln!("can't remove {}: {error}", self.dir.display());
+            eprintln!("cannot remove {}: {error}", self.dir.display());
         }
     }
 }
