@@ -158,7 +158,7 @@ impl Owner {
     pub async fn close(
         self: &Rc<Self>,
         drained: bool,
-        mut also: impl FnMut(&mut Entry) -> Result<(), Refusal>,
+        also: impl FnMut(&mut Entry) -> Result<(), Refusal>,
     ) {
         let _end = OnDrop(|| self.end("closed"));
         if self.phase() == Phase::Opening {
@@ -169,14 +169,22 @@ impl Owner {
             if drained {
                 self.drain().await;
             }
-            let end = self.committed();
-            let change = |entry: &mut Entry| {
-                entry.close_epoch(end);
-                also(entry)
-            };
-            self.disk.update(change).await
+            self.close_at_commit_point(also).await;
         };
         unless(self.ended(), close).await;
+    }
+
+    /// The caller has made sure that nothing more commits.
+    async fn close_at_commit_point(&self, mut also: impl FnMut(&mut Entry) -> Result<(), Refusal>) {
+        let closed = self.disk.update(|entry| {
+            // Under a newer claim, where the log ends is for its taker to say.
+            if entry.epoch != self.epoch {
+                return Err(Refusal::NotOwner);
+            }
+            entry.close_epoch(self.committed());
+            also(entry)
+        });
+        let _ = closed.await;
     }
 
     /// Gives up the claim. Writes that were not acknowledged go back to the disk, which keeps
