@@ -33,12 +33,14 @@ pub struct Tail {
     next: Seq,
     pub(super) pending: VecDeque<Pending>,
     resent: Time,
+    /// Nothing more commits, because the epoch is being closed without it.
+    pub(super) frozen: bool,
 }
 
 pub(super) struct Pending {
     pub record: Record,
     waiter: Waiter,
-    born: Time,
+    pub born: Time,
     local: Local,
     pub sent: MemberSet,
     pub acknowledged: MemberSet,
@@ -150,7 +152,7 @@ impl Owner {
             it.journaled || (it.local == Local::Durable && it.acknowledged.len() >= needed)
         };
         let before = self.committed();
-        loop {
+        while !self.tail.borrow().frozen {
             let Some(done) = self.tail.borrow_mut().pending.pop_front_if(safe) else { break };
             let outline = done.record.outline();
             self.tail.borrow_mut().committed = outline.seqs.end;

@@ -71,6 +71,14 @@ impl Owner {
         self.journal.borrow().tail.saturating_sub(self.entry.borrow().journal_head)
     }
 
+    fn journal_room_bytes(&self) -> u64 {
+        (self.journal_bytes() / 2).saturating_sub(self.journal_used_bytes())
+    }
+
+    pub(super) fn journal_takes(&self, record: &Record) -> bool {
+        frame::HEADER_BYTES + record.seqs().bytes() <= self.journal_room_bytes()
+    }
+
     /// Whether writes may count on the journal. The margin is for those already in flight.
     pub(super) fn journal_has_room(&self) -> bool {
         self.journal_used_bytes() < self.journal_bytes() / 4
@@ -114,7 +122,7 @@ impl Owner {
     /// Commits through the journal the records that the mirrors are not committing.
     pub(super) async fn keep_journal(self: Rc<Self>) {
         loop {
-            let room = (self.journal_bytes() / 2).saturating_sub(self.journal_used_bytes());
+            let room = self.journal_room_bytes();
             let records = match self.journal_due() {
                 Some(due) if due <= self.node.now() => {
                     one_frame(self.tail.borrow().pending.iter().map(|it| &it.record), room)

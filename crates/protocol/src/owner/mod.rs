@@ -15,6 +15,7 @@ mod lease;
 mod locks;
 mod mirrors;
 mod read;
+mod reopen;
 mod repair;
 mod report;
 mod steward;
@@ -138,6 +139,7 @@ impl Owner {
         self.spawn(Urgency::Guest, Self::keep_journal);
         self.spawn(Urgency::Guest, Self::keep_lease);
         self.spawn(Urgency::Guest, Self::keep_entry);
+        self.spawn(Urgency::Background, Self::reopen_if_stuck);
         self.spawn(Urgency::Background, Self::keep_protected);
         self.spawn(Urgency::Background, Self::keep_sweeping);
         self.spawn(Urgency::Background, Self::keep_index_small);
