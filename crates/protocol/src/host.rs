@@ -156,6 +156,8 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
     match body {
         Body::Ping => node.pong(from.host),
         Body::Pong(health) => node.answered_by(from, health),
+        Body::Remind(disk) if node.stage.get() == Stage::Running => drop(Disk::follow(node, disk)),
+        Body::Remind(_) => {}
         Body::Append { asked, record } => holder::append(node, from.host, asked, Some(record)),
         Body::Renew { asked } => holder::append(node, from.host, asked, None),
         Body::Ack { asked, seqs, health } => {

@@ -75,6 +75,8 @@ impl From<Urgency> for Lane {
 pub(crate) enum Body {
     Ping,
     Pong(Health),
+    /// The disk's entry names the receiver as its taker, which it may not know.
+    Remind(DiskId),
     /// From an owner to a member of its write set: make this record durable.
     Append {
         asked: Asked,

@@ -9,9 +9,10 @@ use tandem_log::HostId;
 
 use super::Disk;
 use crate::fleet::HEARTBEAT;
+use crate::message::Body;
 use crate::node::Node;
 use crate::task::either;
-use crate::{RegistryOp, RegistryReply};
+use crate::{Lane, RegistryOp, RegistryReply};
 
 /// The first in line waits this long after a host becomes absent, the second twice as long, and so
 /// on, so that they do not fight.
@@ -29,6 +30,15 @@ impl Disk {
         (!entry.is_at_rest() || entry.migration.is_some())
             && entry.attachment.is_none_or(|attachment| absent(attachment.host))
             && entry.taker.is_none_or(|taker| taker == self.node.me.host || absent(taker))
+    }
+
+    /// A live host that has claimed the log and not opened it. It may not even know: its swap can
+    /// land after it has given up on it, or after it has restarted.
+    pub(super) fn tardy_taker(&self) -> Option<HostId> {
+        let entry = self.entry().filter(|entry| !entry.is_at_rest())?;
+        let opened = entry.owner.is_some_and(|tenure| tenure.epoch == entry.epoch);
+        let live = |taker: &HostId| self.node.fleet.borrow().is_live(*taker);
+        entry.taker.filter(|taker| !opened && *taker != self.node.me.host && live(taker))
     }
 
     /// Holders come first, since they have the data.
@@ -53,7 +63,10 @@ impl Disk {
                 return;
             }
             let attachment = self.entry().and_then(|entry| entry.attachment);
-            if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host)) {
+            if let Some(taker) = self.tardy_taker() {
+                node.clock.sleep(TURN).await;
+                node.send(taker, Lane::Bulk, Body::Remind(self.id));
+            } else if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host)) {
                 either(node.fleet_changed.next(), self.changed.next()).await;
             } else {
                 node.clock.tick(HEARTBEAT).await;

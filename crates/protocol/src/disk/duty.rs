@@ -57,6 +57,7 @@ impl Disk {
             || self.export.borrow().is_some()
             || self.node.store.borrow().holds_any(self.id)
             || self.is_orphan()
+            || self.tardy_taker().is_some()
             || self.users.get() > 0
     }
 
