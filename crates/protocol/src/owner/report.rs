@@ -54,10 +54,14 @@ impl Owner {
         if self.phase() == Phase::Opening {
             return (DiskState::Recovering, array);
         }
-        let holes = self.has_holes().then(|| {
-            "every copy of some dirty data is damaged: overwrite it, or attach with --accept-loss".into()
-        });
-        let detail = holes.or(array);
+        if self.has_holes() {
+            let advice = "overwrite it, or attach with --accept-loss";
+            return (
+                DiskState::Lost,
+                Some(format!("every copy of some dirty data is gone: {advice}")),
+            );
+        }
+        let detail = array;
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if self.entry().spec.policy == Policy::WriteThrough {
