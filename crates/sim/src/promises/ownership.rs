@@ -42,6 +42,10 @@ impl Ownership {
         news
     }
 
+    pub fn was_served(&self, disk: DiskId, generation: Generation) -> bool {
+        self.disks.get(&disk).is_some_and(|rights| rights.served == generation)
+    }
+
     pub(super) fn is_superseded(&self, connection: Connection) -> bool {
         self.disks.get(&connection.disk).is_some_and(|rights| connection.generation < rights.served)
     }

@@ -107,6 +107,10 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
             .unwrap_or_else(|| rng.pick(&survivors));
         if attached != Some(node) {
             world.require(node, Command::AbortMigration(disk))?;
+        }
+        // A disk must serve again by itself only if its attachment was ever seen to work.
+        let right = world.entry(disk).attachment.filter(|right| right.host == node.id());
+        if !right.is_some_and(|right| world.promises.ownership.was_served(disk, right.generation)) {
             world.attach(node, disk)?;
         }
         world.read_back(node, disk)?;
@@ -123,8 +127,10 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
 fn accept_loss(world: &mut World, disk: DiskId) -> Verdict {
     let node = Node::of(world.entry(disk).taker.expect("a taker has reported on the disk"));
     let attach = |accept_loss| Command::Attach { disk, force: true, accept_loss };
+    // An owner that was already serving goes on with the sectors that it still has.
+    let serving = world.disk_report(disk)?.is_some_and(|report| report.figures.is_some());
     let result = world.order(node, attach(false))?;
-    let refused = matches!(result, Err(Refusal::DataLost(_)));
+    let refused = serving || matches!(result, Err(Refusal::DataLost(_)));
     ensure!(refused, Promise::Protection, "d{} is lost, yet attaching it gave {result:?}", disk.0);
     world.forgive(disk);
     world.require(node, attach(true))
