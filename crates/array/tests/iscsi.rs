@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 
 use common::{Array, Host, block_on, is_broken, token, write};
 use tandem_array::{AdminError, Adopted, ArrayAdmin, ClientOptions};
-use tandem_lab::harness::San;
+use tandem_lab::harness::{San, Valve, wait_until};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, Volume};
 
@@ -133,12 +133,11 @@ fn a_taker_that_pauses_at_any_command_never_displaces_a_higher_one() {
     for (round, allowance) in (1..).step_by(48).take(40).enumerate() {
         let [first, second, third] = [1, 2, 3].map(|n| token(3 * round as u64 + n, 0));
         owner.fence(first);
-        let valve = common::Valve::new(lun.socket());
+        let valve = Valve::new(lun.socket()).unwrap();
         valve.allow(allowance);
-        let mut slow = lun.host_via(valve.address);
+        let mut slow = lun.host_via(valve.address());
         let fence = slow.submit(second, ArrayOp::Fence);
-        tandem_lab::harness::wait_until("a pause", || valve.is_shut() || slow.completed() > 0)
-            .unwrap();
+        wait_until("a pause", || valve.is_shut() || slow.completed() > 0).unwrap();
         high.fence(third);
         valve.allow(usize::MAX);
         drop(slow.wait(fence));

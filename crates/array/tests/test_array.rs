@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use common::{Array, Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
 use tandem_array::{AdminError, ClientOptions, Server, ServerError, wire};
+use tandem_lab::harness::Valve;
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp};
 use tandem_tls::Role;
@@ -64,8 +65,8 @@ fn nothing_beats_the_latency_or_the_budget_by_a_tenth() {
 #[test]
 fn an_array_that_stops_reading_fails_nothing() {
     let array = TestArray::fast();
-    let valve = common::Valve::new(array.socket());
-    let (mut host, token) = (array.host_via(valve.address), token(1, 0));
+    let valve = Valve::new(array.socket()).unwrap();
+    let (mut host, token) = (array.host_via(valve.address()), token(1, 0));
     host.fence(token);
     valve.allow(0);
     let ops: Vec<_> = (0..32).map(|_| host.submit(token, write(0, 1, 1 << 20))).collect();

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
 use tandem_client::{Client, Stamp};
-use tandem_lab::harness::{Cluster, PATIENCE, San, wait_until};
+use tandem_lab::harness::{Cluster, PATIENCE, San, Valve, wait_until};
 
 const DISK_BYTES: usize = 16 << 20;
 const LUN_BYTES: u64 = 96 << 20;
@@ -86,16 +86,19 @@ fn fail_over_migration_and_drain_work_on_lio() -> Result<()> {
 #[test]
 fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Result<()> {
     let (san, cluster) = (San::lio(LUN_BYTES)?, cluster()?);
-    cluster.run(&add(&san.uri(), &[]))?;
+    let valve = Valve::new(san.portal())?;
+    let uri = san.uri().replace(&san.portal().to_string(), &valve.address().to_string());
+    cluster.run(&add(&uri, &[]))?;
     let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
-    // With the target paused, the owner is sure to have writes on their way when it is paused too.
-    san.pause()?;
+    stale.read(0, 512)?;
+    // The valve keeps the owner's writes on their way for as long as it is paused.
+    valve.allow(0);
     write_image(&mut stale, 1)?;
     let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
     wait_until("destage", || cluster.show("vm").is_ok_and(|disk| disk.array_writes > Some(0)))?;
     cluster.pause("h1")?;
     drain.kill().and_then(|()| drain.wait())?;
-    san.resume()?;
+    valve.spare_new_connections();
 
     let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
     assert!(reads_as(&mut guest, 1)?);
@@ -104,9 +107,10 @@ fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Re
     assert!(lun_holds(&san, 2)?);
     let before = fs::read(san.lun_path())?;
 
+    valve.allow(usize::MAX);
     cluster.resume("h1")?;
     assert!(stale.write(0, &[9; 512]).is_err());
-    cluster.stop("h1")?;
+    wait_until("the old owner's session to end", || valve.is_drained())?;
     assert!(fs::read(san.lun_path())? == before);
     Ok(())
 }

@@ -1,9 +1,9 @@
 //! What [`ArrayOp`] promises, for any kind of array. Each check starts on an unfenced volume.
 
-use tandem_lab::harness::wait_until;
+use tandem_lab::harness::{Valve, wait_until};
 use tandem_protocol::{ArrayError, ArrayOp};
 
-use super::{Array, Valve, is_broken, token, write};
+use super::{Array, is_broken, token, write};
 
 const MIB: u64 = 1 << 20;
 
@@ -109,8 +109,8 @@ pub fn nothing_in_flight_lands_after_a_fence(array: &impl Array) {
 }
 
 pub fn a_write_paused_halfway_does_not_land_after_a_fence(array: &impl Array) {
-    let valve = Valve::new(array.socket());
-    let (mut old, mut new) = (array.host_via(valve.address), array.host());
+    let valve = Valve::new(array.socket()).unwrap();
+    let (mut old, mut new) = (array.host_via(valve.address()), array.host());
     old.fence(token(1, 0));
     valve.allow(100_000);
     let paused = old.submit(token(1, 0), write(0, 1, MIB as usize));

@@ -2,7 +2,6 @@
 #![allow(dead_code, clippy::unwrap_used)]
 
 pub mod contract;
-mod valve;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -16,7 +15,6 @@ use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
-pub use valve::Valve;
 
 pub type Outcome = Result<Bytes, ArrayError>;
 

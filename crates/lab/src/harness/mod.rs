@@ -19,6 +19,7 @@ mod faults;
 mod janitor;
 mod partition;
 mod san;
+mod valve;
 mod wait;
 
 use std::path::{Path, PathBuf};
@@ -30,6 +31,7 @@ pub use builder::Builder;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use faults::FlashSnapshot;
 pub use san::San;
+pub use valve::Valve;
 pub use wait::{PATIENCE, wait_for, wait_until};
 
 use crate::roster::{Member, Roster};

@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use super::wait_until;
@@ -64,21 +63,6 @@ impl San {
             wait_until("the target", || is_ready() || !matches!(process.try_wait(), Ok(None)));
         anyhow::ensure!(ended.is_ok() && is_ready(), "the target did not start:\n{}", log());
         Ok(())
-    }
-
-    /// Freezes the target. Its connections stay open.
-    pub fn pause(&self) -> Result<()> {
-        self.signal(Signal::STOP)
-    }
-
-    /// Undoes [`pause`](Self::pause).
-    pub fn resume(&self) -> Result<()> {
-        self.signal(Signal::CONT)
-    }
-
-    fn signal(&self, signal: Signal) -> Result<()> {
-        let process = self.process.as_ref().context("the target is not running")?;
-        Ok(kill_process(Pid::from_child(process), signal)?)
     }
 
     /// Where it listens.
