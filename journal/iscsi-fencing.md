@@ -1,0 +1,58 @@
+# Fencing with SCSI reservations
+
+## The problem
+
+The protocol wants a fence that only rises. SCSI gives a set of keys with no order: any session may register, and any
+registered session may preempt any other. A stale owner that simply reconnects takes the LUN back. There is no
+compare-and-swap either, and a taker can pause between any two commands.
+
+## The order
+
+The key is the token: a tag byte, the epoch, the connection number. Three procedures ran against a model of a LUN, with four
+takers that race, pause and die between commands. They are all in `crates/array/src/iscsi/reservation/tests.rs`, where the
+two losers show that the check can fail.
+
+| procedure | runs, of 100,000, that break a promise |
+| --- | --- |
+| read the keys, register, preempt whoever holds the reservation | 34,332 |
+| register, read the keys, preempt lower keys by name; a loser unregisters | 266 |
+| the same, but a loser leaves its key | 0 |
+
+The first fails when a higher taker finishes during the pause after the read. The second fails because the loser may have
+preempted the old owner already. Its key then carries the reservation, and giving it up opens the LUN to everyone. Keys left
+behind cost little: a look before registering keeps most losers from adding one, and the next taker removes the rest.
+
+## The type of reservation
+
+| type | for | against |
+| --- | --- | --- |
+| registrants only | usual in clusters | registering is enough to write, so a stale host unfences itself |
+| Exclusive Access | stops stale reads too | no backup can read the LUN |
+| Write Exclusive (chosen) | backups work | a fenced session can still read and flush |
+
+So each read and flush is followed by READ RESERVATION. A reservation that has been lost never returns to a session, so
+holding it afterwards proves that it was held throughout. That is one more round trip, which the target answers from memory.
+Its cost has not been measured on a real array.
+
+## Targets that forget
+
+tgt rejects APTPL, so after a restart its LUN has no keys. An owner that slept through a takeover would see a broken
+connection, fence with its next connection number, and win. Asking etcd first only narrows the gap, and would put etcd on the
+path of an array's restart. Instead the taker, once it holds the reservation, reads and rewrites one sector past the journal,
+and stops if that holds a higher key. It costs a read and a durable write for each fence, and needs room on the LUN.
+
+## Wrong guesses
+
+- *A new ISID makes a new initiator.* On tgt it does. LIO treats a session as unregistered while another with the same
+  name holds the reservation, so every PREEMPT in the first run there was a conflict. The alternatives were a name for each session,
+  which no access list can cover, or reusing the ISID, which lets a session inherit a reservation that it did not take. A
+  machine now has two names, and tries the second when the first is turned down.
+- *PREEMPT AND ABORT aborts only the loser's commands.* With four takers racing on LIO, the highest one got TASK ABORTED.
+  The commands of a fence are safe to repeat, and now are.
+- *Pausing an owner during a drain tests the fence.* That test also passed with reservations taken out of the client.
+  It now holds the owner's writes in a relay until the new owner has drained, and fails without them.
+
+## What is left
+
+Without ABORT, a write already inside the target can land late, and no order of commands prevents it. The check that nothing
+in flight lands after a fence therefore runs on LIO and the test array, but not on tgt.
