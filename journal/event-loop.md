@@ -44,6 +44,8 @@ setting. The default is adaptive:
 The yield is not free. Without it, two runs gave 88 / 204 and 72 / 178, against 87 / 202 and 86 / 214 with it:
 perhaps a gain, and within the noise. It stays, because it is what makes a shared core survivable.
 
+An idle daemon with one disk attached, on the real protocol, used 0.3% of a core.
+
 A sleep ends by a `timerfd`, because `epoll_wait` counts in milliseconds. Other threads write an `eventfd` only if
 the loop has said that it is asleep.
 
@@ -55,7 +57,7 @@ above is from before that. In three pairs of runs on two cores at 2,000 writes/s
 
 Records go to mirrors first, then answers to guests, then writes to flash: the mirror's copy has the longest way to
 go. Only then does background work get a slice of 10 µs, in steps that are each about that size or less: one call of
-`Host::work`, 32 KiB of flash in memory, 16 KiB on a bulk link, one batch of requests for other threads. The kinds
+`Host::work`, 36 KiB of flash in memory, 16 KiB on a bulk link, one batch of requests for other threads. The kinds
 take turns, and every turn does at least one step. A fixed slice would starve destage exactly when the cache fills
 fastest, so a long turn gives a quarter of its own length instead.
 
@@ -65,6 +67,9 @@ io_uring hands every tmpfs write to a worker thread, which takes 74 µs where `p
 read and written inline, and everything else gets direct, synchronous I/O through io_uring, or through a few threads
 where io_uring is not allowed. With flash on the VM's own ext4 disk, 2,000 writes/s took 499 / 1,700: that is the
 disk's sync, and no setting here changes it.
+
+Guests' writes, guests' reads and background work each have a queue and a window. Reads start 32 KiB at a time:
+otherwise a 1 MiB read from memory would be copied in one turn, while every write on the host waited.
 
 `pwrite` is a quarter of the loop's time at saturation. Mapping the file would save most of that, but would turn a
 truncated file into `SIGBUS`, and would speed up only the stand-in for flash. I did not build it.
@@ -76,7 +81,8 @@ truncated file into `SIGBUS`, and would speed up only the stand-in for flash. I 
   the cost of the system calls. At saturation it is 11% of the time.
 - When two hosts dial each other at once, closing either connection could lose messages and raise a false alarm. So
   both stay open, and both hosts send on the one that the lower name dialled.
-- The kernel finds black holes (`TCP_USER_TIMEOUT`, 2 s), so links need no timers in the loop.
+- The kernel finds black holes (`TCP_USER_TIMEOUT`, 2 s), so links need no timers in the loop. With the real
+  protocol, after five one-way partitions of 1 to 14 s, the disk was in write-back within 0.6 s of each healing.
 - Where the system's default is BBR, links use CUBIC or Reno. Three pairs of runs on loopback showed no difference.
   The reason is BBR's periodic window of four packets, which on a real network is one record for each round trip.
 

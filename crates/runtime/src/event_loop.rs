@@ -38,7 +38,7 @@ const CHORES: [fn(&mut EventLoop) -> bool; 6] = [
     |this| this.work_left && this.work(),
     |this| this.mailroom.run_errands(),
     EventLoop::read_mail,
-    |this| this.flash.step_background(),
+    |this| this.flash.step(),
     |this| this.peers.send_bulk(),
     |this| this.peers.receive_bulk(),
 ];

@@ -21,19 +21,47 @@ use crate::clock;
 
 /// The background work that a guest's operation may find ahead of it in the device.
 const BACKGROUND_WINDOW_BYTES: u64 = 256 << 10;
-/// What even the smallest operation counts for in that window.
+/// The same for guests' reads, and again for their writes.
+const GUEST_WINDOW_BYTES: u64 = 2 << 20;
+/// What even the smallest operation counts for in a window.
 const OPERATION_BYTES: u64 = 8 << 10;
-const MAX_GUEST_IN_FLIGHT: usize =
-    MAX_IN_FLIGHT - (BACKGROUND_WINDOW_BYTES / OPERATION_BYTES) as usize;
+/// Guests' reads start this much at a time, so that one large request holds up no write.
+const READ_BATCH_BYTES: u64 = 32 << 10;
+
+const _: () = assert!(
+    (BACKGROUND_WINDOW_BYTES + 2 * GUEST_WINDOW_BYTES) / OPERATION_BYTES <= MAX_IN_FLIGHT as u64
+);
+
+/// Each class has a queue and a window of its own, so that none can crowd out another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    GuestWrite,
+    GuestRead,
+    Background,
+}
+
+struct Queue {
+    waiting: VecDeque<(OpId, FlashOp)>,
+    in_flight_bytes: u64,
+    window_bytes: u64,
+}
+
+impl Queue {
+    fn new(window_bytes: u64) -> Self {
+        Self { waiting: VecDeque::new(), in_flight_bytes: 0, window_bytes }
+    }
+
+    fn can_start(&self) -> bool {
+        !self.waiting.is_empty() && self.in_flight_bytes < self.window_bytes
+    }
+}
 
 /// Operations on their way to the device and back. The host bounds how many it asks for.
 pub struct Flash {
     device: Box<dyn Device>,
     latency: Duration,
-    guest: VecDeque<(OpId, FlashOp)>,
-    guest_in_flight: usize,
-    background: VecDeque<(OpId, FlashOp)>,
-    background_bytes: u64,
+    /// By [`Class`].
+    queues: [Queue; 3],
     submitted: bool,
     /// Done by the device, and waiting out the injected latency. The earliest due is first.
     finished: VecDeque<Completion>,
@@ -43,52 +71,35 @@ pub struct Flash {
 impl Flash {
     /// No operation will complete in less than `latency`.
     pub fn new(device: Box<dyn Device>, latency: Duration) -> Self {
-        Self {
-            device,
-            latency,
-            guest: VecDeque::new(),
-            guest_in_flight: 0,
-            background: VecDeque::new(),
-            background_bytes: 0,
-            submitted: true,
-            finished: VecDeque::new(),
-            failures: 0,
-        }
+        let queues =
+            [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES].map(Queue::new);
+        Self { device, latency, queues, submitted: true, finished: VecDeque::new(), failures: 0 }
     }
 
     /// Takes an operation, without starting it.
     pub fn enqueue(&mut self, op: OpId, urgency: Urgency, request: FlashOp) {
-        match urgency {
-            Urgency::Guest => self.guest.push_back((op, request)),
-            Urgency::Background => self.background.push_back((op, request)),
-        }
+        let class = match (urgency, &request) {
+            (Urgency::Guest, FlashOp::Write { .. }) => Class::GuestWrite,
+            (Urgency::Guest, FlashOp::Read { .. }) => Class::GuestRead,
+            (Urgency::Background, _) => Class::Background,
+        };
+        self.queues[class as usize].waiting.push_back((op, request));
     }
 
-    /// Starts the operations that guests are waiting for.
+    /// Starts the writes that guests are waiting for, and some of their reads.
     pub fn start_urgent(&mut self) {
-        while self.guest_in_flight < MAX_GUEST_IN_FLIGHT
-            && let Some((op, request)) = self.guest.pop_front()
-        {
-            self.guest_in_flight += 1;
-            self.start(op, Urgency::Guest, request);
-        }
+        self.start(Class::GuestWrite, u64::MAX);
+        self.start(Class::GuestRead, READ_BATCH_BYTES);
         self.submitted = self.device.submit();
         self.reap();
     }
 
-    /// Spends a few microseconds on background operations. Returns whether any could go on.
-    pub fn step_background(&mut self) -> bool {
-        let mut progress = false;
-        if self.background_bytes < BACKGROUND_WINDOW_BYTES
-            && let Some((op, request)) = self.background.pop_front()
-        {
-            let len = self.start(op, Urgency::Background, request);
-            self.background_bytes += len.max(OPERATION_BYTES);
-            self.submitted = self.device.submit();
-            progress = true;
-        }
-        progress |= self.device.step();
-        progress | self.reap()
+    /// Spends a few microseconds on operations that are large or not urgent. Returns whether any
+    /// could go on.
+    pub fn step(&mut self) -> bool {
+        let started = self.start(Class::Background, OPERATION_BYTES);
+        self.submitted = self.device.submit();
+        started | self.device.step() | self.reap()
     }
 
     /// The next operation that is complete at `now`.
@@ -107,32 +118,36 @@ impl Flash {
 
     /// When the loop must next come here, even if the device does not wake it.
     pub fn deadline(&self) -> Option<Time> {
-        let can_start = !self.guest.is_empty() && self.guest_in_flight < MAX_GUEST_IN_FLIGHT;
-        if can_start || !self.submitted {
+        if !self.submitted || self.queues.iter().any(Queue::can_start) {
             return Some(Time(0));
         }
         self.finished.front().map(|(ticket, _)| ticket.due)
     }
 
-    /// Returns the operation's length.
-    fn start(&mut self, op: OpId, urgency: Urgency, mut request: FlashOp) -> u64 {
-        let (offset, len) = match &mut request {
-            FlashOp::Read { offset, len } => (offset, *len),
-            FlashOp::Write { offset, data } => (offset, data.len() as u64),
-        };
-        *offset += SEGMENTS_OFFSET;
-        self.device.start(Ticket { op, urgency, len, due: clock::now() + self.latency }, request);
-        len
+    /// Starts operations until they count for `batch_bytes`. Returns whether there were any.
+    fn start(&mut self, class: Class, batch_bytes: u64) -> bool {
+        let (queue, mut started_bytes) = (&mut self.queues[class as usize], 0);
+        while started_bytes < batch_bytes
+            && queue.can_start()
+            && let Some((op, mut request)) = queue.waiting.pop_front()
+        {
+            let (offset, len) = match &mut request {
+                FlashOp::Read { offset, len } => (offset, *len),
+                FlashOp::Write { offset, data } => (offset, data.len() as u64),
+            };
+            *offset += SEGMENTS_OFFSET;
+            started_bytes += len.max(OPERATION_BYTES);
+            queue.in_flight_bytes += len.max(OPERATION_BYTES);
+            self.device.start(Ticket { op, class, len, due: clock::now() + self.latency }, request);
+        }
+        started_bytes > 0
     }
 
     /// Returns whether anything had finished.
     fn reap(&mut self) -> bool {
         let before = self.finished.len();
         while let Some((ticket, result)) = self.device.reap() {
-            match ticket.urgency {
-                Urgency::Guest => self.guest_in_flight -= 1,
-                Urgency::Background => self.background_bytes -= ticket.len.max(OPERATION_BYTES),
-            }
+            self.queues[ticket.class as usize].in_flight_bytes -= ticket.len.max(OPERATION_BYTES);
             let place = self.finished.partition_point(|(other, _)| other.due <= ticket.due);
             self.finished.insert(place, (ticket, result));
         }

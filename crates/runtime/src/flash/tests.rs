@@ -156,7 +156,7 @@ impl Rig {
                 return done.into_iter().map(|(_, result)| result).collect();
             }
             self.flash.start_urgent();
-            let busy = self.flash.step_background() || self.flash.deadline().is_some();
+            let busy = self.flash.step() || self.flash.deadline().is_some();
             if !busy && self.bell.prepare_to_sleep() {
                 let woken = self.poll.poll(&mut events, Some(Duration::from_secs(60)));
                 assert!(woken.is_err() || !events.is_empty(), "slept through a completion");
@@ -171,7 +171,7 @@ fn every_device_reads_back_what_was_written() {
     for mut rig in Rig::each(Duration::ZERO) {
         for urgency in [Urgency::Guest, Urgency::Background] {
             let (mut offset, mut writes, mut reads, mut expected) = (0, vec![], vec![], vec![]);
-            for i in 0..2 * MAX_IN_FLIGHT {
+            for i in 0..600 {
                 let len = 512 * if i % 100 == 0 { 601 } else { rng.u64(1..10) };
                 let data: Bytes = (0..len).map(|_| rng.u8(..)).collect();
                 writes.push(FlashOp::Write { offset, data: data.clone() });
@@ -221,9 +221,22 @@ fn a_guest_does_not_wait_for_background_operations() {
     for op in 1..=100 {
         flash.enqueue(OpId(op), Urgency::Background, FlashOp::Read { offset: 0, len: 1 << 20 });
     }
-    assert!(flash.step_background() && flash.step_background());
-    assert_eq!(flash.background.len(), 99);
+    assert!(flash.step() && flash.step());
+    assert_eq!(flash.queues[Class::Background as usize].waiting.len(), 99);
     flash.enqueue(OpId(0), Urgency::Guest, FlashOp::Read { offset: 0, len: 512 });
     flash.start_urgent();
     assert_eq!(flash.next_done(clock::now()).unwrap().0, OpId(0));
+}
+
+#[test]
+fn a_write_does_not_wait_for_large_reads() {
+    let mut flash = Rig::each(Duration::ZERO).next().unwrap().flash;
+    for op in 1..=100 {
+        flash.enqueue(OpId(op), Urgency::Guest, FlashOp::Read { offset: 0, len: 128 << 10 });
+    }
+    flash.start_urgent();
+    flash.enqueue(OpId(0), Urgency::Guest, FlashOp::Write { offset: 0, data: vec![1; 512].into() });
+    flash.start_urgent();
+    assert_eq!(flash.next_done(clock::now()).unwrap().0, OpId(0));
+    assert!(flash.next_done(clock::now()).is_none());
 }

@@ -7,17 +7,20 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use tandem_protocol::{FlashOp, Urgency};
+use tandem_protocol::FlashOp;
 
 use super::buffer::Buffer;
 use super::{Completion, Device, Ticket};
+use crate::flash::Class;
 
-/// A background operation is done in pieces, each of which takes a few microseconds.
-const STEP_BYTES: usize = 32 << 10;
+/// Large reads and background operations are done in pieces, each of which takes a few microseconds.
+/// The largest record is one piece.
+const STEP_BYTES: usize = 36 << 10;
 
 pub struct Inline {
     file: File,
-    background: VecDeque<(Ticket, Transfer)>,
+    /// They take turns, a piece each. The windows in front of the device keep this short.
+    unfinished: VecDeque<(Ticket, Transfer)>,
     finished: VecDeque<Completion>,
 }
 
@@ -58,12 +61,12 @@ impl Transfer {
 
 impl Inline {
     pub fn new(file: File) -> Self {
-        Self { file, background: VecDeque::new(), finished: VecDeque::new() }
+        Self { file, unfinished: VecDeque::new(), finished: VecDeque::new() }
     }
 
     fn advance(&mut self, ticket: Ticket, mut transfer: Transfer, limit: usize) {
         let result = match (transfer.advance(&self.file, limit), transfer) {
-            (Ok(false), rest) => return self.background.push_front((ticket, rest)),
+            (Ok(false), rest) => return self.unfinished.push_back((ticket, rest)),
             (Ok(true), Transfer::Read { buffer, .. }) => Ok(buffer.into_bytes()),
             (Ok(true), Transfer::Write { .. }) => Ok(Bytes::new()),
             (Err(error), _) => Err(error),
@@ -74,14 +77,16 @@ impl Inline {
 
 impl Device for Inline {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
-        match ticket.urgency {
-            Urgency::Guest => self.advance(ticket, Transfer::new(request), usize::MAX),
-            Urgency::Background => self.background.push_back((ticket, Transfer::new(request))),
+        let transfer = Transfer::new(request);
+        match ticket.class {
+            Class::GuestWrite => self.advance(ticket, transfer, usize::MAX),
+            Class::GuestRead => self.advance(ticket, transfer, STEP_BYTES),
+            Class::Background => self.unfinished.push_back((ticket, transfer)),
         }
     }
 
     fn step(&mut self) -> bool {
-        let Some((ticket, transfer)) = self.background.pop_front() else { return false };
+        let Some((ticket, transfer)) = self.unfinished.pop_front() else { return false };
         self.advance(ticket, transfer, STEP_BYTES);
         true
     }

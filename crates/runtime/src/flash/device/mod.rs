@@ -14,21 +14,21 @@ pub use inline::Inline;
 use mio::{Registry, Token};
 pub use ring::Ring;
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl, fstatfs};
-use tandem_protocol::{FlashOp, OpId, Time, Urgency};
+use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
 
 use self::buffer::{Buffer, DIRECT_ALIGN};
-use super::{FlashError, Medium};
+use super::{Class, FlashError, Medium};
 use crate::doorbell::Doorbell;
 
 /// A device is never given more operations at once.
-pub const MAX_IN_FLIGHT: usize = 256;
+pub const MAX_IN_FLIGHT: usize = 1024;
 
 /// What comes back with an operation's result.
 #[derive(Clone, Copy, Debug)]
 pub struct Ticket {
     pub op: OpId,
-    pub urgency: Urgency,
+    pub class: Class,
     pub len: u64,
     /// It may not be reported complete before this.
     pub due: Time,
@@ -47,7 +47,8 @@ pub trait Device: Send {
         true
     }
 
-    /// Spends a few microseconds on background operations, if that takes this thread's time.
+    /// Spends a few microseconds on operations that it has put off, because they take this
+    /// thread's time.
     /// Returns whether there were any.
     fn step(&mut self) -> bool {
         false

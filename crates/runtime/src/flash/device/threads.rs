@@ -6,11 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, mpsc};
 
 use bytes::Bytes;
-use tandem_protocol::{FlashOp, Urgency};
+use tandem_protocol::FlashOp;
 
 use super::buffer::{Buffer, DIRECT_ALIGN};
 use super::{Completion, Device, Ticket};
 use crate::doorbell::{self, Doorbell};
+use crate::flash::Class;
 
 const GUEST_THREADS: usize = 16;
 const BACKGROUND_THREADS: usize = 4;
@@ -34,9 +35,9 @@ impl Threads {
 
 impl Device for Threads {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
-        let pool = match ticket.urgency {
-            Urgency::Guest => &self.guest,
-            Urgency::Background => &self.background,
+        let pool = match ticket.class {
+            Class::GuestWrite | Class::GuestRead => &self.guest,
+            Class::Background => &self.background,
         };
         pool.send((ticket, request)).expect("the threads run until their queue is dropped");
     }
