@@ -61,6 +61,18 @@ go. Only then does background work get a slice of 10 µs, in steps that are each
 take turns, and every turn does at least one step. A fixed slice would starve destage exactly when the cache fills
 fastest, so a long turn gives a quarter of its own length instead.
 
+A backlog moves on once a turn. At first the loop flushed every outlet after each step of background work, which
+looked harmless. But the answer to a large read then went out 64 KiB at every step, and a write needs three turns.
+Beside a stream of 1 MiB reads (real protocol, fio, load average 60), the median 4 KiB write in three runs took:
+
+| | p50, µs | the reads, MiB/s |
+| --- | --- | --- |
+| at first | 367, 379, 408 | 726, 737, 647 |
+| reads start a little at a time (below) | 302, 383, 326 | 761, 564, 563 |
+| and backlogs move once a turn | 178, 188, 190 | 722, 612, 751 |
+
+The p99 was 1 to 2.6 ms in every row, and on so busy a machine says nothing.
+
 ## Flash
 
 io_uring hands every tmpfs write to a worker thread, which takes 74 µs where `pwrite` takes 3. So a file in memory is
@@ -89,6 +101,8 @@ truncated file into `SIGBUS`, and would speed up only the stand-in for flash. I 
 ## Wrong guesses
 
 I took it that a loop which must not hog its core should sleep through every wait. See the 25 µs above.
+
+I blamed the copying of large reads for the writes that they slowed. It was the smaller part.
 
 I expected the millisecond tails seen with a sleeping load generator to be two pollers on one core. The daemons'
 scheduler statistics showed about 2 ms of waiting in 2.5 s, and the generator's 250 ms: it was being woken behind

@@ -43,6 +43,19 @@ const CHORES: [fn(&mut EventLoop) -> bool; 6] = [
     |this| this.peers.receive_bulk(),
 ];
 
+/// The ways out for what guests wait for. A backlog, such as the answer to a large read, moves on
+/// once a turn. If it did at every step of background work, turns would be several times as long.
+struct Outlets {
+    peers: bool,
+    guests: bool,
+    flash: bool,
+}
+
+impl Outlets {
+    const ALL: Self = Self { peers: true, guests: true, flash: true };
+    const NONE: Self = Self { peers: false, guests: false, flash: false };
+}
+
 /// All that the host is connected to.
 pub struct Wiring {
     pub poll: Poll,
@@ -94,7 +107,7 @@ impl EventLoop {
         while !self.mailroom.is_stopped() {
             let woken = self.wait(busy)?;
             busy = self.take_input();
-            self.send_output();
+            self.send_output(Outlets::ALL);
             busy |= self.use_slice(woken);
             busy |= self.work_left || !self.peers.is_idle();
         }
@@ -182,14 +195,25 @@ impl EventLoop {
     }
 
     /// Carries out the host's urgent actions, and queues the others.
-    fn send_output(&mut self) {
+    ///
+    /// Each outlet in `outlets`, or that the host has just used, moves a bounded amount.
+    fn send_output(&mut self, mut outlets: Outlets) {
         while let Some(action) = self.host.next_action() {
+            outlets.peers |= matches!(action, Action::Send { lane: Lane::Fast, .. });
+            outlets.guests |= matches!(action, Action::Answer { .. });
+            outlets.flash |= matches!(action, Action::Flash { urgency: Urgency::Guest, .. });
             self.route(action);
         }
         // The mirror's copy has the longest way to go, so it leaves before our own is written.
-        self.peers.send_fast();
-        self.guests.frontends.flush();
-        self.flash.start_urgent();
+        if outlets.peers {
+            self.peers.send_fast();
+        }
+        if outlets.guests {
+            self.guests.frontends.flush();
+        }
+        if outlets.flash {
+            self.flash.start_urgent();
+        }
     }
 
     fn route(&mut self, action: Action) {
@@ -238,7 +262,7 @@ impl EventLoop {
             }
             (any, idle_chores) = (true, 0);
             if self.take_completions() {
-                self.send_output();
+                self.send_output(Outlets::NONE);
             }
             if clock::now() >= end {
                 break;
@@ -249,7 +273,7 @@ impl EventLoop {
 
     fn work(&mut self) -> bool {
         self.work_left = self.host.work(clock::now());
-        self.send_output();
+        self.send_output(Outlets::NONE);
         true
     }
 
@@ -257,7 +281,7 @@ impl EventLoop {
         let Some(mail) = self.mailroom.next_mail() else { return false };
         if let Some(event) = self.mailroom.open(mail, &self.guests) {
             self.tell(event);
-            self.send_output();
+            self.send_output(Outlets::NONE);
         }
         true
     }
