@@ -198,6 +198,11 @@ impl Owner {
             entry.holders.iter().any(|it| it.host == host && fleet.is_retired(host, it.flash))
         };
         let mut holes = self.log_outside_journal();
+        // Holders of what has been swept are forgotten before the registry has the watermark.
+        let swept = Seq(0)..self.sweeps.swept();
+        if !swept.is_empty() {
+            holes.remove(swept);
+        }
         self.survey(|holders| {
             for (host, sight) in holders {
                 match sight {
