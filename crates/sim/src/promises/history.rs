@@ -121,6 +121,20 @@ impl History {
         }
     }
 
+    /// Lets an unanswered write take effect once more.
+    pub fn repeat_write(&mut self, write: GuestId, sectors: Range<u64>, now: Tick) {
+        for versions in &mut self.sectors[sectors.start as usize..sectors.end as usize] {
+            if let Some(&first) = versions.iter().find(|version| version.write == write) {
+                versions.push(Version {
+                    latest_begin: now,
+                    earliest_end: Tick::MAX,
+                    certain: false,
+                    ..first
+                });
+            }
+        }
+    }
+
     /// A write has taken effect by `end`, if it ever does.
     pub fn bound_write(&mut self, write: GuestId, sectors: Range<u64>, end: Tick) {
         self.versions_of(write, sectors)

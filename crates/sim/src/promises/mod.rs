@@ -8,12 +8,13 @@ mod protection;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use history::History;
 use tandem_log::{DiskId, SECTOR_BYTES};
-use tandem_protocol::{Generation, GuestError, GuestId, Time};
+use tandem_protocol::{Entry, Generation, GuestError, GuestId, Time};
 
 use crate::stamp::{Content, ORIGIN, SECTOR};
 use crate::world::{Medium, Process};
@@ -224,16 +225,37 @@ impl Promises {
             return;
         }
         let now = self.tick();
-        let history = self.histories.get_mut(&disk).expect("every disk has a history");
-        for &id in &self.unanswered {
-            let Request { connection, ask, .. } = &self.requests[id.0 as usize - 1];
-            if let Ask::Write(sectors) | Ask::Zero(sectors) = ask
-                && connection.disk == disk
-                && connection.generation < generation
-            {
-                history.bound_write(id, sectors.clone(), now);
+        for (id, sectors) in self.open_writes(disk, |stamp| stamp < generation) {
+            self.history(disk).bound_write(id, sectors, now);
+        }
+    }
+
+    pub fn entry_changed(&mut self, old: &Entry, new: &Entry) {
+        self.ownership.entry_changed(new);
+        // A host that takes its own disk over starts its unanswered writes again, as a guest does
+        // after a reconnect. Only another write in flight on the same sector could tell.
+        let opened = new.owner.filter(|_| new.owner != old.owner);
+        if let Some(right) =
+            new.attachment.filter(|right| opened.is_some_and(|it| it.host == right.host))
+        {
+            for (id, sectors) in self.open_writes(new.spec.id, |stamp| stamp == right.generation) {
+                let now = self.tick();
+                self.history(new.spec.id).repeat_write(id, sectors, now);
             }
         }
+    }
+
+    fn open_writes(
+        &self,
+        disk: DiskId,
+        stamped: impl Fn(Generation) -> bool,
+    ) -> Vec<(GuestId, Range<u64>)> {
+        let chosen = |it: Connection| it.disk == disk && stamped(it.generation);
+        let writes = self.unanswered().filter_map(|(id, request)| match &request.ask {
+            Ask::Write(at) | Ask::Zero(at) if chosen(request.connection) => Some((id, at.clone())),
+            _ => None,
+        });
+        writes.collect()
     }
 
     /// A host says that acknowledged data is gone.

@@ -182,7 +182,7 @@ impl Registry {
                 self.swaps += 1;
                 let (disk, revision) = (entry.spec.id, Revision(self.swaps + 1));
                 debug!("registry: {by:?} sets {}", describe(&entry));
-                promises.ownership.entry_changed(&entry);
+                promises.entry_changed(self.entry(disk), &entry);
                 self.entries.insert(disk, (revision, *entry));
                 for &to in self.watchers.get(&disk).into_iter().flatten() {
                     let stored = Some(Box::new(self.stored(disk)));
