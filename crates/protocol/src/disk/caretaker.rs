@@ -54,17 +54,17 @@ impl Disk {
     /// Returns when the disk has been an orphan until this host's turn.
     pub(super) async fn orphaned(&self) {
         let node = &self.node;
-        let mut since = None;
         loop {
             let epoch = self.entry().map(|entry| entry.epoch);
-            since = since.filter(|(seen, _)| *seen == epoch).or(Some((epoch, node.now())));
-            since = since.filter(|_| self.is_orphan());
+            let since = self.orphan_since.get().filter(|(seen, _)| *seen == epoch);
+            let since = since.or(Some((epoch, node.now()))).filter(|_| self.is_orphan());
+            self.orphan_since.set(since);
             if since.is_some_and(|(_, at)| node.now() - at >= TURN * (1 + self.place_in_line())) {
                 return;
             }
             let attachment = self.entry().and_then(|entry| entry.attachment);
             if let Some(taker) = self.tardy_taker() {
-                node.clock.sleep(TURN).await;
+                node.clock.tick(TURN).await;
                 node.send(taker, Lane::Bulk, Body::Remind(self.id));
             } else if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host)) {
                 either(node.fleet_changed.next(), self.changed.next()).await;

@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tandem_log::{DiskId, Seq};
+use tandem_log::{DiskId, Epoch, Seq};
 
 pub use self::caretaker::seek_orphans;
 pub use self::commands::obey;
@@ -32,6 +32,9 @@ pub struct Disk {
     /// Commands and peers' requests in progress.
     users: Cell<u32>,
     pub claim: RefCell<Option<Rc<Owner>>>,
+
+    /// Since when it has needed a caretaker, and in which epoch.
+    orphan_since: Cell<Option<(Option<Epoch>, Time)>>,
 
     export: RefCell<Option<Export>>,
     /// Guests' requests that wait for this host to own the disk.
@@ -67,6 +70,7 @@ impl Disk {
             watched: Cell::default(),
             users: Cell::default(),
             claim: RefCell::default(),
+            orphan_since: Cell::default(),
             export: RefCell::default(),
             waiting: RefCell::default(),
             arrived: Cell::default(),
