@@ -93,7 +93,7 @@ impl Volume {
                 read.resize(len as usize, 0);
                 tenure.file.read_exact_at(&mut read, offset)
             }
-            ArrayOp::Write { offset, ref data, .. } => tenure.file.write_all_at(data, offset),
+            ArrayOp::Write { offset, ref data, .. } => write_sparse(&tenure.file, data, offset),
             ArrayOp::Zero { offset, len, .. } => zero(&tenure.file, offset, len),
         }
         .map_err(|error| self.failed(error))?;
@@ -188,6 +188,30 @@ impl Tenure {
     }
 }
 
+/// Leaves a hole where it would be filled with zeros. Destage bridges gaps with what it read from
+/// them, which would otherwise make a sparse file in memory many times the size of its data.
+fn write_sparse(file: &File, data: &[u8], offset: u64) -> io::Result<()> {
+    const BLOCK_BYTES: usize = 4096;
+    let (head, data) = data.split_at(data.len().min(offset.wrapping_neg() as usize % BLOCK_BYTES));
+    file.write_all_at(head, offset)?;
+    let mut offset = offset + head.len() as u64;
+    let blocks: Vec<_> = data.chunks(BLOCK_BYTES).map(|block| block == [0; BLOCK_BYTES]).collect();
+    let mut rest = data;
+    for run in blocks.chunk_by(|a, b| a == b) {
+        let (bytes, after) = rest.split_at(rest.len().min(run.len() * BLOCK_BYTES));
+        let end = offset + bytes.len() as u64;
+        let is_hole = || match seek(file, SeekFrom::Data(offset)) {
+            Ok(next_data) => next_data >= end,
+            Err(error) => error == Errno::NXIO,
+        };
+        if !(run[0] && is_hole()) {
+            file.write_all_at(bytes, offset)?;
+        }
+        (rest, offset) = (after, end);
+    }
+    Ok(())
+}
+
 fn zero(file: &File, offset: u64, len: u64) -> io::Result<()> {
     match fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len) {
         // Also for an empty range, which fallocate rejects.
@@ -199,5 +223,27 @@ fn zero(file: &File, offset: u64, len: u64) -> io::Result<()> {
             })
         }
         result => Ok(result?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn zeros_replace_data_and_leave_holes_alone() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(2 << 20).unwrap();
+        file.write_all_at(&[1; 512], 20_000).unwrap();
+        let mut data = vec![0; 1 << 20];
+        (data[40_000], data[(1 << 20) - 1]) = (2, 3);
+        write_sparse(&file, &data, 512).unwrap();
+
+        let mut found = vec![9; data.len()];
+        file.read_exact_at(&mut found, 512).unwrap();
+        assert!(found == data);
+        assert!(file.metadata().unwrap().blocks() * 512 < 512 << 10);
     }
 }
