@@ -28,6 +28,22 @@ fn runs(args: &str) -> Vec<Value> {
 }
 
 #[test]
+fn a_cluster_starts_dirty_and_every_sector_is_checked() {
+    let figures = &runs(&format!("{SMALL} --subjects tandem --array-iops 100"))[0]["figures"];
+    assert!(figures["dirty_at_start_bytes"].as_u64() > Some(0), "{figures}");
+    assert!(figures["sectors_checked_in_reads"].as_u64() > Some(0), "{figures}");
+    assert!(figures["sectors_checked_at_end"].as_u64() > Some(3 * (128 << 20) / 512), "{figures}");
+}
+
+#[test]
+fn moved_disks_are_followed_over_both_front_ends() {
+    for front_end in ["nbd", "vhost"] {
+        let moved = &runs(&format!("migration {SMALL} --dirty 4M --front-end {front_end}"))[0];
+        assert_eq!(moved["figures"]["disks_moved"], 3);
+    }
+}
+
+#[test]
 fn the_floor_and_the_peers_are_measured_in_turn() {
     let over_nbd = runs(&format!("{SMALL} --hosts 2 --subjects floor,qemu,nbdkit"));
     let subjects: Vec<_> = over_nbd.iter().map(|run| &run["subject"]).collect();
