@@ -117,6 +117,10 @@ impl Disk {
             (Some(owner), None) => owner.end("the disk was removed"),
             (None, _) => {}
         }
+        // An event can be on its way when the watch ends, and still give this host a role.
+        if entry.as_ref().is_some_and(|entry| entry.concerns(self.node.me.host)) {
+            Self::follow(&self.node, self.id);
+        }
         self.resubmit();
         self.update_export();
         let freed = |entry: Rc<Entry>| match rules::holds(rules::Rule::FreeBelowWatermark) {
