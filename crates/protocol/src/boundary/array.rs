@@ -40,7 +40,8 @@ pub enum ArrayOp {
     Write { offset: u64, data: Bytes, durable: bool },
     /// Write up to 1 GiB of zeros, on the same terms.
     Zero { offset: u64, len: u64, durable: bool },
-    /// Make durable every write to the volume that completed before this was sent.
+    /// Make durable every write to the volume that completed before this was sent, and every
+    /// write that landed under an earlier fence.
     Flush,
 }
 

@@ -160,11 +160,11 @@ impl Owner {
         let (head, size) = (self.entry().journal_head, self.journal_bytes());
         self.journal.borrow_mut().tail = head;
         let (mut outlines, mut committed) = (Vec::new(), Seq(0));
+        // What is read here will be relied on, so it must not be something that the array can forget.
+        self.insist(ArrayOp::Flush).await;
         if size == 0 {
             return (outlines, committed);
         }
-        // What is read here will be relied on, so it must not be something that the array can forget.
-        self.insist(ArrayOp::Flush).await;
         let mut buffer = self.read_journal(head..head + frame::HEADER_BYTES).await;
         loop {
             let position = self.journal.borrow().tail;
