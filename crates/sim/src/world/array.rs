@@ -194,10 +194,10 @@ impl Array {
         let durability = |durable| match request.op {
             _ if durable => Durability::Now,
             Some(_) => Durability::AfterFlush(completes),
-            None => Durability::Never,
+            None => Durability::AfterFence,
         };
         match &request.what {
-            ArrayOp::Fence => volume.fence = request.token,
+            ArrayOp::Fence => volume.raise_fence(request.token, completes),
             _ if request.token != volume.fence => {
                 return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
             }

@@ -26,8 +26,8 @@ pub(crate) struct Volume {
 
 struct Unflushed {
     bytes: Bytes,
-    /// When its writer learns that it has completed, if ever.
-    completed: Option<Time>,
+    /// When its writer learns that it has completed.
+    completed: Time,
 }
 
 /// When a write must survive a power loss.
@@ -36,8 +36,8 @@ pub(crate) enum Durability {
     Now,
     /// After a flush that is sent at this time or later.
     AfterFlush(Time),
-    /// It never completed, so no flush vouches for it.
-    Never,
+    /// It never completed, so only a flush after the next fence vouches for it.
+    AfterFence,
 }
 
 impl Volume {
@@ -76,8 +76,8 @@ impl Volume {
                     self.persist(sector, bytes, promises);
                     continue;
                 }
-                Durability::AfterFlush(completed) => Some(completed),
-                Durability::Never => None,
+                Durability::AfterFlush(completed) => completed,
+                Durability::AfterFence => Time(u64::MAX),
             };
             let write = Unflushed { bytes: data.slice_ref(bytes), completed };
             self.unflushed.entry(sector).or_default().push(write);
@@ -86,10 +86,18 @@ impl Volume {
         Ok(())
     }
 
+    /// Whatever has landed counts as completed when the fence has.
+    pub fn raise_fence(&mut self, token: Token, completes: Time) {
+        self.fence = token;
+        for write in self.unflushed.values_mut().flatten() {
+            write.completed = write.completed.min(completes);
+        }
+    }
+
     /// Makes durable the writes that had completed when the flush was sent, and no others.
     pub fn flush(&mut self, sent: Time, promises: &mut Promises) {
         for (sector, mut writes) in std::mem::take(&mut self.unflushed) {
-            let covered = |write: &Unflushed| write.completed.is_some_and(|at| at <= sent);
+            let covered = |write: &Unflushed| write.completed <= sent;
             let later =
                 writes.split_off(writes.iter().rposition(covered).map_or(0, |last| last + 1));
             for write in writes {
