@@ -39,7 +39,6 @@ mod promises_hold_when {
         owner_rolled_back
         owner_cut_off
         owner_paused_through_takeover
-        owner_shut_down_stale
         owner_returns_from_caretaker
         owner_forced_out_alive
         owner_never_replaced

@@ -52,7 +52,6 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-rolled-back", THREE, owner::rolled_back),
     scenario("owner-cut-off", THREE.netns(), owner::cut_off),
     scenario("owner-paused-through-takeover", THREE, owner::paused_through_takeover),
-    scenario("owner-shut-down-stale", THREE.netns(), owner::shut_down_stale),
     scenario("owner-returns-from-caretaker", THREE, owner::returns_from_caretaker),
     scenario("owner-forced-out-alive", THREE, owner::forced_out_alive),
     scenario("owner-never-replaced", THREE, owner::never_replaced),

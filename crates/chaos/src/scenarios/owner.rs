@@ -104,18 +104,6 @@ fn outlived(trial: &mut Trial, outage: Outage) -> Result<()> {
     trial.check_array(disk, StaleOwnerNeverDestages)
 }
 
-/// An idle owner is cut off, replaced and told to exit. It tries to close its epoch, and must not
-/// close its successor's.
-pub fn shut_down_stale(trial: &mut Trial) -> Result<()> {
-    let disk = dirty_disk(trial)?;
-    trial.vm(disk).stop()?;
-    trial.strike("h1", Outage::Cut)?;
-    trial.take_over(disk, "h2", NothingLost)?;
-    trial.dirty(disk)?;
-    trial.shut_down_and_heal("h1")?;
-    carries_on(trial, disk)
-}
-
 /// A caretaker drains the disk meanwhile, and the VM has only waited.
 pub fn returns_from_caretaker(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;

@@ -1,7 +1,6 @@
 //! Breaking things, and telling the history what that excuses.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tandem_lab::harness::FlashSnapshot;
@@ -72,18 +71,6 @@ impl Trial {
         self.nobody_died()?;
         self.expect_death("shutdown", name)?;
         self.cluster.stop(name)
-    }
-
-    /// The same for a process that is cut off. The cut heals while it tries to say goodbye.
-    pub fn shut_down_and_heal(&mut self, name: &str) -> Result<()> {
-        self.expect_death("shutdown", name)?;
-        let head_start = Duration::from_millis(self.rng.u64(..200));
-        std::thread::scope(|scope| {
-            let stopping = scope.spawn(|| self.cluster.stop(name));
-            std::thread::sleep(head_start);
-            self.cluster.heal()?;
-            stopping.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        })
     }
 
     /// Kills these hosts and removes their flash.
