@@ -44,6 +44,7 @@ impl Outcome {
         let mut chart = ChartBuilder::on(&canvas)
             .caption(title, (FONT.0, 20))
             .margin(20)
+            .margin_right(36)
             .x_label_area_size(30)
             .y_label_area_size(80)
             .build_cartesian_2d(0.0..MAX_NINES, (10.0..highest_us * 1.2).log_scale())?;
@@ -81,7 +82,7 @@ impl Outcome {
         chart.draw_series([goal])?;
         chart
             .configure_series_labels()
-            .position(SeriesLabelPosition::UpperLeft)
+            .position(SeriesLabelPosition::LowerRight)
             .label_font(FONT)
             .background_style(WHITE)
             .draw()?;

@@ -89,7 +89,13 @@ impl Peers {
             for Seat { name, .. } in disks {
                 write_zeros(&dir.join(name), IMAGE_BYTES)?;
                 write_zeros(&dir.join(format!("{name}.copy")), IMAGE_BYTES)?;
-                let terms = format!("id={name},node-name={name},writable=on,writethrough={sync}");
+                // Each VM has a QEMU of its own, so no two disks share a thread.
+                let thread = format!(" --object iothread,id={name}.thread");
+                mirror += &thread;
+                owner += &thread;
+                let terms = format!(
+                    "id={name},node-name={name},iothread={name}.thread,writable=on,writethrough={sync}"
+                );
                 let export = match self.front_end {
                     FrontEnd::Nbd => "nbd".to_owned(),
                     FrontEnd::Vhost => {
