@@ -12,7 +12,7 @@ use crate::fleet::HEARTBEAT;
 use crate::message::Body;
 use crate::node::Node;
 use crate::task::either;
-use crate::{Lane, RegistryOp, RegistryReply};
+use crate::{Entry, Lane, RegistryOp, RegistryReply};
 
 /// The first in line waits this long after a host becomes absent, the second twice as long, and so
 /// on, so that they do not fight.
@@ -21,13 +21,18 @@ const TURN: Duration = Duration::from_secs(1);
 const SEEKERS: usize = 2;
 const SCAN_INTERVALS: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(60);
 
+/// There is a log to drain, or a migration's destination has reads to forward.
+fn needs_owner(entry: &Entry) -> bool {
+    !entry.is_at_rest() || entry.migration.is_some()
+}
+
 impl Disk {
     /// Whether the disk needs an owner, and nobody who should give it one is there.
     pub(super) fn is_orphan(&self) -> bool {
         let Some(entry) = self.entry() else { return false };
         let fleet = self.node.fleet.borrow();
         let absent = |host| fleet.is_absent(host, self.node.now());
-        (!entry.is_at_rest() || entry.migration.is_some())
+        needs_owner(&entry)
             && entry.attachment.is_none_or(|attachment| absent(attachment.host))
             && entry.taker.is_none_or(|taker| taker == self.node.me.host || absent(taker))
     }
@@ -35,7 +40,7 @@ impl Disk {
     /// A live host that has claimed the log and not opened it. It may not even know: its swap can
     /// land after it has given up on it, or after it has restarted.
     pub(super) fn tardy_taker(&self) -> Option<HostId> {
-        let entry = self.entry().filter(|entry| !entry.is_at_rest())?;
+        let entry = self.entry().filter(|entry| needs_owner(entry))?;
         let opened = entry.owner.is_some_and(|tenure| tenure.epoch == entry.epoch);
         let live = |taker: &HostId| self.node.fleet.borrow().is_live(*taker);
         entry.taker.filter(|taker| !opened && *taker != self.node.me.host && live(taker))
