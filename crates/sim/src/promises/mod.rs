@@ -80,6 +80,8 @@ pub(crate) struct Request {
     succeeded: Option<Tick>,
     /// Whether another attachment was already being served when it began.
     stale: bool,
+    /// Whether its host has started it over.
+    repeated: bool,
 }
 
 pub(crate) struct Promises {
@@ -144,8 +146,16 @@ impl Promises {
             }
             _ => {}
         }
-        let request =
-            Request { connection, ask, answer: None, asked: now, began, succeeded: None, stale };
+        let request = Request {
+            connection,
+            ask,
+            answer: None,
+            asked: now,
+            began,
+            succeeded: None,
+            repeated: false,
+            stale,
+        };
         self.requests.push(request);
         self.unanswered.insert(id);
         id
@@ -239,6 +249,7 @@ impl Promises {
             new.attachment.filter(|right| opened.is_some_and(|it| it.host == right.host))
         {
             for (id, sectors) in self.open_writes(new.spec.id, |stamp| stamp == right.generation) {
+                self.requests[id.0 as usize - 1].repeated = true;
                 let now = self.tick();
                 self.history(new.spec.id).repeat_write(id, sectors, now);
             }

@@ -104,8 +104,8 @@ impl Promises {
 
     fn may_follow(&self, old: &Request, new: Content, sector: u64) -> bool {
         let disk = old.connection.disk;
-        // A write that was never acknowledged may be undone.
-        if old.succeeded.is_none_or(|at| at < self.histories[&disk].forgiven) {
+        // A write that was never acknowledged may be undone, and so may a first try at one that was.
+        if old.repeated || old.succeeded.is_none_or(|at| at < self.histories[&disk].forgiven) {
             return true;
         }
         let not_before = |new: &Request| new.succeeded.is_none_or(|at| at > old.began);

@@ -26,6 +26,8 @@ enum Move {
     /// Every host and the array lose power.
     Blackout,
     Force,
+    /// The same, behind the back of an owner whose guest goes on.
+    Usurp,
     Migrate,
     Drain,
     Detach,
@@ -65,6 +67,7 @@ const MOVES: &[Move] = &[
     Move::Blackout,
     Move::Force,
     Move::Force,
+    Move::Usurp,
     Move::Migrate,
     Move::Migrate,
     Move::Drain,
@@ -151,6 +154,7 @@ impl Nemesis {
             Move::Force => {
                 self.give(world, other, Command::Attach { disk, force: true, accept_loss: false })
             }
+            Move::Usurp => self.usurp(world, disk, other, lasts)?,
             Move::Migrate => self.migrate(world, disk, other),
             Move::Drain => self.give(world, node, Command::Drain(disk)),
             Move::Detach => self.give(world, node, Command::Detach(disk)),
@@ -181,6 +185,21 @@ impl Nemesis {
         let bearable = !matches!(fault, Fault::Destroyed(_)) || super::can_do_without(world, node);
         if bearable && self.harms.admit(world, node, fault)? {
             world.inject_for(fault, lasts);
+        }
+        Ok(())
+    }
+
+    fn usurp(&mut self, world: &mut World, disk: DiskId, by: Node, lasts: Duration) -> Verdict {
+        let Some(owner) = world.entry(disk).taker.map(Node::of) else { return Ok(()) };
+        let deaf = self.rng.pick(&[Fault::RegistryCut, Fault::WatchStalls, Fault::Paused]);
+        let others = [Fault::Cut(by, owner), Fault::Isolated(owner), Fault::ArrayStalls(owner)];
+        for fault in others.into_iter().filter(|_| self.rng.one_in(3)).chain([deaf(owner)]) {
+            world.inject_for(fault, lasts + ms(600));
+        }
+        self.give(world, by, Command::Attach { disk, force: true, accept_loss: false });
+        for _ in 0..4 {
+            world.stir(2);
+            world.run_for(self.rng.span(ms(10)..ms(400)))?;
         }
         Ok(())
     }
