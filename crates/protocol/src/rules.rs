@@ -19,6 +19,10 @@ pub enum Rule {
     Generations,
     /// A record commits only with all its copies, or in the journal.
     CommitWithCopies,
+    /// Only committed records are shown to reads or destaged.
+    ShowOnlyCommitted,
+    /// Flash that holds a record still needed is never rewritten.
+    KeepNeededRecords,
     /// A segment's writes count in order, because recovery knows it by its first record.
     SegmentOrder,
     /// A read needs a lease.
@@ -39,12 +43,16 @@ pub enum Rule {
     ProtectTail,
     /// A write moves ownership only under a recorded intent.
     Intent,
+    /// A migration's destination hears of every write, write-throughs included.
+    FollowWriteThroughs,
     /// Holders free records only below the registry's watermark.
     FreeBelowWatermark,
     /// Array writes lock their range.
     RangeLock,
     /// An owner fences its own failed connection before it writes again.
     FenceOwnConnection,
+    /// The array refuses what a lower token sent, even if it was already in flight.
+    ArrayEnforcesFence,
     /// The watermark passes only what the array has flushed.
     FlushBeforeWatermark,
     /// A write-through over a logged record is followed by a note.

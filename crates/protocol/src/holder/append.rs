@@ -160,7 +160,7 @@ impl Node {
             if let Some(last) = records.last() {
                 let write = Write { offset, records: records.to_vec(), then, succeeded: None };
                 writer.in_flight.push_back(write);
-                if !last.seqs().start.is_fill() {
+                if !last.seqs().start.is_fill() && holds(Rule::KeepNeededRecords) {
                     store.hold(id, last.seqs().end);
                 }
                 break (id, offset, records);

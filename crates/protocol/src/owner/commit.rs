@@ -123,6 +123,9 @@ impl Owner {
         };
         self.send_to_mirrors(&mut pending);
         self.store_locally(&mut pending);
+        if !holds(Rule::ShowOnlyCommitted) {
+            self.index.borrow_mut().apply(pending.record.outline());
+        }
         tail.pending.push_back(pending);
         drop(tail);
         self.watch_oldest();

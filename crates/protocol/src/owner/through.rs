@@ -59,8 +59,10 @@ impl Owner {
                 let (sender, committed) = oneshot::channel();
                 self.log(Kind::Note, part, &[], Waiter::Note(sender));
                 let _ = committed.await;
-            } else {
+            } else if holds(Rule::FollowWriteThroughs) {
                 self.change_index(&part, |index| index.set(part.clone(), None));
+            } else {
+                self.index.borrow_mut().set(part, None);
             }
         }
     }

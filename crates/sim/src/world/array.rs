@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::rules::{Rule, holds};
 use tandem_protocol::{ArrayError, ArrayOp, Event, MAX_ARRAY_BYTES, OpId, Time, Token};
 use tracing::trace;
 
@@ -107,6 +108,8 @@ impl Array {
         let connection = self.connections.entry((disk, token)).or_insert(fresh);
         let opener = connection.opener;
         ensure!(opener == by, Promise::OneOwner, "{by:?} and {opener:?} both used {token:?}");
+        // Without this rule a host would connect again under the same token.
+        connection.broken &= holds(Rule::FenceOwnConnection);
         let unreachable = [Fault::ArrayCut(by.node), Fault::ArrayDown, Fault::ArrayPowerLoss];
         connection.broken |= unreachable.into_iter().any(|fault| agenda.suffers(fault));
         if connection.broken {
@@ -186,7 +189,7 @@ impl Array {
         promises: &mut Promises,
     ) -> Verdict<Result<Bytes, ArrayError>> {
         let volume = self.volumes.get_mut(&request.disk).expect("every disk has a volume");
-        if request.token < volume.fence {
+        if request.token < volume.fence && holds(Rule::ArrayEnforcesFence) {
             return Ok(Err(ArrayError::Fenced));
         }
         let (offset, len) = request.extent();
@@ -198,7 +201,7 @@ impl Array {
         };
         match &request.what {
             ArrayOp::Fence => volume.raise_fence(request.token, completes),
-            _ if request.token != volume.fence => {
+            _ if request.token > volume.fence => {
                 return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
             }
             ArrayOp::Probe => {}

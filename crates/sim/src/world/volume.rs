@@ -88,7 +88,7 @@ impl Volume {
 
     /// Whatever has landed counts as completed when the fence has.
     pub fn raise_fence(&mut self, token: Token, completes: Time) {
-        self.fence = token;
+        self.fence = self.fence.max(token);
         for write in self.unflushed.values_mut().flatten() {
             write.completed = write.completed.min(completes);
         }

@@ -1,0 +1,75 @@
+//! Every rule is needed, and the checkers notice when it is gone.
+//!
+//! Each test takes one rule away and plays seeds until a promise is broken. The same seed must then
+//! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
+
+mod stories;
+
+use stories::*;
+use tandem_protocol::rules::{Rule, waive};
+use tandem_sim::{Promise, Verdict};
+
+/// The search ends at the first catch, so this only needs to be generous.
+const SEEDS: u64 = 3000;
+
+fn random_run(seed: u64) -> Verdict {
+    tandem_sim::play(seed).1
+}
+
+fn is_caught(rule: Rule, story: fn(u64) -> Verdict, promise: Promise) {
+    let caught = (0..SEEDS).find(|seed| {
+        waive(Some(rule));
+        story(*seed).is_err_and(|violation| violation.promise == promise)
+    });
+    let seed = caught.unwrap_or_else(|| panic!("nothing broke {promise:?} without {rule:?}"));
+    waive(None);
+    if let Err(violation) = story(seed) {
+        panic!("seed {seed} fails even with {rule:?}: {violation}");
+    }
+}
+
+macro_rules! needed {
+    ($($test:ident: $rule:ident, $story:ident => $promise:ident;)*) => {
+        // A new rule does not compile until it has a test.
+        const _: fn(Rule) = |rule| match rule { $(Rule::$rule)|* => {} };
+        $(
+            #[test]
+            fn $test() {
+                is_caught(Rule::$rule, $story, Promise::$promise);
+            }
+        )*
+    };
+}
+
+needed! {
+    reused_positions_mix_up_epochs: VoidPastEnd, an_old_tail_returns => LatestRead;
+    an_unrecorded_commit_point_loses_writes:
+        RaiseCommitted, owner_dies_replacing_a_mirror => LatestRead;
+    a_dropped_mirror_that_counts_loses_writes: StopCountingFirst, a_drop_lands_late => LatestRead;
+    an_unlisted_mirror_that_counts_loses_writes:
+        ListBeforeCounting, a_listing_never_lands => LatestRead;
+    a_stale_guest_writes_when_its_disk_returns: Generations, random_run => OneOwner;
+    a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
+    an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
+    rewritten_flash_loses_writes: KeepNeededRecords, random_run => Protection;
+    a_torn_first_record_hides_the_rest: SegmentOrder, power_fails_on_slow_flash => LatestRead;
+    a_stale_owner_reads_without_a_lease: ReadLease, a_disk_is_taken_from_a_live_owner => OneOwner;
+    a_slow_fill_hides_a_newer_write: FillBehindWrites, random_run => LatestRead;
+    a_restarted_holder_passes_for_its_old_self: Incarnations, a_mirror_is_rolled_back => LatestRead;
+    an_unsealed_mirror_serves_a_stale_owner: Seal, a_disk_is_taken_from_a_live_owner => OneOwner;
+    a_lease_outlasts_a_hasty_takeover: WaitOutLeases, a_disk_is_taken_from_a_live_owner => OneOwner;
+    a_takeover_that_hears_too_few_loses_writes: Quorum, every_copy_is_out_of_sight => LatestRead;
+    a_log_cut_short_loses_writes: ReachCommitted, owner_dies_replacing_a_mirror => LatestRead;
+    an_unprotected_tail_strands_the_disk: ProtectTail, a_taker_dies_as_it_opens => Drain;
+    a_stale_write_steals_the_disk: Intent, random_run => OneOwner;
+    a_destination_keeps_stale_warm_data:
+        FollowWriteThroughs, a_write_through_precedes_a_handover => LatestRead;
+    freeing_above_the_watermark_loses_writes: FreeBelowWatermark, random_run => Protection;
+    unlocked_array_writes_put_old_over_new: RangeLock, random_run => OneOwner;
+    a_failed_request_lands_on_newer_data: FenceOwnConnection, random_run => OneOwner;
+    an_unfenced_owner_destages_old_over_new: ArrayEnforcesFence, random_run => OneOwner;
+    an_unflushed_sweep_is_noticed: FlushBeforeWatermark, random_run => Drain;
+    a_takeover_replays_over_a_write_through: Supersede, random_run => LatestRead;
+    a_drain_that_skips_leaves_a_hole:
+        DrainSkipsNothing, a_block_is_overwritten_during_a_drain => Drain;
+}

@@ -1,0 +1,194 @@
+//! Scenes that chance seldom sets. Each passes while every rule holds.
+
+use tandem_log::DiskId;
+use tandem_protocol::{Action, Command, Policy, RegistryOp};
+use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Trap, Verdict, Weather, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+
+/// Three hosts that destage nothing unasked, with the disk attached to the first.
+struct Scene {
+    world: World,
+    mirror: Node,
+    third: Node,
+}
+
+fn scene(seed: u64, standbys: usize) -> Verdict<Scene> {
+    let mut layout = Layout::plain(3);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.standbys) = (secs(3600), standbys);
+    }
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    let mirror = Node::of(world.entry(DISK).write_set[1].host);
+    Ok(Scene { world, mirror, third: Node(3 - mirror.0) })
+}
+
+/// Asks on the owner's connection, and gives it a moment. It may rightly get no answer.
+fn try_at_owner(world: &mut World, ask: Ask) -> Verdict {
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    let id = world.ask(connection, ask);
+    world.succeeds(id, ms(200)).map(drop)
+}
+
+fn destroy_owner_after(world: &mut World, bait: fn(&Action) -> bool) {
+    world.set_trap(Trap { bait, before: false, fault: Fault::Destroyed, lasts: PATIENCE });
+}
+
+/// Forces the disk to `heir` while `absent` is away, and reads it when that is back.
+fn inherit(world: &mut World, heir: Node, absent: Fault) -> Verdict {
+    world.inject_for(absent, secs(10));
+    world.retire(OWNER);
+    world.attach(heir, DISK)?;
+    world.read_back(heir, DISK)
+}
+
+/// The only living copy of a write is on a mirror that has just left the write set.
+pub fn owner_dies_replacing_a_mirror(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, third } = scene(seed, 0)?;
+    world.write(OWNER, DISK, 0..8)?;
+    destroy_owner_after(&mut world, |action| {
+        matches!(action, Action::Registry { request: RegistryOp::Swap { .. }, .. })
+    });
+    world.inject(Fault::Down(mirror));
+    world.run_for(secs(2))?;
+    inherit(&mut world, third, Fault::Down(mirror))
+}
+
+/// The swap that drops a mirror times out, a write follows, and then the swap lands.
+pub fn a_drop_lands_late(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, third } = scene(seed, 0)?;
+    world.inject(Fault::ArrayCut(OWNER));
+    world.inject(Fault::RegistryStalls(OWNER));
+    world.set_evacuating(mirror, true);
+    world.run_for(ms(100))?;
+    try_at_owner(&mut world, Ask::Write(0..8))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.lift(Fault::RegistryStalls(OWNER));
+    inherit(&mut world, third, Fault::Down(mirror))
+}
+
+/// The owner turns to a new mirror while it cannot reach the registry.
+pub fn a_listing_never_lands(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, .. } = scene(seed, 0)?;
+    for fault in [Fault::ArrayCut(OWNER), Fault::RegistryCut(OWNER), Fault::Cut(OWNER, mirror)] {
+        world.inject(fault);
+    }
+    world.run_for(secs(5))?;
+    try_at_owner(&mut world, Ask::Write(0..8))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+/// Each mirror finishes the first writes of a segment in its own order, and then loses power.
+pub fn power_fails_on_slow_flash(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, third } = scene(seed, 1)?;
+    world.inject(Fault::ArrayCut(OWNER));
+    world.set_weather(Weather { late_flash: 2, ..Weather::default() });
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    world.ask(connection, Ask::Write(0..8));
+    let second = world.ask(connection, Ask::Write(8..16));
+    world.succeeds(second, PATIENCE)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject_for(Fault::Down(mirror), ms(1));
+    world.inject_for(Fault::Down(third), ms(1));
+    world.run_for(ms(2))?;
+    world.heal();
+    world.retire(OWNER);
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+/// The old owner still reaches a mirror, but hears from neither the registry nor the taker.
+pub fn a_disk_is_taken_from_a_live_owner(seed: u64) -> Verdict {
+    let Scene { mut world, third, .. } = scene(seed, 1)?;
+    world.write(OWNER, DISK, 0..8)?;
+    for fault in [Fault::ArrayCut(OWNER), Fault::RegistryCut(OWNER), Fault::Cut(third, OWNER)] {
+        world.inject(fault);
+    }
+    world.attach(third, DISK)?;
+    world.write(third, DISK, 0..8)?;
+    try_at_owner(&mut world, Ask::Read(0..8))?;
+    try_at_owner(&mut world, Ask::Write(0..8))
+}
+
+/// A restarted owner adopts a write that only its own flash has, and dies as its epoch opens.
+pub fn a_taker_dies_as_it_opens(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, .. } = scene(seed, 1)?;
+    world.inject(Fault::ArrayCut(OWNER));
+    world.inject(Fault::Isolated(OWNER));
+    try_at_owner(&mut world, Ask::Write(0..8))?;
+    world.inject(Fault::Down(OWNER));
+    world.heal();
+    destroy_owner_after(&mut world, |action| {
+        let Action::Registry { request: RegistryOp::Swap { entry, .. }, .. } = action else {
+            return false;
+        };
+        entry.owner.is_some_and(|tenure| tenure.epoch == entry.epoch)
+    });
+    world.run_for(secs(2))?;
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+/// The last of many dirty blocks is overwritten before the drain's sweep has reached it.
+pub fn a_block_is_overwritten_during_a_drain(seed: u64) -> Verdict {
+    let Scene { mut world, .. } = scene(seed, 1)?;
+    for first in (0..2048).step_by(256) {
+        world.write(OWNER, DISK, first..first + 8)?;
+    }
+    world.inject_for(Fault::ArrayStalls(OWNER), ms(50));
+    let drain = world.command(OWNER, Command::Drain(DISK)).expect("the owner runs");
+    world.run_for(ms(20))?;
+    world.write(OWNER, DISK, 1792..1800)?;
+    world.run_until(PATIENCE, |world| Ok(world.result(drain).is_some())).map(drop)
+}
+
+/// Both hosts that have a write are away when the third is told to take over.
+pub fn every_copy_is_out_of_sight(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, third } = scene(seed, 0)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::Destroyed(OWNER));
+    inherit(&mut world, third, Fault::Down(mirror))
+}
+
+/// The owner is away, and its mirror comes back with flash from before the write.
+pub fn a_mirror_is_rolled_back(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, .. } = scene(seed, 0)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject_for(Fault::Down(OWNER), secs(10));
+    world.inject_for(Fault::RolledBack(mirror), ms(1));
+    world.run_for(secs(1))?;
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+/// An owner leaves an uncommitted record on its flash, misses an epoch, and takes the disk back.
+pub fn an_old_tail_returns(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, .. } = scene(seed, 1)?;
+    world.inject(Fault::ArrayCut(OWNER));
+    world.inject(Fault::Isolated(OWNER));
+    try_at_owner(&mut world, Ask::Write(0..8))?;
+    world.inject(Fault::Down(OWNER));
+    world.attach(mirror, DISK)?;
+    world.write(mirror, DISK, 0..8)?;
+    world.heal();
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
+}
+
+/// A cached block is written through after a migration's destination has copied the index.
+pub fn a_write_through_precedes_a_handover(seed: u64) -> Verdict {
+    let (mut layout, destination) = (Layout::plain(2), Node(1));
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.read(OWNER, DISK, 0..8)?;
+    world.require(destination, Command::PrepareMigration(DISK))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(destination, Command::FinishMigration(DISK))?;
+    world.read(destination, DISK, 0..8)
+}
