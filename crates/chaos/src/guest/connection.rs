@@ -52,7 +52,7 @@ struct Pending {
     sent: Instant,
 }
 
-/// See the module.
+/// A [`Client`] whose requests and answers all go into a history.
 pub struct Connection {
     client: Client,
     recorder: Recorder,

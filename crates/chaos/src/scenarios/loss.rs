@@ -25,13 +25,8 @@ pub fn rot_on_owner(trial: &mut Trial) -> Result<()> {
 /// The mirror then becomes the owner, and must not trust what it has.
 pub fn rot_on_mirror(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
-    let mirror = trial.mirror(disk)?;
     trial.kill(&["array"])?;
-    trial.wait_for("a dirty write on the mirror", || {
-        let data = trial.mark(disk)?.data(&MARKER);
-        ensure!(!trial.cluster.find_in_flash(&mirror, &data)?.is_empty(), "it went elsewhere");
-        Ok(())
-    })?;
+    let mirror = trial.mirror(disk)?;
     trial.rot(&mirror)?;
     trial.restart("array")?;
     trial.migrate(disk, &mirror)?;

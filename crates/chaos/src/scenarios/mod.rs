@@ -51,7 +51,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-wiped", THREE, owner::wiped),
     scenario("owner-rolled-back", THREE, owner::rolled_back),
     scenario("owner-cut-off", THREE.netns(), owner::cut_off),
-    scenario("owner-paused-through-takeover", THREE, owner::paused_through_takeover),
+    scenario("owner-paused-through-takeover", THREE.netns(), owner::paused_through_takeover),
     scenario("owner-returns-from-caretaker", THREE, owner::returns_from_caretaker),
     scenario("owner-forced-out-alive", THREE, owner::forced_out_alive),
     scenario("owner-never-replaced", THREE, owner::never_replaced),

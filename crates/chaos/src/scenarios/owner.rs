@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use crate::check::Check::{NothingAcknowledgedIsLost as NothingLost, StaleOwnerNeverDestages};
+use crate::check::Check::{
+    NothingAcknowledgedIsLost as NothingLost, ReadsAreLatest, StaleOwnerNeverDestages,
+};
 use crate::history::Op;
 use crate::trial::faults::Outage;
+use crate::trial::proofs::MARKER;
 use crate::trial::{DISK_SECTORS, DiskId, Trial};
 
 /// A disk on h1 with plenty to lose.
@@ -83,23 +86,31 @@ pub fn paused_through_takeover(trial: &mut Trial) -> Result<()> {
 
 /// The owner is stopped in mid-destage with a warm cache. It wakes after another host has
 /// replaced and drained every sector, so anything that it still reads or destages is old.
+/// At first it reaches only the array, so nothing but the fence can stop it.
 fn outlived(trial: &mut Trial, outage: Outage) -> Result<()> {
+    const WHO_COULD_TELL_IT: &[&str] = &["etcd", "h2", "h3"];
     const TIME_TO_DO_HARM: Duration = Duration::from_secs(1);
     let disk = dirty_disk(trial)?;
     trial.read_back(disk, NothingLost)?;
+    // The guests' queues will be stuck behind writes. This one asks only for what is in flash.
+    let mut reader = trial.vm(disk).connect()?;
+    trial.mark(disk)?;
     let before = trial.dirty(disk)?.array_writes;
     trial.wait_for_disk(disk, "to be destaging", |view| view.array_writes > before)?;
     trial.strike("h1", outage)?;
-    trial.take_over(disk, "h2", NothingLost)?;
+    trial.cut("h1", WHO_COULD_TELL_IT)?;
+    trial.force_attach(disk, "h2")?;
+    reader.send(&[(Op::Read(ReadsAreLatest), MARKER)])?;
+    trial.boot(disk, NothingLost)?;
     trial.vm(disk).quiesce()?;
     ensure!(trial.cover(disk, Op::Write, 0..DISK_SECTORS)?.rejected == 0, "writes were refused");
     trial.drain(disk)?;
-    // It must find out for itself, with no word from etcd.
-    trial.pause("etcd")?;
     trial.heal()?;
+    trial.cut("h1", WHO_COULD_TELL_IT)?;
     trial.resume("h1")?;
     std::thread::sleep(TIME_TO_DO_HARM);
     trial.mend()?;
+    reader.settle()?;
     trial.stale_vm_is_refused(disk)?;
     trial.check_array(disk, StaleOwnerNeverDestages)
 }

@@ -110,7 +110,7 @@ impl Sink for Judge {
     }
 }
 
-/// See the module.
+/// A cluster, its disks and VMs, and the judge of their history.
 pub struct Trial {
     disks: Vec<Disk>,
     pub cluster: Cluster,

@@ -104,13 +104,14 @@ impl Trial {
         self.attach(disk, host, &["--force"])
     }
 
-    /// A forced attach, after which the whole disk is read back for `check` before it is written.
+    /// A fail-over: [`Trial::force_attach`], then [`Trial::boot`].
     pub fn take_over(&mut self, disk: DiskId, host: &str, check: Check) -> Result<()> {
         self.force_attach(disk, host)?;
         self.boot(disk, check)
     }
 
-    fn boot(&mut self, disk: DiskId, check: Check) -> Result<()> {
+    /// Reads the whole disk back for `check`, and then lets the VM write.
+    pub fn boot(&mut self, disk: DiskId, check: Check) -> Result<()> {
         self.read_back(disk, check)?;
         self.vm(disk).run();
         self.progress(disk)

@@ -106,11 +106,11 @@ impl Trial {
         Ok(ids[0])
     }
 
-    /// The hosts that hold a disk's newest write, the owner first. It is found in their flash.
+    /// Makes a write, and returns the hosts in whose flash it is then found.
     pub fn copies(&self, disk: DiskId) -> Result<Vec<String>> {
         let data = self.mark(disk)?.data(&(MARKER.start..MARKER.start + 1));
         let mut hosts = Vec::new();
-        for host in self.cluster.show(&self.name(disk))?.holders {
+        for host in self.cluster.hosts() {
             if self.cluster.find_in_flash(&host, &data).is_ok_and(|found| !found.is_empty()) {
                 hosts.push(host);
             }
