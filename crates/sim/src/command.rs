@@ -1,5 +1,6 @@
 //! `tandem sim`.
 
+use std::fmt;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::thread::available_parallelism;
@@ -9,7 +10,7 @@ use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use tracing::level_filters::LevelFilter;
 
-use crate::{Batch, play, traced};
+use crate::{Batch, Plan, Report, play, traced};
 
 /// Run the protocol through random faults on virtual time, and check every promise.
 #[derive(Debug, clap::Args)]
@@ -26,14 +27,49 @@ pub struct Args {
     /// How many seeds to play at once [default: one for each core].
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
+    #[command(flatten)]
+    plan: Plan,
+}
+
+/// What `tandem sim` found.
+#[derive(Debug, serde::Serialize)]
+#[serde(untagged)]
+pub enum Output {
+    /// Random faults.
+    Seeds(Batch),
+    /// A storm.
+    Storm(Report),
+}
+
+impl Output {
+    /// Fails if a seed did.
+    pub fn verdict(&self) -> anyhow::Result<()> {
+        match self {
+            Self::Seeds(batch) => batch.verdict(),
+            Self::Storm(_) => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for Output {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Seeds(batch) => batch.fmt(f),
+            Self::Storm(report) => report.fmt(f),
+        }
+    }
 }
 
 /// Plays the seeds. No new one is begun after `timeout`, and it is an error to leave any out.
-pub fn run(args: Args, timeout: Option<Duration>) -> anyhow::Result<Batch> {
+pub fn run(args: Args, timeout: Option<Duration>) -> anyhow::Result<Output> {
+    if let Some(storm) = args.plan.storm {
+        return storm.play(&args.plan, args.seed.unwrap_or(1)).map(Output::Storm);
+    }
     match args.seed {
         Some(seed) => Ok(replay(seed, args.trace)),
         None => search(args.seeds, args.jobs.map_or_else(available_parallelism, Ok)?, timeout),
     }
+    .map(Output::Seeds)
 }
 
 fn replay(seed: u64, detail: LevelFilter) -> Batch {

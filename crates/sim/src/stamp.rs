@@ -13,7 +13,7 @@ pub(crate) const ZEROS: [u8; SECTOR] = [0; SECTOR];
 pub(crate) const ORIGIN: GuestId = GuestId(0);
 
 const MAGIC: u32 = 0x5354_4d50;
-const STAMP_BYTES: usize = 16;
+pub(crate) const STAMP_BYTES: usize = 16;
 
 /// Fills a sector, over and over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -114,6 +114,7 @@ impl History {
         };
         for versions in &mut self.sectors[sectors.start as usize..sectors.end as usize] {
             if versions.is_empty() {
+                versions.reserve_exact(2);
                 versions.push(self.initial);
             }
             prune(versions, horizon);

@@ -279,7 +279,7 @@ impl Promises {
     pub fn check_image(&mut self, disk: DiskId, image: &Medium, began: Tick) -> Verdict {
         let history = self.history(disk);
         (0..history.sectors()).try_for_each(|sector| {
-            let content = Content::of(disk, sector, image.sector(sector));
+            let content = Content::of(disk, sector, &image.sector(sector));
             history.allows(sector, content, began).map_err(|why| {
                 Promise::Drain.broken(format!(
                     "the array has {content} in sector {sector} of d{}, {why}",

@@ -57,6 +57,8 @@ pub(crate) struct Guests {
     vms: Vec<Vm>,
     /// The VM behind each request that one made.
     askers: BTreeMap<GuestId, usize>,
+    /// What has been answered since somebody last asked, once anybody has.
+    answered: Option<Vec<(GuestId, Time)>>,
 }
 
 struct Vm {
@@ -142,6 +144,17 @@ impl World {
         self.guests.vms.push(vm);
     }
 
+    /// Lets a disk's VMs write from now on, wherever they are.
+    pub(crate) fn switch_over(&mut self, disk: DiskId) {
+        let vms = self.guests.vms.iter_mut().filter(|vm| vm.connection.disk == disk);
+        vms.for_each(|vm| vm.writes_from = self.agenda.now);
+    }
+
+    /// The requests that have been answered since the last call, and when.
+    pub(crate) fn take_answered(&mut self) -> Vec<(GuestId, Time)> {
+        self.guests.answered.replace(Vec::new()).unwrap_or_default()
+    }
+
     pub(super) fn guest_step(&mut self, vm: usize) {
         match self.issue(vm) {
             Some(pause) => self.agenda.after(pause, Step::Guest(vm)),
@@ -174,6 +187,7 @@ impl World {
     pub(super) fn answered(&mut self, id: GuestId, result: Result<Bytes, GuestError>) -> Verdict {
         debug!("guest: #{} is answered: {:?}", id.0, result.as_ref().map(|_| ()));
         self.totals.requests += 1;
+        self.guests.answered.iter_mut().for_each(|all| all.push((id, self.agenda.now)));
         self.promises.answered(id, &result, self.agenda.now)?;
         let Some(index) = self.guests.askers.remove(&id) else { return Ok(()) };
         let vm = &mut self.guests.vms[index];

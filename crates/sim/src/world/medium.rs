@@ -4,10 +4,40 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
-use crate::stamp::{SECTOR, ZEROS};
+use crate::stamp::{SECTOR, STAMP_BYTES};
 
 const PAGE_SECTORS: u64 = 8;
-type Page = [[u8; SECTOR]; PAGE_SECTORS as usize];
+type Page = [Packed; PAGE_SECTORS as usize];
+
+/// One sector. Nearly all are a stamp over and over, or a header and zeros, and packing those lets
+/// a whole fleet's flash fit in RAM.
+#[derive(Clone)]
+enum Packed {
+    Repeated([u8; STAMP_BYTES]),
+    ThenZeros(Rc<[u8]>),
+}
+
+impl Packed {
+    const ZEROS: Self = Self::Repeated([0; _]);
+
+    fn new(bytes: &[u8]) -> Self {
+        let (parts, _) = bytes.as_chunks();
+        if bytes[STAMP_BYTES..] == bytes[..SECTOR - STAMP_BYTES] {
+            return Self::Repeated(parts[0]);
+        }
+        let used = parts.iter().rposition(|part| *part != [0; _]).map_or(0, |last| last + 1);
+        Self::ThenZeros(parts[..used].as_flattened().into())
+    }
+
+    fn unpack(&self) -> [u8; SECTOR] {
+        let mut bytes = [0; SECTOR];
+        match self {
+            Self::Repeated(part) => bytes.as_chunks_mut().0.fill(*part),
+            Self::ThenZeros(start) => bytes[..start.len()].copy_from_slice(start),
+        }
+        bytes
+    }
+}
 
 /// A flash device's or a volume's contents, addressed in sectors of 512 bytes.
 #[derive(Clone, Default)]
@@ -16,19 +46,20 @@ pub(crate) struct Medium {
 }
 
 impl Medium {
-    pub fn sector(&self, sector: u64) -> &[u8] {
+    fn packed(&self, sector: u64) -> &Packed {
         match self.pages.get((sector / PAGE_SECTORS) as usize) {
             Some(Some(page)) => &page[(sector % PAGE_SECTORS) as usize],
-            _ => &ZEROS,
+            _ => &Packed::ZEROS,
         }
     }
 
+    pub fn sector(&self, sector: u64) -> [u8; SECTOR] {
+        self.packed(sector).unpack()
+    }
+
     pub fn read(&self, first: u64, sectors: u64) -> Bytes {
-        let mut data = Vec::with_capacity(sectors as usize * SECTOR);
-        for sector in first..first + sectors {
-            data.extend_from_slice(self.sector(sector));
-        }
-        data.into()
+        let data: Vec<_> = (first..first + sectors).map(|sector| self.sector(sector)).collect();
+        data.into_flattened().into()
     }
 
     pub fn write(&mut self, first: u64, data: &[u8]) {
@@ -37,8 +68,8 @@ impl Medium {
             if self.pages.len() <= index {
                 self.pages.resize(index + 1, None);
             }
-            let page = self.pages[index].get_or_insert_with(|| Rc::new([ZEROS; _]));
-            Rc::make_mut(page)[(sector % PAGE_SECTORS) as usize].copy_from_slice(bytes);
+            let page = self.pages[index].get_or_insert_with(|| Rc::new([Packed::ZEROS; _]));
+            Rc::make_mut(page)[(sector % PAGE_SECTORS) as usize] = Packed::new(bytes);
         }
     }
 
@@ -48,6 +79,6 @@ impl Medium {
             .zip(&self.pages)
             .filter(|(_, page)| page.is_some())
             .flat_map(|(index, _)| index * PAGE_SECTORS..(index + 1) * PAGE_SECTORS)
-            .filter(|sector| self.sector(*sector) != ZEROS)
+            .filter(|sector| !matches!(self.packed(*sector), Packed::Repeated(it) if *it == [0; _]))
     }
 }

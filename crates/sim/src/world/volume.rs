@@ -68,7 +68,12 @@ impl Volume {
     ) -> Verdict {
         for (sector, bytes) in (first..).zip(data.chunks(SECTOR)) {
             if sector < self.disk_sectors {
-                promises.array_overwrites(self.disk, sector, self.visible.sector(sector), bytes)?;
+                promises.array_overwrites(
+                    self.disk,
+                    sector,
+                    &self.visible.sector(sector),
+                    bytes,
+                )?;
             }
             let completed = match durability {
                 Durability::Now => {

@@ -1,0 +1,64 @@
+//! A storm's course, in panels over one time axis.
+
+use std::path::Path;
+
+use plotters::prelude::*;
+
+use super::report::Sample;
+use super::{Report, Storm};
+
+/// Distinct to colour-blind eyes too.
+const COLOURS: [RGBColor; 3] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115)];
+const FONT: (&str, u32) = ("sans-serif", 15);
+
+type Line = (&'static str, fn(&Sample) -> f64);
+
+const PERCENTS: &[Line] = &[
+    ("fullest host's flash, %", |it| it.most_full_percent),
+    ("mean host's flash, %", |it| it.mean_full_percent),
+    ("array busy, %", |it| it.array_busy_percent),
+];
+const WRITES: &[Line] = &[("guest writes a second, a host", |it| it.writes_per_host_second)];
+const EXPOSED: &[Line] = &[("GB with one copy", |it| it.underprotected_gb)];
+
+impl Report {
+    pub(super) fn plot(&self, path: &Path) -> anyhow::Result<()> {
+        let panels = match self.storm {
+            Storm::Reprotection | Storm::Rack | Storm::Maintenance => [EXPOSED, &PERCENTS[..2]],
+            _ => [PERCENTS, WRITES],
+        };
+        let canvas = SVGBackend::new(path, (760, 500)).into_drawing_area();
+        canvas.fill(&WHITE)?;
+        let areas = canvas.titled(&self.title(), (FONT.0, 19))?.split_evenly((panels.len(), 1));
+        for (area, lines) in areas.iter().zip(panels) {
+            let top = lines.iter().map(|(_, value)| self.highest(value)).fold(1.0, f64::max);
+            let mut chart = ChartBuilder::on(area)
+                .margin(10)
+                .x_label_area_size(40)
+                .y_label_area_size(60)
+                .build_cartesian_2d(0.0..self.highest(|it| it.seconds), 0.0..top * 1.05)?;
+            chart
+                .configure_mesh()
+                .label_style(FONT)
+                .max_light_lines(0)
+                .y_labels(6)
+                .x_label_formatter(&|seconds| format!("{seconds:.0}"))
+                .y_label_formatter(&|value| format!("{value:.0}"))
+                .x_desc("simulated seconds")
+                .draw()?;
+            for ((name, value), colour) in lines.iter().zip(COLOURS) {
+                let points = self.samples.iter().map(|it| (it.seconds, value(it)));
+                let pen = colour.stroke_width(2);
+                let line = chart.draw_series(LineSeries::new(points, pen))?;
+                line.label(*name)
+                    .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], pen));
+            }
+            chart
+                .configure_series_labels()
+                .label_font(FONT)
+                .background_style(WHITE.mix(0.8))
+                .draw()?;
+        }
+        Ok(canvas.present()?)
+    }
+}

@@ -1,0 +1,113 @@
+//! What a storm measured.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::Storm;
+use super::fleet::Scale;
+use crate::Totals;
+
+/// The result of a storm that kept every promise.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub(super) storm: Storm,
+    pub(super) hosts: usize,
+    pub(super) disks: usize,
+    pub(super) scale: Scale,
+    pub(super) seed: u64,
+    figures: Vec<Figure>,
+    pub(super) samples: Vec<Sample>,
+    pub(super) totals: Totals,
+}
+
+#[derive(Debug, Serialize)]
+struct Figure {
+    name: &'static str,
+    value: f64,
+    goal: Option<Goal>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Goal {
+    AtMost(f64),
+    AtLeast(f64),
+}
+
+/// The fleet at one moment. Sizes and guests' rates are given as they would be at full size.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct Sample {
+    pub seconds: f64,
+    pub writes_per_host_second: f64,
+    pub array_busy_percent: f64,
+    pub registry_writes_per_second: f64,
+    pub dirty_gb_per_host: f64,
+    pub underprotected_gb: f64,
+    pub mean_full_percent: f64,
+    pub most_full_percent: f64,
+}
+
+impl Figure {
+    fn is_missed(&self) -> bool {
+        !match self.goal {
+            Some(Goal::AtMost(limit)) => self.value <= limit,
+            Some(Goal::AtLeast(limit)) => self.value >= limit,
+            None => true,
+        }
+    }
+}
+
+impl Report {
+    pub(super) fn new(storm: Storm, hosts: usize, disks: usize, scale: Scale, seed: u64) -> Self {
+        let (figures, samples, totals) = Default::default();
+        Self { storm, hosts, disks, scale, seed, figures, samples, totals }
+    }
+
+    pub(super) fn note(&mut self, name: &'static str, value: f64) {
+        self.figures.push(Figure { name, value, goal: None });
+    }
+
+    pub(super) fn judge(&mut self, name: &'static str, value: f64, goal: Goal) {
+        self.figures.push(Figure { name, value, goal: Some(goal) });
+    }
+
+    pub(super) fn highest(&self, of: impl Fn(&Sample) -> f64) -> f64 {
+        self.samples.iter().map(of).fold(0.0, f64::max)
+    }
+
+    pub(super) fn title(&self) -> String {
+        let Self { storm, hosts, disks, scale: Scale { shrink, slow }, .. } = self;
+        format!(
+            "{storm:?}, simulated: {hosts} hosts, {disks} disks, sizes ÷ {shrink}, rates ÷ {slow}"
+        )
+    }
+
+    /// The names of the figures that missed their goals.
+    pub fn misses(&self) -> Vec<&'static str> {
+        self.figures.iter().filter(|it| it.is_missed()).map(|it| it.name).collect()
+    }
+}
+
+pub(super) fn mean(values: impl Iterator<Item = f64>) -> f64 {
+    let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
+    sum / count
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}, seed {}", self.title(), self.seed)?;
+        for figure @ Figure { name, value, goal } in &self.figures {
+            let decimals = if value.fract() == 0.0 || *value >= 100.0 { 0 } else { 2 };
+            write!(f, "  {name:<62}{value:>10.decimals$}")?;
+            let verdict = if figure.is_missed() { "MISSED" } else { "met" };
+            match goal {
+                Some(Goal::AtMost(limit)) => writeln!(f, "  {verdict}: at most {limit}")?,
+                Some(Goal::AtLeast(limit)) => writeln!(f, "  {verdict}: at least {limit}")?,
+                None => writeln!(f)?,
+            }
+        }
+        let requests = self.totals.requests;
+        writeln!(f, "Every promise held over {requests} requests, and everything drained.")
+    }
+}

@@ -1,0 +1,69 @@
+//! What is really on flash and on the array, whatever hosts say.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tandem_log::record::Header;
+use tandem_log::{DiskId, Seq, Span};
+
+use crate::stamp::Content;
+use crate::{Node, World};
+
+const OPERATION_SECTORS: u64 = 128;
+
+impl World {
+    /// The size of the committed records that would be in fewer than two fault domains without
+    /// the hosts in `gone`, and are not in their array journal.
+    pub(super) fn exposed_bytes(&self, gone: &[Node]) -> u64 {
+        let mut committed: BTreeMap<DiskId, Seq> = BTreeMap::new();
+        let mut records: BTreeMap<(DiskId, Seq), (u64, u16)> = BTreeMap::new();
+        for node in self.layout.nodes() {
+            let (host, domain) = (node.id(), self.layout.hosts[node.0].domain);
+            for (_, Header { disk, committed: seen, outline, .. }) in self.needed_records(node) {
+                let entry = self.entry(disk);
+                let known = committed.entry(disk).or_insert(entry.committed);
+                *known = seen.max(*known);
+                let (_, domains) =
+                    records.entry((disk, outline.seqs.start)).or_insert((outline.seqs.bytes(), 0));
+                let listed = entry.holders.iter().any(|holder| holder.host == host);
+                *domains |= u16::from(listed && !gone.contains(&node)) << domain;
+            }
+        }
+        records
+            .retain(|(disk, seq), (_, domains)| *seq < committed[disk] && domains.count_ones() < 2);
+        for disk in records.keys().map(|(disk, _)| *disk).collect::<BTreeSet<_>>() {
+            let volume = &self.array.volumes[&disk];
+            for sector in volume.disk_sectors..volume.sectors {
+                if let Ok(header) = Header::peek(&volume.durable.sector(sector)) {
+                    records.remove(&(disk, header.outline.seqs.start));
+                }
+            }
+        }
+        records.values().map(|(bytes, _)| bytes).sum()
+    }
+
+    /// The fewest writes that could bring the array up to date, if every gap could be bridged.
+    pub(super) fn fewest_operations(&mut self) -> u64 {
+        let (now, mut operations) = (self.promises.tick(), 0);
+        for (&disk, volume) in &self.array.volumes {
+            let (history, mut sector) = (self.promises.history(disk), 0);
+            while sector < volume.disk_sectors {
+                let content = Content::of(disk, sector, &volume.visible.sector(sector));
+                let is_stale = history.allows(sector, content, now).is_err();
+                operations += u64::from(is_stale);
+                sector += if is_stale { OPERATION_SECTORS } else { 1 };
+            }
+        }
+        operations
+    }
+
+    /// The pairs of hosts that are both listed as holders of a disk, one of them as its owner.
+    pub(super) fn sharing_pairs(&self) -> usize {
+        let mut pairs = BTreeSet::new();
+        for entry in self.disks().into_iter().map(|disk| self.entry(disk)) {
+            let Some(owner) = entry.owner.map(|tenure| tenure.host) else { continue };
+            let others = entry.holders.iter().map(|it| it.host).filter(|host| *host != owner);
+            pairs.extend(others.map(|host| (host.min(owner), host.max(owner))));
+        }
+        pairs.len()
+    }
+}
