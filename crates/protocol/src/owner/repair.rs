@@ -99,8 +99,11 @@ impl Owner {
                 rest.start = stretch.end;
                 let Some(target) = target else { continue };
                 let chunks = stream::unfold(stretch, async |rest: Range<Seq>| {
+                    if self.node.now() >= until {
+                        return None;
+                    }
                     let records = self.next_chunk(&rest, needed).await;
-                    let end = records.last().filter(|_| self.node.now() < until)?.seqs().end;
+                    let end = records.last()?.seqs().end;
                     Some((records, end..rest.end))
                 });
                 let puts =

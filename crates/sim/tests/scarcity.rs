@@ -1,0 +1,27 @@
+//! When something is slow or out of reach, the rest still gets its turn.
+
+use tandem_sim::{DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+
+const OWNER: Node = Node(0);
+
+#[test]
+fn repair_finishes_at_a_rate_of_less_than_a_chunk_a_round() -> Verdict {
+    let mut layout = Layout::plain(4);
+    layout.disks = (1..=8).map(|number| DiskLayout::new(number, 1 << 20)).collect();
+    layout.hosts[OWNER.0].tuning.repair_bytes_per_second = 100_000;
+    let mut world = World::new(layout, 1);
+    let disks = world.disks();
+    disks.iter().try_for_each(|disk| world.attach(OWNER, *disk))?;
+    world.inject(Fault::ArrayStalls(OWNER));
+    disks.iter().try_for_each(|disk| world.write(OWNER, *disk, 0..512))?;
+    world.set_evacuating(OWNER, true);
+    world.run_for(secs(1))?;
+
+    let protected = |world: &mut World| {
+        let report = world.report(OWNER)?.unwrap();
+        Ok(report.disks.iter().all(|it| it.figures.as_ref().unwrap().underprotected_bytes == 0))
+    };
+    assert!(!protected(&mut world)?);
+    assert!(world.run_until(PATIENCE, protected)?);
+    Ok(())
+}
