@@ -1,5 +1,6 @@
 //! When something is slow or out of reach, the rest still gets its turn.
 
+use tandem_protocol::Command;
 use tandem_sim::{DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
 
 const OWNER: Node = Node(0);
@@ -24,4 +25,21 @@ fn repair_finishes_at_a_rate_of_less_than_a_chunk_a_round() -> Verdict {
     assert!(!protected(&mut world)?);
     assert!(world.run_until(PATIENCE, protected)?);
     Ok(())
+}
+
+#[test]
+fn a_volume_that_is_offline_does_not_hold_up_the_others() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks = (1..=2).map(|number| DiskLayout::new(number, 1 << 20)).collect();
+    let mut world = World::new(layout, 1);
+    let (offline, healthy) = (world.disks()[0], world.disks()[1]);
+    world.attach(OWNER, offline)?;
+    world.attach(OWNER, healthy)?;
+    world.inject(Fault::VolumeOffline(offline));
+    world.write(OWNER, offline, 0..2048)?;
+    world.run_for(secs(10))?;
+    world.write(OWNER, healthy, 0..8)?;
+    world.require(OWNER, Command::Drain(healthy))?;
+    world.lift(Fault::VolumeOffline(offline));
+    world.require(OWNER, Command::Drain(offline))
 }

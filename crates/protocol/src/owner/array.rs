@@ -11,7 +11,8 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 
 use super::Owner;
 use crate::rules::{Rule, holds};
-use crate::task::Signal;
+use crate::share::Permit;
+use crate::task::{Signal, unless};
 use crate::{Action, ArrayError, ArrayOp, Token, Volume};
 
 /// The array charges one operation for each of these that is started.
@@ -99,6 +100,18 @@ impl Owner {
 
     pub async fn fenced(&self) {
         self.array.changed.until(|| self.array.fenced.get()).await;
+    }
+
+    /// Runs `work` on a permit, which is given back early if the connection breaks. Otherwise one
+    /// volume that is offline would soon have all of this host's permits.
+    pub(super) async fn on_permit<T>(&self, permit: Permit, work: impl Future<Output = T>) -> T {
+        let mut work = std::pin::pin!(work);
+        let broken = self.array.changed.until(|| !self.array.fenced.get());
+        if let Some(result) = unless(broken, &mut work).await {
+            return result;
+        }
+        drop(permit);
+        work.await
     }
 
     /// Tries once. Returns the result, and the connection that it came over.

@@ -66,8 +66,8 @@ impl Owner {
 
             let before = self.committed();
             self.spawn_in(&pass, async move |owner, pass| {
-                let _held = (lock, permit);
-                owner.carry_out(range, plan, before, pass).await
+                let _lock = lock;
+                owner.on_permit(permit, owner.carry_out(range, plan, before, pass)).await
             });
             if self.node.now() - flushed_at >= FLUSH_INTERVAL {
                 flushed_at = self.node.now();

@@ -74,6 +74,7 @@ impl Owner {
     }
 
     pub(super) async fn array_turn(&self) -> Permit {
+        self.fenced().await;
         let urgent = self.sweeps.is_draining() || self.exposed.get();
         let weight = self.weight() * if urgent { URGENT_WEIGHT } else { 1 };
         self.node.share.permit(&self.sweeps.turn, weight).await

@@ -45,14 +45,17 @@ impl Owner {
         for part in cut(range, limit) {
             let data = rest.as_mut().map(|rest| rest.split_to(part.bytes() as usize));
             let _lock = self.lock_for_write_through(&part).await;
-            let permit =
-                if manner == Manner::InTurn { Some(self.array_turn().await) } else { None };
-            let asked = self.node.now();
-            self.insist(ArrayOp::write(&part, data, true)).await;
-            if permit.is_some() {
-                self.node.share.wrote_in(self.node.now() - asked);
+            let write = self.insist(ArrayOp::write(&part, data, true));
+            if manner == Manner::InTurn {
+                let timed = async {
+                    let asked = self.node.now();
+                    write.await;
+                    self.node.share.wrote_in(self.node.now() - asked);
+                };
+                self.on_permit(self.array_turn().await, timed).await;
+            } else {
+                write.await;
             }
-            drop(permit);
 
             if self.is_logged(&part) && holds(Rule::Supersede) {
                 self.progress.until(|| self.tail_has_room()).await;

@@ -110,7 +110,12 @@ impl Array {
         ensure!(opener == by, Promise::OneOwner, "{by:?} and {opener:?} both used {token:?}");
         // Without this rule a host would connect again under the same token.
         connection.broken &= holds(Rule::FenceOwnConnection);
-        let unreachable = [Fault::ArrayCut(by.node), Fault::ArrayDown, Fault::ArrayPowerLoss];
+        let unreachable = [
+            Fault::ArrayCut(by.node),
+            Fault::VolumeOffline(disk),
+            Fault::ArrayDown,
+            Fault::ArrayPowerLoss,
+        ];
         connection.broken |= unreachable.into_iter().any(|fault| agenda.suffers(fault));
         if connection.broken {
             request.report_broken(agenda);

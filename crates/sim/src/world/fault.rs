@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tandem_log::DiskId;
 use tandem_protocol::{Action, Command};
 use tracing::info;
 
@@ -43,6 +44,8 @@ pub enum Fault {
     ArrayCut(Node),
     /// What the host sends to the array is held back, even if the host dies.
     ArrayStalls(Node),
+    /// The array fails every request for this disk's volume.
+    VolumeOffline(DiskId),
     /// The array is restarting.
     ArrayDown,
     /// The array is restarting, and forgets writes that were not flushed.
