@@ -171,13 +171,16 @@ impl Node {
         }
     }
 
-    /// The partners, and every holder of a disk that is here or on its way.
+    /// The partners, every holder of a disk that is here or on its way, and any host whose disk
+    /// this one might take care of.
     fn hosts_of_interest(&self) -> BTreeSet<HostId> {
         let mut hosts: BTreeSet<_> = self.fleet.borrow().partners.iter().copied().collect();
         for disk in self.disks.borrow().values() {
-            if let Some(entry) = disk.entry()
-                && (disk.claim().is_some() || disk.incoming().is_some())
-            {
+            let Some(entry) = disk.watched_entry() else { continue };
+            // A host that only the registry misses still serves, and must get the chance to say so.
+            let keepers = entry.attachment.map(|right| right.host).into_iter().chain(entry.taker);
+            hosts.extend(keepers.filter(|host| !self.fleet.borrow().is_live(*host)));
+            if disk.claim().is_some() || disk.incoming().is_some() {
                 hosts.extend(entry.holders.iter().map(|holder| holder.host));
                 hosts.extend(disk.claim().and_then(|owner| owner.warm_source.get()));
             }

@@ -43,3 +43,19 @@ fn a_volume_that_is_offline_does_not_hold_up_the_others() -> Verdict {
     world.lift(Fault::VolumeOffline(offline));
     world.require(OWNER, Command::Drain(offline))
 }
+
+#[test]
+fn a_host_that_only_the_registry_misses_keeps_its_disks() -> Verdict {
+    let mut layout = Layout::plain(4);
+    // The next in the ring of names shares the owner's fault domain, so they are not partners.
+    layout.hosts[1].domain = layout.hosts[OWNER.0].domain;
+    let mut world = World::new(layout, 1);
+    let disk = world.disks()[0];
+    world.attach(OWNER, disk)?;
+    world.write(OWNER, disk, 0..8)?;
+    let epoch = world.entry(disk).epoch;
+    world.inject(Fault::RegistryCut(OWNER));
+    world.run_for(secs(60))?;
+    assert_eq!(world.entry(disk).epoch, epoch);
+    world.write(OWNER, disk, 0..8)
+}

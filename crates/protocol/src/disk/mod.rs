@@ -84,6 +84,11 @@ impl Disk {
         self.entry.borrow().clone()
     }
 
+    /// The entry, if this host is keeping up with it.
+    pub fn watched_entry(&self) -> Option<Rc<Entry>> {
+        self.entry().filter(|_| self.watched.get())
+    }
+
     /// This host's claim on the disk, in any phase.
     pub fn claim(&self) -> Option<Rc<Owner>> {
         self.claim.borrow().clone()
