@@ -163,7 +163,7 @@ impl Node {
     }
 
     pub fn lost_touch(&self, host: HostId) {
-        self.fail_calls_to(host);
+        self.calls.borrow_mut().fail_all_to(host);
         if self.fleet.borrow_mut().peers.get_mut(&host).and_then(|peer| peer.up.take()).is_some() {
             tracing::info!(peer = %host, "peer is not answering");
             self.send(host, Lane::Fast, Body::Ping);

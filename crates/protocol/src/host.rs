@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use tandem_log::{DiskId, Geometry};
 
+use crate::calls::Answer;
 use crate::disk::{self, Disk};
 use crate::message::{Body, Reply, Request};
-use crate::node::{Answer, Node, Op, Stage};
+use crate::node::{Node, Op, Stage};
 use crate::task::unless;
 use crate::*;
 
@@ -171,7 +172,7 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
         }
         Body::Reply { call, reply, health } => {
             node.answered_by(from, health);
-            node.answer_call(call, Answer { from, health, reply });
+            node.calls.borrow_mut().answer(call, Answer { from, health, reply });
         }
     }
 }

@@ -14,6 +14,7 @@
 //! | `share` | this host's share of the array |
 
 mod boundary;
+mod calls;
 mod disk;
 mod entry;
 mod fleet;

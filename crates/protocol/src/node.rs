@@ -4,21 +4,21 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
 use slab::Slab;
 use tandem_log::{DiskId, Geometry, HostId};
 
+use crate::calls::Calls;
 use crate::disk::Disk;
 use crate::fleet::Fleet;
 use crate::holder::{SegmentId, Store};
-use crate::message::{Body, Health, Reply, Request};
+use crate::message::Body;
 use crate::owner::Owner;
 use crate::pace::{Pacer, Trend};
 use crate::share::ArrayShare;
-use crate::task::{Clock, OnDrop, Scope, Signal, Tasks};
+use crate::task::{Clock, Scope, Signal, Tasks};
 use crate::*;
 
 pub struct Node {
@@ -45,7 +45,7 @@ pub struct Node {
 
     pub actions: RefCell<VecDeque<Action>>,
     pub ops: RefCell<Slab<Op>>,
-    calls: RefCell<BTreeMap<u64, (HostId, oneshot::Sender<Answer>)>>,
+    pub calls: RefCell<Calls>,
     forever: Scope,
 }
 
@@ -74,13 +74,6 @@ pub enum Op {
     Flash(oneshot::Sender<Result<Bytes, FlashFailed>>),
     Array(oneshot::Sender<Result<Bytes, ArrayError>>),
     Registry(oneshot::Sender<RegistryReply>),
-}
-
-/// A reply, and exactly who gave it.
-pub struct Answer {
-    pub from: Identity,
-    pub health: Health,
-    pub reply: Reply,
 }
 
 /// Operations always complete, so a sender is dropped only with the host.
@@ -178,36 +171,5 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         self.act(Action::Registry { op: self.expect(Op::Registry(sender)), request });
         completion(receiver).await
-    }
-
-    /// Asks a peer, once. Gives up when patience runs out, or the peer is found to be down.
-    pub async fn call(
-        &self,
-        to: HostId,
-        urgency: Urgency,
-        patience: Duration,
-        disk: DiskId,
-        request: Request,
-    ) -> Option<Answer> {
-        // Random, so that a late reply to an earlier incarnation matches nothing.
-        let call = self.rng.borrow_mut().u64(..);
-        let (sender, receiver) = oneshot::channel();
-        self.calls.borrow_mut().insert(call, (to, sender));
-        let _forget = OnDrop(|| drop(self.calls.borrow_mut().remove(&call)));
-        self.send(to, urgency.into(), Body::Request { call, urgency, disk, request });
-        self.clock.within(patience, receiver).await?.ok()
-    }
-
-    pub fn answer_call(&self, call: u64, answer: Answer) {
-        let mut calls = self.calls.borrow_mut();
-        if calls.get(&call).is_some_and(|(callee, _)| *callee == answer.from.host)
-            && let Some((_, sender)) = calls.remove(&call)
-        {
-            let _ = sender.send(answer);
-        }
-    }
-
-    pub fn fail_calls_to(&self, host: HostId) {
-        self.calls.borrow_mut().retain(|_, (callee, _)| *callee != host);
     }
 }

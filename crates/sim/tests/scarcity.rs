@@ -1,7 +1,7 @@
 //! When something is slow or out of reach, the rest still gets its turn.
 
 use tandem_protocol::Command;
-use tandem_sim::{DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
 
 const OWNER: Node = Node(0);
 
@@ -58,4 +58,21 @@ fn a_host_that_only_the_registry_misses_keeps_its_disks() -> Verdict {
     world.run_for(secs(60))?;
     assert_eq!(world.entry(disk).epoch, epoch);
     world.write(OWNER, disk, 0..8)
+}
+
+#[test]
+fn a_deep_queue_of_reads_gets_through_a_slow_link() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.speeds.link_bytes_per_second = 2_500_000;
+    let mut world = World::new(layout, 1);
+    let (disk, destination) = (world.disks()[0], Node(1));
+    world.attach(OWNER, disk)?;
+    world.write(OWNER, disk, 0..512)?;
+    world.require(destination, Command::PrepareMigration(disk))?;
+    let connection = world.connect(destination, disk).unwrap();
+    let reads: Vec<_> = (0..256).map(|_| world.ask(connection, Ask::Read(0..512))).collect();
+    for read in reads {
+        assert!(world.succeeds(read, PATIENCE)?);
+    }
+    Ok(())
 }

@@ -20,9 +20,10 @@ use tandem_log::{Epoch, HostId, Seq};
 pub use self::append::{Stream, Then};
 pub use self::recovery::{recover, scrub};
 pub use self::store::{Fullness, SegmentId, Store};
+use crate::calls::Answer;
 use crate::disk::Disk;
 use crate::message::{Asked, Body, HolderRequest, Reply};
-use crate::node::{Answer, Node, Stage};
+use crate::node::{Node, Stage};
 use crate::rules::{Rule, holds};
 use crate::{Lane, Urgency};
 

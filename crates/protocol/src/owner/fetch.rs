@@ -12,8 +12,8 @@ use tandem_log::{HostId, Sector, Seq, Span};
 
 use super::Owner;
 use crate::Urgency;
+use crate::calls::Answer;
 use crate::message::{HolderRequest, Reply};
-use crate::node::Answer;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// For clean data, the array is a good second choice.
