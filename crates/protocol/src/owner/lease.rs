@@ -25,7 +25,7 @@ pub struct Lease {
     probing: Cell<bool>,
     /// Until when reads want to be covered.
     wanted_until: Cell<Time>,
-    wanted: Signal,
+    pub(super) wanted: Signal,
     pub(super) renewed: Signal,
 }
 

@@ -90,6 +90,8 @@ impl Owner {
         };
         let others = !mirrors.members.remove(at).bit.0;
         mirrors.active.0 &= others;
+        // A read may be about to rely on its lease.
+        self.lease.wanted.notify();
         for pending in &mut self.tail.borrow_mut().pending {
             pending.sent.0 &= others;
             pending.acknowledged.0 &= others;
