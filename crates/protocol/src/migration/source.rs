@@ -11,11 +11,12 @@ use crate::disk::Disk;
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::owner::{Owner, Phase};
 use crate::task::unless;
-use crate::{Attachment, MAX_ARRAY_BYTES, Urgency};
+use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
 const PIECES_PER_STEP: usize = 1024;
 /// How long a destination has to finish a handover before the source takes the disk back.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
+const FOLLOWER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a request waits for this host to hear of its intent.
 const INTENT_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -24,6 +25,14 @@ pub struct Follower {
     pub changed: RangeSet<Sector>,
     /// The last step sent, unless the next is being made.
     step: Option<Step>,
+    asked: Time,
+}
+
+impl Follower {
+    /// Changes pile up for a destination that has died. If it returns, it starts from nothing.
+    pub fn has_gone_quiet(&self, now: Time) -> bool {
+        now - self.asked > FOLLOWER_PATIENCE
+    }
 }
 
 /// Serves the destination, and nobody else.
@@ -54,7 +63,7 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     let node = &owner.node;
     if after.is_none() {
         let changed = [Sector(0)..SECTOR_LIMIT].into_iter().collect();
-        owner.follower.replace(Some(Follower { changed, step: None }));
+        owner.follower.replace(Some(Follower { changed, step: None, asked: node.now() }));
     } else {
         owner.follower.borrow_mut().as_mut()?.step.take_if(|step| Some(*step) == after)?;
     }
@@ -71,7 +80,7 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
         let mut follower = owner.follower.borrow_mut();
         // If a step has been sent meanwhile, it went to a request that started from nothing.
         let follower = follower.as_mut().filter(|follower| follower.step.is_none())?;
-        follower.step = Some(step);
+        (follower.step, follower.asked) = (Some(step), node.now());
         (take_patches(owner, &mut follower.changed), follower.changed.is_empty())
     };
     let closed = (hand_over && caught_up).then(|| close(owner));

@@ -222,6 +222,7 @@ impl Owner {
         if self.phase() > Phase::Opening {
             self.sweeps.sample(self.node.now());
             self.vary_mirrors();
+            self.follower.borrow_mut().take_if(|it| it.has_gone_quiet(self.node.now()));
             self.changed.notify();
         }
     }
