@@ -6,7 +6,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr};
 use rustix::io::Errno;
 
 use super::FlashError;
@@ -14,6 +14,7 @@ use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
 
 /// Partition tables, file systems and volume managers all leave a mark this near an end.
 const SIGNATURE_BYTES: u64 = 1 << 20;
+const LABEL: &str = "user.tandem.flash";
 const PREWRITE_TIME: Duration = Duration::from_secs(3);
 const PREWRITE_STEP_BYTES: u64 = 8 << 20;
 
@@ -28,6 +29,17 @@ pub fn is_blank(file: &File) -> io::Result<bool> {
         }
     }
     Ok(true)
+}
+
+/// Marks a regular file as flash, in a place that damage to its contents does not reach.
+pub fn label(file: &File) {
+    // Devices and some file systems take no labels. Damage to both ends then needs an operator.
+    let _ = fsetxattr(file, LABEL, &[], XattrFlags::empty());
+}
+
+/// Whether `file` has been used as flash, whatever it holds now.
+pub fn was_flash(file: &File) -> bool {
+    fgetxattr(file, LABEL, &mut [0u8; 0][..]).is_ok()
 }
 
 /// Makes a regular file into `size_bytes` of zeros.

@@ -70,8 +70,10 @@ impl Medium {
                 superblock
             }
             [None, None] if format::is_blank(&file)? => clear(&file, is_device, host, settings)?,
+            [None, None] if format::was_flash(&file) => salvage(&file, is_device, host, settings)?,
             [None, None] => return Err(FlashError::Foreign),
         };
+        format::label(&file);
         // A host reports what it reads as durable, and the last run may have died in mid-write.
         file.sync_all()?;
         superblock.write_copies(&file)?;
@@ -143,22 +145,43 @@ fn fit_device(length: u64, size_bytes: u64) -> Result<(), FlashError> {
     Ok(())
 }
 
+fn new_superblock(
+    file: &File,
+    host: HostId,
+    settings: &FlashSettings,
+) -> Result<Superblock, FlashError> {
+    let size_bytes = settings.size_bytes.unwrap_or(length(file)?);
+    if size_bytes < MIN_FLASH_BYTES {
+        return Err(FlashError::TooSmall(size_bytes));
+    }
+    Ok(Superblock::new(FlashId(crate::random()?), host, size_bytes, settings.sector_bytes))
+}
+
+/// Flash that has lost both superblocks comes back as new flash, so no takeover counts on it.
+/// Its records stay, because each proves itself, and one may be the last copy.
+fn salvage(
+    file: &File,
+    is_device: bool,
+    host: HostId,
+    settings: &FlashSettings,
+) -> Result<Superblock, FlashError> {
+    let superblock = new_superblock(file, host, settings)?;
+    tracing::warn!(flash = %superblock.flash, "both superblocks are damaged: joining as new flash");
+    restore_size(file, is_device, superblock.size_bytes)?;
+    Ok(superblock)
+}
+
 fn clear(
     file: &File,
     is_device: bool,
     host: HostId,
     settings: &FlashSettings,
 ) -> Result<Superblock, FlashError> {
-    let length = length(file)?;
-    let size_bytes = settings.size_bytes.unwrap_or(length);
-    if size_bytes < MIN_FLASH_BYTES {
-        return Err(FlashError::TooSmall(size_bytes));
-    }
-    let flash = FlashId(crate::random()?);
-    let superblock = Superblock::new(flash, host, size_bytes, settings.sector_bytes);
+    let superblock = new_superblock(file, host, settings)?;
+    let Superblock { flash, size_bytes, .. } = superblock;
     tracing::info!(path = %settings.path.display(), size_bytes, %flash, "formatting flash");
     if is_device {
-        fit_device(length, size_bytes)?;
+        fit_device(length(file)?, size_bytes)?;
         format::clear_device(file, &superblock)?;
     } else {
         format::clear_file(file, size_bytes)?;

@@ -74,6 +74,26 @@ fn either_superblock_is_enough_and_restores_the_other() {
 }
 
 #[test]
+fn a_file_that_loses_both_superblocks_keeps_its_segments_under_a_new_identity() {
+    let scratch = Scratch::new();
+    let Medium { file, superblock: before, .. } = scratch.open().unwrap();
+    let labelled = format::was_flash(&file);
+    drop(file);
+    for offset in [20, SEGMENTS_OFFSET, SIZE - 4096 + 20] {
+        scratch.overwrite(offset, b"rot");
+    }
+    if !labelled {
+        // This file system takes no labels, so the file could be anybody's.
+        return assert!(matches!(scratch.open(), Err(FlashError::Foreign)));
+    }
+    let after = scratch.open().unwrap().superblock;
+    assert_ne!(after.flash, before.flash);
+    assert_eq!(after.geometry, before.geometry);
+    let contents = fs::read(&scratch.settings.path).unwrap();
+    assert!(contents[SEGMENTS_OFFSET as usize..].starts_with(b"rot"));
+}
+
+#[test]
 fn a_file_that_was_cut_short_gets_its_size_back() {
     let scratch = Scratch::new();
     let superblock = scratch.open().unwrap().superblock;
