@@ -21,7 +21,7 @@ use clap::builder::PossibleValuesParser;
 use itertools::Itertools;
 pub use scenarios::{SCENARIOS, Scenario};
 use serde::Serialize;
-use tandem_admin::units::parse_duration;
+use tandem_admin::units::{parse_duration, parse_size};
 use trial::{FrontEnd, Options};
 
 /// The options of `tandem chaos`.
@@ -47,9 +47,12 @@ pub struct Args {
     /// Hosts, for random faults
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(4..))]
     hosts: u8,
-    /// Disks, for random faults; every third of four has three copies, every fourth writes through
+    /// Disks, for random faults; of each four, one has three copies and one writes through
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     disks: u8,
+    /// Each host's flash, for random faults; 32M keeps it short of space
+    #[arg(long, default_value = "96M", value_parser = parse_size, value_name = "SIZE")]
+    flash_size: u64,
     /// Run the cluster from another build [default: this one]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -96,7 +99,13 @@ fn trials(args: &Args, timeout: Option<Duration>) -> Result<Vec<trial::Report>> 
     };
     if args.scenario.is_empty() {
         let (hosts, disks) = (args.hosts.into(), args.disks.into());
-        let shape = random::Shape { duration: args.duration, hosts, disks, netns: args.netns };
+        let shape = random::Shape {
+            duration: args.duration,
+            hosts,
+            disks,
+            flash_bytes: args.flash_size,
+            netns: args.netns,
+        };
         return Ok(vec![random::run(shape, &options)?]);
     }
     let chosen = |it: &&Scenario| args.scenario.iter().any(|name| name == it.name || name == "all");

@@ -46,12 +46,14 @@ pub struct Shape {
     pub duration: Duration,
     pub hosts: usize,
     pub disks: usize,
+    pub flash_bytes: u64,
     pub netns: bool,
 }
 
 pub fn run(shape: Shape, options: &Options) -> Result<Report> {
-    let Shape { duration, hosts, disks, netns } = shape;
-    let setup = Setup { hosts, netns, array_iops: 1000 * disks as u64, ..Setup::PLAIN };
+    let Shape { duration, hosts, disks, flash_bytes, netns } = shape;
+    let setup =
+        Setup { hosts, netns, flash_bytes, array_iops: Setup::PLAIN.array_iops * disks as u64 };
     Trial::run("random", setup, options, |trial| {
         for (host, flags) in
             trial.cluster.hosts().iter().cycle().zip(KINDS.iter().cycle()).take(disks)
@@ -146,7 +148,12 @@ impl Storm<'_> {
 
     fn blackout(&mut self) -> Result<()> {
         let names = self.processes();
-        self.trial.kill(&names.iter().map(String::as_str).collect::<Vec<_>>())
+        self.trial.kill(&names.iter().map(String::as_str).collect::<Vec<_>>())?;
+        if self.trial.rng.bool() {
+            let host = self.host()?;
+            self.trial.wipe(&host)?;
+        }
+        Ok(())
     }
 
     fn upgrade(&mut self) -> Result<()> {
@@ -220,11 +227,15 @@ impl Storm<'_> {
     fn migration(&mut self) -> Result<()> {
         let disk = self.disk()?;
         let destination = self.trial.other_host(&[&self.trial.host(disk)])?;
-        if self.trial.rng.u8(..3) > 0 {
+        if self.trial.rng.bool() {
             return self.trial.migrate(disk, &destination);
         }
         self.trial.prepare(disk, &destination)?;
-        self.trial.abort(disk)
+        if self.trial.rng.bool() {
+            return self.trial.abort(disk);
+        }
+        let third = self.trial.other_host(&[&self.trial.host(disk), &destination])?;
+        self.trial.take_over(disk, &third, NothingLost)
     }
 
     fn disturbed_migration(&mut self) -> Result<()> {

@@ -51,12 +51,15 @@ mod promises_hold_when {
         evacuate
         owner_alone_then_destroyed
         owner_alone_then_rejoined
+        owner_alone_then_rolled_back
+        two_hosts
         mirror_space_full
         no_journal
         write_through_policy
         etcd_down
         array_restarted
         everything_killed
+        everything_killed_owner_wiped
         rot_on_owner
         rot_on_mirror
         rot_in_both_copies

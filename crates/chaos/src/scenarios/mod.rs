@@ -40,7 +40,7 @@ const THREE: Setup = Setup::PLAIN;
 const FOUR: Setup = Setup::PLAIN.hosts(4);
 /// Data that is dirty at one step of a story is still dirty at the next.
 const SLOW_IOPS: u64 = 400;
-const CRAMPED: Setup = Setup { flash: "32M", ..THREE.array_iops(SLOW_IOPS) };
+const CRAMPED: Setup = Setup { flash_bytes: 32 << 20, ..THREE.array_iops(SLOW_IOPS) };
 
 /// Every scenario.
 #[rustfmt::skip]
@@ -64,12 +64,15 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("evacuate", FOUR.array_iops(SLOW_IOPS), mirror::evacuate),
     scenario("owner-alone-then-destroyed", THREE.netns().array_iops(SLOW_IOPS), write_through::alone_then_destroyed),
     scenario("owner-alone-then-rejoined", THREE, write_through::alone_then_rejoined),
+    scenario("owner-alone-then-rolled-back", THREE.netns(), write_through::alone_then_rolled_back),
+    scenario("two-hosts", THREE.hosts(2), write_through::two_hosts),
     scenario("mirror-space-full", CRAMPED, write_through::mirror_space_full),
     scenario("no-journal", THREE.netns(), write_through::no_journal),
     scenario("write-through-policy", THREE, write_through::policy),
     scenario("etcd-down", THREE, services::etcd_down),
     scenario("array-restarted", THREE, services::array_restarted),
     scenario("everything-killed", THREE, services::everything_killed),
+    scenario("everything-killed-owner-wiped", THREE, services::everything_killed_owner_wiped),
     scenario("rot-on-owner", THREE, loss::rot_on_owner),
     scenario("rot-on-mirror", THREE, loss::rot_on_mirror),
     scenario("rot-in-both-copies", THREE, loss::rot_in_both_copies),

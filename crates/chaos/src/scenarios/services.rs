@@ -7,6 +7,8 @@ use anyhow::Result;
 use super::owner::{carries_on, dirty_disk};
 use crate::trial::Trial;
 
+const EVERYTHING: &[&str] = &["h1", "h2", "h3", "etcd", "array"];
+
 /// Reads and writes go on for longer than any lease, and through a mirror's death.
 pub fn etcd_down(trial: &mut Trial) -> Result<()> {
     const OUTLASTS_LEASES: Duration = Duration::from_secs(4);
@@ -41,6 +43,14 @@ pub fn array_restarted(trial: &mut Trial) -> Result<()> {
 pub fn everything_killed(trial: &mut Trial) -> Result<()> {
     let disks = [dirty_disk(trial)?, trial.add_disk("h2", &[])?];
     disks.iter().try_for_each(|disk| trial.dirty(*disk).map(drop))?;
-    trial.kill(&["h1", "h2", "h3", "etcd", "array"])?;
+    trial.kill(EVERYTHING)?;
     disks.iter().try_for_each(|disk| carries_on(trial, *disk))
+}
+
+/// Nobody is left who was running when the owner lost its flash.
+pub fn everything_killed_owner_wiped(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.kill(EVERYTHING)?;
+    trial.wipe("h1")?;
+    carries_on(trial, disk)
 }

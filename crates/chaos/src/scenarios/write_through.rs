@@ -45,6 +45,29 @@ pub fn alone_then_rejoined(trial: &mut Trial) -> Result<()> {
     trial.take_over(disk, "h2", Protected)
 }
 
+/// The heir has no peer, so even the takeover must lean on the array. Then the heir is lost too.
+pub fn two_hosts(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.destroy(&["h1"])?;
+    trial.take_over(disk, "h2", Protected)?;
+    trial.protected(disk)?;
+    trial.destroy(&["h2"])?;
+    trial.restart("h1")?;
+    trial.take_over(disk, "h1", Protected)
+}
+
+/// The owner's own old flash has the blocks that it then wrote through.
+pub fn alone_then_rolled_back(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    let old = trial.cluster.snapshot_flash("h1")?;
+    trial.cut("h1", &["etcd"])?;
+    trial.cut("h1", PEERS)?;
+    trial.progress(disk)?;
+    trial.roll_back("h1", &old)?;
+    trial.mend()?;
+    trial.read_back(disk, Protected)
+}
+
 /// The peers' own disks fill their flash faster than the array empties it.
 pub fn mirror_space_full(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;

@@ -76,10 +76,13 @@ impl Trial {
     /// Kills these hosts and removes their flash.
     pub fn destroy(&mut self, hosts: &[&str]) -> Result<()> {
         self.kill(hosts)?;
-        hosts.iter().try_for_each(|host| {
-            self.inject("wipe", host);
-            self.cluster.wipe_flash(host)
-        })
+        hosts.iter().try_for_each(|host| self.wipe(host))
+    }
+
+    /// Removes a dead host's flash.
+    pub fn wipe(&mut self, host: &str) -> Result<()> {
+        self.inject("wipe", host);
+        self.cluster.wipe_flash(host)
     }
 
     /// Kills a host and gives it an older copy of its flash.

@@ -29,6 +29,9 @@ pub const GUEST_SECTORS: u64 = (24 << 20) / SECTOR_BYTES;
 /// The rest is for writes that a scenario must be able to follow.
 pub const DISK_SECTORS: u64 = GUEST_SECTORS + (1 << 20) / SECTOR_BYTES;
 
+/// Long enough for a fault to find writes on their way to flash.
+const FLASH_LATENCY: &str = "300us";
+
 /// Which front end each VM's main guest uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FrontEnd {
@@ -56,16 +59,14 @@ pub struct Options {
 pub struct Setup {
     pub hosts: usize,
     pub netns: bool,
-    pub flash: &'static str,
+    pub flash_bytes: u64,
     /// Low enough for the array to be always behind the guests.
     pub array_iops: u64,
-    /// Long enough for a fault to find writes on their way to flash.
-    pub flash_latency: &'static str,
 }
 
 impl Setup {
     pub const PLAIN: Self =
-        Self { hosts: 3, netns: false, flash: "96M", array_iops: 1000, flash_latency: "300us" };
+        Self { hosts: 3, netns: false, flash_bytes: 96 << 20, array_iops: 1000 };
 
     pub const fn hosts(self, hosts: usize) -> Self {
         Self { hosts, ..self }
@@ -170,8 +171,8 @@ impl Trial {
     fn start(setup: Setup, options: &Options) -> Result<Self> {
         let builder = Cluster::builder(&options.binary)
             .hosts(setup.hosts)
-            .flash_size(setup.flash)
-            .flash_latency(setup.flash_latency)
+            .flash_size(&setup.flash_bytes.to_string())
+            .flash_latency(FLASH_LATENCY)
             .array_iops(setup.array_iops);
         let judge = Judge(Arc::new(Mutex::new(Checker::new(Duration::ZERO))));
         Ok(Self {
