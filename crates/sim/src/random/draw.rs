@@ -12,13 +12,15 @@ pub fn layout(rng: &mut Rng) -> Layout {
     let domains = if rng.one_in(4) { rng.u16(2..=hosts) } else { hosts };
     let sector_bytes = rng.pick(&[512, 512, 4096]);
     let tight = rng.one_in(4);
+    // Large enough for steps and batches that are meant for real sizes to run more than once.
+    let scale = if rng.one_in(32) { 8 } else { 1 };
     let shared = tuning(rng);
     let mixed = rng.one_in(8);
     let host = |number| HostLayout {
         domain: number % domains,
         geometry: Geometry {
             sector_bytes,
-            segment_bytes: rng.pick(&[64 << 10, 128 << 10]),
+            segment_bytes: rng.pick(&[64 << 10, 128 << 10]) * scale,
             segments: if tight { rng.u32(24..48) } else { rng.u32(48..160) },
         },
         tuning: if mixed { tuning(rng) } else { shared.clone() },
@@ -26,8 +28,9 @@ pub fn layout(rng: &mut Rng) -> Layout {
         clock_rate: rng.pick(&[953, 1000, 1000, 1048]),
     };
     let hosts = (0..hosts).map(host).collect();
-    let disks =
-        (1..=rng.pick(&[1, 1, 1, 2, 2, 3])).map(|number| disk(number, domains, rng)).collect();
+    let disks = (1..=rng.pick(&[1, 1, 1, 2, 2, 3]))
+        .map(|number| disk(number, domains, scale, rng))
+        .collect();
     let speeds = Speeds {
         network: rng.span(us(10)..us(400)),
         flash: rng.span(us(10)..us(400)),
@@ -54,8 +57,9 @@ fn tuning(rng: &mut Rng) -> Tuning {
     }
 }
 
-fn disk(number: u64, domains: u16, rng: &mut Rng) -> DiskLayout {
-    let mut disk = DiskLayout::new(number, rng.scaled(64..8192) * SECTOR_BYTES);
+fn disk(number: u64, domains: u16, scale: u64, rng: &mut Rng) -> DiskLayout {
+    let mut disk =
+        DiskLayout::new(number, rng.scaled(64 * scale.pow(2)..8192 * scale) * SECTOR_BYTES);
     let spec = &mut disk.spec;
     spec.copies = rng.pick(&[2, 2, 3]);
     spec.policy = if rng.one_in(6) { Policy::WriteThrough } else { Policy::WriteBack };
@@ -84,5 +88,6 @@ pub fn weather(rng: &mut Rng) -> Weather {
         late_registry: odds(3, 100),
         unknown_outcome: odds(4, 100),
         deferred_work: odds(1, 16),
+        interrupted_work: odds(1, 16),
     }
 }

@@ -9,13 +9,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fastrand::Rng;
 use nemesis::Nemesis;
-use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState, Refusal};
+use tandem_protocol::{Command, DiskState};
 use tracing::info;
 use traffic::Traffic;
 
 use crate::dice::{Dice, ms, secs};
-use crate::promises::ensure;
 use crate::{Fault, Node, Promise, Totals, Verdict, World};
 
 /// Far more than any sound run takes.
@@ -63,7 +61,7 @@ fn storm(world: &mut World, rng: &mut Rng) -> Verdict {
 /// Wipes more than the promises cover. Data may be lost, but never in silence.
 fn disaster(world: &mut World, rng: &mut Rng) -> Verdict {
     info!("DISASTER");
-    world.promises.loss_possible = true;
+    world.allow_loss();
     let entry = world.entry(rng.pick(&world.disks()));
     let victims: Vec<_> = entry
         .write_set
@@ -92,7 +90,7 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
         for disk in world.disks() {
             match world.state(disk)? {
                 Some(DiskState::Waiting) => retire_the_destroyed(world),
-                Some(DiskState::Lost) => accept_loss(world, disk)?,
+                Some(DiskState::Lost) => world.accept_loss(disk)?,
                 _ => {}
             }
         }
@@ -121,19 +119,6 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
         world.require(node, Command::Drain(disk))?;
     }
     Ok(())
-}
-
-/// A disk that says it is lost must open when the operator accepts that, and not before.
-fn accept_loss(world: &mut World, disk: DiskId) -> Verdict {
-    let node = Node::of(world.entry(disk).taker.expect("a taker has reported on the disk"));
-    let attach = |accept_loss| Command::Attach { disk, force: true, accept_loss };
-    // An owner that was already serving goes on with the sectors that it still has.
-    let serving = world.disk_report(disk)?.is_some_and(|report| report.figures.is_some());
-    let result = world.order(node, attach(false))?;
-    let refused = serving || matches!(result, Err(Refusal::DataLost(_)));
-    ensure!(refused, Promise::Protection, "d{} is lost, yet attaching it gave {result:?}", disk.0);
-    world.forgive(disk);
-    world.require(node, attach(true))
 }
 
 fn survivors(world: &World) -> Vec<Node> {

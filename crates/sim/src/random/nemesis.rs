@@ -31,6 +31,7 @@ enum Move {
     Migrate,
     Drain,
     Detach,
+    Reweigh,
     Evacuate,
     Retire,
 }
@@ -72,6 +73,7 @@ const MOVES: &[Move] = &[
     Move::Migrate,
     Move::Drain,
     Move::Detach,
+    Move::Reweigh,
     Move::Evacuate,
     Move::Retire,
 ];
@@ -158,6 +160,7 @@ impl Nemesis {
             Move::Migrate => self.migrate(world, disk, other),
             Move::Drain => self.give(world, node, Command::Drain(disk)),
             Move::Detach => self.give(world, node, Command::Detach(disk)),
+            Move::Reweigh => world.set_weight(disk, self.rng.u32(1..8)),
             Move::Evacuate => world.set_evacuating(node, self.rng.bool()),
             Move::Retire => super::retire_the_destroyed(world),
         }

@@ -144,6 +144,7 @@ impl World {
     fn turn(&mut self, process: Process, work: bool) -> Verdict {
         let now = self.agenda.now;
         let (mut slices, mut more) = (if work { WORK_SLICE } else { 0 }, true);
+        let mut pause = us(5);
         while let Some(daemon) = self.awake(process) {
             let reading = daemon.clock.read(now);
             if let Some(action) = daemon.interrupted.take().or_else(|| daemon.host.next_action()) {
@@ -154,9 +155,12 @@ impl World {
                 more = trace::inside(process.node, || daemon.host.work(reading));
                 slices -= 1;
                 self.totals.count_step(now);
+                if more && self.agenda.rng.one_in(self.agenda.weather.interrupted_work) {
+                    (slices, pause) = (0, self.agenda.rng.span(us(1)..us(300)));
+                }
             } else {
                 let deadline = daemon.host.deadline().map(|at| daemon.clock.shows(at));
-                let due = if more { Some(now) } else { deadline }.map(|due| due.max(now + us(5)));
+                let due = if more { Some(now) } else { deadline }.map(|due| due.max(now + pause));
                 if let Some(due) = due.filter(|due| daemon.wake.is_none_or(|wake| *due < wake)) {
                     daemon.wake = Some(due);
                     self.agenda.at(due, Step::Wake(process));

@@ -101,6 +101,14 @@ impl World {
         Ok(disks.into_iter().flatten().find(|report| report.disk == disk))
     }
 
+    /// Changes a disk's weight, which makes any swap that a host has on its way fail.
+    pub fn set_weight(&mut self, disk: DiskId, weight: u32) {
+        info!("operator: d{} gets weight {weight}", disk.0);
+        let mut entry = self.entry(disk).clone();
+        entry.spec.weight = weight;
+        self.registry.put(entry, &mut self.agenda);
+    }
+
     /// Takes a host out of service, or puts it back.
     pub fn set_evacuating(&mut self, node: Node, evacuating: bool) {
         if self.registry.info(node).evacuating != evacuating {
@@ -120,11 +128,25 @@ impl World {
         });
     }
 
-    /// Lets a disk go back to anything that it has held, as its loss is about to be accepted.
-    pub fn forgive(&mut self, disk: DiskId) {
+    /// Lets hosts say that data is lost, as more is to be destroyed than the promises cover.
+    pub fn allow_loss(&mut self) {
+        self.promises.loss_possible = true;
+    }
+
+    /// Checks that a disk that says it is lost opens when the operator accepts that, and not before.
+    pub fn accept_loss(&mut self, disk: DiskId) -> Verdict {
+        let node = Node::of(self.entry(disk).taker.expect("a taker has reported on the disk"));
+        let attach = |accept_loss| Command::Attach { disk, force: true, accept_loss };
+        // An owner that was already serving goes on with the sectors that it still has.
+        let serving = self.disk_report(disk)?.is_some_and(|report| report.figures.is_some());
+        let result = self.order(node, attach(false))?;
+        let refused = serving || matches!(result, Err(Refusal::DataLost(_)));
+        ensure!(refused, Promise::Protection, "d{} is lost, yet attaching gave {result:?}", disk.0);
+
         let now = self.promises.tick();
         self.promises.history(disk).forgive(now);
         self.totals.accepted_losses += 1;
+        self.require(node, attach(true))
     }
 
     fn close(&mut self, id: CommandId) -> Option<Pending> {

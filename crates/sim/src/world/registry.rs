@@ -179,16 +179,9 @@ impl Registry {
     ) -> RegistryReply {
         match request {
             RegistryOp::Swap { expected, entry } if self.entries[&entry.spec.id].0 == expected => {
-                self.swaps += 1;
-                let (disk, revision) = (entry.spec.id, Revision(self.swaps + 1));
                 debug!("registry: {by:?} sets {}", describe(&entry));
-                promises.entry_changed(self.entry(disk), &entry);
-                self.entries.insert(disk, (revision, *entry));
-                for &to in self.watchers.get(&disk).into_iter().flatten() {
-                    let stored = Some(Box::new(self.stored(disk)));
-                    send(RegistryStep::Notify { to, disk, stored }, agenda);
-                }
-                RegistryReply::Swapped(revision)
+                promises.entry_changed(self.entry(entry.spec.id), &entry);
+                RegistryReply::Swapped(self.put(*entry, agenda))
             }
             RegistryOp::Swap { entry, .. } => {
                 RegistryReply::Current(self.stored(entry.spec.id).into())
@@ -200,6 +193,17 @@ impl Registry {
                 RegistryReply::Found(found.map(|entry| self.stored(entry.spec.id)).collect())
             }
         }
+    }
+
+    pub fn put(&mut self, entry: Entry, agenda: &mut Agenda) -> Revision {
+        self.swaps += 1;
+        let (disk, revision) = (entry.spec.id, Revision(self.swaps + 1));
+        self.entries.insert(disk, (revision, entry));
+        for &to in self.watchers.get(&disk).into_iter().flatten() {
+            let stored = Some(Box::new(self.stored(disk)));
+            send(RegistryStep::Notify { to, disk, stored }, agenda);
+        }
+        revision
     }
 
     fn renew(&mut self, by: Process, flash: FlashId, agenda: &mut Agenda) {

@@ -1,0 +1,88 @@
+//! What an owner says of its copies is true, whether they are all there or all gone.
+
+use tandem_log::DiskId;
+use tandem_protocol::DiskState;
+use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+
+/// Five hosts that destage nothing unasked, and a disk that is all dirty.
+fn dirty_disk(seed: u64, copies: usize) -> Verdict<World> {
+    let mut layout = Layout::plain(5);
+    layout.disks[0].spec.copies = copies;
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..2048)?;
+    Ok(world)
+}
+
+/// The other hosts that have the first record.
+fn mirrors(world: &World) -> Vec<Node> {
+    let holders = world.census(DISK).into_values().next().unwrap_or_default();
+    holders.into_iter().filter(|node| *node != OWNER).collect()
+}
+
+fn await_protection(world: &mut World) -> Verdict {
+    world.run_for(secs(15))?;
+    let protected = world.run_until(PATIENCE, |world| {
+        let figures = world.disk_report(DISK)?.and_then(|report| report.figures);
+        Ok(figures.is_some_and(|it| it.underprotected_bytes == 0 && it.write_set_sound))
+    })?;
+    assert!(protected && !world.census(DISK).is_empty(), "the log should be repaired, not swept");
+    Ok(())
+}
+
+fn destroy_and_read_elsewhere(world: &mut World, dead: &[Node]) -> Verdict {
+    dead.iter().for_each(|node| world.inject(Fault::Destroyed(*node)));
+    let heir = (0..).map(Node).find(|node| !world.suffers(Fault::Destroyed(*node)));
+    let heir = heir.expect("some host survives");
+    world.attach(heir, DISK)?;
+    world.read_back(heir, DISK)
+}
+
+#[test]
+fn the_owner_may_die_once_a_mirrors_loss_is_repaired() -> Verdict {
+    let faults = [Fault::Destroyed, Fault::Wiped, Fault::RolledBack, Fault::Rot];
+    for (seed, fault) in (0..20).zip(faults.into_iter().cycle()) {
+        let mut world = dirty_disk(seed, 2)?;
+        world.inject_for(fault(mirrors(&world)[0]), secs(1));
+        await_protection(&mut world)?;
+        destroy_and_read_elsewhere(&mut world, &[OWNER])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_evacuated_mirror_may_die_with_the_owner() -> Verdict {
+    let mut world = dirty_disk(0, 2)?;
+    let mirror = mirrors(&world)[0];
+    world.set_evacuating(mirror, true);
+    await_protection(&mut world)?;
+    destroy_and_read_elsewhere(&mut world, &[OWNER, mirror])
+}
+
+#[test]
+fn three_copies_survive_two_deaths_at_once() -> Verdict {
+    let mut world = dirty_disk(0, 3)?;
+    let mirror = mirrors(&world)[0];
+    destroy_and_read_elsewhere(&mut world, &[OWNER, mirror])
+}
+
+#[test]
+fn rot_in_every_copy_fails_reads_until_the_loss_is_accepted() -> Verdict {
+    let mut world = dirty_disk(0, 2)?;
+    world.allow_loss();
+    let records = world.census(DISK).len();
+    while world.census(DISK).len() == records {
+        (0..5).for_each(|node| world.inject(Fault::Rot(Node(node))));
+    }
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    let read = world.ask(connection, Ask::Read(0..2048));
+    assert!(!world.succeeds(read, PATIENCE)? && world.answer(read).is_some());
+    assert_eq!(world.state(DISK)?, Some(DiskState::Lost));
+    world.accept_loss(DISK)?;
+    world.read_back(OWNER, DISK)
+}
