@@ -12,7 +12,7 @@ use futures_util::future::{join, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rangemap::RangeSet;
 use tandem_log::index::Index;
-use tandem_log::record::{MAX_RECORD_SECTORS, Outline};
+use tandem_log::record::{MAX_RECORD_SECTORS, Outline, Record};
 use tandem_log::{HostId, Seq};
 
 pub use self::verdict::Trouble;
@@ -199,12 +199,30 @@ async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]
             let records = owner.fetch(chunk, Urgency::Guest).await;
             start = records.last()?.seqs().end;
             let puts = write_set.iter().map(|member| owner.put(member.host, &records));
-            let made = join_all(puts).await.into_iter().filter(|durable| *durable).count();
-            if made < copies && !owner.journal_tail(&records).await {
+            let made = write_set.iter().zip(join_all(puts).await).filter(|(_, durable)| *durable);
+            let keepers: Vec<_> = made.map(|(member, _)| member.host).collect();
+            if keepers.len() < copies
+                && !owner.journal_tail(&records).await
+                && !put_on_old_holders(owner, &records, keepers).await
+            {
                 owner.trouble.replace(Some(Trouble::no_room_for_tail(&owner.node)));
                 return None;
             }
         }
     }
     Some(())
+}
+
+/// Holders that are too full to join a write set may be full of this very log, which nothing frees
+/// until the takeover ends. But they often have the records already, or room in their reserve.
+async fn put_on_old_holders(owner: &Owner, records: &[Record], mut keepers: Vec<HostId>) -> bool {
+    let (node, entry) = (&owner.node, owner.entry());
+    for host in entry.holders.iter().map(|holder| holder.host) {
+        let adds_a_copy = !keepers.iter().any(|it| node.fleet.borrow().same_domain(*it, host));
+        let wanted = keepers.len() < entry.spec.copies && adds_a_copy;
+        if wanted && node.standing_of(host).is_some() && owner.put(host, records).await {
+            keepers.push(host);
+        }
+    }
+    keepers.len() >= entry.spec.copies
 }
