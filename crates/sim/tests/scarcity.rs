@@ -1,5 +1,7 @@
 //! When something is slow or out of reach, the rest still gets its turn.
 
+use std::collections::VecDeque;
+
 use tandem_protocol::Command;
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
 
@@ -74,5 +76,31 @@ fn a_deep_queue_of_reads_gets_through_a_slow_link() -> Verdict {
     for read in reads {
         assert!(world.succeeds(read, PATIENCE)?);
     }
+    Ok(())
+}
+
+#[test]
+fn writes_that_queue_for_a_slow_link_are_not_sent_over_and_over() -> Verdict {
+    const LINK_BYTES_PER_SECOND: u64 = 2_000_000;
+    let mut layout = Layout::plain(3);
+    layout.speeds.link_bytes_per_second = LINK_BYTES_PER_SECOND;
+    layout.disks[0].spec.volume.journal_bytes = 0;
+    let mut world = World::new(layout, 1);
+    let disk = world.disks()[0];
+    world.attach(OWNER, disk)?;
+    let connection = world.connect(OWNER, disk).unwrap();
+
+    let (mut in_flight, start) = (VecDeque::new(), world.now());
+    let mut written_bytes = 0;
+    while world.now() - start < secs(10) {
+        let first = (written_bytes / 4096 + in_flight.len() as u64) % 256 * 8;
+        in_flight.push_back(world.ask(connection, Ask::Write(first..first + 8)));
+        if in_flight.len() == 128 {
+            assert!(world.succeeds(in_flight.pop_front().unwrap(), PATIENCE)?);
+            written_bytes += 4096;
+        }
+    }
+    assert!(written_bytes / 10 > LINK_BYTES_PER_SECOND * 6 / 10, "{written_bytes} in 10 s");
+    assert_eq!(world.report(OWNER)?.unwrap().counters.write_throughs, 0);
     Ok(())
 }

@@ -176,12 +176,16 @@ impl Owner {
         self.watch_oldest();
     }
 
+    fn very_late(&self) -> Duration {
+        VERY_LATE.max(self.mirrors.borrow().round_trip * 3)
+    }
+
     /// When the oldest record should go to the journal.
     pub(super) fn journal_due(&self) -> Option<Time> {
         let tail = self.tail.borrow();
         let oldest = tail.pending.front()?;
         let hopeless = oldest.local == Local::Failed || !self.is_mirrored();
-        Some(if hopeless { oldest.born } else { oldest.born + VERY_LATE })
+        Some(if hopeless { oldest.born } else { oldest.born + self.very_late() })
     }
 
     fn watch_oldest(&self) {
@@ -217,7 +221,7 @@ impl Owner {
             return;
         };
         let mut tail = self.tail.borrow_mut();
-        if now >= born.max(tail.resent) + VERY_LATE {
+        if now >= born.max(tail.resent) + self.very_late() {
             tail.resent = now;
             for pending in &mut tail.pending {
                 pending.sent = pending.acknowledged;
@@ -226,7 +230,7 @@ impl Owner {
                 }
             }
         }
-        let resend_due = born.max(tail.resent) + VERY_LATE;
+        let resend_due = born.max(tail.resent) + self.very_late();
         drop(tail);
 
         let hedge_due = born + self.hedge_delay();

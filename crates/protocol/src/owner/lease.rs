@@ -62,7 +62,8 @@ impl Owner {
                 self.node.send(member, Lane::Fast, Body::Renew { asked: self.asking() });
             }
             let renewed = || lease.renewed.until(|| self.lease_covers(wanted));
-            let patience = if self.is_mirrored() { self.hedge_delay() * 2 } else { Duration::ZERO };
+            let patience =
+                if self.is_mirrored() { RETRY.min(self.hedge_delay() * 2) } else { Duration::ZERO };
             if self.node.clock.within(patience, renewed()).await.is_none() {
                 if !lease.probing.replace(true) {
                     self.spawn(crate::Urgency::Guest, Self::probe);

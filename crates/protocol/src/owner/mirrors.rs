@@ -16,7 +16,9 @@ use crate::message::{Asked, Body, Health};
 use crate::rules::{Rule, holds};
 use crate::{Identity, Lane, Time};
 
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(15);
+/// A record this late is hedged, unless most are: then it is in a queue, which a copy would join.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(15);
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A standby takes over from an active member that is this much fuller, in thousandths.
 const IMBALANCE: u16 = 40;
 
@@ -39,7 +41,7 @@ pub struct Mirrors {
     pub(super) members: Vec<Member>,
     active: MemberSet,
     /// The smoothed time that an acknowledgement takes.
-    round_trip: Duration,
+    pub(super) round_trip: Duration,
     rotated_at: Option<Seq>,
 }
 
@@ -157,9 +159,9 @@ impl Owner {
                 return;
             };
             member.lease_from = member.lease_from.max(Some(asked.at));
-            if !seqs.is_empty() {
+            if !seqs.is_empty() && mirrors.active.has(member.bit) {
                 let sample = (now - asked.at).min(self.hedge_delay_after(mirrors.round_trip));
-                mirrors.round_trip = (mirrors.round_trip * 7 + sample) / 8;
+                mirrors.round_trip = ((mirrors.round_trip * 7 + sample) / 8).min(MAX_ROUND_TRIP);
             }
             member.bit
         };
@@ -169,7 +171,7 @@ impl Owner {
     }
 
     fn hedge_delay_after(&self, round_trip: Duration) -> Duration {
-        (round_trip * 4).min(MAX_HEDGE_DELAY).max(self.node.tuning.hedge_after)
+        (round_trip * 4).min(SLOW_ROUND_TRIP).max(round_trip * 2).max(self.node.tuning.hedge_after)
     }
 
     pub(super) fn hedge_delay(&self) -> Duration {
@@ -217,7 +219,8 @@ impl Owner {
     }
 
     /// Now and then swaps the fullest active member with a standby: to even out the use of flash,
-    /// and so that a disk's log is spread over many hosts, which can all help to repair it.
+    /// to get away from one that has grown slow, and so that a disk's log is spread over many
+    /// hosts, which can all help to repair it.
     pub(super) fn vary_mirrors(&self) {
         let committed = self.committed();
         let mut mirrors = self.mirrors.borrow_mut();
@@ -235,7 +238,9 @@ impl Owner {
         };
         let rotate = written_bytes >= self.node.tuning.rotate_bytes && emptiest < Fullness::SLOW;
         // At random, or every disk would rush to the same host.
-        let uneven = fullest.0 > emptiest.0 + IMBALANCE && self.node.rng.borrow_mut().u8(..8) == 0;
+        let worth_a_try =
+            fullest.0 > emptiest.0 + IMBALANCE || mirrors.round_trip > SLOW_ROUND_TRIP;
+        let uneven = worth_a_try && self.node.rng.borrow_mut().u8(..8) == 0;
         if rotate {
             mirrors.rotated_at = Some(committed);
             mirrors.members.iter_mut().for_each(|member| member.spent = member.bit.0 == out);
