@@ -61,9 +61,14 @@ struct Timer {
 impl Timer {
     /// On arrival, here, and to send the answer.
     const WAKE_UPS: u32 = 3;
+    /// From here up the wake-ups are too small a part to matter, so no answer is ever early.
+    const LONG_LATENCY: Duration = Duration::from_millis(10);
 
     fn wait_for(&mut self, due: Instant) {
-        let allowance = (self.wake_up * Self::WAKE_UPS).min(self.latency / 12);
+        let allowance = match self.latency < Self::LONG_LATENCY {
+            true => (self.wake_up * Self::WAKE_UPS).min(self.latency / 12),
+            false => Duration::ZERO,
+        };
         let (now, until) = (Instant::now(), due - allowance);
         if until > now {
             thread::sleep(until - now);
