@@ -121,7 +121,7 @@ pub struct Counters {
 pub enum DiskState {
     /// A takeover is under way.
     Recovering,
-    /// A takeover cannot go on until some host answers.
+    /// A takeover cannot go on, or some data cannot be had, until some host answers.
     Waiting,
     /// Acknowledged data is gone, and the operator must accept that.
     Lost,
@@ -152,7 +152,7 @@ pub struct DiskReport {
     pub state: DiskState,
     /// Why, and what the operator can do, when that needs saying.
     pub detail: Option<String>,
-    /// Whom a takeover is waiting for.
+    /// Whom it is waiting for.
     pub waiting_for: Vec<HostId>,
     /// The owner, then the mirrors in use, then the other holders.
     pub holders: Vec<HostId>,

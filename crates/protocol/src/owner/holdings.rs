@@ -191,30 +191,35 @@ impl Owner {
         log
     }
 
-    /// The committed log that no holder has, as far as waiting could change that.
-    pub(super) fn holes(&self) -> RangeSet<Seq> {
+    /// The committed log that no holder that answers has, and the silent ones that may have it.
+    pub(super) fn out_of_reach(&self) -> (RangeSet<Seq>, Vec<HostId>) {
         let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
         let retired = |host| {
             entry.holders.iter().any(|it| it.host == host && fleet.is_retired(host, it.flash))
         };
-        let mut holes = self.log_outside_journal();
+        let (mut missing, mut silent) = (self.log_outside_journal(), Vec::new());
         // Holders of what has been swept are forgotten before the registry has the watermark.
         let swept = Seq(0)..self.sweeps.swept();
         if !swept.is_empty() {
-            holes.remove(swept);
+            missing.remove(swept);
         }
         self.survey(|holders| {
             for (host, sight) in holders {
                 match sight {
-                    Sight::Complete(have) => {
-                        have.iter().for_each(|seqs| holes.remove(seqs.clone()))
-                    }
+                    Sight::Complete(have) => have.iter().for_each(|it| missing.remove(it.clone())),
                     _ if retired(*host) => {}
-                    _ => holes.clear(),
+                    Sight::Partial(_) => missing.clear(),
+                    Sight::Down => silent.push(*host),
                 }
             }
         });
-        holes
+        (missing, silent)
+    }
+
+    /// The committed log that no holder has, as far as waiting could change that.
+    pub(super) fn holes(&self) -> RangeSet<Seq> {
+        let (missing, silent) = self.out_of_reach();
+        if silent.is_empty() { missing } else { RangeSet::new() }
     }
 
     pub fn has_holes(&self) -> bool {

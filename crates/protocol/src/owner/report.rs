@@ -4,6 +4,7 @@ use tandem_log::{SECTOR_BYTES, Span};
 
 use super::{Owner, Phase};
 use crate::holder::Fullness;
+use crate::takeover::Trouble;
 use crate::*;
 
 impl Owner {
@@ -21,7 +22,8 @@ impl Owner {
                 holders.push(host);
             }
         }
-        let (state, detail) = self.state();
+        let trouble = self.trouble.borrow().clone().or_else(|| self.unreachable_data());
+        let (state, detail) = self.state(trouble.as_ref());
         DiskReport {
             disk: self.disk.id,
             name: entry.spec.name.clone(),
@@ -30,21 +32,24 @@ impl Owner {
             epoch: self.epoch,
             state,
             detail,
-            waiting_for: self
-                .trouble
-                .borrow()
-                .iter()
-                .flat_map(|it| it.waiting_for.clone())
-                .collect(),
+            waiting_for: trouble.map(|it| it.waiting_for).unwrap_or_default(),
             holders,
             figures: (self.phase() > Phase::Opening).then(|| self.figures()),
         }
     }
 
-    fn state(&self) -> (DiskState, Option<String>) {
-        let array =
+    /// An owner serves what it can reach, but the operator must know of the rest.
+    fn unreachable_data(&self) -> Option<Trouble> {
+        let (missing, waiting_for) = self.out_of_reach();
+        let bytes: u64 = missing.iter().map(Span::bytes).sum();
+        let what = format!("{bytes} bytes of the log are on no holder that answers");
+        (bytes > 0 && self.phase() > Phase::Opening).then_some(Trouble { what, waiting_for })
+    }
+
+    fn state(&self, trouble: Option<&Trouble>) -> (DiskState, Option<String>) {
+        let detail =
             self.array.trouble.borrow().as_ref().map(|why| format!("waiting for the array: {why}"));
-        if let Some(trouble) = &*self.trouble.borrow() {
+        if let Some(trouble) = trouble {
             let lost = trouble.waiting_for.is_empty();
             return (
                 if lost { DiskState::Lost } else { DiskState::Waiting },
@@ -52,16 +57,8 @@ impl Owner {
             );
         }
         if self.phase() == Phase::Opening {
-            return (DiskState::Recovering, array);
+            return (DiskState::Recovering, detail);
         }
-        if self.has_holes() {
-            let advice = "overwrite it, or attach with --accept-loss";
-            return (
-                DiskState::Lost,
-                Some(format!("every copy of some dirty data is gone: {advice}")),
-            );
-        }
-        let detail = array;
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if self.entry().spec.policy == Policy::WriteThrough {
