@@ -192,6 +192,7 @@ async fn serve(
         Request::Holder(epoch, request) => {
             holder::serve(&disk, from.host, epoch, urgency, request).await
         }
+        Request::Lend(seqs) => Some(node.lend(disk.id, seqs).await),
         Request::Source(generation, request) => {
             migration::serve(&disk, Attachment { host: from.host, generation }, request).await
         }

@@ -1,12 +1,13 @@
 //! What hosts say to each other.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::index::Piece;
 use tandem_log::record::Outline;
-use tandem_log::{DiskId, Epoch, Sector, Seq};
+use tandem_log::{DiskId, Epoch, HostId, Sector, Seq};
 
 use crate::holder::Fullness;
 use crate::owner::Frame;
@@ -51,7 +52,9 @@ impl Message {
         let payload = match &self.0 {
             Body::Append { record: bytes, .. }
             | Body::Request { request: Request::Holder(_, HolderRequest::Put(bytes)), .. }
-            | Body::Reply { reply: Reply::Bytes(bytes), .. } => bytes.len(),
+            | Body::Reply {
+                reply: Reply::Bytes(bytes) | Reply::Lent { records: bytes, .. }, ..
+            } => bytes.len(),
             Body::Reply { reply: Reply::Outlines(outlines), .. } => outlines.len() * 20,
             Body::Reply { reply: Reply::Changes(changes), .. } => {
                 changes.patches.iter().map(|patch| (1 + patch.pieces.len()) * 18).sum()
@@ -127,6 +130,8 @@ pub(crate) enum Request {
     Holder(Epoch, HolderRequest),
     /// From the destination of the migration with this generation.
     Source(Generation, SourceRequest),
+    /// From a holder that has been told to copy the records in this range.
+    Lend(Range<Seq>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -139,6 +144,9 @@ pub(crate) enum HolderRequest {
     Fetch(Range<Seq>),
     /// Make these records durable.
     Put(Bytes),
+    /// Get the records in this range from another holder, as far as is convenient, and make them
+    /// durable. Unless they are `needed` for protection, go gently.
+    Copy { lender: HostId, seqs: Range<Seq>, needed: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -159,6 +167,8 @@ pub(crate) enum Reply {
     Inventory(Inventory),
     Outlines(Vec<Outline>),
     Changes(Changes),
+    Lent { records: Bytes, pause: Duration },
+    Copied { until: Seq, pause: Duration },
 }
 
 /// What a holder has of one disk's log.

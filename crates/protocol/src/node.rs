@@ -13,10 +13,10 @@ use tandem_log::{DiskId, Geometry, HostId};
 use crate::calls::Calls;
 use crate::disk::Disk;
 use crate::fleet::Fleet;
-use crate::holder::{SegmentId, Store};
+use crate::holder::{CopyPace, SegmentId, Store};
 use crate::message::Body;
 use crate::owner::Owner;
-use crate::pace::{Pacer, Trend};
+use crate::pace::Trend;
 use crate::share::ArrayShare;
 use crate::task::{Clock, Scope, Signal, Tasks};
 use crate::*;
@@ -34,7 +34,7 @@ pub struct Node {
     pub fleet_changed: Signal,
     pub disks: RefCell<BTreeMap<DiskId, Rc<Disk>>>,
     pub share: ArrayShare,
-    pub repair_pace: Pacer,
+    pub copy_pace: CopyPace,
 
     pub stage: Cell<Stage>,
     /// The stage has changed, or a segment has been verified.
@@ -98,7 +98,7 @@ impl Node {
             fleet_changed: Signal::default(),
             disks: RefCell::default(),
             share: ArrayShare::default(),
-            repair_pace: Pacer::default(),
+            copy_pace: CopyPace::default(),
             stage: Stage::Recovering.into(),
             changed: Signal::default(),
             totals: Cell::default(),

@@ -6,6 +6,7 @@
 
 mod append;
 mod cache;
+mod copy;
 mod read;
 mod recovery;
 mod store;
@@ -18,6 +19,7 @@ use tandem_log::record::Record;
 use tandem_log::{Epoch, HostId, Seq};
 
 pub use self::append::{Stream, Then};
+pub use self::copy::{CopyPace, MAX_PAUSE};
 pub use self::recovery::{recover, scrub};
 pub use self::store::{Fullness, SegmentId, Store};
 use crate::calls::Answer;
@@ -102,6 +104,9 @@ pub async fn serve(
         HolderRequest::Outlines(seqs) => Reply::Outlines(node.outlines(disk.id, seqs).await),
         HolderRequest::Fetch(seqs) => {
             Reply::Bytes(Record::join(&node.read_records(disk.id, seqs, urgency).await))
+        }
+        HolderRequest::Copy { lender, seqs, needed } => {
+            disk.copy_from(lender, seqs, needed).await?
         }
         HolderRequest::Put(bytes) => {
             let records = Record::parse_run(disk.id, &bytes);

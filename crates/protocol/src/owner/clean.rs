@@ -126,7 +126,7 @@ impl Owner {
     }
 
     async fn warm(self: &Rc<Self>, range: Range<Sector>) {
-        self.pace_copy(range.bytes(), false).await;
+        self.node.clock.sleep_until(self.node.pace_copy(range.bytes(), false)).await;
         let _lock = self.lock(range.clone(), Mode::Shared).await;
         let mut parts = self.parts(&range);
         self.gather(&mut parts, Urgency::Background).await;

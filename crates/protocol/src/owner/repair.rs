@@ -1,30 +1,46 @@
 //! Giving the log back its copies, and bringing it home after a move.
 //!
-//! Copies go to this host and to members of the write set, which the entry already lists. Each disk
-//! has its own members, so a dead host's data is repaired from many hosts to many.
+//! Copies go to holders that the entry already lists, straight from whichever holder has them. So a
+//! dead host's data is repaired from many hosts to many, and so is one large disk's.
 
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::future::join_all;
 use rangemap::RangeSet;
-use tandem_log::record::{MAX_RECORD_SECTORS, Record};
 use tandem_log::{HostId, Seq, Span};
 
 use super::Owner;
 use super::holdings::Sight;
-use crate::Urgency;
-use crate::holder::Fullness;
-use crate::task::either;
+use crate::holder::{Fullness, MAX_PAUSE};
+use crate::message::{HolderRequest, Reply};
+use crate::task::{either, unless};
+use crate::{Time, Urgency};
 
-const CHUNK_SECTORS: u64 = 2 * MAX_RECORD_SECTORS;
-const CHUNKS_AT_ONCE: usize = 4;
-/// The plan is made again after this long, in case something more urgent has come up.
-const ROUND: Duration = Duration::from_millis(500);
+/// The plan is made again after this long, or when the fleet changes. At the end of a round every
+/// target waits for the slowest.
+const ROUND: Duration = Duration::from_secs(10);
+/// Copies made only for speed soon make way for something more urgent.
+const OPTIONAL_ROUND: Duration = Duration::from_millis(500);
 const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
-/// Copies made only for speed get this fraction of the repair rate.
-const OPTIONAL_SHARE: f64 = 0.25;
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Once hosts are filling up, only those this close to the emptiest get copies, in thousandths.
+const EVEN_ENOUGH: u16 = 20;
+
+struct Round {
+    /// What no target has taken on yet.
+    left: RefCell<RangeSet<Seq>>,
+    needed: bool,
+    until: Cell<Time>,
+}
+
+/// Some of the log that has the same holders throughout.
+struct Stretch {
+    seqs: Range<Seq>,
+    keepers: Vec<HostId>,
+}
 
 impl Owner {
     pub(super) async fn keep_protected(self: Rc<Self>) {
@@ -90,63 +106,76 @@ impl Owner {
 
     /// Makes one more copy of as much as it can in a round. Returns whether it made any.
     async fn copy(&self, work: &RangeSet<Seq>, needed: bool) -> bool {
-        let until = self.node.now() + ROUND;
-        let mut copied = false;
-        for seqs in work.iter() {
-            let mut rest = seqs.clone();
-            while !rest.is_empty() && self.node.now() < until {
-                let (stretch, target) = self.next_stretch(&rest, needed);
-                rest.start = stretch.end;
-                let Some(target) = target else { continue };
-                let chunks = stream::unfold(stretch, async |rest: Range<Seq>| {
-                    if self.node.now() >= until {
-                        return None;
-                    }
-                    let records = self.next_chunk(&rest, needed).await;
-                    let end = records.last()?.seqs().end;
-                    Some((records, end..rest.end))
-                });
-                let puts =
-                    chunks.map(async |records: Vec<Record>| self.put(target, &records).await);
-                let mut puts = std::pin::pin!(puts.buffer_unordered(CHUNKS_AT_ONCE));
-                while puts.next().await == Some(true) {
-                    copied = true;
-                }
+        if work.is_empty() {
+            return false;
+        }
+        let until = self.node.now() + if needed { ROUND } else { OPTIONAL_ROUND };
+        let round = Round { left: RefCell::new(work.clone()), needed, until: until.into() };
+        let cut_short = async {
+            self.node.fleet_changed.next().await;
+            round.until.set(until.min(self.node.now() + OPTIONAL_ROUND));
+            std::future::pending::<()>().await;
+        };
+        let mut targets = if needed { self.holder_hosts() } else { vec![self.node.me.host] };
+        // The first get the first stretches, and there may be few of those.
+        self.node.rng.borrow_mut().shuffle(&mut targets);
+        let copies = join_all(targets.into_iter().map(|target| self.copy_to(target, &round)));
+        unless(cut_short, copies).await.is_some_and(|copied| copied.contains(&true))
+    }
+
+    /// A target takes one stretch at a time, so that the records lie in long runs on its flash.
+    async fn copy_to(&self, target: HostId, round: &Round) -> bool {
+        let Round { ref left, needed, ref until } = *round;
+        let (mut from, mut copied) = (self.watermark(), false);
+        while self.node.now() < until.get() {
+            let next = left.borrow().overlapping(from..Seq::LIMIT).next().cloned();
+            let Some(next) = next else { break };
+            let Stretch { mut seqs, keepers } = self.stretch(next.start.max(from)..next.end);
+            from = seqs.end;
+            let suits = !needed || self.targets(&keepers).contains(&target);
+            let Some(lender) = self.lender(&keepers).filter(|_| suits) else { continue };
+            left.borrow_mut().remove(seqs.clone());
+            while !seqs.is_empty() && self.node.now() < until.get() {
+                let Some(reached) = self.copy_some(lender, target, seqs.clone(), needed).await
+                else {
+                    break;
+                };
+                (seqs.start, copied) = (reached, true);
             }
         }
         copied
     }
 
-    async fn next_chunk(&self, rest: &Range<Seq>, needed: bool) -> Vec<Record> {
-        let seqs = rest.start..rest.end.min(rest.start + CHUNK_SECTORS);
-        if seqs.is_empty() || seqs.start < self.watermark() {
-            return Vec::new();
-        }
-        let records = self.fetch(seqs, Urgency::Background).await;
-        let bytes = records.iter().map(|record| record.seqs().bytes()).sum();
-        self.node.counters.borrow_mut().repaired_bytes += if needed { bytes } else { 0 };
-        self.pace_copy(bytes, needed).await;
-        records
+    /// Returns how far the target has got.
+    async fn copy_some(
+        &self,
+        lender: HostId,
+        target: HostId,
+        seqs: Range<Seq>,
+        needed: bool,
+    ) -> Option<Seq> {
+        let request = HolderRequest::Copy { lender, seqs: seqs.clone(), needed };
+        let answer = self.ask(target, Urgency::Background, PATIENCE, request).await?;
+        let Reply::Copied { until, pause } = answer.reply else { return None };
+        let copied = Some(seqs.start..until.min(seqs.end)).filter(|it| !it.is_empty())?;
+        self.node.counters.borrow_mut().repaired_bytes += if needed { copied.bytes() } else { 0 };
+        self.holdings.borrow_mut().add(answer.from, answer.health, copied.clone());
+        self.node.clock.sleep(pause.min(MAX_PAUSE)).await;
+        Some(copied.end)
     }
 
-    /// Holds this host's copying, over all its disks, to the configured rate.
-    pub(super) async fn pace_copy(&self, bytes: u64, needed: bool) {
-        let share = if needed { 1.0 } else { OPTIONAL_SHARE };
-        let rate = self.node.tuning.repair_bytes_per_second as f64 * share;
-        let (now, pace) = (self.node.now(), &self.node.repair_pace);
-        let turn = pace.next();
-        pace.charge(now, bytes, rate);
-        self.node.clock.sleep_until(turn).await;
+    fn holder_hosts(&self) -> Vec<HostId> {
+        self.survey(|holders| holders.iter().map(|(host, _)| *host).collect())
     }
 
-    /// The leading part of `seqs` that has the same holders throughout, and where to copy it.
-    fn next_stretch(&self, seqs: &Range<Seq>, needed: bool) -> (Range<Seq>, Option<HostId>) {
+    /// The stretch at the start of `seqs`.
+    fn stretch(&self, seqs: Range<Seq>) -> Stretch {
         let (mut end, mut keepers) = (seqs.end, Vec::new());
         self.survey(|holders| {
             for (host, have) in
                 holders.iter().filter_map(|(host, sight)| Some((*host, sight.have()?)))
             {
-                match have.overlapping(seqs).next() {
+                match have.overlapping(&seqs).next() {
                     Some(run) if run.start <= seqs.start => {
                         keepers.push(host);
                         end = end.min(run.end);
@@ -156,18 +185,33 @@ impl Owner {
                 }
             }
         });
-        let (fleet, me) = (self.node.fleet.borrow(), self.node.me.host);
-        let adds_a_copy = |host: HostId| {
-            let counted = keepers.iter().filter(|keeper| fleet.in_service(**keeper));
-            fleet.in_service(host) && !counted.into_iter().any(|it| fleet.same_domain(*it, host))
+        Stretch { seqs: seqs.start..end, keepers }
+    }
+
+    /// A host that is being emptied comes last, or all of its data would queue at it.
+    fn lender(&self, keepers: &[HostId]) -> Option<HostId> {
+        let (fleet, mut rng) = (self.node.fleet.borrow(), self.node.rng.borrow_mut());
+        let late = |host| host != self.node.me.host && !fleet.is_prompt(host);
+        keepers
+            .iter()
+            .copied()
+            .min_by_key(|host| (late(*host), !fleet.in_service(*host), rng.u8(..)))
+    }
+
+    /// The hosts where a copy would count, and that have room for it.
+    fn targets(&self, keepers: &[HostId]) -> Vec<HostId> {
+        let fleet = self.node.fleet.borrow();
+        let adds_a_copy = |host: &HostId| {
+            let mut counted = keepers.iter().filter(|keeper| fleet.in_service(**keeper));
+            fleet.in_service(*host) && !counted.any(|it| fleet.same_domain(*it, *host))
         };
-        let rank = |host: HostId| {
-            let (_, health) = self.node.standing_of(host).filter(|_| adds_a_copy(host))?;
-            let first_choice = host == me && health.fullness < Fullness::SLOW;
-            (health.fullness < Fullness::REPAIR).then_some((!first_choice, health.fullness, host))
-        };
-        let best = || self.member_hosts().into_iter().chain([me]).filter_map(rank).min();
-        let target = if needed { best().map(|(.., host)| host) } else { Some(me) };
-        (seqs.start..end, target.filter(|_| !keepers.is_empty()))
+        let able: Vec<_> = (self.holder_hosts().into_iter())
+            .filter(adds_a_copy)
+            .filter_map(|host| Some((self.node.standing_of(host)?.1.fullness, host)))
+            .collect();
+        let Some((emptiest, _)) = able.iter().min() else { return Vec::new() };
+        let limit = Fullness(emptiest.0.saturating_add(EVEN_ENOUGH))
+            .clamp(Fullness::SHORT, Fullness::REPAIR);
+        able.into_iter().filter(|(fullness, _)| *fullness < limit).map(|(_, host)| host).collect()
     }
 }

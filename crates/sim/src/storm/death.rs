@@ -12,11 +12,15 @@ impl Fleet {
         self.fill(self.habits(shape, PEAK_WRITES_PER_SECOND))?;
         let dead: Vec<_> = self.rack(0).into_iter().take(count).collect();
         let scale = self.report.scale;
-        let exposed_gb = scale.full_size_gb(self.world.exposed_bytes(&dead));
+        let exposed = self.world.exposed_bytes_by_keeper(&dead);
+        let exposed_gb = scale.full_size_gb(exposed.values().sum());
         let pairs = self.report.hosts * (self.report.hosts - 1) / 2;
         let sharing = 100.0 * self.world.sharing_pairs() as f64 / pairs as f64;
         self.report.note("pairs of hosts that share data, %", sharing);
         self.report.note("left with one copy, GB", exposed_gb);
+        self.report.note("hosts that have that copy", exposed.len() as f64);
+        let most_bytes = exposed.into_values().max().unwrap_or_default();
+        self.report.note("the most on one of them, GB", scale.full_size_gb(most_bytes));
 
         self.begin_watch();
         let before = self.watch_for(ms(1))?;

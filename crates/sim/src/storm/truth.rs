@@ -10,26 +10,38 @@ use crate::{Node, World};
 
 const OPERATION_SECTORS: u64 = 128;
 
+#[derive(Default)]
+struct Copies {
+    bytes: u64,
+    /// A bit for each.
+    domains: u16,
+    keeper: Option<Node>,
+}
+
 impl World {
     /// The size of the committed records that would be in fewer than two fault domains without
     /// the hosts in `gone`, and are not in their array journal.
     pub(super) fn exposed_bytes(&self, gone: &[Node]) -> u64 {
+        self.exposed_bytes_by_keeper(gone).values().sum()
+    }
+
+    pub(super) fn exposed_bytes_by_keeper(&self, gone: &[Node]) -> BTreeMap<Option<Node>, u64> {
         let mut committed: BTreeMap<DiskId, Seq> = BTreeMap::new();
-        let mut records: BTreeMap<(DiskId, Seq), (u64, u16)> = BTreeMap::new();
+        let mut records: BTreeMap<(DiskId, Seq), Copies> = BTreeMap::new();
         for node in self.layout.nodes() {
             let (host, domain) = (node.id(), self.layout.hosts[node.0].domain);
             for (_, Header { disk, committed: seen, outline, .. }) in self.needed_records(node) {
                 let entry = self.entry(disk);
                 let known = committed.entry(disk).or_insert(entry.committed);
                 *known = seen.max(*known);
-                let (_, domains) =
-                    records.entry((disk, outline.seqs.start)).or_insert((outline.seqs.bytes(), 0));
-                let listed = entry.holders.iter().any(|holder| holder.host == host);
-                *domains |= u16::from(listed && !gone.contains(&node)) << domain;
+                let copies = records.entry((disk, outline.seqs.start)).or_default();
+                copies.bytes = outline.seqs.bytes();
+                if entry.holders.iter().any(|it| it.host == host) && !gone.contains(&node) {
+                    (copies.domains, copies.keeper) = (copies.domains | 1 << domain, Some(node));
+                }
             }
         }
-        records
-            .retain(|(disk, seq), (_, domains)| *seq < committed[disk] && domains.count_ones() < 2);
+        records.retain(|(disk, seq), it| *seq < committed[disk] && it.domains.count_ones() < 2);
         for disk in records.keys().map(|(disk, _)| *disk).collect::<BTreeSet<_>>() {
             let volume = &self.array.volumes[&disk];
             for sector in volume.disk_sectors..volume.sectors {
@@ -38,7 +50,9 @@ impl World {
                 }
             }
         }
-        records.values().map(|(bytes, _)| bytes).sum()
+        let mut exposed = BTreeMap::new();
+        records.values().for_each(|it| *exposed.entry(it.keeper).or_default() += it.bytes);
+        exposed
     }
 
     /// The fewest writes that could bring the array up to date, if every gap could be bridged.

@@ -1,0 +1,103 @@
+//! Copying old records from one holder straight to another.
+//!
+//! The owner only says what goes where, so a large disk is repaired at the rate of several hosts.
+//! Each host limits what it lends and what it takes in, over all disks. It answers at once and
+//! says how long to pause afterwards, so that a busy host is never taken for a dead one.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::join;
+use tandem_log::record::{MAX_RECORD_SECTORS, Record};
+use tandem_log::{DiskId, HostId, Seq, Span};
+
+use crate::disk::Disk;
+use crate::message::{Reply, Request};
+use crate::node::Node;
+use crate::pace::Pacer;
+use crate::{Time, Urgency};
+
+/// Small enough that verifying it does not hold up a guest.
+const CHUNK_SECTORS: u64 = 2 * MAX_RECORD_SECTORS;
+/// How long one request goes on copying.
+const SLICE: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Whatever a peer asks for.
+pub const MAX_PAUSE: Duration = Duration::from_secs(30);
+/// Copies made only for speed get this fraction of the repair rate.
+const OPTIONAL_SHARE: f64 = 0.25;
+
+#[derive(Default)]
+pub struct CopyPace {
+    lent: Pacer,
+    taken: Pacer,
+}
+
+impl Node {
+    /// Accounts for a copy that this host takes in, and returns when it may take the next.
+    pub fn pace_copy(&self, bytes: u64, needed: bool) -> Time {
+        let share = if needed { 1.0 } else { OPTIONAL_SHARE };
+        let rate = self.tuning.repair_bytes_per_second as f64 * share;
+        self.copy_pace.taken.charge(self.now(), bytes, rate)
+    }
+
+    /// This needs no claim. A position means the same bytes for ever, and lending promises nothing.
+    pub async fn lend(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Reply {
+        let records = Record::join(&self.read_records(disk, seqs, Urgency::Background).await);
+        let rate = self.tuning.repair_bytes_per_second as f64;
+        let pause = self.copy_pace.lent.charge(self.now(), records.len() as u64, rate) - self.now();
+        Reply::Lent { records, pause }
+    }
+}
+
+impl Disk {
+    /// Copies as much of `seqs` from another holder as it can in a slice of time.
+    pub(super) async fn copy_from(
+        &self,
+        lender: HostId,
+        seqs: Range<Seq>,
+        needed: bool,
+    ) -> Option<Reply> {
+        let node = &self.node;
+        if lender == node.me.host || seqs.is_empty() {
+            return None;
+        }
+        let (end, mut resume) = (node.now() + SLICE, node.now());
+        let (mut until, mut records) = (seqs.start, Vec::<Record>::new());
+        loop {
+            let next = records.last().map_or(until, |last| last.seqs().end);
+            let borrow = async {
+                if next >= seqs.end || resume.max(node.now()) > end {
+                    return None;
+                }
+                node.clock.sleep_until(resume).await;
+                self.borrow(lender, next..seqs.end.min(next + CHUNK_SECTORS), needed).await
+            };
+            let (borrowed, stored) = join(borrow, node.put(self.id, &records)).await;
+            until = if stored { next } else { until };
+            let Some(borrowed) = borrowed.filter(|_| stored) else { break };
+            (records, resume) = borrowed;
+        }
+        // Damage may have been found in what was stored first.
+        let intact = until > seqs.start && node.store.borrow().has(self.id, &(seqs.start..until));
+        intact.then_some(Reply::Copied { until, pause: resume - node.now() })
+    }
+
+    /// Some records from the start of `seqs`, and when to ask for more.
+    async fn borrow(
+        &self,
+        lender: HostId,
+        seqs: Range<Seq>,
+        needed: bool,
+    ) -> Option<(Vec<Record>, Time)> {
+        let (node, start) = (&self.node, seqs.start);
+        let answer = node.call(lender, Urgency::Background, PATIENCE, self.id, Request::Lend(seqs));
+        let Reply::Lent { records, pause } = answer.await?.reply else { return None };
+        let records = Record::parse_run(self.id, &records);
+        let seqs = records.first()?.seqs().start..records.last()?.seqs().end;
+        let resume = node.pace_copy(seqs.bytes(), needed).max(node.now() + pause.min(MAX_PAUSE));
+        let sound = seqs.start == start && records.iter().all(|record| self.fits(record));
+        sound.then_some((records, resume))
+    }
+}
