@@ -25,6 +25,11 @@ impl Pacer {
         self.next.set(from + Duration::from_secs_f64(amount as f64 / per_second.max(1.0)));
         self.next()
     }
+
+    /// Lets the next piece of work start by `latest`, whatever is owed.
+    pub fn forgive_after(&self, latest: Time) {
+        self.next.set(self.next().min(latest));
+    }
 }
 
 /// How fast a quantity has been changing over the last several seconds.
@@ -43,6 +48,10 @@ impl Trend {
         let change = value as f64 - before as f64;
         let memory = Self::MEMORY_SECONDS;
         self.per_second.set((self.per_second.get() * memory + change) / (memory + seconds));
+    }
+
+    pub fn per_second(&self) -> f64 {
+        self.per_second.get()
     }
 
     /// How long it would take to rise by `amount`, if it is rising at all.

@@ -1,10 +1,11 @@
 //! Slowing writers before space runs out, the heaviest first.
 //!
-//! A disk within its fair share of flash is never slowed. One beyond it is held to a multiple of
-//! the rate at which its own log is being freed. The multiple falls smoothly through one as the
-//! flash fills, so usage settles there instead of running into the limit.
+//! A disk whose log is within its *allowance* is never slowed. The allowance is its fair share of
+//! flash, and shrinks only if the flash goes on filling while the heavy disks are held back. A disk
+//! beyond it is held to a multiple of the rate at which its own log is being freed. The multiple
+//! falls smoothly through one, so usage settles instead of running into the limit.
 
-use std::cell::Cell;
+use std::time::Duration;
 
 use tandem_log::Span;
 
@@ -12,12 +13,12 @@ use super::Owner;
 use crate::holder::Fullness;
 use crate::pace::Pacer;
 
-/// Enough that no second passes without progress.
-const MIN_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
-/// Assumed until a sweep has been timed.
-const FIRST_GUESS_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
-/// Over this last part of the way to a stop, fair shares shrink to nothing.
-const LAST_STRETCH: f64 = 0.2;
+/// So that no second passes without progress.
+const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+/// How far from slowing to stopping the flash settles, if a few disks are far beyond their share.
+const SETTLES_ALONG: f64 = 0.25;
+/// How far beyond their allowances disks settle, if all are.
+const SETTLES_BEYOND: f64 = 0.25;
 
 #[derive(Default)]
 pub struct Credit {
@@ -25,18 +26,12 @@ pub struct Credit {
     pub limit: Pacer,
     /// For space.
     pub space: Pacer,
-    freed_bytes_per_second: Cell<Option<f64>>,
 }
 
-impl Credit {
-    pub fn freed(&self, bytes_per_second: f64) {
-        let before = self.freed_bytes_per_second.get().unwrap_or(bytes_per_second);
-        self.freed_bytes_per_second.set(Some((before + bytes_per_second) / 2.0));
-    }
-
-    pub fn freeing_bytes_per_second(&self) -> f64 {
-        self.freed_bytes_per_second.get().unwrap_or(FIRST_GUESS_BYTES_PER_SECOND)
-    }
+/// The way that is left to a stop, over the way that has been come since slowing began.
+fn slack(pressure: Fullness) -> f64 {
+    let come = (pressure.fraction() - Fullness::SLOW.fraction()).max(0.0);
+    (Fullness::STOP.fraction() - pressure.fraction()).max(0.0) / come
 }
 
 impl Owner {
@@ -78,17 +73,18 @@ impl Owner {
         usable * self.weight() as f64 / self.node.totals.get().weight.max(self.weight()) as f64
     }
 
+    /// What this disk may log without being slowed.
+    pub(super) fn allowance_bytes(&self) -> f64 {
+        self.fair_share_bytes() * slack(self.pressure()).min(1.0)
+    }
+
     /// How fast this disk may log, if it is being slowed.
     pub(super) fn allowed_bytes_per_second(&self) -> Option<f64> {
-        let (pressure, slow) = (self.pressure().fraction(), Fullness::SLOW.fraction());
-        let along =
-            Some((pressure - slow) / (Fullness::STOP.fraction() - slow)).filter(|it| *it > 0.0)?;
-        let left = (1.0 - along).max(0.0);
-        let heavy =
-            self.log_bytes() as f64 > self.fair_share_bytes() * (left / LAST_STRETCH).min(1.0);
-        heavy.then(|| {
-            (self.credit.freeing_bytes_per_second() * left / along).max(MIN_BYTES_PER_SECOND)
-        })
+        let pressure = Some(self.pressure()).filter(|it| *it > Fullness::SLOW)?;
+        let beyond =
+            Some(self.log_bytes() as f64 / self.allowance_bytes() - 1.0).filter(|it| *it > 0.0)?;
+        let for_the_host = slack(pressure) * SETTLES_ALONG / (1.0 - SETTLES_ALONG);
+        Some(self.sweeps.freeing_bytes_per_second() * for_the_host.max(SETTLES_BEYOND / beyond))
     }
 
     /// Accounts for writes that have been admitted.
@@ -99,6 +95,7 @@ impl Owner {
         }
         if let Some(rate) = self.allowed_bytes_per_second() {
             self.credit.space.charge(now, log_bytes, rate);
+            self.credit.space.forgive_after(now + LONGEST_PAUSE);
         }
     }
 }

@@ -19,8 +19,9 @@ use crate::share::{Permit, Turn};
 
 /// Each sweep ends in a registry write. A host makes one this often, unless it is in a hurry.
 const REGISTRY_INTERVAL: Duration = Duration::from_millis(300);
-/// When space is short, a sweep is sized to take this long.
-const SHORT_SWEEP_SECONDS: f64 = 1.5;
+/// Space comes back only when a sweep ends, so one is worth a hurry for this part of an allowance.
+const WORTHWHILE: f64 = 1.0 / 8.0;
+const SHORTEST_SWEEP: Duration = Duration::from_millis(1500);
 const RETRY: Duration = Duration::from_millis(100);
 /// How much more of the array a disk gets while it is drained or exposed.
 const URGENT_WEIGHT: u64 = 8;
@@ -36,6 +37,8 @@ pub struct Sweeps {
     turn: Turn,
     pub(super) settled_bytes: Cell<u64>,
     pub(super) settling: Trend,
+    freed_bytes: Cell<u64>,
+    freeing: Trend,
 }
 
 impl Sweeps {
@@ -54,6 +57,12 @@ impl Sweeps {
 
     pub fn sample(&self, now: Time) {
         self.settling.sample(now, self.settled_bytes.get());
+        self.freeing.sample(now, self.freed_bytes.get());
+    }
+
+    /// Overwritten records are freed without being settled, but only settling shows mid-sweep.
+    pub fn freeing_bytes_per_second(&self) -> f64 {
+        self.freeing.per_second().max(self.settling.per_second())
     }
 
     fn is_draining(&self) -> bool {
@@ -88,9 +97,21 @@ impl Owner {
         self.pressure() >= Fullness::SHORT || self.journal_is_filling()
     }
 
-    fn short_sweep_sectors(&self) -> u64 {
-        let bytes = (self.credit.freeing_bytes_per_second() * SHORT_SWEEP_SECONDS) as u64;
+    /// This disk's part of the host's registry writes.
+    fn registry_interval(&self) -> Duration {
+        REGISTRY_INTERVAL * self.node.totals.get().disks
+    }
+
+    fn worthwhile_sectors(&self) -> u64 {
+        let bytes = (self.allowance_bytes().max(self.log_bytes() as f64) * WORTHWHILE) as u64;
         bytes.max(self.node.geometry.segment_bytes) / SECTOR_BYTES
+    }
+
+    /// When space is short, a sweep is sized to end within seconds.
+    fn short_sweep_sectors(&self) -> u64 {
+        let seconds = self.registry_interval().max(SHORTEST_SWEEP).as_secs_f64();
+        let bytes = (self.sweeps.freeing_bytes_per_second() * seconds) as u64;
+        (bytes.max(self.node.geometry.segment_bytes) / SECTOR_BYTES).min(self.worthwhile_sectors())
     }
 
     pub(super) async fn keep_sweeping(self: Rc<Self>) {
@@ -123,8 +144,7 @@ impl Owner {
             let give_up =
                 || !draining && (sweeps.is_draining() || (self.space_is_short() && is_long()));
             if self.destage(due, give_up).await {
-                let seconds = (self.node.now() - last_start).as_secs_f64();
-                self.credit.freed(log_bytes as f64 / seconds.max(0.001));
+                sweeps.freed_bytes.set(sweeps.freed_bytes.get() + log_bytes);
                 sweeps.swept.set(to);
                 sweeps.drains_done.set(drains);
                 self.changed.notify();
@@ -146,10 +166,10 @@ impl Owner {
         let due = || {
             let now = self.node.now();
             dirty_since.set(dirty_since.get().or((backlog() > 0).then_some(now)));
-            let frees_space = backlog() * SECTOR_BYTES >= self.node.geometry.segment_bytes;
-            let needed = sweeps.hurried.get() || (frees_space && self.space_is_short());
-            let interval = hold.max(REGISTRY_INTERVAL * self.node.totals.get().disks);
-            let ripe = |since| now >= since + hold && now >= last_start + interval;
+            let worthwhile = backlog() >= self.worthwhile_sectors();
+            let needed = sweeps.hurried.get() || (worthwhile && self.space_is_short());
+            let allowed = worthwhile || now >= last_start + self.registry_interval();
+            let ripe = |since| now >= since + hold && allowed;
             sweeps.is_draining() || dirty_since.get().is_some_and(|since| needed || ripe(since))
         };
         sweeps.resting.set(true);
