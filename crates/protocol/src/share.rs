@@ -15,8 +15,12 @@ use crate::Time;
 use crate::holder::Fullness;
 
 const MAX_WINDOW: f64 = 256.0;
-/// Latency up to this multiple of the best ever seen is jitter rather than a queue.
-const JITTER: f64 = 1.2;
+/// Latency up to this multiple of the best ever seen, and a little more for this host's own
+/// scheduling, is jitter rather than a queue.
+const JITTER: f64 = 1.35;
+const SCHEDULING: Duration = Duration::from_micros(500);
+/// Guests' reads may take this multiple of that before destage gives up its own.
+const READS_MAY_TAKE: f64 = 1.25;
 /// How long destage leaves the array's reads alone after a guest's read has had to queue.
 const READS_RESERVED_FOR: Duration = Duration::from_secs(2);
 
@@ -30,12 +34,24 @@ struct State {
     in_flight: Cell<u32>,
     need: Cell<Fullness>,
     best_latency: Cell<Option<Duration>>,
-    congested: Cell<bool>,
+    write_latency: Smoothed,
+    read_latency: Smoothed,
     reads_reserved_until: Cell<Time>,
     /// By virtual finishing time, then by arrival.
     waiting: RefCell<BTreeMap<(u64, u64), oneshot::Sender<Permit>>>,
     virtual_now: Cell<u64>,
     arrivals: Cell<u64>,
+}
+
+/// One slow request says little.
+#[derive(Default)]
+struct Smoothed(Cell<Duration>);
+
+impl Smoothed {
+    fn add(&self, latency: Duration) -> Duration {
+        self.0.set((self.0.get() * 7 + latency) / 8);
+        self.0.get()
+    }
 }
 
 /// A disk's place in the weighted queue for permits.
@@ -71,7 +87,7 @@ impl State {
     }
 
     fn unqueued_latency(&self) -> Option<Duration> {
-        self.best_latency.get().map(|best| best.mul_f64(JITTER))
+        self.best_latency.get().map(|best| best.mul_f64(JITTER) + SCHEDULING)
     }
 }
 
@@ -92,7 +108,7 @@ impl ArrayShare {
         state.best_latency.set(Some(state.best_latency.get().map_or(latency, |b| b.min(latency))));
         let unqueued = state.unqueued_latency().unwrap_or(latency);
         let speed = (unqueued.as_secs_f64() / latency.as_secs_f64().max(1e-9)).min(JITTER);
-        state.congested.set(speed < 1.0);
+        state.write_latency.add(latency);
 
         let (window, queued) = (state.window(), 1.0 + 7.0 * state.need.get().fraction());
         let step = (window * speed + queued - window) / window / 2.0;
@@ -105,14 +121,17 @@ impl ArrayShare {
 
     /// Learns from a guest's read of at most one operation.
     pub fn read_in(&self, now: Time, latency: Duration) {
-        if self.0.unqueued_latency().is_some_and(|unqueued| latency > unqueued) {
+        let usual = self.0.read_latency.add(latency);
+        if self.0.unqueued_latency().is_some_and(|it| usual > it.mul_f64(READS_MAY_TAKE)) {
             self.0.reads_reserved_until.set(now + READS_RESERVED_FOR);
         }
     }
 
     /// Whether writes are scarce and reads are not, so that a read is worth a saved write.
     pub fn reads_are_cheaper(&self, now: Time) -> bool {
-        self.0.congested.get() && now >= self.0.reads_reserved_until.get()
+        let congested =
+            self.0.unqueued_latency().is_some_and(|it| self.0.write_latency.0.get() > it);
+        congested && now >= self.0.reads_reserved_until.get()
     }
 
     pub fn set_need(&self, need: Fullness) {

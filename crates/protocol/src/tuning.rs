@@ -30,7 +30,7 @@ pub struct Tuning {
     /// How long dirty data waits for overwrites before a sweep begins.
     #[serde(with = "humantime_serde")]
     pub hold: Duration,
-    /// The most that this host copies each second for repair.
+    /// The most that this host sends each second for repair, and the most that it takes in.
     pub repair_bytes_per_second: u64,
     /// How much of its flash this host verifies each second.
     pub scrub_bytes_per_second: u64,
@@ -38,6 +38,8 @@ pub struct Tuning {
     pub large_write_window_bytes: u64,
     /// The RAM that indexes may use before writers are slowed.
     pub index_budget_bytes: u64,
+    /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
+    pub bridge_from_array: bool,
     /// What the array journal carries.
     pub fallback: Fallback,
 }
@@ -47,13 +49,14 @@ impl Default for Tuning {
         Self {
             standbys: 1,
             hedge_after: Duration::from_micros(500),
-            partners: 12,
+            partners: 24,
             rotate_bytes: 2 << 30,
             hold: Duration::from_secs(1),
             repair_bytes_per_second: 500_000_000,
             scrub_bytes_per_second: 16 << 20,
             large_write_window_bytes: 64 << 10,
             index_budget_bytes: 12 << 30,
+            bridge_from_array: true,
             fallback: Fallback::Notes,
         }
     }

@@ -35,3 +35,13 @@ fn rolling_maintenance_with_stale_owners_leaves_nothing_underprotected() {
 fn a_dead_rack_loses_nothing_and_repair_leaves_room() {
     assert_eq!(misses("--storm rack --hosts 24 --shrink 50000"), [""; 0]);
 }
+
+#[test]
+fn a_full_cache_slows_the_heavy_disks_and_spares_the_modest() {
+    assert_eq!(misses("--storm debt --hosts 6"), [""; 0]);
+}
+
+#[test]
+fn a_dead_hosts_data_is_repaired_by_many_hosts_within_two_minutes() {
+    assert_eq!(misses("--storm reprotection --hosts 28"), [""; 0]);
+}

@@ -129,8 +129,9 @@ impl Owner {
             |part: &Part| part.is_dirty() || part.version.is_some_and(|it| self.is_local(it));
         let bridged = dirty_end(&parts[..parts.iter().take_while(|part| at_hand(part)).count()]);
 
-        let patch =
-            bridged < dirty_end(&parts) && self.node.share.reads_are_cheaper(self.node.now());
+        let patch = bridged < dirty_end(&parts)
+            && self.node.tuning.bridge_from_array
+            && self.node.share.reads_are_cheaper(self.node.now());
         parts.truncate(if patch { dirty_end(&parts) } else { bridged });
         let range = reach.start..parts.last()?.range.end;
         Some((range, if patch { Plan::Patch(parts) } else { Plan::Merge(parts) }))

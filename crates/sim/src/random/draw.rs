@@ -53,6 +53,7 @@ fn tuning(rng: &mut Rng) -> Tuning {
         scrub_bytes_per_second: rng.pick(&[64 << 10, 256 << 10, 1 << 20]),
         large_write_window_bytes: rng.pick(&[32 << 10, 64 << 10, 1 << 20]),
         index_budget_bytes: rng.pick(&[1 << 20, 12 << 30]),
+        bridge_from_array: !rng.one_in(4),
         fallback: rng.pick(&[Fallback::Notes, Fallback::Data]),
     }
 }

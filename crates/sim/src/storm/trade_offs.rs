@@ -7,7 +7,7 @@ use super::watch::Served;
 use crate::{Fault, Node, Verdict, secs};
 
 const CALM_SECONDS: usize = 240;
-const ISLAND_SECONDS: usize = 30;
+const ISLAND_SECONDS: usize = 120;
 
 impl Fleet {
     /// How much holding dirty data saves, and how much it leaves off the array.
@@ -29,9 +29,9 @@ impl Fleet {
         Ok(())
     }
 
-    /// What the guests of a host get once it has no peers. They ask for its share of the array.
+    /// What the guests of a host get once it has no peers. They ask for twice its share of the array.
     pub fn island(&mut self, shape: Shape) -> Verdict {
-        self.fill(self.habits(shape, ARRAY_OPS_PER_SECOND))?;
+        self.fill(self.habits(shape, 2.0 * ARRAY_OPS_PER_SECOND))?;
         self.world.inject(Fault::Isolated(Node(0)));
         self.begin_watch();
         (0..ISLAND_SECONDS).try_for_each(|_| self.watch_for(secs(1)).map(drop))?;
