@@ -67,7 +67,8 @@ fn activity(report: &Report, index: usize) -> f64 {
 
 fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     let Scale { shrink, slow } = report.scale;
-    tuning.rotate_bytes /= shrink;
+    // A mirror that got less would hold mostly empty segments.
+    tuning.rotate_bytes = (tuning.rotate_bytes / shrink).max(2 * SEGMENT_BYTES);
     tuning.repair_bytes_per_second /= slow;
     tuning.scrub_bytes_per_second /= slow;
     let segments = (FLASH_BYTES as u64 / shrink / SEGMENT_BYTES) as u32;
