@@ -18,6 +18,7 @@ pub const HEARTBEAT: Duration = Duration::from_millis(200);
 const MISSED_PINGS_TO_BE_DOWN: u32 = 5;
 /// A host that the registry misses is still not absent if it has spoken this recently.
 const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
+const ROLL_CALL_POLL: Duration = Duration::from_millis(1);
 
 pub struct Fleet {
     me: HostId,
@@ -195,6 +196,24 @@ impl Node {
             if self.fleet.borrow().up(host).is_none() {
                 self.send(host, Lane::Fast, Body::Ping);
             }
+        }
+    }
+
+    /// Returns when every holder of this host's disks has been heard from, or is not prompt.
+    pub async fn call_the_roll(&self) {
+        let asked = self.now();
+        let mut silent = BTreeSet::new();
+        for owner in self.claims() {
+            silent.extend(owner.entry().holders.iter().map(|holder| holder.host));
+        }
+        silent.retain(|host| self.fleet.borrow().is_prompt(*host));
+        silent.iter().for_each(|host| self.send(*host, Lane::Fast, Body::Ping));
+        while !silent.is_empty() {
+            self.clock.sleep(ROLL_CALL_POLL).await;
+            let fleet = self.fleet.borrow();
+            silent.retain(|host| {
+                fleet.is_prompt(*host) && fleet.peers[host].last_heard <= Some(asked)
+            });
         }
     }
 

@@ -1,6 +1,7 @@
 //! What an owner says of its copies is true, whether they are all there or all gone.
 
 use tandem_log::DiskId;
+use tandem_protocol::Command;
 use tandem_protocol::DiskState;
 use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
 
@@ -85,4 +86,20 @@ fn rot_in_every_copy_fails_reads_until_the_loss_is_accepted() -> Verdict {
     assert_eq!(world.state(DISK)?, Some(DiskState::Lost));
     world.accept_loss(DISK)?;
     world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn a_report_after_a_roll_call_does_not_vouch_for_a_mirror_that_has_just_frozen() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    let (disk, owner) = (world.disks()[0], Node(0));
+    world.attach(owner, disk)?;
+    world.write(owner, disk, 0..8)?;
+    let is_sound = |world: &mut World| -> Verdict<bool> {
+        world.require(owner, Command::RollCall)?;
+        Ok(world.disk_report(disk)?.and_then(|it| it.figures).unwrap().write_set_sound)
+    };
+    assert!(is_sound(&mut world)?);
+    world.inject(Fault::Paused(Node(1)));
+    assert!(!is_sound(&mut world)?);
+    Ok(())
 }

@@ -95,6 +95,7 @@ impl Daemon {
             let fleet = self.fleet.borrow();
             fleet.iter().filter(|(_, it)| it.record.evacuating).map(|(host, _)| *host).collect()
         };
+        self.ask(self.handle.command(Command::RollCall)).await?;
         let report = match self.ask(self.handle.command(Command::Report)).await? {
             Some(Ok(Outcome::Report(report))) => report,
             _ => HostReport::default(),

@@ -27,6 +27,9 @@ pub enum Command {
     Drain(DiskId),
     /// For the owner: drain, then end the attachment.
     Detach(DiskId),
+    /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
+    /// that follows does not vouch for a peer that fell silent a moment ago.
+    RollCall,
     /// Describe this host, and the disks that it owns or is taking over. Waits for nothing.
     Report,
     /// Close every epoch that this host owns, so that its next start waits for nobody. Requests
@@ -169,7 +172,8 @@ pub struct DiskFigures {
     pub log_bytes: u64,
     /// The part of that log with too few copies on hosts that answer and are in service.
     pub underprotected_bytes: u64,
-    /// Whether the write set, as the registry has it, is made of such hosts.
+    /// Whether the write set, as the registry has it, is made of such hosts, and no other holder
+    /// has begun to fall silent.
     pub write_set_sound: bool,
     /// Writes, trims and write-zeroes acknowledged.
     pub guest_writes: u64,

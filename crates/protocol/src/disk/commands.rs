@@ -13,6 +13,10 @@ use crate::*;
 
 pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal> {
     let id = match command {
+        Command::RollCall => {
+            node.call_the_roll().await;
+            return Ok(Outcome::Done);
+        }
         Command::Report => return Ok(Outcome::Report(report(node))),
         Command::Shutdown => return Ok(shut_down(node).await),
         Command::Attach { disk, .. }
@@ -35,7 +39,7 @@ pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal>
         }
         Command::Drain(_) => drain(&disk).await,
         Command::Detach(_) => detach(&disk).await,
-        Command::Report | Command::Shutdown => Ok(()),
+        Command::RollCall | Command::Report | Command::Shutdown => Ok(()),
     }
     .map(|()| Outcome::Done)
 }

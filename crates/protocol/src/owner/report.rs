@@ -82,13 +82,16 @@ impl Owner {
             let same = fleet.up(member.host).is_some_and(|(identity, _)| identity == *member);
             same && fleet.is_prompt(member.host) && fleet.in_service(member.host)
         };
+        // Its copies count until it is found to be down.
+        let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
         let headroom = (Fullness::SLOW.fraction() - self.pressure().fraction()).max(0.0);
         let headroom_bytes = (headroom * self.node.geometry.bytes() as f64) as u64;
         DiskFigures {
             dirty_bytes,
             log_bytes,
             underprotected_bytes: self.underprotected().iter().map(Span::bytes).sum(),
-            write_set_sound: entry.write_set.iter().skip(1).all(sound),
+            write_set_sound: entry.write_set.iter().skip(1).all(sound)
+                && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.held_trend.seconds_for(headroom_bytes),
             seconds_to_drain: match dirty_bytes {
                 0 => Some(0.0),
