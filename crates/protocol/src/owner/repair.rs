@@ -12,8 +12,8 @@ use futures_util::future::join_all;
 use rangemap::RangeSet;
 use tandem_log::{HostId, Seq, Span};
 
-use super::Owner;
 use super::holdings::Sight;
+use super::{Owner, Phase};
 use crate::holder::{Fullness, MAX_PAUSE};
 use crate::message::{HolderRequest, Reply};
 use crate::task::{either, unless};
@@ -90,8 +90,8 @@ impl Owner {
 
     /// A caretaker on a host that is being emptied leaves the disk to another.
     fn step_down_if_evacuating(self: &Rc<Self>) {
-        if self.disk.attached().is_none() && !self.node.fleet.borrow().in_service(self.node.me.host)
-        {
+        let evacuating = !self.node.fleet.borrow().in_service(self.node.me.host);
+        if evacuating && self.disk.attached().is_none() && self.phase() == Phase::Serving {
             let owner = self.clone();
             self.node.spawn(Urgency::Background, async move {
                 owner
