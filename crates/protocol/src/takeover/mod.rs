@@ -55,7 +55,8 @@ async fn take_over(owner: Rc<Owner>) {
     owner.fenced().await;
     let (journaled, journal_committed) = owner.load_journal().await;
 
-    while attempt(&owner, &journaled, journal_committed).await.is_none() {
+    let mut cramped = false;
+    while attempt(&owner, &journaled, journal_committed, &mut cramped).await.is_none() {
         node.clock.sleep(RETRY).await;
     }
     owner.serve();
@@ -71,12 +72,18 @@ async fn take_over(owner: Rc<Owner>) {
     );
 }
 
-async fn attempt(owner: &Rc<Owner>, journaled: &[Outline], journal_committed: Seq) -> Option<()> {
+async fn attempt(
+    owner: &Rc<Owner>,
+    journaled: &[Outline],
+    journal_committed: Seq,
+    cramped: &mut bool,
+) -> Option<()> {
     let node = &owner.node;
 
     // Step 2, at the holders; step 3, is anything out of sight; and step 4, how far does it reach.
     let journal = journaled.iter().map(|outline| outline.seqs.clone()).collect();
-    let mut evidence = Evidence { answers: BTreeMap::new(), journal, journal_committed };
+    let mut evidence =
+        Evidence { answers: BTreeMap::new(), journal, journal_committed, cramped: *cramped };
     let adoption = match seal(owner, &mut evidence).await {
         Ok(adoption) => adoption,
         Err(trouble) => {
@@ -87,7 +94,7 @@ async fn attempt(owner: &Rc<Owner>, journaled: &[Outline], journal_committed: Se
             return None;
         }
     };
-    owner.trouble.take();
+    owner.trouble.replace(cramped.then(|| Trouble::no_room_for_tail(node)));
     let must_wait = !evidence.owner_has_stopped(&owner.entry()) && holds(Rule::WaitOutLeases);
     let leases_end = node.now() + if must_wait { LEASE_WAIT } else { Duration::ZERO };
 
@@ -98,7 +105,11 @@ async fn attempt(owner: &Rc<Owner>, journaled: &[Outline], journal_committed: Se
         protect_tail(owner, &adoption, &write_set),
     )
     .await;
-    owner.index.replace(protected.and(index)?);
+    if !protected? {
+        *cramped = true;
+        return None;
+    }
+    owner.index.replace(index?);
     node.clock.sleep_until(leases_end).await;
 
     let opened = owner.disk.update(|entry| {
@@ -186,8 +197,8 @@ async fn load_index(owner: &Owner, log: &RangeSet<Seq>, journaled: &[Outline]) -
 }
 
 /// Reads and verifies the records past the last known commit point, and copies them to the new
-/// write set or, failing that, to the array journal.
-async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]) -> Option<()> {
+/// write set or, failing that, to the array journal. Returns whether there was room for them.
+async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]) -> Option<bool> {
     let mut tail = adoption.tail.clone();
     owner.journal.borrow().seqs().for_each(|seqs| tail.remove(seqs));
     write_set.iter().for_each(|member| owner.expect_holder(member.host));
@@ -205,12 +216,11 @@ async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]
                 && !owner.journal_tail(&records).await
                 && !put_on_old_holders(owner, &records, keepers).await
             {
-                owner.trouble.replace(Some(Trouble::no_room_for_tail(&owner.node)));
-                return None;
+                return Some(false);
             }
         }
     }
-    Some(())
+    Some(true)
 }
 
 /// Holders that are too full to join a write set may be full of this very log, which nothing frees

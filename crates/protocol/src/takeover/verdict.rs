@@ -16,6 +16,8 @@ pub struct Evidence {
     pub answers: BTreeMap<HostId, (Identity, Inventory)>,
     pub journal: RangeSet<Seq>,
     pub journal_committed: Seq,
+    /// There was no room to protect the whole tail, so as little as is safe should be adopted.
+    pub cramped: bool,
 }
 
 /// The log that a new epoch inherits.
@@ -94,6 +96,7 @@ impl Evidence {
                 .then(|| self.missing(entry, fleet, &found, committed))
         });
         let (end, lost) = match trouble {
+            None if self.cramped => (end.min(self.acknowledged_at_most(entry, committed)), None),
             None => (end, None),
             Some(trouble) if accept_loss && trouble.waiting_for.is_empty() => {
                 let last =
@@ -134,6 +137,24 @@ impl Evidence {
             false => "they may have the only copies of acknowledged writes".into(),
         };
         Some(Trouble { what, waiting_for: silent })
+    }
+
+    /// Where the first record starts that cannot have committed: it is not in the journal, and too
+    /// many members are known never to have had it.
+    fn acknowledged_at_most(&self, entry: &Entry, committed: Seq) -> Seq {
+        let intact = |listed: &Identity| {
+            let (it, has) = self.answers.get(&listed.host)?;
+            (it == listed && has.damaged_until <= committed).then_some(&has.have)
+        };
+        let witnesses: Vec<_> = entry.write_set.iter().filter_map(intact).collect();
+        let never_committed = |seq: &Seq| {
+            let lacking = witnesses.iter().filter(|have| !have.iter().any(|it| it.contains(seq)));
+            !self.journal.contains(seq)
+                && entry.write_set.len() - lacking.count() < entry.spec.copies
+        };
+        let runs = witnesses.iter().copied().flatten().chain(self.journal.iter());
+        let ends = runs.map(|seqs| seqs.end).filter(|end| *end > committed);
+        ends.chain([committed]).filter(never_committed).min().unwrap_or(Seq::LIMIT)
     }
 
     /// Step 4 has failed: the log is known to reach further than what has been found.
