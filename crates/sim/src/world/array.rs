@@ -126,9 +126,6 @@ impl Array {
         self.submitted += 1;
         self.in_flight.insert(self.submitted, request);
         agenda.at(admitted + delay, Step::Array(self.submitted));
-        if agenda.rng.one_in(agenda.weather.broken_array) {
-            self.disconnect(agenda, |key, _| key == (disk, token));
-        }
         Ok(())
     }
 
@@ -160,6 +157,12 @@ impl Array {
             self.in_flight.insert(key, request);
             agenda.park(stall, Step::Array(key));
             return Ok(());
+        }
+        if request.op.is_some() && agenda.rng.one_in(agenda.weather.broken_array) {
+            let (disk, token) = (request.disk, request.token);
+            self.in_flight.insert(key, request);
+            self.release(disk, token, agenda);
+            return self.land(key, agenda, promises);
         }
         if request.op.is_none() && agenda.rng.bool() {
             self.in_flight.insert(key, request);
