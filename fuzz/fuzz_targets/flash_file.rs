@@ -36,5 +36,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     file.write_all_at(segment, FIRST_SEGMENT).unwrap();
     let end = FIRST_SEGMENT + tandem_fuzz::GEOMETRY.segment_bytes;
     file.write_all_at(segment, end - segment.len() as u64).unwrap();
-    let _ = Inspection::of(flash.path(), |_, _| {});
+    let _ = Inspection::of(flash.path(), |_, _| Ok(()));
 });
