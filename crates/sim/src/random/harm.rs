@@ -22,11 +22,7 @@ struct Harm {
 impl Harms {
     /// Whether a destructive fault on `node` may be injected now. If so, it is counted.
     pub fn admit(&mut self, world: &mut World, node: Node, fault: Fault) -> Verdict<bool> {
-        for mut harm in std::mem::take(&mut self.0) {
-            if !harm.has_healed(world)? {
-                self.0.push(harm);
-            }
-        }
+        self.forget_healed(world)?;
         let covered = world.disks().into_iter().all(|disk| {
             let harmed = self.0.iter().filter(|harm| harm.disk == disk).map(|harm| harm.node);
             world.layout.domains(harmed.chain([node])) < world.entry(disk).spec.copies
@@ -40,6 +36,22 @@ impl Harms {
             }));
         }
         Ok(covered)
+    }
+
+    /// Whether some host may lack records without anybody being able to tell. If the other copies
+    /// go too, no takeover can see that something is missing.
+    pub fn any_hidden(&mut self, world: &mut World) -> Verdict<bool> {
+        self.forget_healed(world)?;
+        Ok(self.0.iter().any(|harm| !matches!(harm.fault, Fault::Wiped(_) | Fault::Destroyed(_))))
+    }
+
+    fn forget_healed(&mut self, world: &mut World) -> Verdict {
+        for mut harm in std::mem::take(&mut self.0) {
+            if !harm.has_healed(world)? {
+                self.0.push(harm);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -68,7 +80,11 @@ impl Harm {
                     || world.layout.domains(holders.iter().copied()) >= entry.spec.copies
             }),
         };
-        if world.now() - since < secs(1) || listed_as_it_was || !made_good {
+        // A late message from before the fault can get the host listed again, as it was then.
+        let weather = &world.agenda.weather;
+        let echoes =
+            if weather.late_message + weather.repeated_message > 0 { secs(6) } else { secs(1) };
+        if world.now() - since < echoes || listed_as_it_was || !made_good {
             return Ok(false);
         }
         // Bytes can linger in a segment that has been freed, so the owner must agree.

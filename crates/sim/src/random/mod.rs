@@ -52,7 +52,7 @@ fn storm(world: &mut World, rng: &mut Rng) -> Verdict {
         nemesis.strike(world)?;
     }
     world.run_for(rng.span(ms(1)..secs(4)))?;
-    if rng.one_in(16) {
+    if rng.one_in(16) && !nemesis.harms.any_hidden(world)? {
         disaster(world, rng)?;
     }
     Ok(())

@@ -94,7 +94,7 @@ pub struct Nemesis {
     moves: Vec<Move>,
     longest_gap: Duration,
     longest_fault: Duration,
-    harms: Harms,
+    pub harms: Harms,
     commands: Vec<CommandId>,
 }
 
