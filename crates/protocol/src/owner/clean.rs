@@ -89,6 +89,10 @@ impl Owner {
     fn fill(&self, range: &Range<Sector>, data: &[u8], stream: Stream) {
         let (seq, align) = (self.clean.next_fill.get(), self.node.geometry.sector_bytes);
         let outline = Outline::new(seq, Kind::Data, range.clone(), align);
+        // After a migration, the position is the source's word.
+        if !outline.is_sound() {
+            return;
+        }
         self.clean.next_fill.set(outline.seqs.end);
         let header = Header { disk: self.disk.id, epoch: self.epoch, committed: Seq(0), outline };
         let record = [Record::new(header, data)];
