@@ -121,6 +121,9 @@ impl<'a> Trial<'a> {
     /// the same, so that they too are measured with their buffers and threads in place.
     pub fn fill(&mut self, chosen: impl Fn(&Seat) -> bool) -> Result<()> {
         let (shape, wanted) = (self.plan.shape.only_writes(), self.plan.dirty_bytes());
+        if wanted == 0 {
+            return Ok(());
+        }
         let load =
             Load { threads: self.plan.threads(), warm_up_seconds: 0.0, expected_seconds: 0.0 };
         let flat_out = |requests| Job { shape, pace: Pace::Closed { depth: FILL_DEPTH, requests } };
