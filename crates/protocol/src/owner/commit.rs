@@ -95,11 +95,15 @@ impl Owner {
         self.tail.borrow().committed
     }
 
-    /// The window is small enough for a takeover to fit the whole tail into the journal's reserve.
+    /// The window is small enough for a takeover to fit the whole tail into the journal's reserve
+    /// or, without a journal, into the part of a flash that is held back for repair.
     pub(super) fn tail_has_room(&self) -> bool {
         let tail = self.tail.borrow();
-        let reserve = Some(self.journal_bytes() / 4).filter(|bytes| *bytes > 0);
-        (tail.committed..tail.next).bytes() < reserve.unwrap_or(u64::MAX).min(WINDOW_BYTES)
+        let reserve = match self.journal_bytes() {
+            0 => self.node.geometry.bytes() / 32,
+            journal_bytes => journal_bytes / 4,
+        };
+        (tail.committed..tail.next).bytes() < reserve.min(WINDOW_BYTES)
     }
 
     /// Numbers a record, and sends it to the mirrors and to flash at once. Returns its size.
