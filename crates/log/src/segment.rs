@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::record::{Kind, Outline, Record};
+use crate::record::{Header, Kind, Outline, Record};
 use crate::{DiskId, SECTOR_BYTES, Sector, Seq, Span, checksum};
 
 /// How a flash device is divided. Segment `n` starts at byte `n * segment_bytes`.
@@ -114,15 +114,15 @@ impl Summary {
     }
 
     /// Adds a record that starts `offset` bytes into the segment.
-    pub fn push(&mut self, record: &Record, offset: u64) {
-        let Outline { seqs, kind, range } = record.outline();
+    pub fn push(&mut self, header: &Header, offset: u64) {
+        let Outline { seqs, kind, range } = &header.outline;
         match self.runs.last_mut() {
             Some(run) if run.seqs.end == seqs.start && run.offset + run.seqs.bytes() == offset => {
                 run.seqs.end = seqs.end;
             }
             _ => self.runs.push(Run { seqs: seqs.clone(), offset }),
         }
-        self.committed = self.committed.max(record.header().committed);
+        self.committed = self.committed.max(header.committed);
         self.packed.push(range.start.0 << 24 | range.sectors() << 2 | *kind as u64);
     }
 
@@ -226,7 +226,7 @@ impl Summary {
         while at < limit.min(window.len()) {
             match Record::parse(&window.slice(at..)) {
                 Ok(record) if record.header().disk == self.disk => {
-                    self.push(&record, offset + at as u64);
+                    self.push(record.header(), offset + at as u64);
                     at += record.bytes().len();
                 }
                 _ => at += SECTOR_BYTES as usize,

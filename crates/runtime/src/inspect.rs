@@ -248,7 +248,7 @@ mod tests {
             let record = Record::new(header, &[1; 4096]);
             let offset = i % 10 * RECORD_BYTES;
             if i < 10 {
-                summary.push(&record, offset);
+                summary.push(record.header(), offset);
             }
             scratch.overwrite(start(if i < 10 { 3 } else { 1 }) + offset, record.bytes());
         }

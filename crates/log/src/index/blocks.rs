@@ -19,6 +19,10 @@ pub(super) struct Blocks {
     capacity_words: usize,
 }
 
+pub(super) fn word(block: u64, version: Version) -> u64 {
+    (block % CHUNK_BLOCKS) << Version::BITS | version.0
+}
+
 fn version(word: u64) -> Version {
     Version(word & ((1 << Version::BITS) - 1))
 }
@@ -42,7 +46,7 @@ impl Blocks {
         let (chunk, slot) = (block / CHUNK_BLOCKS, block % CHUNK_BLOCKS);
         let words = self.chunks.entry(chunk).or_default();
         let at = position(words, chunk, block);
-        let word = slot << Version::BITS | new.0;
+        let word = word(block, new);
         if let Some(old) = words.get_mut(at).filter(|old| **old >> Version::BITS == slot) {
             return Some(version(std::mem::replace(old, word)));
         }
@@ -53,6 +57,33 @@ impl Blocks {
         }
         words.insert(at, word);
         None
+    }
+
+    /// Makes a new chunk from words in the order of their writing, and returns how many blocks it
+    /// has. `slots` is room to sort in.
+    pub fn load(
+        &mut self,
+        chunk: u64,
+        words: impl Iterator<Item = u64>,
+        slots: &mut [u64; CHUNK_BLOCKS as usize],
+    ) -> u64 {
+        let mut present = [0u64; CHUNK_BLOCKS as usize / 64];
+        for word in words {
+            let slot = (word >> Version::BITS) as usize;
+            slots[slot] = word;
+            present[slot / 64] |= 1 << (slot % 64);
+        }
+        let count = present.iter().map(|bits| bits.count_ones() as usize).sum();
+        let mut sorted = Vec::with_capacity(count);
+        for (mut bits, slots) in present.into_iter().zip(slots.chunks(64)) {
+            while bits != 0 {
+                sorted.push(slots[bits.trailing_zeros() as usize]);
+                bits &= bits - 1;
+            }
+        }
+        self.capacity_words += sorted.capacity();
+        self.chunks.insert(chunk, sorted);
+        count as u64
     }
 
     /// Removes a range of blocks, and shows `removed` each that was there.

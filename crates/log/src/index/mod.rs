@@ -5,6 +5,7 @@
 //! is not in the index is current on the array.
 
 mod blocks;
+mod replay;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use self::blocks::{Blocks, CHUNK_BLOCKS};
+pub use self::replay::Replay;
 use crate::record::{Kind, Outline, SECTOR_LIMIT};
 use crate::{Sector, Seq, Span};
 
@@ -37,6 +39,18 @@ impl Version {
     const SIZE_SHIFT: u32 = 48;
     const DIRTY: u64 = 1 << 51;
     const ZERO: u64 = 1 << 52;
+
+    /// A note has none.
+    fn of(outline: &Outline) -> Option<Self> {
+        let Outline { seqs, kind, range } = outline;
+        let dirty = if seqs.start.is_fill() { 0 } else { Self::DIRTY };
+        let shape = match kind {
+            Kind::Data => ((range.sectors() - 1) / BLOCK_SECTORS) << Self::SIZE_SHIFT,
+            Kind::Zero => Self::ZERO,
+            Kind::Note => return None,
+        };
+        Some(Self(seqs.start.0 | shape | dirty))
+    }
 
     /// The record's sequence number.
     pub fn seq(self) -> Seq {
@@ -93,6 +107,10 @@ fn blocks_of(range: &Range<Sector>) -> Range<u64> {
     range.start.0 / BLOCK_SECTORS..range.end.0.div_ceil(BLOCK_SECTORS)
 }
 
+fn whole_blocks_of(range: &Range<Sector>) -> Range<u64> {
+    range.start.0.div_ceil(BLOCK_SECTORS)..range.end.0 / BLOCK_SECTORS
+}
+
 fn sectors_of(blocks: Range<u64>) -> Range<Sector> {
     Sector(blocks.start * BLOCK_SECTORS)..Sector(blocks.end * BLOCK_SECTORS)
 }
@@ -100,14 +118,7 @@ fn sectors_of(blocks: Range<u64>) -> Range<Sector> {
 impl Index {
     /// Makes a record the latest word on its range. Log records are dirty; fills are not.
     pub fn apply(&mut self, outline: &Outline) {
-        let Outline { seqs, kind, range } = outline;
-        let dirty = if seqs.start.is_fill() { 0 } else { Version::DIRTY };
-        let shape = match kind {
-            Kind::Data => Some(((range.sectors() - 1) / BLOCK_SECTORS) << Version::SIZE_SHIFT),
-            Kind::Zero => Some(Version::ZERO),
-            Kind::Note => None,
-        };
-        self.set(range.clone(), shape.map(|shape| Version(seqs.start.0 | shape | dirty)));
+        self.set(outline.range.clone(), Version::of(outline));
     }
 
     /// Gives a range a version or, with `None`, leaves it to the array.
@@ -132,7 +143,7 @@ impl Index {
             extents.remove(range.clone());
         }
 
-        let whole = range.start.0.div_ceil(BLOCK_SECTORS)..range.end.0 / BLOCK_SECTORS;
+        let whole = whole_blocks_of(&range);
         match version {
             Some(version) if !version.is_zero() && !whole.is_empty() => {
                 let replaced = whole.clone().filter_map(|block| blocks.insert(block, version));

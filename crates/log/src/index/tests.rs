@@ -1,3 +1,4 @@
+use futures_util::FutureExt;
 use proptest::prelude::*;
 
 use super::*;
@@ -11,14 +12,17 @@ proptest! {
     fn it_agrees_with_a_table_of_every_sector(
         writes in prop::collection::vec((0..3u64, 0..200u64, 1..=64u64, any::<bool>()), 1..80),
     ) {
-        // The addresses straddle the boundary between two chunks.
-        let base = WINDOW_SECTORS - 120;
+        // The addresses straddle the boundary between two chunks, and two regions of a replay.
+        let base = 256 * WINDOW_SECTORS - 120;
         let mut index = Index::default();
+        let mut replay = Replay::default();
         let mut table = vec![None; 320];
         for (seq, (kind, start, len, aligned)) in (0..).step_by(100).zip(writes) {
             let (start, len) = if aligned { (start & !7, len.next_multiple_of(8)) } else { (start, len) };
             let kind = Kind::from_code(kind).unwrap();
-            index.apply(&outline(seq, kind, base + start..base + start + len));
+            let outline = outline(seq, kind, base + start..base + start + len);
+            index.apply(&outline);
+            replay.push(&outline);
             let said = (kind != Kind::Note).then_some((Seq(seq), kind == Kind::Zero));
             table[start as usize..][..len as usize].fill(said);
         }
@@ -40,8 +44,14 @@ proptest! {
         }
         prop_assert_eq!(index.dirty_sectors(), table.iter().flatten().count() as u64);
 
-        index.set(Sector(0)..SECTOR_LIMIT, None);
-        prop_assert_eq!((index.sectors(), index.memory_bytes()), (0, 0));
+        let replayed = replay.finish(async || {}).now_or_never().unwrap();
+        let all = |it: &Index| (it.pieces(Sector(0)..SECTOR_LIMIT).collect::<Vec<_>>(), it.dirty_sectors());
+        prop_assert_eq!(all(&replayed), all(&index));
+
+        for mut index in [index, replayed] {
+            index.set(Sector(0)..SECTOR_LIMIT, None);
+            prop_assert_eq!((index.sectors(), index.memory_bytes()), (0, 0));
+        }
     }
 }
 

@@ -129,7 +129,10 @@ impl Store {
         let mut offset = write.offset;
         for record in &write.records {
             self.shelve(id, Run { seqs: record.seqs(), offset });
-            self.segment(id).summary.iter_mut().for_each(|summary| summary.push(record, offset));
+            self.segment(id)
+                .summary
+                .iter_mut()
+                .for_each(|summary| summary.push(record.header(), offset));
             let shelf = self.shelf(record.header().disk);
             shelf.committed = shelf.committed.max(record.header().committed);
             offset += record.bytes().len() as u64;

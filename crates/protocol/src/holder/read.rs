@@ -13,8 +13,8 @@ use crate::node::Node;
 use crate::{FlashOp, Urgency};
 
 const MAX_READ_BYTES: u64 = 256 << 10;
-/// A batch of outlines ends with the run that passes this many.
-const OUTLINES_PER_BATCH: usize = 4096;
+/// A batch of outlines ends with the run that passes this many. Larger ones fall out of the CPU's cache.
+const OUTLINES_PER_BATCH: usize = 512;
 
 impl Node {
     /// Reads whole flash sectors from a segment.
@@ -62,6 +62,11 @@ impl Node {
         Vec::new()
     }
 
+    /// Enough for a segment of 4 KiB writes.
+    pub(super) fn usual_summary_bytes(&self) -> u64 {
+        (self.geometry.segment_bytes / 512).next_multiple_of(self.geometry.sector_bytes)
+    }
+
     /// The summary that flash has at the end of a segment.
     pub(super) async fn read_summary(
         &self,
@@ -89,9 +94,7 @@ impl Node {
             }
             (segment.disk, segment.life)
         };
-        let typical =
-            (self.geometry.segment_bytes / 512).next_multiple_of(self.geometry.sector_bytes);
-        let summary = match self.read_summary(id, typical).await {
+        let summary = match self.read_summary(id, self.usual_summary_bytes()).await {
             Some(summary) if summary.disk == disk => summary,
             _ => self.scan(id, Some(disk), None).await.unwrap_or_else(|| Summary::new(disk)),
         };
@@ -105,16 +108,21 @@ impl Node {
         while !seqs.is_empty() && batch.len() < OUTLINES_PER_BATCH {
             let Some((run, at)) = self.store.borrow().locate(disk, seqs.start) else { break };
             let mut all = self.segment_outlines(at.segment).await;
-            all.sort_by_key(|outline| outline.seqs.start);
-            all.dedup();
-            let mut reached = seqs.start;
-            for outline in all.into_iter().filter(|outline| outline.seqs.end > seqs.start) {
-                if outline.seqs.start > reached || reached >= run.end.min(seqs.end) {
-                    break;
-                }
-                reached = outline.seqs.end;
-                batch.extend(Some(outline).filter(|outline| outline.seqs.start >= seqs.start));
+            if !all.is_sorted_by(|one, next| one.seqs.start < next.seqs.start) {
+                all.sort_by_key(|outline| outline.seqs.start);
+                all.dedup();
             }
+            let (mut reached, limit) = (seqs.start, run.end.min(seqs.end));
+            let from = all.partition_point(|outline| outline.seqs.end <= seqs.start);
+            let follows = |outline: &&Outline| {
+                let follows = outline.seqs.start <= reached && reached < limit;
+                reached = if follows { outline.seqs.end } else { reached };
+                follows
+            };
+            let found = &all[from..from + all[from..].iter().take_while(follows).count()];
+            batch.extend_from_slice(
+                &found[found.partition_point(|it| it.seqs.start < seqs.start)..],
+            );
             if reached == seqs.start {
                 self.verify(at.segment).await;
                 break;

@@ -44,7 +44,9 @@ async fn identify(node: &Node, id: SegmentId) -> Option<(Summary, bool)> {
     let sector = node.geometry.sector_bytes;
     let head = node.read_segment(id, 0..sector, Urgency::Background).await;
     let first = head.as_ref().map(|head| Header::peek(head));
-    match (first, node.read_summary(id, sector).await) {
+    let guess_bytes =
+        if matches!(first, Some(Ok(_))) { node.usual_summary_bytes() } else { sector };
+    match (first, node.read_summary(id, guess_bytes).await) {
         (Some(Ok(first)), Some(summary))
             if summary.starts_with(first.disk, first.outline.seqs.start) =>
         {

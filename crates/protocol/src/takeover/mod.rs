@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::{join, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rangemap::RangeSet;
-use tandem_log::index::Index;
+use tandem_log::index::{Index, Replay};
 use tandem_log::record::{MAX_RECORD_SECTORS, Outline, Record};
 use tandem_log::{HostId, Seq};
 
@@ -165,7 +165,7 @@ async fn recruit(owner: &Owner) -> Vec<Identity> {
 
 /// Replays the log's outlines in order, from the holders' summaries. No data is read.
 async fn load_index(owner: &Owner, log: &RangeSet<Seq>, journaled: &[Outline]) -> Option<Index> {
-    let mut index = Index::default();
+    let mut replay = Replay::default();
     for seqs in log.iter() {
         let mut next = seqs.start;
         while next < seqs.end {
@@ -182,9 +182,9 @@ async fn load_index(owner: &Owner, log: &RangeSet<Seq>, journaled: &[Outline]) -
                 if outline.seqs.start != next || next >= seqs.end {
                     break;
                 }
-                index.apply(outline);
+                replay.push(outline);
                 next = outline.seqs.end;
-                if count % 64 == 63 {
+                if count % 512 == 511 {
                     breathe().await;
                 }
             }
@@ -193,7 +193,7 @@ async fn load_index(owner: &Owner, log: &RangeSet<Seq>, journaled: &[Outline]) -
             }
         }
     }
-    Some(index)
+    Some(replay.finish(breathe).await)
 }
 
 /// Reads and verifies the records past the last known commit point, and copies them to the new
