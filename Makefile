@@ -3,7 +3,7 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TANDEM := target/release/tandem
 
-.PHONY: help deps build test demo lint deb sim chaos fuzz bench clean
+.PHONY: help deps build test demo lint deb sim storms full-size chaos fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -32,6 +32,13 @@ bench: build ## Measure Tandem beside the floor and its peers, and redraw docs/p
 
 sim: build ## Run 100,000 simulator seeds
 	$(TANDEM) sim --seeds 0..100000
+
+storms: build ## Simulate the storms on 240 hosts, and redraw their plots; takes half an hour
+	scripts/storms $(TANDEM)
+
+full-size: deps ## Measure a restart and the index at 3 TB; needs 10 GB of RAM
+	cargo run --release --locked --package tandem-protocol --example full_size restart
+	cargo run --release --locked --package tandem-protocol --example full_size index
 
 chaos: build ## Check the promises through an hour of faults on real processes
 	$(TANDEM) chaos --duration 1h --netns
