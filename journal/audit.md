@@ -54,3 +54,16 @@ Planted histories found two holes in the checker before it met a cluster.
   seen as stale.
 - A write was forgotten once a later read had passed it by. A paused owner could then acknowledge it, and the
   loss went unseen.
+
+Then 49 of the first 50 scenarios passed at once, which proved little. Taking rules out of the daemon showed why
+some were too kind.
+
+- A stale owner with no read lease, or facing an array with no fence, passed: etcd's word of the takeover was already
+  in its socket when it woke. It now wakes able to reach only the array.
+- The array drained a lost mirror's data before repair mattered. It is now down for those stories.
+- A scenario that told a stale owner to exit could not hit the race that it was written for, on any seed tried.
+  It was removed, and the simulator tells that story. Races a few milliseconds wide are the simulator's job.
+
+The first fuzz target for records never got past the header: 40 edges in 30 million runs. Inputs are now flips of a true
+record, with the checksum put right afterwards (191 edges). For the same reason the peer target garbles true messages
+between simulated hosts, and does not invent them.
