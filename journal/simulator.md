@@ -53,6 +53,10 @@ a host or misled the operator. The first end-to-end runs on real processes had p
 | 9bb675e | An owner whose only copies were on a dead holder did not say for whom it waited. |
 | 9694ccb | An evacuating caretaker closed its epoch over and over while the registry was slow. |
 | 309f123 | A takeover waited for room for a tail that had never committed and could have been dropped. |
+| 5a68824 | Without a journal, the uncommitted tail could fill small flash, and a takeover had nowhere to copy it. |
+
+At 5a68824, seeds 0 to 99,999 were clean: 81.5 million requests and 211,545 barriers checked, 1.8 million
+faults, 2,696 losses accepted, and 27 days of virtual time. That took 349 s on 14 threads of a busy machine.
 
 ## What it did not find
 
@@ -60,6 +64,9 @@ The one bug of that time that could lose data was found by reading, before any s
 (0c83d95): an owner whose closing swap lost to a forced attach retried it on its successor's entry.
 It needs a stale owner that is shut down. `tests/closing.rs` tells that story. So clean seeds are
 evidence and not proof, and a rule that only a story catches marks a place where random runs are weak.
+
+The last bugs above showed in about one seed of 20,000, so rarer ones are likely. One is known: without
+a journal, a takeover still waits if several disks' tails have filled every flash that it could use.
 
 It cannot find anything in the drivers, anything about speed, or limits that only full-size flash reaches.
 
