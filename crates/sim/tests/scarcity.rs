@@ -11,7 +11,7 @@ const OWNER: Node = Node(0);
 fn repair_finishes_at_a_rate_of_less_than_a_chunk_a_round() -> Verdict {
     let mut layout = Layout::plain(4);
     layout.disks = (1..=8).map(|number| DiskLayout::new(number, 1 << 20)).collect();
-    layout.hosts[OWNER.0].tuning.repair_bytes_per_second = 100_000;
+    layout.hosts.iter_mut().for_each(|host| host.tuning.repair_bytes_per_second = 100_000);
     let mut world = World::new(layout, 1);
     let disks = world.disks();
     disks.iter().try_for_each(|disk| world.attach(OWNER, *disk))?;
