@@ -121,7 +121,8 @@ impl Fleet {
 
     /// For what comes before and after the part that is measured.
     fn at_full_speed(&mut self, steps: impl FnOnce(&mut Self) -> Verdict) -> Verdict {
-        let array_ops_per_second = ARRAY_OPS_PER_SECOND as u64 * self.report.hosts as u64 / 4;
+        // The simulated array keeps unflushed writes in RAM, which bounds this.
+        let array_ops_per_second = 37_500;
         self.world.agenda.speeds = Speeds { array_ops_per_second, ..Speeds::default() };
         steps(self)?;
         self.world.agenda.speeds = self.world.layout.speeds.clone();
