@@ -42,7 +42,7 @@ enum Traffic {
 /// The data that a request carries or asks for, if there is any.
 fn load(request: &Request, lane: Lane) -> Option<(Traffic, u64)> {
     match request {
-        Request::Holder(_, HolderRequest::Fetch(seqs)) => {
+        Request::Holder(_, HolderRequest::Fetch(seqs)) | Request::Lend(seqs) => {
             Some((Traffic::Records(lane), seqs.bytes()))
         }
         Request::Holder(_, HolderRequest::Put(bytes)) => {
