@@ -167,7 +167,9 @@ impl Owner {
             let now = self.node.now();
             dirty_since.set(dirty_since.get().or((backlog() > 0).then_some(now)));
             let worthwhile = backlog() >= self.worthwhile_sectors();
-            let needed = sweeps.hurried.get() || (worthwhile && self.space_is_short());
+            let needed = sweeps.hurried.get()
+                || self.journal_is_filling()
+                || (worthwhile && self.space_is_short());
             let allowed = worthwhile || now >= last_start + self.registry_interval();
             let ripe = |since| now >= since + hold && allowed;
             sweeps.is_draining() || dirty_since.get().is_some_and(|since| needed || ripe(since))
