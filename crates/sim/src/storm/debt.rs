@@ -66,7 +66,7 @@ impl Fleet {
         self.measure_drain()
     }
 
-    /// The peak, until the log has grown by a burst's size.
+    /// The peak, until it has left a burst's dirty data or gone half of the way to full.
     pub fn burst(&mut self, shape: Shape) -> Verdict {
         self.set_load(self.habits(shape, PEAK_WRITES_PER_SECOND));
         self.begin_watch();
@@ -74,7 +74,8 @@ impl Fleet {
         let end = self.world.now() + secs(LOAD_SECONDS as u64);
         let last = loop {
             let sample = self.watch_for(ms(100))?;
-            if sample.dirty_gb_per_host >= dirty_gb || self.world.now() > end {
+            let filling = sample.mean_full_percent < FULL_PERCENT / 2.0 && self.world.now() < end;
+            if sample.dirty_gb_per_host >= dirty_gb || !filling {
                 break sample;
             }
         };

@@ -19,7 +19,8 @@ pub enum Shape {
     Plain,
     /// Mostly those, some from 512 B to 16 KiB, a few misaligned, and a read for every ten.
     Peak,
-    /// Half reads, writes from 512 B to 1 MiB, sequential runs, and one guest in five misaligned.
+    /// Writes from 512 B to 1 MiB, sequential runs, and one guest in five misaligned. It reads
+    /// little, since a cold cache at this rate would wait for the array's reads alone.
     Mixed,
     /// Random 16 KiB writes.
     #[value(skip)]
@@ -38,7 +39,7 @@ impl Shape {
     fn reads_per_write(self) -> f64 {
         match self {
             Self::Peak => 0.1,
-            Self::Mixed => 1.0,
+            Self::Mixed => 0.05,
             _ => 0.0,
         }
     }
