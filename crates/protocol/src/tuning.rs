@@ -4,16 +4,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// What the array journal carries when no mirror can be had.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Fallback {
-    /// Data is written in place, and a note follows if it replaced something in the log.
-    Notes,
-    /// Data goes into the journal as ordinary records.
-    Data,
-}
-
 /// A host's settings.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -40,8 +30,6 @@ pub struct Tuning {
     pub index_budget_bytes: u64,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,
-    /// What the array journal carries.
-    pub fallback: Fallback,
 }
 
 impl Default for Tuning {
@@ -57,7 +45,6 @@ impl Default for Tuning {
             large_write_window_bytes: 64 << 10,
             index_budget_bytes: 12 << 30,
             bridge_from_array: true,
-            fallback: Fallback::Notes,
         }
     }
 }

@@ -195,8 +195,6 @@ impl Owner {
         });
         if now < since + MIRROR_GRACE {
             Route::Wait(Some(since + MIRROR_GRACE))
-        } else if self.node.tuning.fallback == Fallback::Data && self.journal_bytes() > 0 {
-            if self.journal_has_room() { Route::Log } else { Route::Wait(Some(now + MIRROR_GRACE)) }
         } else if self.is_mirrored() && !self.node.store.borrow().is_failing(now) {
             // Only space is lacking, and going first would starve the destage that frees it.
             Route::Through(Manner::InTurn)

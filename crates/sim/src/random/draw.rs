@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use tandem_log::{Geometry, SECTOR_BYTES};
-use tandem_protocol::{Fallback, Policy, Tuning};
+use tandem_protocol::{Policy, Tuning};
 
 use crate::dice::{Dice, ms, secs, us};
 use crate::{DiskLayout, HostLayout, Layout, Speeds, Weather};
@@ -54,7 +54,6 @@ fn tuning(rng: &mut Rng) -> Tuning {
         large_write_window_bytes: rng.pick(&[32 << 10, 64 << 10, 1 << 20]),
         index_budget_bytes: rng.pick(&[1 << 20, 12 << 30]),
         bridge_from_array: !rng.one_in(4),
-        fallback: rng.pick(&[Fallback::Notes, Fallback::Data]),
     }
 }
 
