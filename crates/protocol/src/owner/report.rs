@@ -1,6 +1,6 @@
 //! What an owner tells the operator.
 
-use tandem_log::{SECTOR_BYTES, Span};
+use tandem_log::{SECTOR_BYTES, Seq, Span};
 
 use super::{Owner, Phase};
 use crate::holder::Fullness;
@@ -86,10 +86,14 @@ impl Owner {
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
         let headroom = (Fullness::SLOW.fraction() - self.pressure().fraction()).max(0.0);
         let headroom_bytes = (headroom * self.node.geometry.bytes() as f64) as u64;
+        // What has been swept is on the array. Its holders are forgotten a moment before the
+        // registry says so.
+        let (short, unswept) = (self.underprotected(), self.sweeps.swept()..Seq::LIMIT);
+        let exposed = short.iter().filter_map(|seqs| seqs.overlap(&unswept));
         DiskFigures {
             dirty_bytes,
             log_bytes,
-            underprotected_bytes: self.underprotected().iter().map(Span::bytes).sum(),
+            underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.held_trend.seconds_for(headroom_bytes),
