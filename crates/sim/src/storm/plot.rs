@@ -32,6 +32,10 @@ impl Report {
         let areas = canvas.titled(&self.title(), (FONT.0, 19))?.split_evenly((panels.len(), 1));
         for (area, lines) in areas.iter().zip(panels) {
             let top = lines.iter().map(|(_, value)| self.highest(value)).fold(1.0, f64::max);
+            let corner = match lines {
+                [_] => SeriesLabelPosition::UpperRight,
+                _ => SeriesLabelPosition::LowerMiddle,
+            };
             let mut chart = ChartBuilder::on(area)
                 .margin(10)
                 .x_label_area_size(40)
@@ -55,6 +59,7 @@ impl Report {
             }
             chart
                 .configure_series_labels()
+                .position(corner)
                 .label_font(FONT)
                 .background_style(WHITE.mix(0.8))
                 .draw()?;
