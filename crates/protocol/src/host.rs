@@ -106,6 +106,12 @@ impl Host {
         self.node.tasks.run_one()
     }
 
+    /// Does only work that a guest is waiting for. Returns whether there was any.
+    pub fn work_for_guests(&mut self, now: Time) -> bool {
+        self.node.clock.set(now);
+        self.node.tasks.run_urgent()
+    }
+
     /// The next thing for the driver to do.
     pub fn next_action(&mut self) -> Option<Action> {
         self.node.actions.borrow_mut().pop_front()

@@ -47,6 +47,11 @@ impl Message {
         Ok(postcard::from_bytes(bytes)?)
     }
 
+    /// Whether it is part of a guest's I/O, if it comes on the fast lane. More is likely to follow.
+    pub fn is_for_a_guest(&self) -> bool {
+        matches!(self.0, Body::Append { .. } | Body::Ack { .. }) || self.size_hint() >= 1024
+    }
+
     /// About how long it is when encoded.
     pub fn size_hint(&self) -> usize {
         let payload = match &self.0 {

@@ -25,7 +25,7 @@ pub struct Node {
     pub me: Identity,
     pub geometry: Geometry,
     pub tuning: Tuning,
-    pub clock: Clock,
+    pub clock: Rc<Clock>,
     pub tasks: Tasks,
     pub rng: RefCell<fastrand::Rng>,
 
@@ -90,7 +90,7 @@ impl Node {
         Self {
             me,
             geometry,
-            clock: Clock::default(),
+            clock: Rc::default(),
             tasks: Tasks::default(),
             rng: fastrand::Rng::with_seed(me.incarnation.0).into(),
             store: Store::new(geometry).into(),

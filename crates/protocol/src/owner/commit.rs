@@ -4,7 +4,6 @@
 //! members of the write set, or in the array journal. Only then is it acknowledged, shown to reads
 //! or destaged.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
@@ -21,7 +20,6 @@ use crate::Time;
 use crate::entry::UNCOMMITTED_LIMIT_SECTORS;
 use crate::holder::{Fullness, Stream, Then};
 use crate::rules::{Rule, holds};
-use crate::task::{Signal, unless};
 
 const WINDOW_BYTES: u64 = 2 << 20;
 /// A record this late goes to the array journal as well, and is sent again in case it was lost.
@@ -71,22 +69,6 @@ impl Tail {
     pub(super) fn within(&mut self, seqs: &Range<Seq>) -> impl Iterator<Item = &mut Pending> {
         let first = self.pending.partition_point(|it| it.record.seqs().start < seqs.start);
         self.pending.range_mut(first..).take_while(|it| it.record.seqs().end <= seqs.end)
-    }
-}
-
-/// The next time at which the tail needs a look. It only ever moves earlier, until it rings.
-#[derive(Default)]
-pub struct Alarm {
-    at: Cell<Option<Time>>,
-    moved: Signal,
-}
-
-impl Alarm {
-    pub fn set(&self, at: Time) {
-        if self.at.get().is_none_or(|set| at < set) {
-            self.at.set(Some(at));
-            self.moved.notify();
-        }
     }
 }
 
@@ -196,25 +178,17 @@ impl Owner {
         let born = self.tail.borrow().pending.front().map(|oldest| oldest.born);
         if let (Some(born), Some(journal_due)) = (born, self.journal_due()) {
             self.alarm.set(journal_due.min(born + self.hedge_delay()));
+        } else if self.writes.borrow().none_queued() {
+            self.alarm.clear();
         }
     }
 
     /// Deals with a late record in steps: a standby first, then the journal and sending it again.
     pub(super) async fn chase_late_records(self: Rc<Self>) {
-        let Alarm { at, moved } = &self.alarm;
         loop {
-            let due = at.get().unwrap_or(Time(u64::MAX));
-            let ring = async {
-                match at.get() {
-                    Some(_) => self.node.clock.sleep_until(due).await,
-                    None => std::future::pending().await,
-                }
-            };
-            if unless(moved.next(), ring).await.is_some() {
-                at.set(None);
-                self.chase();
-                self.admit();
-            }
+            self.alarm.rung().await;
+            self.chase();
+            self.admit();
         }
     }
 

@@ -86,6 +86,12 @@ impl Owner {
 
     /// Gives data to every part that some flash, or the journal, has.
     pub(super) async fn gather(&self, parts: &mut [Part], urgency: Urgency) {
+        if let [Part { range, version: Some(version), data }] = parts
+            && !version.is_zero()
+        {
+            *data = self.record(*version, urgency).await.and_then(|record| record.data(range));
+            return;
+        }
         let stored = parts.iter().filter_map(|part| part.version).filter(|it| !it.is_zero());
         let wanted: BTreeMap<_, _> = stored.map(|version| (version.seq(), version)).collect();
         let records: BTreeMap<_, _> = stream::iter(wanted)

@@ -36,7 +36,7 @@ use crate::disk::Disk;
 use crate::migration::Follower;
 use crate::node::Node;
 use crate::takeover::Trouble;
-use crate::task::{OnDrop, Scope, Signal, unless};
+use crate::task::{Alarm, OnDrop, Scope, Signal, unless};
 use crate::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +63,8 @@ pub struct Owner {
     pub index: RefCell<Index>,
     writes: RefCell<write::Writes>,
     tail: RefCell<commit::Tail>,
-    alarm: commit::Alarm,
+    /// When the oldest record, or a write that waits to be admitted, next needs a look.
+    alarm: Alarm,
     mirrors: RefCell<mirrors::Mirrors>,
     holdings: RefCell<holdings::Holdings>,
     pub journal: RefCell<journal::Journal>,
@@ -99,7 +100,7 @@ impl Owner {
             index: RefCell::default(),
             writes: RefCell::default(),
             tail: RefCell::default(),
-            alarm: Default::default(),
+            alarm: Alarm::new(&disk.node.clock),
             mirrors: RefCell::default(),
             holdings: holdings::Holdings::new(&entry, disk.node.me.host).into(),
             journal: RefCell::default(),

@@ -20,6 +20,9 @@ const SMALL_WRITE_SECTORS: u64 = 32;
 /// From this size a write costs the array as much now as it would later, so a disk that is short
 /// of flash loses nothing by sending it straight there.
 const STREAMING_SECTORS: u64 = 256;
+/// The rate of large writes that a disk is sure of, for round trips up to the longest.
+const LARGE_BYTES_PER_MICROSECOND: u64 = 100;
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// How long writes wait for a new mirror before they go through to the array.
 const MIRROR_GRACE: Duration = Duration::from_millis(15);
 
@@ -65,6 +68,10 @@ impl Writes {
         let mut writes: Vec<_> = self.all.into_iter().map(|(_, write)| write).collect();
         writes.sort_by_key(|write| write.arrival);
         writes.into_iter().map(|write| write.request)
+    }
+
+    pub fn none_queued(&self) -> bool {
+        self.small.is_empty() && self.large.is_empty()
     }
 
     /// The oldest write, passing over large ones while their window is full.
@@ -114,8 +121,7 @@ impl Owner {
 
     pub(super) fn admit(self: &Rc<Self>) {
         while self.phase() == Phase::Serving {
-            let window = self.node.tuning.large_write_window_bytes.max(1);
-            let Some(key) = self.writes.borrow().next(window) else { return };
+            let Some(key) = self.writes.borrow().next(self.large_window_bytes()) else { return };
             let (is_zero, is_large, sectors) = {
                 let write = &self.writes.borrow().all[key];
                 (
@@ -149,6 +155,14 @@ impl Owner {
                 Route::Wait(until) => return until.into_iter().for_each(|at| self.alarm.set(at)),
             }
         }
+    }
+
+    /// What is merely on its way to a distant mirror is in nobody's way, so the window grows with
+    /// the round trip.
+    fn large_window_bytes(&self) -> u64 {
+        let round_trip = self.mirrors.borrow().round_trip.min(LONGEST_ROUND_TRIP);
+        let on_its_way = round_trip.as_micros() as u64 * LARGE_BYTES_PER_MICROSECOND;
+        self.node.tuning.large_write_window_bytes.max(1) + on_its_way
     }
 
     fn route(&self, streaming: bool) -> Route {

@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -38,8 +39,12 @@ impl Clock {
         }
     }
 
+    fn new_timer(&self) -> u64 {
+        self.next_timer.replace(self.next_timer.get() + 1)
+    }
+
     pub async fn sleep_until(&self, at: Time) {
-        let key = (at, self.next_timer.replace(self.next_timer.get() + 1));
+        let key = (at, self.new_timer());
         let _cancel = OnDrop(|| drop(self.timers.borrow_mut().remove(&key)));
         poll_fn(|context| {
             if self.now() >= at {
@@ -64,5 +69,49 @@ impl Clock {
     pub async fn within<T>(&self, span: Duration, work: impl Future<Output = T>) -> Option<T> {
         let mut work = std::pin::pin!(work);
         unless(self.sleep(span), &mut work).await.or_else(|| work.now_or_never())
+    }
+}
+
+/// A timer that others can move without waking the task that waits for it. Every write sets one,
+/// and nearly every write clears it again.
+pub struct Alarm {
+    clock: Rc<Clock>,
+    timer: u64,
+    at: Cell<Option<Time>>,
+    waiter: RefCell<Waker>,
+}
+
+impl Alarm {
+    pub fn new(clock: &Rc<Clock>) -> Self {
+        let (timer, waiter) = (clock.new_timer(), Waker::noop().clone().into());
+        Self { clock: clock.clone(), timer, at: Cell::default(), waiter }
+    }
+
+    /// Makes it ring at `at`, unless it will ring before.
+    pub fn set(&self, at: Time) {
+        if self.at.get().is_none_or(|set| at < set) {
+            self.clear();
+            self.at.set(Some(at));
+            self.clock.timers.borrow_mut().insert((at, self.timer), self.waiter.borrow().clone());
+        }
+    }
+
+    pub fn clear(&self) {
+        if let Some(at) = self.at.take() {
+            self.clock.timers.borrow_mut().remove(&(at, self.timer));
+        }
+    }
+
+    pub fn rung(&self) -> impl Future<Output = ()> {
+        poll_fn(|context| {
+            self.waiter.borrow_mut().clone_from(context.waker());
+            let Some(at) = self.at.get() else { return Poll::Pending };
+            self.clear();
+            if at <= self.clock.now() {
+                return Poll::Ready(());
+            }
+            self.set(at);
+            Poll::Pending
+        })
     }
 }

@@ -19,7 +19,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures_util::future::LocalBoxFuture;
 use slab::Slab;
 
-pub use self::clock::Clock;
+pub use self::clock::{Alarm, Clock};
 pub use self::signal::Signal;
 use crate::Urgency;
 
@@ -42,7 +42,7 @@ pub struct Tasks {
 struct Task {
     /// Out while it is being polled.
     future: Option<LocalBoxFuture<'static, ()>>,
-    alarm: Arc<Alarm>,
+    bell: Arc<Bell>,
     scope: Scope,
 }
 
@@ -56,7 +56,7 @@ impl Ready {
     }
 }
 
-struct Alarm {
+struct Bell {
     key: usize,
     urgency: Urgency,
     /// Set while the task is queued, and for good once it has ended.
@@ -64,7 +64,7 @@ struct Alarm {
     ready: Arc<Ready>,
 }
 
-impl Wake for Alarm {
+impl Wake for Bell {
     fn wake(self: Arc<Self>) {
         if !self.muted.swap(true, Relaxed) {
             self.ready.queues()[self.urgency as usize].push_back(self.key);
@@ -76,16 +76,16 @@ impl Tasks {
     pub fn spawn(&self, scope: &Scope, urgency: Urgency, task: impl Future<Output = ()> + 'static) {
         let mut tasks = self.tasks.borrow_mut();
         let (key, ready) = (tasks.vacant_key(), self.ready.clone());
-        let alarm = Arc::new(Alarm { key, urgency, muted: false.into(), ready });
-        alarm.clone().wake();
-        tasks.insert(Task { future: Some(Box::pin(task)), alarm, scope: scope.clone() });
+        let bell = Arc::new(Bell { key, urgency, muted: false.into(), ready });
+        bell.clone().wake();
+        tasks.insert(Task { future: Some(Box::pin(task)), bell, scope: scope.clone() });
     }
 
     /// None of the scope's tasks is polled again. One that is running goes on to its next wait.
     pub fn cancel(&self, scope: &Scope) {
         scope.cancelled.set(true);
         for (_, task) in self.tasks.borrow().iter().filter(|(_, task)| task.scope.cancelled.get()) {
-            task.alarm.clone().wake();
+            task.bell.clone().wake();
         }
     }
 
@@ -102,16 +102,22 @@ impl Tasks {
         self.ready.queues().iter().any(|queue| !queue.is_empty())
     }
 
+    /// Polls one task that a guest is waiting for. Returns whether there was one.
+    pub fn run_urgent(&self) -> bool {
+        let next = self.ready.queues()[Urgency::Guest as usize].pop_front();
+        next.map(|key| self.poll(key)).is_some()
+    }
+
     fn poll(&self, key: usize) {
         // A task that woke itself in its last poll leaves its key in the queue.
         let taken = self.tasks.borrow_mut().get_mut(key).and_then(|task| {
-            Some((task.future.take()?, task.alarm.clone(), task.scope.cancelled.get()))
+            Some((task.future.take()?, task.bell.clone(), task.scope.cancelled.get()))
         });
-        let Some((mut future, alarm, cancelled)) = taken else { return };
-        alarm.muted.store(false, Relaxed);
-        let waker = Waker::from(alarm);
+        let Some((mut future, bell, cancelled)) = taken else { return };
+        bell.muted.store(false, Relaxed);
+        let waker = Waker::from(bell);
         if cancelled || future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-            self.tasks.borrow_mut().remove(key).alarm.muted.store(true, Relaxed);
+            self.tasks.borrow_mut().remove(key).bell.muted.store(true, Relaxed);
         } else {
             self.tasks.borrow_mut()[key].future = Some(future);
         }
