@@ -4,10 +4,12 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::ptr::null_mut;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr};
+use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr, fstatfs};
 use rustix::io::Errno;
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 
 use super::FlashError;
 use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
@@ -17,6 +19,7 @@ const SIGNATURE_BYTES: u64 = 1 << 20;
 const LABEL: &str = "user.tandem.flash";
 const PREWRITE_TIME: Duration = Duration::from_secs(3);
 const PREWRITE_STEP_BYTES: u64 = 8 << 20;
+const TOUCH_THREADS: usize = 8;
 
 /// Whether nothing else seems to be using `file`.
 pub fn is_blank(file: &File) -> io::Result<bool> {
@@ -50,6 +53,9 @@ pub fn clear_file(file: &File, size_bytes: u64) -> Result<(), FlashError> {
         file.set_len(0)?;
         return Err(FlashError::NoRoom { size_bytes, error });
     }
+    if is_in_memory(file) && touch(file, size_bytes).is_ok() {
+        return Ok(());
+    }
     Ok(prewrite(file, size_bytes)?)
 }
 
@@ -61,8 +67,38 @@ pub fn allocate(file: &File, size_bytes: u64) -> io::Result<()> {
     }
 }
 
-/// The first write to allocated space is slow: a disk file system must commit a change to its
-/// extents, and tmpfs must touch new memory. So this makes as many of them as it has time for.
+/// Whether a regular file is on tmpfs.
+pub fn is_in_memory(file: &File) -> bool {
+    fstatfs(file).is_ok_and(|stats| stats.f_type == libc::TMPFS_MAGIC)
+}
+
+/// The first use of a page of memory is slow, above all in a virtual machine, whose host must find
+/// one too. So this uses them all. Writes would queue on the file's lock, where mappings do not.
+#[allow(unsafe_code)]
+fn touch(file: &File, size_bytes: u64) -> io::Result<()> {
+    let step = |offset: u64| {
+        let len = PREWRITE_STEP_BYTES.min(size_bytes - offset) as usize;
+        // SAFETY: the mapping is new, nothing else learns its address, and it is never dereferenced.
+        unsafe {
+            let at = mmap(null_mut(), len, ProtFlags::WRITE, MapFlags::SHARED, file, offset)?;
+            let touched = madvise(at, len, Advice::LinuxPopulateWrite);
+            munmap(at, len).and(touched)
+        }
+    };
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).min(TOUCH_THREADS);
+    let offsets = (0..size_bytes).step_by(PREWRITE_STEP_BYTES as usize);
+    std::thread::scope(|scope| {
+        let share = |first| offsets.clone().skip(first).step_by(threads);
+        let workers: Vec<_> = (0..threads)
+            .map(share)
+            .map(|mut it| scope.spawn(move || it.try_for_each(step)))
+            .collect();
+        workers.into_iter().try_for_each(|worker| Ok(worker.join().unwrap_or(Err(Errno::IO))?))
+    })
+}
+
+/// The first write to allocated space is slow, because the file system must commit a change to its
+/// extents. So this makes as many of them as it has time for.
 fn prewrite(file: &File, size_bytes: u64) -> io::Result<()> {
     let started = Instant::now();
     let zeros = vec![0; PREWRITE_STEP_BYTES as usize];

@@ -13,7 +13,7 @@ use bytes::Bytes;
 pub use inline::Inline;
 use mio::{Registry, Token};
 pub use ring::Ring;
-use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl, fstatfs};
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
 
@@ -66,7 +66,7 @@ pub fn choose(
     bell: &Arc<Doorbell>,
 ) -> Result<Box<dyn Device>, FlashError> {
     let Medium { file, is_device, superblock } = medium;
-    if !is_device && fstatfs(&file).is_ok_and(|stats| stats.f_type == libc::TMPFS_MAGIC) {
+    if !is_device && super::format::is_in_memory(&file) {
         tracing::warn!("flash is a file in memory: it outlives the daemon, but not the machine");
         return Ok(Box::new(Inline::new(file)));
     }
