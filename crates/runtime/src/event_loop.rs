@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use tandem_protocol::{Action, Event, Host, Lane, Message, Time, Urgency};
+use tandem_protocol::{Action, Event, Host, Lane, Time, Urgency};
 
 use crate::clock::{self, Alarm};
 use crate::doorbell::Doorbell;
@@ -14,23 +14,19 @@ use crate::flash::Flash;
 use crate::guests::Guests;
 use crate::handle::RegistryCall;
 use crate::mailroom::{Errand, Mailroom};
-use crate::peers::{News, Peers};
+use crate::network::Network;
+use crate::peers::News;
 use crate::polling::Pacer;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
-pub const FIRST_PEER: Token = Token(1);
-pub const FIRST_GUEST: Token = Token(1 << 24);
+pub const NETWORK: Token = Token(1);
+pub const FIRST_GUEST: Token = Token(2);
 
-/// The time that a turn gives to background work. A guest's request may wait this long.
-const SLICE: Duration = Duration::from_micros(10);
-/// A long turn gives it a share of its time instead, or it would starve as the load rose.
-const SLICE_DIVISOR: u32 = 4;
-const LONGEST_SLICE: Duration = Duration::from_micros(500);
-/// A fast message of this size carries a guest's data. Heartbeats are smaller.
-const GUEST_MESSAGE_BYTES: usize = 1024;
 /// Setting a timer, sleeping and waking use more of the core than spinning for this long does.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
+/// How many steps of guests' reads are taken at a time, ahead of background work.
+const GUEST_STEPS: usize = 8;
 const EVENTS_PER_TURN: usize = 256;
 
 /// The kinds of background work, which take it in turns. Each returns whether it did anything.
@@ -39,8 +35,8 @@ const CHORES: [fn(&mut EventLoop) -> bool; 6] = [
     |this| this.mailroom.run_errands(),
     EventLoop::read_mail,
     |this| this.flash.step(),
-    |this| this.peers.send_bulk(),
-    |this| this.peers.receive_bulk(),
+    |this| this.network.peers().is_some_and(|peers| peers.send_bulk()),
+    |this| this.network.peers().is_some_and(|peers| peers.receive_bulk()),
 ];
 
 /// The ways out for what guests wait for. A backlog, such as the answer to a large read, moves on
@@ -62,7 +58,7 @@ pub struct Wiring {
     pub alarm: Alarm,
     pub bell: Arc<Doorbell>,
     pub flash: Flash,
-    pub peers: Peers<Message>,
+    pub network: Network,
     pub guests: Guests,
 }
 
@@ -73,18 +69,22 @@ pub struct EventLoop {
     alarm: Alarm,
     bell: Arc<Doorbell>,
     flash: Flash,
-    peers: Peers<Message>,
+    network: Network,
     guests: Guests,
     mailroom: Mailroom,
     pacer: Pacer,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
+    /// It has had an event in this turn.
+    told: bool,
+    /// The last turn found no background work to do.
+    rested: bool,
     next_chore: usize,
 }
 
 impl EventLoop {
     pub fn new(host: Host, wiring: Wiring, mailroom: Mailroom, pacer: Pacer) -> Self {
-        let Wiring { poll, alarm, bell, flash, peers, guests } = wiring;
+        let Wiring { poll, alarm, bell, flash, network, guests } = wiring;
         Self {
             host,
             poll,
@@ -92,11 +92,13 @@ impl EventLoop {
             alarm,
             bell,
             flash,
-            peers,
+            network,
             guests,
             mailroom,
             pacer,
             work_left: true,
+            told: false,
+            rested: false,
             next_chore: 0,
         }
     }
@@ -108,8 +110,15 @@ impl EventLoop {
             let woken = self.wait(busy)?;
             busy = self.take_input();
             self.send_output(Outlets::ALL);
-            busy |= self.use_slice(woken);
-            busy |= self.work_left || !self.peers.is_idle();
+            busy |= self.use_slice();
+            busy |= !self.network.is_idle();
+            if std::mem::take(&mut self.told) || busy {
+                let now = clock::now();
+                self.pacer.worked(woken, now);
+                if self.pacer.wants_help(now) {
+                    self.network.lend(now)?;
+                }
+            }
         }
         Ok(())
     }
@@ -120,8 +129,8 @@ impl EventLoop {
         let polling = !busy && self.pacer.should_poll(started);
         let mut timeout = Some(Duration::ZERO);
         if polling {
-            std::thread::yield_now();
-        } else if !busy && self.prepare_to_sleep(started)? {
+            self.pacer.offer_core(started);
+        } else if !busy && self.rested && self.prepare_to_sleep(started)? {
             timeout = None;
         }
         match self.poll.poll(&mut self.events, timeout) {
@@ -131,15 +140,11 @@ impl EventLoop {
         for event in &self.events {
             match event.token() {
                 WAKE => {}
-                token if token < FIRST_GUEST => self.peers.ready(event),
+                NETWORK => self.network.ready(),
                 _ => self.guests.frontends.ready(event),
             }
         }
-        let now = clock::now();
-        if polling {
-            self.pacer.polled(started, now);
-        }
-        Ok(now)
+        Ok(clock::now())
     }
 
     /// Arranges to be woken by anything that matters. Returns false if something already does.
@@ -155,14 +160,28 @@ impl EventLoop {
 
     /// Tells the host of all that guests may be waiting for. Returns whether more may be ready.
     fn take_input(&mut self) -> bool {
-        self.peers.receive_fast();
+        self.network.receive_fast();
         self.take_completions();
-        self.guests.poll(|request| {
+        // Answers that are ready leave before new requests are read, which takes far longer.
+        self.serve_reads();
+        self.send_output(Outlets::NONE);
+        let busy = self.guests.poll(|request| {
             let now = clock::now();
             self.pacer.guest_is_active(now);
             self.host.handle(now, Event::Guest(request));
             self.work_left = true;
-        })
+        });
+        self.serve_reads();
+        busy
+    }
+
+    fn serve_reads(&mut self) {
+        for _ in 0..GUEST_STEPS {
+            if !self.work_left || !self.host.work_for_guests(clock::now()) {
+                break;
+            }
+            self.told = true;
+        }
     }
 
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
@@ -172,14 +191,12 @@ impl EventLoop {
             self.tell(Event::FlashDone { op, result });
             any = true;
         }
-        while let Some(news) = self.peers.next_news() {
+        while let Some(news) = self.network.next_news() {
+            if news.is_guest_traffic() {
+                self.pacer.guest_is_active(clock::now());
+            }
             let event = match news {
-                News::Message { from, lane, message } => {
-                    if lane == Lane::Fast && message.size_hint() >= GUEST_MESSAGE_BYTES {
-                        self.pacer.guest_is_active(clock::now());
-                    }
-                    Event::Message { from, message }
-                }
+                News::Message { from, message, .. } => Event::Message { from, message },
                 News::Unreachable(host) => Event::Unreachable(host),
             };
             self.tell(event);
@@ -191,7 +208,7 @@ impl EventLoop {
     fn tell(&mut self, event: Event) {
         // Read afresh for each event: the process may have been paused since the last.
         self.host.handle(clock::now(), event);
-        self.work_left = true;
+        (self.work_left, self.told) = (true, true);
     }
 
     /// Carries out the host's urgent actions, and queues the others.
@@ -205,8 +222,8 @@ impl EventLoop {
             self.route(action);
         }
         // The mirror's copy has the longest way to go, so it leaves before our own is written.
-        if outlets.peers {
-            self.peers.send_fast();
+        if let Some(peers) = self.network.peers().filter(|_| outlets.peers) {
+            peers.send_fast();
         }
         if outlets.guests {
             self.guests.frontends.flush();
@@ -219,7 +236,7 @@ impl EventLoop {
     fn route(&mut self, action: Action) {
         match action {
             Action::Answer { id, result } => self.guests.answer(id, result),
-            Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
+            Action::Send { to, lane, message } => self.network.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
                 if urgency == Urgency::Guest {
                     self.pacer.guest_is_active(clock::now());
@@ -243,12 +260,13 @@ impl EventLoop {
         }
     }
 
-    /// Does background work for one slice of a turn that began at `woken`. Returns whether it did
-    /// any, in which case there may be more.
-    fn use_slice(&mut self, woken: Time) -> bool {
+    /// Does background work for one slice. Returns whether there may be more.
+    fn use_slice(&mut self) -> bool {
         let now = clock::now();
-        let end = now + ((now - woken) / SLICE_DIVISOR).clamp(SLICE, LONGEST_SLICE);
-        // This is not left to its turn, because guests' reads are answered here.
+        self.rested = false;
+        let Some(slice) = self.pacer.background_slice(now) else { return false };
+        let end = now + slice;
+        // This is not left to its turn, because timers fire here.
         if self.work_left || self.host.deadline().is_some_and(|deadline| deadline <= now) {
             self.work();
         }
@@ -268,6 +286,7 @@ impl EventLoop {
                 break;
             }
         }
+        self.rested = !any && !self.work_left;
         any
     }
 

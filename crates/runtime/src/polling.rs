@@ -22,6 +22,16 @@ const TOLERATED_LOSS: Duration = Duration::from_millis(20);
 /// How long polling is given up for. It doubles for as long as the core turns out to be shared.
 const FIRST_RETREAT: Duration = Duration::from_millis(50);
 const LONGEST_RETREAT: Duration = Duration::from_secs(6);
+/// A thread that works for this share of its time makes requests queue.
+const HELP_FROM_LOAD: f64 = 0.15;
+
+/// The time that a turn gives to background work. A guest's request may wait this long.
+const SLICE: Duration = Duration::from_micros(5);
+/// How long after a guest's last sign of life a lull begins.
+const LULL: Duration = Duration::from_micros(35);
+const LONGEST_DEFERRAL: Duration = Duration::from_micros(400);
+const SLICE_DIVISOR: u32 = 16;
+const LONGEST_SLICE: Duration = Duration::from_micros(500);
 
 pub struct Pacer {
     mode: Polling,
@@ -30,6 +40,10 @@ pub struct Pacer {
     next_retreat: Duration,
     polled: Duration,
     lost: Duration,
+    background_at: Time,
+    busy: Duration,
+    load_since: Time,
+    load: f64,
 }
 
 impl Pacer {
@@ -41,6 +55,10 @@ impl Pacer {
             next_retreat: FIRST_RETREAT,
             polled: Duration::ZERO,
             lost: Duration::ZERO,
+            background_at: Time(0),
+            busy: Duration::ZERO,
+            load_since: Time(0),
+            load: 0.0,
         }
     }
 
@@ -57,8 +75,60 @@ impl Pacer {
         }
     }
 
-    /// Takes note of a poll, in which the loop offered its core to others.
-    pub fn polled(&mut self, started: Time, now: Time) {
+    pub fn retreat_until(&self) -> Time {
+        self.retreat_until
+    }
+
+    /// If background work should go now, for how long. While guests' requests come thick and fast
+    /// it waits for a lull, but never for long, and then gets a share of the time that it waited.
+    pub fn background_slice(&mut self, now: Time) -> Option<Duration> {
+        let waited = now - self.background_at;
+        let in_burst = self.should_poll(now) && now + LINGER < self.active_until + LULL;
+        if in_burst && waited < LONGEST_DEFERRAL {
+            return None;
+        }
+        let slice = if in_burst { (waited / SLICE_DIVISOR).min(LONGEST_SLICE) } else { SLICE };
+        self.background_at = now + slice;
+        Some(slice)
+    }
+
+    /// Takes note of a turn that had work to do.
+    pub fn worked(&mut self, started: Time, now: Time) {
+        self.busy += now - started;
+        self.review_load(now);
+    }
+
+    fn review_load(&mut self, now: Time) {
+        let span = now - self.load_since;
+        if span >= WINDOW {
+            self.load = std::mem::take(&mut self.busy).div_duration_f64(span);
+            self.load_since = now;
+        }
+    }
+
+    /// The share of its recent time that the thread has had work.
+    pub fn load(&self) -> f64 {
+        self.load
+    }
+
+    /// Forgets the load, and takes it to be full until it has been measured again.
+    pub fn assume_loaded(&mut self, now: Time) {
+        (self.load, self.load_since, self.busy) = (1.0, now, Duration::ZERO);
+    }
+
+    /// Whether a second thread would shorten this one's queue.
+    pub fn wants_help(&self, now: Time) -> bool {
+        self.mode == Polling::Adaptive && self.load >= HELP_FROM_LOAD && self.should_poll(now)
+    }
+
+    /// Lets anything else that wants this core have it, and takes note of how long that took.
+    pub fn offer_core(&mut self, now: Time) {
+        std::thread::yield_now();
+        self.polled(now, crate::clock::now());
+        self.review_load(now);
+    }
+
+    fn polled(&mut self, started: Time, now: Time) {
         let took = now - started;
         self.polled += took;
         if took > INTERRUPTION {
@@ -75,6 +145,16 @@ impl Pacer {
         }
         (self.polled, self.lost) = Default::default();
     }
+}
+
+/// Whether one more polling thread would leave a quarter of this process's cores idle.
+pub fn cores_are_spare() -> bool {
+    let runnable = || {
+        let load = std::fs::read_to_string("/proc/loadavg").ok()?;
+        load.split([' ', '/']).nth(3)?.parse::<usize>().ok()
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    runnable().is_some_and(|runnable| runnable <= cores * 3 / 4)
 }
 
 /// Asks for this thread to be scheduled in short slices. Its share of the processor stays the

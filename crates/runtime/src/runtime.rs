@@ -14,11 +14,12 @@ use tokio::sync::watch;
 use crate::Settings;
 use crate::clock::{self, Alarm};
 use crate::doorbell::Doorbell;
-use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
+use crate::event_loop::{EventLoop, FIRST_GUEST, NETWORK, WAKE, Wiring};
 use crate::flash::{Flash, FlashError, Medium, device};
 use crate::guests::Guests;
 use crate::handle::{Handle, Mail, RegistryCall};
 use crate::mailroom::Mailroom;
+use crate::network::Network;
 use crate::peers::{Addresses, Local, Peers};
 use crate::polling::{self, Pacer};
 
@@ -104,19 +105,22 @@ impl Runtime {
         let array = ArrayClient::start(options, move |op, result| {
             handle.deliver(Event::ArrayDone { op, result });
         })?;
-        let mailroom = Mailroom::new(self.inbox, array, Box::new(registry));
 
         let sector_bytes = config.geometry.sector_bytes;
         let local = Local { identity: config.identity, source, sector_bytes, credentials };
-        let tokens = (poll.registry().try_clone()?, FIRST_PEER);
+        let sockets = mio::Poll::new()?;
+        let tokens = (sockets.registry().try_clone()?, mio::Token(0));
         let peers = Peers::new(local, self.listener, self.addresses, tokens, &bell)?;
+        let tokens = (poll.registry().try_clone()?, NETWORK);
+        let network = Network::new(peers, sockets, tokens, &bell, &array)?;
+        let mailroom = Mailroom::new(self.inbox, array, Box::new(registry));
 
         let tokens = poll.registry().try_clone()?;
         let frontends = Frontends::new(tokens, FIRST_GUEST, socket_dir.clone(), self.kept_sockets)
             .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
 
         let alarm = Alarm::new(poll.registry(), WAKE)?;
-        let wiring = Wiring { poll, alarm, bell, flash, peers, guests: Guests::new(frontends) };
+        let wiring = Wiring { poll, alarm, bell, flash, network, guests: Guests::new(frontends) };
         // Only now, because new threads would inherit it.
         polling::ask_for_short_slices();
         let host = Host::new(config, clock::now());

@@ -9,6 +9,7 @@ use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::sips::Sips;
 use crate::wire::{self, FrameReader, FrameWriter};
 use crate::{ClientOptions, liveness};
 
@@ -35,7 +36,7 @@ pub(crate) async fn dial<T>(
                 Box::new(TlsConnector::from(credentials.client_config()).connect(name, tcp).await?)
             }
         };
-        let (reader, writer) = wire::greet(stream, true).await?;
+        let (reader, writer) = wire::greet(Box::new(Sips::new(stream)), true).await?;
         talk(reader, writer).await
     };
     tokio::select! {

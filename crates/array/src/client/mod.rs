@@ -2,6 +2,7 @@
 
 pub(crate) mod dial;
 mod link;
+mod sips;
 
 use std::collections::HashMap;
 use std::io;
@@ -25,6 +26,7 @@ pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + 
 pub struct ArrayClient {
     /// Bounded by the caller, whose windows limit what it has in flight.
     orders: mpsc::UnboundedSender<Order>,
+    thread: tokio::runtime::Handle,
 }
 
 #[derive(Debug)]
@@ -41,6 +43,7 @@ impl ArrayClient {
         complete: impl Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let thread = runtime.handle().clone();
         let (orders, mut inbox) = mpsc::unbounded_channel();
         std::thread::Builder::new().name("array-client".into()).spawn(move || {
             let (complete, links, luns) = (Arc::new(complete), HashMap::new(), Sessions::default());
@@ -51,7 +54,12 @@ impl ArrayClient {
                 }
             });
         })?;
-        Ok(Self { orders })
+        Ok(Self { orders, thread })
+    }
+
+    /// Runs a task on the client's thread, which works in steps of a few microseconds.
+    pub fn share_thread(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.thread.spawn(task);
     }
 
     /// Starts an operation. It only queues it, and never blocks.

@@ -1,0 +1,65 @@
+//! A stream that lets the thread's other tasks run after every few microseconds of its work.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// One TLS record.
+const SIP_BYTES: usize = 16 << 10;
+
+pub(super) struct Sips<S> {
+    stream: S,
+    moved_bytes: usize,
+}
+
+impl<S> Sips<S> {
+    pub(super) fn new(stream: S) -> Self {
+        Self { stream, moved_bytes: 0 }
+    }
+
+    fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if self.moved_bytes < SIP_BYTES {
+            return Poll::Ready(());
+        }
+        self.moved_bytes = 0;
+        pin!(tokio::task::yield_now()).poll(context)
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Sips<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.poll_turn(context));
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.moved_bytes += buffer.filled().len() - before;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        ready!(self.poll_turn(context));
+        let sip = &bytes[..bytes.len().min(SIP_BYTES)];
+        let len = ready!(Pin::new(&mut self.stream).poll_write(context, sip))?;
+        self.moved_bytes += len;
+        Poll::Ready(Ok(len))
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
