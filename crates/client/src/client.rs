@@ -67,11 +67,6 @@ impl Client {
         self.transport.in_flight()
     }
 
-    /// Changes the limit on each blocking call.
-    pub fn set_timeout(&mut self, timeout: Duration) {
-        self.timeout = timeout;
-    }
-
     /// Starts a request; its data is copied. `tag`, below 2^63, comes back in the completion.
     /// Ranges are not checked, so that tests can send bad ones.
     ///
