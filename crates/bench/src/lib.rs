@@ -27,7 +27,6 @@ pub use report::Outcome;
 /// Runs the scenario on each subject in turn, as many times as asked.
 pub fn run(args: &Args, timeout: Option<Duration>) -> Result<Outcome> {
     interrupt::install(timeout)?;
-    raise_file_limit();
     let mut reports = Vec::new();
     for run in 1..=args.runs {
         for subject in args.subjects() {
@@ -43,12 +42,4 @@ pub fn run(args: &Args, timeout: Option<Duration>) -> Result<Outcome> {
         std::fs::write(path, serde_json::to_string_pretty(&outcome)? + "\n")?;
     }
     Ok(outcome)
-}
-
-/// A fleet's worth of connections needs more than the usual 1,024 descriptors.
-fn raise_file_limit() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    // A small run does without, and a large one fails with a message that names the limit.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -103,6 +103,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         }
         Command::LibvirtHook(args) => libvirt::run(&global, args),
         Command::Bench(args) => {
+            daemon::raise_file_limit();
             global.print(&tandem_bench::run(&args, global.timeout)?, ToString::to_string)
         }
         Command::BenchFloor(args) => tandem_bench::floor::run(&args),

@@ -22,7 +22,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tandem_tls::Credentials;
 use tokio::runtime::Runtime;
 
@@ -94,7 +93,6 @@ impl Server {
         if iops == 0 {
             return Err(ServerError::NoBudget);
         }
-        raise_file_limit();
         let store = Arc::new(Store::open(dir)?);
         let threads = std::thread::available_parallelism().map_or(2, |n| n.get().min(8));
         let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -119,13 +117,5 @@ impl Server {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
-    }
-}
-
-/// Each volume in use is an open file, and the usual soft limit is 1,024.
-fn raise_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

@@ -8,7 +8,7 @@ use std::net::TcpListener;
 use std::sync::mpsc;
 
 use anyhow::Context;
-pub use process::prepare_process;
+pub use process::{prepare_process, raise_file_limit};
 use tandem_admin::config::{HostSection, listen_address};
 use tandem_log::{FlashId, HostId};
 use tandem_registry::{HostRecord, Watches};

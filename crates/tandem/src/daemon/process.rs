@@ -28,8 +28,13 @@ pub fn prepare_process(global: &Global) -> anyhow::Result<WorkerGuard> {
         std::process::abort();
     }));
 
+    raise_file_limit();
+    Ok(guard)
+}
+
+/// Each disk's socket, connection and volume is a descriptor, and the usual soft limit is 1,024.
+pub fn raise_file_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    Ok(guard)
 }
