@@ -11,7 +11,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use tandem_client::Client;
-use tandem_lab::harness::{PATIENCE, wait_for};
+use tandem_lab::harness::{PATIENCE, wait_guarded};
 use tempfile::TempDir;
 
 use super::usage::Server;
@@ -139,11 +139,8 @@ impl Peers {
     }
 
     /// Gives up at once if a server has exited.
-    fn wait_for<T>(&mut self, what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-        wait_for(what, || match self.check_alive() {
-            Ok(()) => attempt().map(Ok),
-            Err(error) => Ok(Err(error)),
-        })?
+    fn wait_for<T>(&mut self, what: &str, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        wait_guarded(what, || self.check_alive(), attempt)
     }
 
     fn check_alive(&mut self) -> Result<()> {

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tandem_lab::harness::{DiskView, wait_for};
+use tandem_lab::harness::{DiskView, wait_guarded};
 
 use super::{DISK_SECTORS, DiskId, GUEST_SECTORS, Trial, Vm};
 use crate::check::Check;
@@ -27,11 +27,8 @@ impl Trial {
         failed.map_or(Ok(()), |check| anyhow::bail!("{check} failed"))
     }
 
-    pub fn wait_for<T>(&self, what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
-        wait_for(what, || match self.keeps_promises() {
-            Ok(()) => attempt().map(Ok),
-            Err(broken) => Ok(Err(broken)),
-        })?
+    pub fn wait_for<T>(&self, what: &str, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        wait_guarded(what, || self.keeps_promises(), attempt)
     }
 
     pub fn wait_until(&self, what: &str, mut condition: impl FnMut() -> bool) -> Result<()> {

@@ -32,7 +32,7 @@ pub use commands::{Attachment, DiskView, run_tool};
 pub use faults::FlashSnapshot;
 pub use san::San;
 pub use valve::Valve;
-pub use wait::{PATIENCE, wait_for, wait_until};
+pub use wait::{PATIENCE, wait_for, wait_guarded, wait_until};
 
 use crate::roster::{Member, Roster};
 

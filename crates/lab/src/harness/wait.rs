@@ -21,6 +21,18 @@ pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Result<T>) -> Result
     }
 }
 
+/// Like [`wait_for`], but gives up at once with `guard`'s error, after which waiting is pointless.
+pub fn wait_guarded<T>(
+    what: &str,
+    mut guard: impl FnMut() -> Result<()>,
+    mut attempt: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    wait_for(what, || match guard() {
+        Ok(()) => attempt().map(Ok),
+        Err(error) => Ok(Err(error)),
+    })?
+}
+
 /// Waits until `condition` holds.
 pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) -> Result<()> {
     wait_for(what, || {
