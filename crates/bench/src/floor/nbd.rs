@@ -7,19 +7,14 @@ use anyhow::Result;
 use bytes::{Buf, BufMut};
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Registry, Token};
+use tandem_client::nbd_wire::{
+    CMD_READ, CMD_WRITE, OPT_GO, OPTION_REPLY_MAGIC, REP_ACK, REP_INFO, REPLY_MAGIC, REQUEST_BYTES,
+};
 
 use super::pipe::Pipe;
 use super::{Ask, DISK_BYTES, Guests, SOCKET, Ticket};
 
 const LISTENER: Token = Token(usize::MAX - 3);
-const REQUEST_BYTES: usize = 28;
-const CMD_READ: u16 = 0;
-const CMD_WRITE: u16 = 1;
-const REPLY_MAGIC: u32 = 0x6744_6698;
-const OPTION_REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
-const OPT_GO: u32 = 7;
-const REP_ACK: u32 = 1;
-const REP_INFO: u32 = 3;
 
 pub struct Server {
     listener: UnixListener,

@@ -4,15 +4,9 @@ use std::io::{self, Read, Write};
 
 use bytes::{Buf, BufMut};
 
+use super::wire::{FIXED_NEWSTYLE, GREETING, INFO_EXPORT, OPT_GO, REP_ACK, REP_INFO, REP_IS_ERROR};
 use crate::error::violation;
 
-const GREETING: &[u8] = b"NBDMAGICIHAVEOPT";
-const FIXED_NEWSTYLE: u32 = 1;
-const OPT_GO: u32 = 7;
-const REP_ACK: u32 = 1;
-const REP_INFO: u32 = 3;
-const REP_IS_ERROR: u32 = 1 << 31;
-const INFO_EXPORT: u16 = 0;
 const MAX_REPLY_BYTES: u32 = 64 << 10;
 
 /// Selects an export, and returns its size in bytes.

@@ -1,6 +1,7 @@
 //! An NBD client with simple replies, over a non-blocking socket.
 
 mod handshake;
+pub mod wire;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -13,18 +14,13 @@ use bytes::{Buf, BufMut, BytesMut};
 use rustix::event::{PollFd, PollFlags};
 use slab::Slab;
 
+use self::wire::{
+    CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES, REPLY_BYTES, REPLY_MAGIC,
+    REQUEST_MAGIC,
+};
 use crate::client::Transport;
 use crate::error::violation;
 use crate::{Completion, Error, Refusal, Request};
-
-const REQUEST_MAGIC: u32 = 0x2560_9513;
-const REPLY_MAGIC: u32 = 0x6744_6698;
-const REPLY_BYTES: usize = 16;
-const CMD_READ: u16 = 0;
-const CMD_WRITE: u16 = 1;
-const CMD_FLUSH: u16 = 3;
-const CMD_TRIM: u16 = 4;
-const CMD_WRITE_ZEROES: u16 = 6;
 
 const MAX_IN_FLIGHT: usize = 1024;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
