@@ -8,6 +8,7 @@ use tandem_log::HostId;
 
 use super::Owner;
 use super::mirrors::Member;
+use crate::holder::Fullness;
 use crate::rules::{Rule, holds};
 use crate::task::either;
 use crate::{Entry, Identity, Policy};
@@ -15,6 +16,9 @@ use crate::{Entry, Identity, Policy};
 /// Time for a connection that merely broke to be made again.
 const RECONNECT_GRACE: Duration = Duration::from_millis(3);
 const MAX_STANDBYS: usize = 4;
+/// A fuller host would soon be full too. In a fleet that is full all over, every disk would chase
+/// the last bit of room, and their swaps would swamp the registry.
+const WORTH_A_SWAP: Fullness = Fullness(800);
 
 impl Owner {
     pub(super) async fn keep_entry(self: Rc<Self>) {
@@ -70,14 +74,20 @@ impl Owner {
     /// Members that are down, restarted or out of service, and one that could be bettered.
     fn unfit_members(&self) -> Vec<HostId> {
         let (mirrors, fleet) = (self.mirrors.borrow(), self.node.fleet.borrow());
-        let hosts = || mirrors.members.iter().map(|member| member.identity.host);
         let gone =
             |it: &Member| self.health_of(it).is_none() || !fleet.in_service(it.identity.host);
+        let has_candidate_below = |limit: Fullness| {
+            let hosts: Vec<_> = mirrors.members.iter().map(|member| member.identity.host).collect();
+            let found = fleet.candidates(&hosts, &mut self.node.rng.borrow_mut());
+            found.iter().filter_map(|it| fleet.up(it.host)).any(|(_, it)| it.fullness < limit)
+        };
         let replaceable = |member: &Member| {
-            let full = self.health_of(member).is_some_and(|health| !health.fullness.has_room());
-            let mut rng = self.node.rng.borrow_mut();
-            (member.spent || full)
-                && !fleet.candidates(&hosts().collect::<Vec<_>>(), &mut rng).is_empty()
+            let fullness = self.health_of(member).map(|it| it.fullness).unwrap_or_default();
+            if self.exposed.get() && fullness >= Fullness::REPAIR {
+                has_candidate_below(Fullness::STOP)
+            } else {
+                (member.spent || !fullness.has_room()) && has_candidate_below(WORTH_A_SWAP)
+            }
         };
         let members = mirrors.members.iter();
         let unfit = members.clone().filter(|it| gone(it));
