@@ -20,9 +20,12 @@ demo: build ## Write under load, kill an owner, move a disk, verify every block
 test: deps ## Run every test
 	@scripts/run-tests
 
-lint: deps ## Check formatting, and run clippy
+lint: deps ## Check formatting, and run clippy, on the fuzz targets too
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
+	cp Cargo.lock fuzz/
+	cargo fmt --manifest-path fuzz/Cargo.toml --check
+	cargo clippy --manifest-path fuzz/Cargo.toml --no-default-features -- -D warnings
 
 deb: build ## Build the Debian package into target/debian
 	@packaging/build-deb $(TANDEM) target/debian
