@@ -1,0 +1,38 @@
+# The array journal carries notes, not data
+
+## The problem
+
+A host with no peers must still overwrite blocks that are dirty on a mirror, and a later takeover must not replay the old
+ones. Something on the array has to supersede them. It can be the write itself, as an ordinary record in the journal
+(*data*), or a short *note* after the write has gone in place.
+
+## Both, measured
+
+Simulated at real rates: `tandem sim --storm island --hosts 4 --shrink 1000 --slow 1 --dirty-gb 0|400`. One host is cut
+from its peers for 120 s while its guests ask for 1,250 writes a second, twice its share of the array. The backlog is
+400 MB a host, which is enough to outlast the run.
+
+| | backlog | writes a second | p50 | p99 | longest stall of a disk | journal bytes a write |
+| --- | --- | --- | --- | --- | --- | --- |
+| **notes** | none | 1,251 | 12 ms | 20 ms | 0.03 s | 0.2 |
+| data | none | 783 | 13 ms | 3,393 ms | 16 s | 5,879 |
+| **notes** | large | 1,251 | 20 ms | 57 ms | 0.06 s | 28 |
+| data | large | 877 | 21 ms | 38 ms | 18 s | 5,801 |
+
+Data's p99 under a backlog flatters it: a stalled guest has only 16 writes in flight, so few are counted as slow.
+
+## Why
+
+The journal is a ring that frees behind the watermark, and the watermark waits for the whole backlog. With data, a busy
+disk fills its 16 MiB in under a minute and then stops until the oldest of its log is destaged. At full size that is
+hours. Notes are needed only over logged blocks and take 1 KiB, so the same ring lasts 200 times as long.
+
+The guess was that data would win without a backlog, since one array request can carry many writes. It did not: at these
+rates a frame holds about one write, and each is then written a second time by destage.
+
+The last commit with both is `0c25b8d`; add `--tune 'fallback="data"'` there.
+
+## What is left
+
+Notes fill the ring too, after 16,000 overwrites of logged blocks on one disk. Such writes then wait for the watermark or
+for a peer. Writes to other blocks go on.
