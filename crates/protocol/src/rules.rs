@@ -57,6 +57,10 @@ pub enum Rule {
     FlushBeforeWatermark,
     /// A write-through over a logged record is followed by a note.
     Supersede,
+    /// A write that outlives its claim goes on from where it had got to.
+    KeepFinishedParts,
+    /// What such a write may have left behind is not read until it has been written again.
+    RepeatBeforeReads,
     /// A drain's sweep skips nothing.
     DrainSkipsNothing,
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tandem_log::{SECTOR_BYTES, Sector};
 
 use super::Disk;
+use crate::owner::InDoubt;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
 use crate::*;
@@ -27,6 +28,11 @@ fn sectors(op: &GuestOp, size_bytes: u64) -> Option<Range<Sector>> {
 
 impl Disk {
     pub fn submit(self: &Rc<Self>, request: GuestRequest) {
+        self.route(request, None);
+    }
+
+    /// `doubt` comes with a write that an earlier claim left unfinished.
+    pub fn route(self: &Rc<Self>, request: GuestRequest, doubt: Option<InDoubt>) {
         let id = request.id;
         let answer = |result| self.node.act(Action::Answer { id, result });
         if let GuestOp::Flush = request.op {
@@ -44,18 +50,18 @@ impl Disk {
 
         if self.attached().is_some_and(|right| stamped(&right)) {
             match self.serving() {
-                None => self.waiting.borrow_mut().push(request),
+                None => self.waiting.borrow_mut().push((request, doubt)),
                 Some(_) if range.is_empty() => answer(Ok(Bytes::new())),
                 Some(owner) if is_read => self
                     .read(request, async move { unless(owner.ended(), owner.read(range)).await }),
-                Some(owner) => owner.write(request, range),
+                Some(owner) => owner.write(request, range, doubt),
             }
         } else if let Some(intent) = self.incoming().filter(stamped) {
             if is_read {
                 let disk = self.clone();
                 self.read(request, async move { migration::forward(&disk, intent, range).await });
             } else {
-                self.waiting.borrow_mut().push(request);
+                self.waiting.borrow_mut().push((request, doubt));
                 self.arrive(intent);
             }
         } else if !is_read && !holds(Rule::Intent) {
@@ -93,8 +99,8 @@ impl Disk {
     }
 
     pub fn resubmit(self: &Rc<Self>) {
-        for request in self.waiting.take() {
-            self.submit(request);
+        for (request, doubt) in self.waiting.take() {
+            self.route(request, doubt);
         }
     }
 

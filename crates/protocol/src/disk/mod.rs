@@ -14,7 +14,7 @@ use tandem_log::{DiskId, Epoch, Seq};
 pub use self::caretaker::seek_orphans;
 pub use self::commands::obey;
 use crate::node::Node;
-use crate::owner::{Owner, Phase};
+use crate::owner::{InDoubt, Owner, Phase};
 use crate::task::Signal;
 use crate::*;
 
@@ -38,7 +38,7 @@ pub struct Disk {
 
     export: RefCell<Option<Export>>,
     /// Guests' requests that wait for this host to own the disk.
-    waiting: RefCell<Vec<GuestRequest>>,
+    waiting: RefCell<Vec<(GuestRequest, Option<InDoubt>)>>,
 
     /// The migration whose guest has arrived here, and the one whose index has.
     pub arrived: Cell<Option<Attachment>>,

@@ -148,7 +148,9 @@ impl Owner {
             self.change_index(&outline.range, |index| index.apply(outline));
             self.keep_quickest(done.sent, done.acknowledged);
             match done.waiter {
-                Waiter::Guest { key, large_bytes } => self.finish_part(key, large_bytes),
+                Waiter::Guest { key, large_bytes } => {
+                    self.finish_part(key, outline.range.end, large_bytes)
+                }
                 Waiter::Note(sender) => drop(sender.send(())),
             }
         }

@@ -32,6 +32,7 @@ use tandem_log::{Epoch, HostId, Sector, Seq};
 
 pub use self::journal::Frame;
 pub use self::lease::LEASE_WAIT;
+pub use self::write::InDoubt;
 use crate::disk::Disk;
 use crate::migration::Follower;
 use crate::node::Node;
@@ -191,7 +192,7 @@ impl Owner {
     }
 
     /// Gives up the claim. Writes that were not acknowledged go back to the disk, which keeps
-    /// them for the next claim or fails them, as the attachment decides.
+    /// them for the next claim to finish or fails them, as the attachment decides.
     pub fn end(&self, reason: &str) {
         if self.phase() == Phase::Ended {
             return;
@@ -201,8 +202,8 @@ impl Owner {
         self.enter(Phase::Ended);
         self.node.tasks.cancel(&self.scope);
         self.release_volume();
-        for request in self.writes.take().into_requests() {
-            self.disk.submit(request);
+        for (request, doubt) in self.writes.take().into_unfinished() {
+            self.disk.route(request, Some(doubt));
         }
     }
 

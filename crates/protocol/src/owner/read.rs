@@ -13,6 +13,7 @@ use super::fetch::{Part, join};
 use super::locks::Mode;
 use super::{Owner, cut};
 use crate::holder::Stream;
+use crate::rules::{Rule, holds};
 use crate::{ArrayOp, GuestError, Urgency};
 
 /// A large read is done in slices, so that no step of it holds up other guests for long.
@@ -23,6 +24,11 @@ const RETRY: Duration = Duration::from_millis(10);
 impl Owner {
     pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<Bytes, GuestError> {
         let stream = self.clean.stream_for(&range);
+        // A takeover may have adopted a write that is about to be repeated. Whoever saw it now
+        // could overwrite it, and see it come back.
+        let settled =
+            || !self.writes.borrow().is_in_doubt(&range) || !holds(Rule::RepeatBeforeReads);
+        self.progress.until(settled).await;
         self.await_lease().await;
         let (data, missed) = if range.sectors() <= SLICE_SECTORS {
             self.read_slice(range, stream).await?

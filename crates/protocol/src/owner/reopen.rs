@@ -2,7 +2,7 @@
 //!
 //! Everything queues behind such a tail, even the sweep that would make room for it: a
 //! write-through keeps its lock until its note commits. But none of it has been acknowledged. So
-//! the owner closes its epoch at the commit point, which voids the tail, and the writes start over
+//! the owner closes its epoch at the commit point, which voids the tail, and the writes go on
 //! in the next epoch, where they go through to the array.
 
 use std::rc::Rc;

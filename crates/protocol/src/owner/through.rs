@@ -15,6 +15,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 use super::array::OPERATION_SECTORS;
 use super::commit::Waiter;
 use super::locks::{Lock, Mode};
+use super::write::WriteKey;
 use super::{Owner, Phase, cut};
 use crate::rules::{Rule, holds};
 use crate::{ArrayOp, MAX_ARRAY_BYTES};
@@ -31,6 +32,7 @@ impl Owner {
     /// Without data, it writes zeros.
     pub(super) async fn write_through(
         self: &Rc<Self>,
+        key: WriteKey,
         range: Range<Sector>,
         data: Option<Bytes>,
         manner: Manner,
@@ -60,13 +62,14 @@ impl Owner {
             if self.is_logged(&part) && holds(Rule::Supersede) {
                 self.progress.until(|| self.tail_has_room()).await;
                 let (sender, committed) = oneshot::channel();
-                self.log(Kind::Note, part, &[], Waiter::Note(sender));
+                self.log(Kind::Note, part.clone(), &[], Waiter::Note(sender));
                 let _ = committed.await;
             } else if holds(Rule::FollowWriteThroughs) {
                 self.change_index(&part, |index| index.set(part.clone(), None));
             } else {
-                self.index.borrow_mut().set(part, None);
+                self.index.borrow_mut().set(part.clone(), None);
             }
+            self.finish_part(key, part.end, 0);
         }
     }
 

@@ -13,6 +13,7 @@ use tandem_log::{Sector, Span};
 use super::commit::Waiter;
 use super::through::Manner;
 use super::{Owner, Phase, cut};
+use crate::rules::{Rule, holds};
 use crate::*;
 
 /// Larger writes queue apart, and only a little of them is ever ahead of a small one.
@@ -34,6 +35,8 @@ pub struct Writes {
     all: Slab<Write>,
     small: VecDeque<usize>,
     large: VecDeque<usize>,
+    /// The writes that an earlier claim began.
+    resumed: Vec<usize>,
     large_uncommitted_bytes: u64,
     arrivals: u64,
     /// Since when writes have found no way into the log.
@@ -46,8 +49,15 @@ struct Write {
     range: Range<Sector>,
     /// Where the part that has not been admitted starts.
     admitted: Sector,
-    unfinished_parts: u32,
+    /// Where the part that is not yet safe starts. Parts finish in order.
+    finished: Sector,
+    /// Where the part that earlier claims tried ends.
+    tried: Sector,
 }
+
+/// How far a write had got when its claim ended. What lies before this range has taken effect, and
+/// may have been overwritten since. The range itself may or may not have.
+pub struct InDoubt(Range<Sector>);
 
 impl Write {
     fn is_large(&self) -> bool {
@@ -64,10 +74,16 @@ impl Write {
 }
 
 impl Writes {
-    pub fn into_requests(self) -> impl Iterator<Item = GuestRequest> {
+    pub fn into_unfinished(self) -> impl Iterator<Item = (GuestRequest, InDoubt)> {
         let mut writes: Vec<_> = self.all.into_iter().map(|(_, write)| write).collect();
         writes.sort_by_key(|write| write.arrival);
-        writes.into_iter().map(|write| write.request)
+        writes.into_iter().map(|it| (it.request, InDoubt(it.finished..it.admitted.max(it.tried))))
+    }
+
+    /// Whether some of `range` may hold an earlier claim's try at a write that is to be repeated.
+    pub fn is_in_doubt(&self, range: &Range<Sector>) -> bool {
+        let mut resumed = self.resumed.iter().map(|key| &self.all[*key]);
+        resumed.any(|write| write.finished.max(range.start) < write.tried.min(range.end))
     }
 
     pub fn none_queued(&self) -> bool {
@@ -91,7 +107,6 @@ impl Writes {
         let rest = write.admitted..write.range.end;
         let part = cut(rest, limit).next().expect("a queued write has sectors left");
         write.admitted = part.end;
-        write.unfinished_parts += 1;
         if part.end == write.range.end {
             if write.is_large() { &mut self.large } else { &mut self.small }.pop_front();
         }
@@ -107,12 +122,22 @@ enum Route {
 }
 
 impl Owner {
-    pub fn write(self: &Rc<Self>, request: GuestRequest, range: Range<Sector>) {
+    pub fn write(
+        self: &Rc<Self>,
+        request: GuestRequest,
+        range: Range<Sector>,
+        doubt: Option<InDoubt>,
+    ) {
         {
             let writes = &mut *self.writes.borrow_mut();
             writes.arrivals += 1;
-            let (arrival, admitted) = (writes.arrivals, range.start);
-            let write = Write { request, arrival, range, admitted, unfinished_parts: 0 };
+            let doubt = doubt.map_or(range.start..range.start, |it| it.0);
+            let finished = if holds(Rule::KeepFinishedParts) { doubt.start } else { range.start };
+            let (arrival, tried) = (writes.arrivals, doubt.end);
+            if finished < tried {
+                writes.resumed.push(writes.all.vacant_key());
+            }
+            let write = Write { request, arrival, range, admitted: finished, finished, tried };
             let queue = if write.is_large() { &mut writes.large } else { &mut writes.small };
             queue.push_back(writes.all.insert(write));
         }
@@ -148,8 +173,9 @@ impl Owner {
                         0,
                     );
                     self.spawn(Urgency::Guest, |owner| async move {
-                        owner.write_through(part, data, manner).await;
-                        owner.finish_part(WriteKey(key), 0);
+                        let is_next = || owner.writes.borrow().all[key].finished == part.start;
+                        owner.progress.until(is_next).await;
+                        owner.write_through(WriteKey(key), part, data, manner).await;
                     });
                 }
                 Route::Wait(until) => return until.into_iter().for_each(|at| self.alarm.set(at)),
@@ -218,12 +244,13 @@ impl Owner {
     }
 
     /// Acknowledges a write once its last part is safe.
-    pub(super) fn finish_part(&self, WriteKey(key): WriteKey, large_bytes: u64) {
+    pub(super) fn finish_part(&self, WriteKey(key): WriteKey, end: Sector, large_bytes: u64) {
         let mut writes = self.writes.borrow_mut();
         writes.large_uncommitted_bytes = writes.large_uncommitted_bytes.saturating_sub(large_bytes);
         let Some(write) = writes.all.get_mut(key) else { return };
-        write.unfinished_parts -= 1;
-        if write.unfinished_parts == 0 && write.admitted == write.range.end {
+        write.finished = end;
+        if end == write.range.end {
+            writes.resumed.retain(|resumed| *resumed != key);
             let id = writes.all.remove(key).request.id;
             self.figures.borrow_mut().guest_writes += 1;
             self.node.act(Action::Answer { id, result: Ok(Bytes::new()) });

@@ -80,8 +80,8 @@ pub(crate) struct Request {
     succeeded: Option<Tick>,
     /// Whether another attachment was already being served when it began.
     stale: bool,
-    /// Whether its host has started it over.
-    repeated: bool,
+    /// When its host last opened a new epoch while it was unanswered.
+    resumed: Tick,
 }
 
 pub(crate) struct Promises {
@@ -94,6 +94,9 @@ pub(crate) struct Promises {
     requests: Vec<Request>,
     /// The requests that a running host has yet to answer.
     unanswered: BTreeSet<GuestId>,
+    /// The disks that a caretaker may have shown to a migration's destination, since their own host
+    /// last opened them.
+    shown_elsewhere: BTreeSet<DiskId>,
     ticks: Tick,
 }
 
@@ -110,6 +113,7 @@ impl Promises {
             histories: histories.collect(),
             requests: Vec::new(),
             unanswered: BTreeSet::new(),
+            shown_elsewhere: BTreeSet::new(),
             ticks: 1,
         }
     }
@@ -153,7 +157,7 @@ impl Promises {
             asked: now,
             began,
             succeeded: None,
-            repeated: false,
+            resumed: 0,
             stale,
         };
         self.requests.push(request);
@@ -242,16 +246,20 @@ impl Promises {
 
     pub fn entry_changed(&mut self, old: &Entry, new: &Entry) {
         self.ownership.entry_changed(new);
-        // A host that takes its own disk over starts its unanswered writes again, as a guest does
-        // after a reconnect. Only another write in flight on the same sector could tell.
-        let opened = new.owner.filter(|_| new.owner != old.owner);
-        if let Some(right) =
-            new.attachment.filter(|right| opened.is_some_and(|it| it.host == right.host))
-        {
-            for (id, sectors) in self.open_writes(new.spec.id, |stamp| stamp == right.generation) {
-                self.requests[id.0 as usize - 1].repeated = true;
+        let (disk, Some(right), Some(owner)) = (new.spec.id, new.attachment, new.owner) else {
+            return;
+        };
+        if owner.host != right.host {
+            self.shown_elsewhere.extend(new.migration.map(|_| disk));
+        } else if new.owner != old.owner {
+            // The one case in which a write may take effect twice: see docs/promises.md.
+            let may_repeat = self.shown_elsewhere.remove(&disk);
+            for (id, sectors) in self.open_writes(disk, |stamp| stamp == right.generation) {
                 let now = self.tick();
-                self.history(new.spec.id).repeat_write(id, sectors, now);
+                self.requests[id.0 as usize - 1].resumed = now;
+                if may_repeat {
+                    self.history(disk).repeat_write(id, sectors, now);
+                }
             }
         }
     }

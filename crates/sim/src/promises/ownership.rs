@@ -6,13 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use tandem_log::DiskId;
 use tandem_protocol::{Entry, Generation, GuestError, GuestId};
 
-use super::{Promise, Promises, Request, Verdict, ensure};
+use super::{Promise, Promises, Request, Tick, Verdict, ensure};
 use crate::stamp::{Content, ORIGIN};
 use crate::{Ask, Connection};
 
 #[derive(Default)]
 pub(crate) struct Ownership {
     disks: BTreeMap<DiskId, Rights>,
+    /// When a write was last put in place in a sector, if it was unanswered then.
+    tries: BTreeMap<(GuestId, u64), Tick>,
 }
 
 #[derive(Default)]
@@ -83,13 +85,20 @@ impl Ownership {
 
 impl Promises {
     /// Checks one sector that is written in place on the array.
-    pub fn array_overwrites(&self, disk: DiskId, sector: u64, old: &[u8], new: &[u8]) -> Verdict {
+    pub fn array_overwrites(
+        &mut self,
+        disk: DiskId,
+        sector: u64,
+        old: &[u8],
+        new: &[u8],
+    ) -> Verdict {
         let (old, new) = (Content::of(disk, sector, old), Content::of(disk, sector, new));
         let right = match (old, new) {
             (_, Content::Foreign) => false,
             (_, Content::Written(write)) if write != ORIGIN && self.request(write).stale => false,
             (Content::Written(old), new) if old != ORIGIN => {
-                self.may_follow(self.request(old), new, sector)
+                self.is_abandoned_try(old, sector)
+                    || self.may_follow(self.request(old), new, sector)
             }
             _ => true,
         };
@@ -99,13 +108,28 @@ impl Promises {
             "the array got {new} over {old} in sector {sector} of d{}",
             disk.0
         );
+        match new {
+            Content::Written(write) if self.unanswered.contains(&write) => {
+                let now = self.tick();
+                self.ownership.tries.insert((write, sector), now);
+            }
+            Content::Written(write) => drop(self.ownership.tries.remove(&(write, sector))),
+            _ => {}
+        }
         Ok(())
+    }
+
+    /// A write-through can land just as its claim ends. If the next claim puts the write in the
+    /// log, it is acknowledged from there, and the copy in place counts for nothing.
+    fn is_abandoned_try(&self, write: GuestId, sector: u64) -> bool {
+        let landed = self.ownership.tries.get(&(write, sector));
+        landed.is_some_and(|at| *at < self.request(write).resumed)
     }
 
     fn may_follow(&self, old: &Request, new: Content, sector: u64) -> bool {
         let disk = old.connection.disk;
-        // A write that was never acknowledged may be undone, and so may a first try at one that was.
-        if old.repeated || old.succeeded.is_none_or(|at| at < self.histories[&disk].forgiven) {
+        // A write that was never acknowledged may be undone.
+        if old.succeeded.is_none_or(|at| at < self.histories[&disk].forgiven) {
             return true;
         }
         let not_before = |new: &Request| new.succeeded.is_none_or(|at| at > old.began);

@@ -70,6 +70,10 @@ needed! {
     an_unfenced_owner_destages_old_over_new: ArrayEnforcesFence, random_run => OneOwner;
     an_unflushed_sweep_is_noticed: FlushBeforeWatermark, random_run => Drain;
     a_takeover_replays_over_a_write_through: Supersede, random_run => LatestRead;
+    a_write_that_starts_over_comes_back:
+        KeepFinishedParts, a_large_write_outlives_its_claim => LatestRead;
+    an_adopted_write_is_read_and_comes_back:
+        RepeatBeforeReads, unanswered_writes_are_adopted => LatestRead;
     a_drain_that_skips_leaves_a_hole:
         DrainSkipsNothing, a_block_is_overwritten_during_a_drain => Drain;
 }

@@ -192,3 +192,44 @@ pub fn a_write_through_precedes_a_handover(seed: u64) -> Verdict {
     world.require(destination, Command::FinishMigration(DISK))?;
     world.read(destination, DISK, 0..8)
 }
+
+/// The start of a large write is read and overwritten, and then its claim ends.
+pub fn a_large_write_outlives_its_claim(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.volume.journal_bytes = 0;
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    let large = world.ask(connection, Ask::Write(0..2048));
+    // Commits are in order, so this waits for the first part of the large write.
+    world.write(OWNER, DISK, 8..16)?;
+    world.read(OWNER, DISK, 0..8)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.succeeds(large, PATIENCE)?;
+    world.read_back(OWNER, DISK)
+}
+
+/// A caretaker adopts three writes to one block, and the owner comes back and repeats them.
+pub fn unanswered_writes_are_adopted(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(3);
+    // The limit leaves time for reads between the repeats.
+    layout.disks[0].spec.write_limit = Some(20);
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(secs(1))?;
+    let deaf = [Fault::Cut(Node(1), OWNER), Fault::Cut(Node(2), OWNER), Fault::ArrayCut(OWNER)];
+    let absent = [Fault::RegistryCut(OWNER), Fault::Paused(OWNER)];
+    deaf.into_iter().for_each(|fault| world.inject(fault));
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    for sectors in [8..16, 0..8, 0..8] {
+        world.ask(connection, Ask::Write(sectors));
+    }
+    world.run_for(ms(120))?;
+    absent.into_iter().for_each(|fault| world.inject(fault));
+    world.run_for(secs(20))?;
+    world.heal();
+    (0..50).try_for_each(|_| world.read(OWNER, DISK, 0..8).and_then(|()| world.run_for(ms(5))))
+}
