@@ -20,7 +20,7 @@ A read names the write that it saw, so no search is needed. Zeros are not unique
 write of zeros fits, and binds later reads only if exactly one does.
 
 Sectors are judged apart because only a sector is atomic. The check is linearizability, which is more than
-"the latest acknowledged write": the design also says that only committed records are shown to reads.
+"the latest acknowledged write": a read is also shown only committed records.
 
 An unanswered write is usually allowed to land at any later time. That would excuse the bug that matters most,
 a dead owner's write coming back over a newer one. Here it may land only until its connection breaks or its

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The starting design numbers records 1, 2, 3 and voids a closed epoch's late records by comparing (epoch, number) with a
+Our first sketch numbered records 1, 2, 3 and voided a closed epoch's late records by comparing (epoch, number) with a
 list of ends. Writing down what the index would hold showed the cost. It has 12 bytes a block, and must say where a
 block's data is. After a takeover that is on other hosts, after repair somewhere else again, and during a migration the
 destination needs an index that is not about its own flash at all.

@@ -1,6 +1,6 @@
 # The simulator
 
-The protocol's core rules had been model-checked, but not space, repair, attachments or the code
+A model of the protocol's core rules would leave out space, repair, attachments and the code
 itself. The simulator runs that code. [docs/simulator.md](../docs/simulator.md) says how to use it.
 
 ## Decisions

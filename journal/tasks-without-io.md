@@ -28,5 +28,5 @@ We built the third. The executor, its clock and its signal are under 300 lines.
 Shared state is in `RefCell`s, so a borrow held across a call that borrows again is a panic, not a compile error. Clippy
 refuses a borrow across an `await`; the simulator is what finds the others.
 
-The starting design also asks for no allocation on the write path. We allocate: the request's data, the record, and a
+We had also meant not to allocate on the write path. We do allocate: the request's data, the record, and a
 few small vectors. See `write-path.md` for what the profile says of that.
