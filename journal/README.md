@@ -1,0 +1,38 @@
+# Journal
+
+Why Tandem is as it is: each decision's problem, the options and their numbers, and the wrong guesses. An entry tells of
+the code as it was when the decision was made. [docs/architecture.md](../docs/architecture.md) describes it as it is now.
+
+## The data path
+
+- [log-positions.md](log-positions.md): why a record's number is its position in the log, and is never used twice.
+- [record-layout.md](record-layout.md): how records lie on flash, and what each guest byte costs there.
+- [write-path.md](write-path.md): where a small write's time goes, and what shortened it.
+- [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
+- [large-writes.md](large-writes.md): how large writes are kept from delaying small ones.
+- [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.
+- [event-loop.md](event-loop.md): polling, sleeping or adapting, and how the loop reaches flash and peers.
+- [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
+
+## Destage, repair and recovery
+
+- [hold.md](hold.md): how long dirty data waits for overwrites, against how much is at risk.
+- [bridging.md](bridging.md): reading a gap from the array to save a write.
+- [credit.md](credit.md): pacing writers as the cache fills, the heaviest first.
+- [array-journal.md](array-journal.md): why the array journal carries notes and not data.
+- [repair.md](repair.md): who copies after a death, and among how many partners.
+- [index-load.md](index-load.md): loading the index of 100 million records after a crash.
+
+## Around it
+
+- [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
+- [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
+
+## Checking it
+
+- [simulator.md](simulator.md): how the simulator judges, the bugs that it found, and the one that it missed.
+- [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
+- [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
+- [load-generator.md](load-generator.md): a generator that can see a 100 µs tail.
+- [test-array.md](test-array.md): an array that holds its latency and budget, and is as unkind as a real one.
+- [local-cluster.md](local-cluster.md): many clusters on one machine, none in another's way.
