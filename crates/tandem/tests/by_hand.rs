@@ -2,25 +2,15 @@
 
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tandem_client::Client;
-use tandem_lab::harness::{PATIENCE, run_tool, wait_for};
+use tandem_lab::harness::{KillOnDrop, PATIENCE, run_tool, wait_for};
 
-struct Daemon(Child);
-
-impl Daemon {
-    fn start(command: &mut Command) -> Result<Self> {
-        Ok(Self(command.stderr(Stdio::null()).spawn()?))
-    }
-}
-
-impl Drop for Daemon {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
+fn start_daemon(command: &mut Command) -> Result<KillOnDrop> {
+    Ok(KillOnDrop(command.stderr(Stdio::null()).spawn()?))
 }
 
 fn tandem(dir: &Path, line: &str) -> Command {
@@ -55,7 +45,7 @@ fn hosts_known_only_by_name_find_each_other_and_mirror() -> Result<()> {
 
     let mut daemons = Vec::new();
     for line in ["host run east", "host run west", "array run"] {
-        daemons.push(Daemon::start(&mut tandem(dir, line))?);
+        daemons.push(start_daemon(&mut tandem(dir, line))?);
     }
     let flags = format!(
         "--listen-client-urls=https://{etcd} --advertise-client-urls=https://{etcd}
@@ -63,7 +53,7 @@ fn hosts_known_only_by_name_find_each_other_and_mirror() -> Result<()> {
          --cert-file=certs/etcd.crt --key-file=certs/etcd.key"
     );
     daemons
-        .push(Daemon::start(Command::new("etcd").args(flags.split_whitespace()).current_dir(dir))?);
+        .push(start_daemon(Command::new("etcd").args(flags.split_whitespace()).current_dir(dir))?);
 
     json(dir, "disk create vm --size 8M")?;
     let sockets = json(dir, "disk attach vm --host east")?;

@@ -1,13 +1,13 @@
 //! The metrics, the alert rules and the dashboard, with a real Prometheus.
 
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tandem_admin::Config;
 use tandem_client::Client;
-use tandem_lab::harness::{Cluster, PATIENCE, run_tool, wait_for};
+use tandem_lab::harness::{Cluster, KillOnDrop, PATIENCE, run_tool, wait_for};
 
 const UNDERPROTECTED: &str = r#"ALERTS{alertname="TandemDataUnderprotected",alertstate="firing"}"#;
 
@@ -16,7 +16,7 @@ fn repository(path: &str) -> PathBuf {
 }
 
 struct Prometheus {
-    process: Child,
+    _process: KillOnDrop,
     url: String,
 }
 
@@ -44,7 +44,7 @@ impl Prometheus {
             .current_dir(cluster.dir())
             .stderr(Stdio::null())
             .spawn()?;
-        Ok(Self { process, url: format!("http://{address}") })
+        Ok(Self { _process: KillOnDrop(process), url: format!("http://{address}") })
     }
 
     fn query(&self, expression: &str) -> Result<Vec<Value>> {
@@ -58,12 +58,6 @@ impl Prometheus {
             ensure!(!self.query(expression)?.is_empty(), "no series matches");
             Ok(())
         })
-    }
-}
-
-impl Drop for Prometheus {
-    fn drop(&mut self) {
-        let _ = self.process.kill().and_then(|()| self.process.wait());
     }
 }
 

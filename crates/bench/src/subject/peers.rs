@@ -7,11 +7,11 @@ use std::fs::File;
 use std::io::Read;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use tandem_client::Client;
-use tandem_lab::harness::{PATIENCE, wait_guarded};
+use tandem_lab::harness::{KillOnDrop, PATIENCE, wait_guarded};
 use tempfile::TempDir;
 
 use super::usage::Server;
@@ -27,7 +27,7 @@ const FLOOR_FLASH_BYTES: u64 = 512 << 20;
 
 /// Running servers and their files. Dropping it ends and removes them.
 pub struct Peers {
-    children: Vec<(Child, String)>,
+    children: Vec<(KillOnDrop, String)>,
     dir: TempDir,
     front_end: FrontEnd,
 }
@@ -166,17 +166,8 @@ impl Peers {
             command.current_dir(dir).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
         let child =
             child.with_context(|| format!("can't run {:?}: install it", command.get_program()))?;
-        self.children.push((child, host_name(host)));
+        self.children.push((KillOnDrop(child), host_name(host)));
         Ok(())
-    }
-}
-
-impl Drop for Peers {
-    fn drop(&mut self) {
-        for (child, _) in &mut self.children {
-            // It fails only if the child has gone already.
-            let _ = child.kill().and_then(|()| child.wait());
-        }
     }
 }
 

@@ -2,29 +2,26 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
+
+use super::KillOnDrop;
 
 /// Its input is a pipe from us, so `read` returns when we exit, however that happens.
 const SCRIPT: &str = r#"read -r _; "$0" local down --dir "$1" && rm -rf -- "$1""#;
 
 /// A shell in a process group of its own, where Ctrl-C does not reach it.
 #[derive(Debug)]
-pub(super) struct Janitor(Child);
+pub(super) struct Janitor {
+    _shell: KillOnDrop,
+}
 
 impl Janitor {
     pub fn watch(binary: &Path, dir: &Path) -> Result<Self> {
         let mut shell = Command::new("sh");
         shell.args(["-c", SCRIPT]).arg(binary).arg(dir).process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        shell.spawn().map(Self).context("cannot run sh")
-    }
-}
-
-impl Drop for Janitor {
-    fn drop(&mut self) {
-        // It fails only if the shell has gone already.
-        let _ = self.0.kill().and_then(|()| self.0.wait());
+        Ok(Self { _shell: KillOnDrop(shell.spawn().context("cannot run sh")?) })
     }
 }

@@ -14,6 +14,7 @@
 //! ```
 
 mod builder;
+mod child;
 mod commands;
 mod faults;
 mod janitor;
@@ -28,6 +29,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result};
 
 pub use builder::Builder;
+pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use faults::FlashSnapshot;
 pub use san::San;

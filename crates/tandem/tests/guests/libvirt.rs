@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use tandem_lab::harness::{Builder, Cluster, run_tool, wait_for};
+use tandem_lab::harness::{Builder, Cluster, KillOnDrop, run_tool, wait_for};
 
 use crate::image::Image;
 use crate::vm::progress_in;
@@ -15,7 +15,7 @@ const DISK: &str = "example-root";
 
 /// One host's libvirtd. Its guests end with it.
 struct Libvirtd {
-    process: Child,
+    process: KillOnDrop,
     root: PathBuf,
 }
 
@@ -27,7 +27,7 @@ impl Libvirtd {
         command.args(namespaces.split(' '));
         command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/run-libvirtd"), host]);
         command.arg(&root).arg(cluster.dir()).arg(TANDEM).stdin(Stdio::null());
-        let mut libvirtd = Self { process: command.spawn()?, root };
+        let mut libvirtd = Self { process: KillOnDrop(command.spawn()?), root };
         wait_for("libvirtd to answer", || match libvirtd.process.try_wait()? {
             Some(status) => Ok(Err(anyhow::anyhow!("libvirtd ended: {status}"))),
             None => libvirtd.virsh("list").map(Ok),
@@ -61,13 +61,6 @@ impl Libvirtd {
             settled => Ok(settled),
         })?
         .map(drop)
-    }
-}
-
-impl Drop for Libvirtd {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
     }
 }
 

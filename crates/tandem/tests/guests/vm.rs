@@ -2,11 +2,11 @@
 
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tandem_lab::harness::{Attachment, run_tool, wait_for};
+use tandem_lab::harness::{Attachment, KillOnDrop, run_tool, wait_for};
 use tempfile::TempDir;
 
 use crate::image::Image;
@@ -60,7 +60,7 @@ impl Machine<'_> {
             .stdin(Stdio::null())
             .stderr(File::create(dir.path().join("errors"))?)
             .spawn()?;
-        let process = Process { child: process, dir };
+        let process = Process { child: KillOnDrop(process), dir };
         let qmp = Qmp::connect(&process.file("qmp")).with_context(|| process.output())?;
         Ok(Vm { process, qmp })
     }
@@ -90,7 +90,7 @@ impl Machine<'_> {
 }
 
 struct Process {
-    child: Child,
+    child: KillOnDrop,
     dir: TempDir,
 }
 
@@ -102,13 +102,6 @@ impl Process {
     fn output(&self) -> String {
         let files = ["console", "errors"].map(|name| fs::read(self.file(name)).unwrap_or_default());
         String::from_utf8_lossy(&files.concat()).into_owned()
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.child.kill();
-        let _ = self.child.wait();
     }
 }
 
