@@ -79,10 +79,10 @@ Each of these made a correct protocol look wrong, and the check or the fault was
 
 - A write in flight at a power cut may land whole. It is then a real copy, and a restarted mirror
   may acknowledge it.
-- A host that takes its own disk over starts its unanswered writes again, so one can take effect
-  twice. Only another write in flight on the same sector can tell. The checker allows a repeat for
-  each such takeover, and nowhere else. Any checker that demands strict linearizability of
-  overlapping writes in flight will see this too.
+- A host that took its own disk over started its unanswered writes again, so one could take effect
+  twice. The checker was taught to allow that, which was itself the wrong guess. At a747af9 a write
+  resumes where it stopped, and the checker is strict again, but for one case in
+  [docs/promises.md](../docs/promises.md).
 - An attach that was never confirmed need not serve by itself.
 - Breaking a connection as a request was sent meant that a large batch of retries never got through.
 - Wiping one copy while the other is rolled back leaves no trace of the last writes, and the disk
