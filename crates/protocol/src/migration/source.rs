@@ -10,10 +10,12 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 use crate::disk::Disk;
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::owner::{Owner, Phase};
-use crate::task::unless;
+use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
 const PIECES_PER_STEP: usize = 1024;
+/// A destination asks again whenever its link breaks, while what it asked before goes on here.
+const FORWARDED_READS_AT_ONCE: u32 = 256;
 /// How long a destination has to finish a handover before the source takes the disk back.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
 const FOLLOWER_PATIENCE: Duration = Duration::from_secs(10);
@@ -46,6 +48,12 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             if range.is_empty() || !fits || range.bytes() > MAX_ARRAY_BYTES {
                 return None;
             }
+            let running = &owner.forwarded_reads;
+            if running.get() >= FORWARDED_READS_AT_ONCE {
+                return None;
+            }
+            running.set(running.get() + 1);
+            let _done = OnDrop(|| running.set(running.get() - 1));
             Some(
                 unless(owner.ended(), owner.read(range))
                     .await?

@@ -81,6 +81,8 @@ pub struct Owner {
     /// The host that this one was handed the disk by, while its cache is still of use.
     pub warm_source: Cell<Option<HostId>>,
     pub follower: RefCell<Option<Follower>>,
+    /// How many reads it is doing for a migration's destination.
+    pub forwarded_reads: Cell<u32>,
     pub trouble: RefCell<Option<Trouble>>,
     figures: RefCell<DiskFigures>,
 }
@@ -114,6 +116,7 @@ impl Owner {
             exposed: Cell::default(),
             warm_source: Cell::default(),
             follower: RefCell::default(),
+            forwarded_reads: Cell::default(),
             trouble: RefCell::default(),
             figures: RefCell::default(),
             entry: entry.into(),
