@@ -186,8 +186,14 @@ impl Promises {
             (Ask::Read(sectors), Ok(data)) => {
                 let whole = data.len() as u64 == (sectors.end - sectors.start) * SECTOR_BYTES;
                 ensure!(whole, Promise::LatestRead, "#{} read {} bytes", id.0, data.len());
+                // A destination reads in parts, and some may be from before an accepted loss.
+                let straddles_loss = began < self.history(disk).forgiven
+                    && !self.ownership.was_served(disk, generation);
                 for (sector, bytes) in sectors.zip(data.chunks(SECTOR)) {
                     let content = Content::of(disk, sector, bytes);
+                    if straddles_loss && content != Content::Foreign {
+                        continue;
+                    }
                     self.history(disk).read(sector, content, began, ended).map_err(|why| {
                         Promise::LatestRead.broken(format!(
                             "#{} read {content} in sector {sector} of d{}, {why}",
