@@ -42,7 +42,7 @@ impl Harms {
     /// go too, no takeover can see that something is missing.
     pub fn any_hidden(&mut self, world: &mut World) -> Verdict<bool> {
         self.forget_healed(world)?;
-        Ok(self.0.iter().any(|harm| !matches!(harm.fault, Fault::Wiped(_) | Fault::Destroyed(_))))
+        Ok(self.0.iter().any(|harm| matches!(harm.fault, Fault::RolledBack(_) | Fault::Rot(_))))
     }
 
     fn forget_healed(&mut self, world: &mut World) -> Verdict {
