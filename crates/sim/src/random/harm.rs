@@ -80,11 +80,7 @@ impl Harm {
                     || world.layout.domains(holders.iter().copied()) >= entry.spec.copies
             }),
         };
-        // A late message from before the fault can get the host listed again, as it was then.
-        let weather = &world.agenda.weather;
-        let echoes =
-            if weather.late_message + weather.repeated_message > 0 { secs(6) } else { secs(1) };
-        if world.now() - since < echoes || listed_as_it_was || !made_good {
+        if world.now() - since < secs(1) || listed_as_it_was || !made_good {
             return Ok(false);
         }
         // Bytes can linger in a segment that has been freed, so the owner must agree.
