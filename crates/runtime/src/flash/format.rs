@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr, fstatfs};
 use rustix::io::Errno;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
+use tandem_log::SECTOR_BYTES;
+use tandem_log::record::{MAX_RECORD_SECTORS, Record};
 
 use super::FlashError;
 use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
@@ -43,6 +45,16 @@ pub fn label(file: &File) {
 /// Whether `file` has been used as flash, whatever it holds now.
 pub fn was_flash(file: &File) -> bool {
     fgetxattr(file, LABEL, &mut [0u8; 0][..]).is_ok()
+}
+
+/// Whether any segment starts with an intact record.
+pub fn has_a_record(file: &File, superblock: &Superblock) -> bool {
+    let geometry = superblock.geometry;
+    (0..u64::from(geometry.segments)).any(|segment| {
+        let mut start = vec![0; (MAX_RECORD_SECTORS * SECTOR_BYTES) as usize];
+        let offset = SEGMENTS_OFFSET + segment * geometry.segment_bytes;
+        file.read_exact_at(&mut start, offset).is_ok() && Record::parse(&start.into()).is_ok()
+    })
 }
 
 /// Makes a regular file into `size_bytes` of zeros.

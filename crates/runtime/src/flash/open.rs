@@ -166,6 +166,10 @@ fn salvage(
     settings: &FlashSettings,
 ) -> Result<Superblock, FlashError> {
     let superblock = new_superblock(file, host, settings)?;
+    // The label outlives a file's being overwritten with something else.
+    if !format::has_a_record(file, &superblock) {
+        return Err(FlashError::Foreign);
+    }
     tracing::warn!(flash = %superblock.flash, "both superblocks are damaged: joining as new flash");
     restore_size(file, is_device, superblock.size_bytes)?;
     Ok(superblock)

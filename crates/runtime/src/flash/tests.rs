@@ -3,6 +3,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use mio::{Events, Poll, Token};
+use tandem_log::record::{Header, Kind, Outline, Record};
+use tandem_log::{DiskId, Epoch, Sector, Seq};
 use tempfile::TempDir;
 
 use super::device::{Inline, Ring, Threads, bypass_cache};
@@ -82,6 +84,11 @@ fn a_file_that_loses_both_superblocks_keeps_its_segments_under_a_new_identity() 
     for offset in [20, SEGMENTS_OFFSET, SIZE - 4096 + 20] {
         scratch.overwrite(offset, b"rot");
     }
+    assert!(matches!(scratch.open(), Err(FlashError::Foreign)), "nothing in it is ours");
+    let outline = Outline::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
+    let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), outline };
+    let second_segment = SEGMENTS_OFFSET + before.geometry.segment_bytes;
+    scratch.overwrite(second_segment, Record::new(header, &[]).bytes());
     if !labelled {
         // This file system takes no labels, so the file could be anybody's.
         return assert!(matches!(scratch.open(), Err(FlashError::Foreign)));
