@@ -14,7 +14,7 @@ use crate::owner::Frame;
 use crate::{Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
