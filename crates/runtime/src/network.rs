@@ -33,7 +33,7 @@ const MAX_UNREAD: usize = 1024;
 /// After giving the links back, it is not asked again for this long at least.
 const REST: Duration = Duration::from_millis(200);
 /// The share of its time that the courier must be at work, to be worth a core.
-const WORTHWHILE_LOAD: f64 = 0.03;
+const WORTHWHILE_LOAD: f64 = 0.02;
 /// The array client had nothing to do if it gives the thread back within this time.
 const IDLE_STEP: Duration = Duration::from_micros(3);
 

@@ -23,7 +23,7 @@ const TOLERATED_LOSS: Duration = Duration::from_millis(20);
 const FIRST_RETREAT: Duration = Duration::from_millis(50);
 const LONGEST_RETREAT: Duration = Duration::from_secs(6);
 /// A thread that works for this share of its time makes requests queue.
-const HELP_FROM_LOAD: f64 = 0.15;
+const HELP_FROM_LOAD: f64 = 0.08;
 
 /// The time that a turn gives to background work. A guest's request may wait this long.
 const SLICE: Duration = Duration::from_micros(5);

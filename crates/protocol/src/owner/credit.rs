@@ -15,6 +15,8 @@ use crate::pace::Pacer;
 
 /// So that no second passes without progress.
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
+/// Stands in for the rate at which a log is freed, until any of it has been.
+const ASSUMED_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
 /// How far from slowing to stopping the flash settles, if a few disks are far beyond their share.
 const SETTLES_ALONG: f64 = 0.25;
 /// How far beyond their allowances disks settle, if all are.
@@ -84,7 +86,11 @@ impl Owner {
         let beyond =
             Some(self.log_bytes() as f64 / self.allowance_bytes() - 1.0).filter(|it| *it > 0.0)?;
         let for_the_host = slack(pressure) * SETTLES_ALONG / (1.0 - SETTLES_ALONG);
-        Some(self.sweeps.freeing_bytes_per_second() * for_the_host.max(SETTLES_BEYOND / beyond))
+        let freeing = match self.sweeps.freeing_bytes_per_second() {
+            ..1.0 => ASSUMED_BYTES_PER_SECOND,
+            measured => measured,
+        };
+        Some(freeing * for_the_host.max(SETTLES_BEYOND / beyond))
     }
 
     /// Accounts for writes that have been admitted.
