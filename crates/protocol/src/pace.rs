@@ -21,8 +21,10 @@ impl Pacer {
 
     /// Accounts for work, and returns when the next may start.
     pub fn charge(&self, now: Time, amount: u64, per_second: f64) -> Time {
-        let from = self.next().max(Time(now.0.saturating_sub(Self::BURST_NANOS)));
-        self.next.set(from + Duration::from_secs_f64(amount as f64 / per_second.max(1.0)));
+        let cost = Duration::from_secs_f64(amount as f64 / per_second.max(1.0));
+        // A lull always earns one piece, or work that waits on two pacers in turn would get neither rate.
+        let burst_nanos = Self::BURST_NANOS.max(cost.as_nanos() as u64);
+        self.next.set(self.next().max(Time(now.0.saturating_sub(burst_nanos))) + cost);
         self.next()
     }
 
