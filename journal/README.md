@@ -32,6 +32,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 
 - [simulator.md](simulator.md): how the simulator judges, the bugs that it found, and the one that it missed.
 - [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
+- [separate-machines.md](separate-machines.md): power cuts, a slow network and 240 hosts, and the herd that they found.
 - [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
 - [load-generator.md](load-generator.md): a generator that can see a 100 µs tail.
 - [test-array.md](test-array.md): an array that holds its latency and budget, and is as unkind as a real one.
