@@ -15,7 +15,8 @@ counts only if every disk was read back at the end.
 ## Chasing the last room
 
 A rack of 20 died among 240 hosts whose flash was 88% full. For 25 s `status` could not read etcd, live hosts' leases lapsed, and
-the dead rack's disks waited 35 s for caretakers. The logs showed why. A member at 90% was swapped for any partner below 90%. Every disk chose the same few, which filled at once, and were swapped again.
+the dead rack's disks waited 35 s for caretakers. The logs showed why.
+A member at 90% was swapped for any partner below 90%. Every disk chose the same few, which filled at once, and were swapped again.
 
 | a full member is swapped for | swaps in the next 30 s | lapsed leases | all have caretakers |
 | --- | ---: | ---: | ---: |
@@ -30,6 +31,8 @@ makes room. No test in `make test` holds this fix.
 
 ## Seen, and left
 
+- A full member is never swapped for a host in its own rack, because its own domain counts as taken. With two racks left, one
+  host was 98% full beside two at 60% and 65%, and 26 MB still had one copy after 20 s.
 - With flash past 90%, write-throughs of one block take most of the array's operations, and sweeps get few. Twelve hosts with
   7.5 operations a second each were still 90% full after two minutes of unrelenting load.
 - A machine that stalled for about a second was taken for down, and its data was copied at once: 99 MB, which took the fullest
