@@ -27,8 +27,8 @@ other work shared. They are a rough guide.
 | 20 | 16 | 20.3 a second |
 | 1,875 | 64 | 1,875 a second |
 | 150,000 | 4,096 | 139,000 a second at a load average of 3 (a development build); 73,000 to 120,000 at 35 to 55, in stalls of 20 to 40 ms |
-| 625 | 1 | 4.74 ms at first; 4.36 to 4.54 ms now, and once 5.6 ms |
+| 625 | 1 | 4.74 ms at first; 4.33 and 4.37 ms now, at a load average of 16 |
 
 I guessed that timers on threads would be exact enough. But a request wakes six threads on its way there and back, and a
-plain 4 ms sleep on that VM overshot by 140 µs. The array now measures that, and takes its own three wake-ups out of the delay, up to
-a twelfth. The client's remain. On a real disk a durable write also waits for its `fdatasync`, which added 0.9 ms.
+plain 4 ms sleep on that VM overshot by 140 µs. For a while the array took its own wake-ups out of the delay, up to a twelfth, and so
+could answer early. An injected latency must be a floor, so that went. The threads that wait now ask the kernel for no timer slack. On a real disk a durable write also waits for its `fdatasync`, which added 0.9 ms.

@@ -45,19 +45,19 @@ fn reads_and_durable_writes_overtake_a_backlog() {
 }
 
 #[test]
-fn nothing_beats_the_latency_or_the_budget_by_a_tenth() {
+fn nothing_beats_the_latency_or_the_budget() {
     let latency = Duration::from_millis(20);
     let array = TestArray::start(200, latency);
     let (mut host, token) = (array.host(), token(1, 0));
     host.fence(token);
     let start = Instant::now();
     host.run(token, ArrayOp::Probe).unwrap();
-    assert!(start.elapsed() >= latency * 9 / 10);
+    assert!(start.elapsed() >= latency);
 
     let start = Instant::now();
     let ops: Vec<_> = (0..51).map(|_| host.submit(token, write(0, 1, (64 << 10) + 512))).collect();
     ops.into_iter().for_each(|op| drop(host.wait(op).unwrap()));
-    assert!(start.elapsed() >= Duration::from_millis(450));
+    assert!(start.elapsed() >= Duration::from_millis(500));
     let stats = block_on(array.admin().stats(&array.address())).unwrap();
     assert_eq!((stats.writes.requests, stats.writes.ops, stats.reads.ops), (51, 102, 0));
 }

@@ -1,10 +1,12 @@
 //! The latency. A request takes effect at its end, where a fence has the most to stop.
 
 use std::io;
+use std::num::NonZeroU64;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rustix::thread::set_current_timer_slack;
 use tandem_protocol::ArrayOp;
 use tokio::runtime::Handle;
 
@@ -33,9 +35,10 @@ impl Landing {
             let (queue, jobs) = mpsc::channel::<(Instant, Job)>();
             let pool = pool.clone();
             thread::Builder::new().name("array-landing".into()).spawn(move || {
-                let mut timer = Timer { latency, wake_up: Duration::ZERO };
+                // By default the kernel may end a sleep 50 µs late, to share the wake-up.
+                let _ = set_current_timer_slack(Some(NonZeroU64::MIN));
                 for (due, job) in jobs {
-                    timer.wait_for(due);
+                    thread::sleep(due.saturating_duration_since(Instant::now()));
                     land(job, &pool);
                 }
             })?;
@@ -48,32 +51,6 @@ impl Landing {
     pub(super) fn begin(&self, job: Job, start: Instant) {
         let queue = &self.queues[job.volume.number() % self.queues.len()];
         assert!(queue.send((start + self.latency, job)).is_ok(), "a landing thread has panicked");
-    }
-}
-
-/// Counts the array's own wake-ups as part of its latency. In a VM each takes over 100 µs.
-struct Timer {
-    latency: Duration,
-    /// A moving average of how late a sleep ends.
-    wake_up: Duration,
-}
-
-impl Timer {
-    /// On arrival, here, and to send the answer.
-    const WAKE_UPS: u32 = 3;
-    /// From here up the wake-ups are too small a part to matter, so no answer is ever early.
-    const LONG_LATENCY: Duration = Duration::from_millis(10);
-
-    fn wait_for(&mut self, due: Instant) {
-        let allowance = match self.latency < Self::LONG_LATENCY {
-            true => (self.wake_up * Self::WAKE_UPS).min(self.latency / 12),
-            false => Duration::ZERO,
-        };
-        let (now, until) = (Instant::now(), due - allowance);
-        if until > now {
-            thread::sleep(until - now);
-            self.wake_up = (self.wake_up * 15 + until.elapsed().min(self.latency)) / 16;
-        }
     }
 }
 
