@@ -67,3 +67,26 @@ some were too kind.
 The first fuzz target for records never got past the header: 40 edges in 30 million runs. Inputs are now flips of a true
 record, with the checksum put right afterwards (191 edges). For the same reason the peer target garbles true messages
 between simulated hosts, and does not invent them.
+
+## Changed fault tests, checked by somebody who wrote none of them
+
+| change | verdict |
+| --- | --- |
+| f216626, a resubmitted write may take effect twice | The test was right. a747af9 fixes the system, with a story for each half; one exception remains, in `docs/promises.md`. |
+| 6a24d50, old data may land over any resubmitted write | Too wide. Now only over a try that landed before its claim ended. |
+| 1f115b8, only an attach seen to work must serve by itself | Right. The old check fails 4 seeds in 8,000, each on an attach that never reported success. |
+| 1f115b8, a lost disk that already serves need not refuse `attach` | Right, by reading: nothing is opened, and reads of its holes fail. |
+| 9e09f31, no disaster after a roll-back, rot or failing flash | Right for the first two, which lose data unseen; `docs/promises.md` now says so. Failing flash is back in (7230a8b). |
+| 9e09f31, a harmed host counts for 6 s | Not shown to be needed in 41,000 seeds, 5,000 of them all wipes, roll-backs, restarts and late messages. Back to 1 s (d36c85f). |
+| 9228515, array connections break on arrival | Right, with the same odds. With the old breaks put back, a seed fails because requests long since fenced use minutes of budget; the real test array drops those. |
+| 1173695, a write that survives a crash is a copy | Right: it counts only bytes that are on the flash. Its lower step limit is stricter. |
+| 8d2517e, a flush covers earlier fences | Right, by reading. The test array's fence waits out older I/O and its flush syncs the whole file; iSCSI sends SYNCHRONIZE CACHE for the whole LUN. |
+| 34d795a, every host repairs slowly | Right. Both assertions stand, and the limit now binds the hosts that copy. |
+| 8773d74, the paused owner's writes wait in a relay | Stricter: they now arrive after the new owner has drained. |
+| 5137eda, the test array may answer early | Weakened without cause. The floors are back (1543ed6), and 4 ms measures 4.35. |
+| a360f4f and a1f8a26, array down during repair, stale owner hears nothing | Stricter: only the rule under test can now save the data. |
+| b8ef55a, a scenario removed | Right: it passed with the bug, and `crates/sim/tests/closing.rs` tells the same story. |
+| 3d39ecd and 410dc3e, more chaos stories and a shared wait | Nothing weakened. The history checker has not changed since its first commit. |
+
+The check found one bug of its own: a source did not bound the reads that a destination kept asking for again (51553ce).
+It also changed one test, which still needs a second reader: in 640ce74 a destination's read that straddles an accepted loss binds no later read.
