@@ -215,13 +215,12 @@ impl Owner {
 
         let hedge_due = born + self.hedge_delay();
         if now >= hedge_due && acknowledged.len() < self.copies() - 1 {
-            self.hedge(now - born);
+            self.hedge();
         }
         if now >= journal_due {
             self.changed.notify();
         }
-        let replace_due = born + self.replace_delay();
-        let dues = [hedge_due, replace_due, journal_due, resend_due];
+        let dues = [hedge_due, journal_due, resend_due];
         dues.into_iter().filter(|due| *due > now).for_each(|due| self.alarm.set(due));
     }
 }

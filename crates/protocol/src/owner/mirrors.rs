@@ -178,13 +178,8 @@ impl Owner {
         self.hedge_delay_after(self.mirrors.borrow().round_trip)
     }
 
-    /// Without a standby, a member this late is replaced through the registry.
-    pub(super) fn replace_delay(&self) -> Duration {
-        self.hedge_delay().max(Duration::from_millis(10))
-    }
-
     /// Sends the uncommitted records to every member that is up.
-    pub(super) fn hedge(&self, lateness: Duration) {
+    pub(super) fn hedge(&self) {
         let (all, active) = {
             let mirrors = self.mirrors.borrow();
             let up = mirrors.members.iter().filter(|member| self.health_of(member).is_some());
@@ -192,18 +187,6 @@ impl Owner {
         };
         self.node.counters.borrow_mut().hedges += u64::from(!active.has(all));
         self.activate(all);
-        if self.node.tuning.standbys == 0 && lateness >= self.replace_delay() {
-            let done =
-                self.tail.borrow().pending.front().map(|it| it.acknowledged).unwrap_or_default();
-            let late = self
-                .mirrors
-                .borrow()
-                .members
-                .iter()
-                .find(|it| !done.has(it.bit))
-                .map(|it| it.identity.host);
-            late.into_iter().for_each(|host| self.node.lost_touch(host));
-        }
     }
 
     /// Ends a hedge when a record that went to every active member commits.
