@@ -76,17 +76,21 @@ impl Owner {
         let (mirrors, fleet) = (self.mirrors.borrow(), self.node.fleet.borrow());
         let gone =
             |it: &Member| self.health_of(it).is_none() || !fleet.in_service(it.identity.host);
-        let has_candidate_below = |limit: Fullness| {
-            let hosts: Vec<_> = mirrors.members.iter().map(|member| member.identity.host).collect();
-            let found = fleet.candidates(&hosts, &mut self.node.rng.borrow_mut());
-            found.iter().filter_map(|it| fleet.up(it.host)).any(|(_, it)| it.fullness < limit)
+        // A member's own fault domain is free for its replacement.
+        let has_candidate_below = |member: &Member, limit: Fullness| {
+            let is_other = |host: &HostId| *host != member.identity.host;
+            let hosts = mirrors.members.iter().map(|member| member.identity.host);
+            let staying: Vec<_> = hosts.filter(is_other).collect();
+            let found = fleet.candidates(&staying, &mut self.node.rng.borrow_mut());
+            let others = found.iter().map(|it| it.host).filter(is_other);
+            others.filter_map(|host| fleet.up(host)).any(|(_, it)| it.fullness < limit)
         };
         let replaceable = |member: &Member| {
             let fullness = self.health_of(member).map(|it| it.fullness).unwrap_or_default();
             if self.exposed.get() && fullness >= Fullness::REPAIR {
-                has_candidate_below(Fullness::STOP)
+                has_candidate_below(member, Fullness::STOP)
             } else {
-                (member.spent || !fullness.has_room()) && has_candidate_below(WORTH_A_SWAP)
+                (member.spent || !fullness.has_room()) && has_candidate_below(member, WORTH_A_SWAP)
             }
         };
         let members = mirrors.members.iter();
