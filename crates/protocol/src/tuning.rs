@@ -42,7 +42,7 @@ impl Default for Tuning {
             hold: Duration::from_secs(1),
             repair_bytes_per_second: 500_000_000,
             scrub_bytes_per_second: 16 << 20,
-            large_write_window_bytes: 64 << 10,
+            large_write_window_bytes: 32 << 10,
             index_budget_bytes: 12 << 30,
             bridge_from_array: true,
         }
