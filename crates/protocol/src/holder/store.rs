@@ -21,7 +21,7 @@ impl Fullness {
     /// From here sweeps are kept short, so that space comes back within seconds.
     pub const SHORT: Self = Self(550);
     /// From here disks over their fair share are slowed.
-    pub const SLOW: Self = Self(700);
+    pub const SLOW: Self = Self(800);
     /// From here no new write is taken. The rest is for writes in flight, and for repair.
     pub const STOP: Self = Self(900);
     /// From here repair looks elsewhere.

@@ -223,7 +223,8 @@ impl Owner {
         // At random, or every disk would rush to the same host.
         let worth_a_try =
             fullest.0 > emptiest.0 + IMBALANCE || mirrors.round_trip > SLOW_ROUND_TRIP;
-        let uneven = worth_a_try && self.node.rng.borrow_mut().u8(..8) == 0;
+        let one_in = if fullest >= Fullness::SHORT && emptiest < fullest { 2 } else { 8 };
+        let uneven = worth_a_try && self.node.rng.borrow_mut().u8(..one_in) == 0;
         if rotate {
             mirrors.rotated_at = Some(committed);
             mirrors.members.iter_mut().for_each(|member| member.spent = member.bit.0 == out);
