@@ -39,7 +39,8 @@ impl Node {
         // A second try, after a segment's damage has been mapped, finds a second copy.
         for _ in 0..2 {
             let Some((run, at)) = self.store.borrow().locate(disk, seqs.start) else { break };
-            let (offset, len) = (at.offset(seqs.start), run.bytes().min(seqs.bytes()));
+            let offset = at.offset(seqs.start);
+            let len = (run.start..run.end.min(seqs.end)).bytes();
             if len == 0 || !offset.is_multiple_of(self.geometry.sector_bytes) {
                 break;
             }
