@@ -40,10 +40,12 @@ impl Machine<'_> {
 
     fn launch(&self, disk: &Attachment, extra: &str) -> Result<Vm> {
         let dir = TempDir::with_prefix_in("vm-", &self.image.dir)?;
+        // 256 MiB and 8 KiB. For a multiple of 256 KiB, QEMU 7.2 syncs its dirty bitmap by a fast path
+        // that does not reset TCG's TLB, and can then miss a page that the guest writes in mid-move.
         let options = format!(
             "-accel tcg -smp 2 -nodefaults -display none -no-reboot \
              -machine q35,memory-backend=ram -m 256M \
-             -object memory-backend-memfd,id=ram,size=256M,share=on \
+             -object memory-backend-memfd,id=ram,size=262152K,share=on \
              -serial file:console -qmp unix:qmp,server=on,wait=off {} {extra}",
             self.disk_options(disk)?
         );
