@@ -32,6 +32,8 @@ These were changed together, so their parts in the gain are not known.
 The price shows when the array stops altogether. Nothing is freed, so from 70% a heavy disk falls quickly to one record
 every 400 ms, though a fifth of the flash is still free. Guests make progress for far longer that way, but slowly.
 
+Since then slowing starts at 80% (`write-path.md`), and a disk that has freed nothing yet is assumed to free 2 MiB/s.
+
 ## Sweeps
 
 A sweep is hurried only when it would free an eighth of a disk's allowance or log. Before, a single segment was enough
