@@ -44,7 +44,7 @@ impl Machine<'_> {
         // that does not reset TCG's TLB, and can then miss a page that the guest writes in mid-move.
         let options = format!(
             "-accel tcg -smp 2 -nodefaults -display none -no-reboot \
-             -machine q35,memory-backend=ram -m 256M \
+             -machine q35,memory-backend=ram -m 262152K \
              -object memory-backend-memfd,id=ram,size=262152K,share=on \
              -serial file:console -qmp unix:qmp,server=on,wait=off {} {extra}",
             self.disk_options(disk)?
