@@ -86,6 +86,11 @@ impl Agenda {
         }
     }
 
+    /// The steps that are due or held back, in no order.
+    pub fn pending(&self) -> impl Iterator<Item = &Step> {
+        self.steps.iter().map(|(_, step)| step).chain(self.faults.values().flatten())
+    }
+
     /// About `typical`, but once in `late` times anything up to `worst`.
     pub fn latency(&mut self, typical: Duration, late: u32, worst: Duration) -> Duration {
         if self.rng.one_in(late) {

@@ -78,6 +78,17 @@ impl Registry {
         self.entries.values().map(|(_, entry)| entry)
     }
 
+    /// A disk that a swap still on its way would attach or detach, if it landed now.
+    pub fn about_to_move(&self, agenda: &Agenda) -> Option<DiskId> {
+        agenda.pending().find_map(|step| {
+            let Step::Registry(RegistryStep::Request { request, .. }) = step else { return None };
+            let RegistryOp::Swap { expected, entry } = request else { return None };
+            let (revision, current) = &self.entries[&entry.spec.id];
+            (revision == expected && current.attachment != entry.attachment)
+                .then_some(entry.spec.id)
+        })
+    }
+
     fn stored(&self, disk: DiskId) -> Stored {
         let (revision, entry) = self.entries.get(&disk).cloned().unzip();
         Stored { disk, revision: revision.unwrap_or_default(), entry }
