@@ -163,8 +163,28 @@ impl Layout {
         (0..self.hosts.len()).map(Node)
     }
 
+    /// The host with this name, if there is one.
+    pub fn find(&self, host: HostId) -> Option<Node> {
+        let number: usize = host.as_str().strip_prefix('h')?.parse().ok()?;
+        let node = Node(number.checked_sub(1)?);
+        // `h01` is not `h1`.
+        (node.0 < self.hosts.len() && !host.as_str().starts_with("h0")).then_some(node)
+    }
+
     /// How many fault domains these hosts are in.
     pub fn domains(&self, nodes: impl IntoIterator<Item = Node>) -> usize {
         nodes.into_iter().map(|node| self.hosts[node.0].domain).collect::<BTreeSet<_>>().len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_names_of_simulated_hosts_are_found() {
+        let find = |name: &str| Layout::plain(4).find(name.parse().expect("a host name"));
+        assert_eq!([find("h1"), find("h4")], [Some(Node(0)), Some(Node(3))]);
+        assert_eq!(["h", "h0", "h01", "h5", "hx", "x1"].map(find), [None; 6]);
     }
 }

@@ -190,7 +190,11 @@ impl World {
         match action {
             Action::Answer { id, result } => self.answered(id, result)?,
             Action::Send { to, lane, message } => {
-                let to = Node::of(to);
+                // A peer can name a host that does not exist.
+                let Some(to) = self.layout.find(to) else {
+                    agenda.after(us(1), Step::Deliver(by, Event::Unreachable(to)));
+                    return Ok(());
+                };
                 let envelope = Envelope { sender: by, from: daemon.identity, to, lane, message };
                 self.network.send(envelope, self.machines[to.0].daemon.is_some(), agenda)?;
             }
