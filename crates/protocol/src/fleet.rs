@@ -106,13 +106,24 @@ impl Fleet {
     }
 
     /// Partners with room, outside the fault domains of `taken` and of each other. Emptier hosts
-    /// come first, loosely, so that all owners do not pick the same one.
-    pub fn candidates(&self, taken: &[HostId], rng: &mut fastrand::Rng) -> Vec<Identity> {
+    /// come first, loosely, so that all owners do not pick the same one. Until it is short of space,
+    /// a host counts as fuller by its `handicap`.
+    pub fn candidates(
+        &self,
+        taken: &[HostId],
+        handicap: impl Fn(HostId) -> Fullness,
+        rng: &mut fastrand::Rng,
+    ) -> Vec<Identity> {
+        let weigh = |host, fullness: Fullness| {
+            fullness.0.saturating_add(handicap(host).0).min(Fullness::SHORT.0).max(fullness.0)
+        };
         let mut able: Vec<_> = (self.partners.iter())
             .filter(|host| self.is_prompt(**host))
             .filter_map(|host| self.up(*host))
             .filter(|(_, health)| health.fullness.has_room())
-            .map(|(identity, health)| (health.fullness.0 + rng.u16(..200), identity))
+            .map(|(identity, health)| {
+                (weigh(identity.host, health.fullness) + rng.u16(..200), identity)
+            })
             .collect();
         able.sort_by_key(|(score, _)| *score);
         let mut chosen: Vec<Identity> = Vec::new();

@@ -3,7 +3,7 @@
 use tandem_log::DiskId;
 use tandem_protocol::Command;
 use tandem_protocol::DiskState;
-use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -101,5 +101,32 @@ fn a_report_after_a_roll_call_does_not_vouch_for_a_mirror_that_has_just_frozen()
     assert!(is_sound(&mut world)?);
     world.inject(Fault::Paused(Node(1)));
     assert!(!is_sound(&mut world)?);
+    Ok(())
+}
+
+#[test]
+fn a_log_is_not_heaped_on_the_emptiest_partner() -> Verdict {
+    const PARTNERS: usize = 8;
+    const WRITE_SECTORS: u64 = 64;
+    for seed in 0..10 {
+        let mut layout = Layout::plain(1 + PARTNERS as u16);
+        layout.disks = vec![DiskLayout::new(DISK.0, 4 << 20)];
+        for host in &mut layout.hosts {
+            (host.tuning.hold, host.tuning.rotate_bytes) = (secs(3600), WRITE_SECTORS * 512);
+        }
+        // Going by fullness alone, the one with the most flash would get twice the mean.
+        layout.hosts[2..].iter_mut().for_each(|host| host.geometry.segments = 24);
+        let mut world = World::new(layout, seed);
+        world.attach(OWNER, DISK)?;
+        for first in (0..4 << 11).step_by(WRITE_SECTORS as usize) {
+            world.write(OWNER, DISK, first..first + WRITE_SECTORS)?;
+            world.run_for(ms(200))?;
+        }
+        let census = world.census(DISK);
+        let share = |node| census.values().filter(|holders| holders.contains(&Node(node))).count();
+        let shares: Vec<_> = (1..=PARTNERS).map(share).collect();
+        let limit = census.len() / PARTNERS * 7 / 4;
+        assert!(shares.iter().all(|share| *share <= limit), "seed {seed}: {shares:?}");
+    }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use tandem_log::{HostId, Seq};
+use tandem_log::{HostId, SECTOR_BYTES, Seq, Span};
 
 use super::Owner;
 use crate::message::{Health, HolderRequest, Inventory, Reply};
@@ -54,6 +54,12 @@ impl Holdings {
 
     pub fn may_have_above(&self, host: HostId, watermark: Seq) -> bool {
         self.0.get(&host).is_some_and(|holding| holding.until > watermark)
+    }
+
+    /// How much of the log a holder last said that it has.
+    pub fn bytes_at(&self, host: HostId) -> u64 {
+        let have = self.0.get(&host).into_iter().flat_map(|holding| holding.have.iter());
+        have.map(Span::sectors).sum::<u64>().saturating_mul(SECTOR_BYTES)
     }
 
     fn current(&mut self, from: Identity, health: Health) -> Option<&mut Holding> {

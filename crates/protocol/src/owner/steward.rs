@@ -81,7 +81,8 @@ impl Owner {
             let is_other = |host: &HostId| *host != member.identity.host;
             let hosts = mirrors.members.iter().map(|member| member.identity.host);
             let staying: Vec<_> = hosts.filter(is_other).collect();
-            let found = fleet.candidates(&staying, &mut self.node.rng.borrow_mut());
+            let found =
+                fleet.candidates(&staying, |_| Fullness(0), &mut self.node.rng.borrow_mut());
             let others = found.iter().map(|it| it.host).filter(is_other);
             others.filter_map(|host| fleet.up(host)).any(|(_, it)| it.fullness < limit)
         };
@@ -142,7 +143,16 @@ impl crate::node::Node {
             return Vec::new();
         }
         let taken: Vec<_> = staying.iter().map(|member| member.host).collect();
-        let mut found = self.fleet.borrow().candidates(&taken, &mut self.rng.borrow_mut());
+        let (fleet, claims) = (self.fleet.borrow(), self.claims());
+        // If either of two hosts dies, the other must send all that they shared, and the largest
+        // such share sets the time of the repair. So a partner is handicapped by how full this host
+        // would be if it had given every partner as much.
+        let handicap = |host| {
+            let bytes = claims.iter().map(|owner| owner.holdings.borrow().bytes_at(host));
+            let bytes = bytes.fold(0, u64::saturating_add);
+            Fullness::of(bytes.saturating_mul(fleet.partners().len() as u64), self.geometry.bytes())
+        };
+        let mut found = fleet.candidates(&taken, handicap, &mut self.rng.borrow_mut());
         found.sort_by_key(|candidate| leaving.contains(&candidate.host));
         found.truncate(wanted);
         found
