@@ -48,3 +48,26 @@ and 10.9. Fewer partners are a little safer by that measure, and lose more each 
 default. The first default, 12, came from 600 GB ÷ (12 × 500 MB/s) = 100 s, which forgot that shares are uneven.
 
 `partners` remains a setting. It does nothing in a fleet with fewer hosts than that.
+
+## Even shares
+
+On 28 hosts the goal was missed on two seeds of nine. We suspected the pacing, and watched each survivor's last copies
+fall. The slowest was already lending at close to its full rate. On seed 6 the two largest shares, one in each fall,
+need about 15.4 simulated seconds, and repair took 16.2. No order of copying could gain more than 5% there.
+
+The shares were at fault. Mirrors were chosen by fullness alone, so a quiet host held 41 GB of the dead one's log, against
+a mean of 17. Since 27ff97d, a partner counts as fuller for what it already has of the owner's log. That stops at 55% full,
+from where room matters more.
+
+| | by fullness | and by share |
+| --- | --- | --- |
+| 28 hosts, time for 600 GB, seeds 1 to 9, s | 98, 107, 112, 107, 116, 126, 121, 105, 106 | 92, 94, 105, 95, 100, 92, 91, 97, 95 |
+| the fullest host before the death, seeds 1 to 6 | 31% to 33% | 35% to 36% |
+| 240 hosts with 290 GB each | 604 GB in 109 s | 652 GB in 111 s |
+| 240 hosts with 400 GB each | 854 GB in 133 s | 914 GB in 113 s |
+| a rack of 4 among 48 full hosts (`--dirty-gb 850 --shrink 50000`) | 7.2 TB in 1,032 s | 6.9 TB in 832 s |
+| the fullest host before and after that | 73%, 84% | 76%, 82% |
+| `debt` on 12 hosts: settled writes a second, fullest host | 1,729, 87% | 1,696, 87% |
+
+The last five rows are from one seed. The price is flash that is a little less even, as a busy host now mirrors more. The
+gain is least when logs are short: the handicap grows with the log, and the random part of the choice does not.

@@ -27,12 +27,13 @@ A disk that is short of copies, and whose member is too full even for repair, st
 of swaps was the other option, and was not built: at one a sweep it would still allow 800 useless writes a second.
 
 The second copies came no sooner. After 40 s, 63 MB had one copy, against 65 MB before: there is nowhere to put it until destage
-makes room. No test in `make test` holds this fix.
+makes room. `crates/sim/tests/full_mirrors.rs` holds this fix, and the next.
+
+A full member was never swapped for a host in its own rack, because its own domain counted as taken. With two racks left, one
+host was 98% full beside two at 60% and 65%, and 26 MB still had one copy after 20 s. 24bacad fixes that.
 
 ## Seen, and left
 
-- A full member is never swapped for a host in its own rack, because its own domain counts as taken. With two racks left, one
-  host was 98% full beside two at 60% and 65%, and 26 MB still had one copy after 20 s.
 - With flash past 90%, write-throughs of one block take most of the array's operations, and sweeps get few. Twelve hosts with
   7.5 operations a second each were still 90% full after two minutes of unrelenting load.
 - A machine that stalled for about a second was taken for down, and its data was copied at once: 99 MB, which took the fullest
