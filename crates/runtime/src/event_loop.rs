@@ -8,6 +8,7 @@ use std::time::Duration;
 use mio::{Events, Poll, Token};
 use tandem_protocol::{Action, Event, Host, Lane, Time, Urgency};
 
+use crate::Polling;
 use crate::clock::{self, Alarm};
 use crate::doorbell::Doorbell;
 use crate::flash::Flash;
@@ -15,8 +16,8 @@ use crate::guests::Guests;
 use crate::handle::RegistryCall;
 use crate::mailroom::{Errand, Mailroom};
 use crate::network::Network;
+use crate::pacing::{Load, Lulls, Poller};
 use crate::peers::News;
-use crate::polling::Pacer;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
@@ -28,6 +29,8 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// How many steps of guests' reads are taken at a time, ahead of background work.
 const GUEST_STEPS: usize = 8;
 const EVENTS_PER_TURN: usize = 256;
+/// A thread that works for this share of its time makes requests queue.
+const HELP_FROM_LOAD: f64 = 0.08;
 
 /// The kinds of background work, which take it in turns. Each returns whether it did anything.
 const CHORES: [fn(&mut EventLoop) -> bool; 6] = [
@@ -72,7 +75,9 @@ pub struct EventLoop {
     network: Network,
     guests: Guests,
     mailroom: Mailroom,
-    pacer: Pacer,
+    poller: Poller,
+    lulls: Lulls,
+    load: Load,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
     /// It has had an event in this turn.
@@ -83,7 +88,7 @@ pub struct EventLoop {
 }
 
 impl EventLoop {
-    pub fn new(host: Host, wiring: Wiring, mailroom: Mailroom, pacer: Pacer) -> Self {
+    pub fn new(host: Host, wiring: Wiring, mailroom: Mailroom, polling: Polling) -> Self {
         let Wiring { poll, alarm, bell, flash, network, guests } = wiring;
         Self {
             host,
@@ -95,7 +100,9 @@ impl EventLoop {
             network,
             guests,
             mailroom,
-            pacer,
+            poller: Poller::new(polling),
+            lulls: Lulls::default(),
+            load: Load::assume(0.0, clock::now()),
             work_left: true,
             told: false,
             rested: false,
@@ -114,8 +121,8 @@ impl EventLoop {
             busy |= !self.network.is_idle();
             if std::mem::take(&mut self.told) || busy {
                 let now = clock::now();
-                self.pacer.worked(woken, now);
-                if self.pacer.wants_help(now) {
+                self.load.add(now - woken);
+                if self.wants_help(now) {
                     self.network.lend(now)?;
                 }
             }
@@ -123,13 +130,20 @@ impl EventLoop {
         Ok(())
     }
 
+    /// Whether a second thread would shorten this one's queue.
+    fn wants_help(&mut self, now: Time) -> bool {
+        self.load.share(now) >= HELP_FROM_LOAD
+            && self.poller.mode() == Polling::Adaptive
+            && self.poller.should_poll(now)
+    }
+
     /// Collects what is ready, sleeping first if that is best. Returns when the wait ended.
     fn wait(&mut self, busy: bool) -> io::Result<Time> {
         let started = clock::now();
-        let polling = !busy && self.pacer.should_poll(started);
+        let polling = !busy && self.poller.should_poll(started);
         let mut timeout = Some(Duration::ZERO);
         if polling {
-            self.pacer.offer_core(started);
+            self.poller.offer_core(started);
         } else if !busy && self.rested && self.prepare_to_sleep(started)? {
             timeout = None;
         }
@@ -167,7 +181,7 @@ impl EventLoop {
         self.send_output(Outlets::NONE);
         let busy = self.guests.poll(|request| {
             let now = clock::now();
-            self.pacer.guest_is_active(now);
+            self.poller.guest_is_active(now);
             self.host.handle(now, Event::Guest(request));
             self.work_left = true;
         });
@@ -193,7 +207,7 @@ impl EventLoop {
         }
         while let Some(news) = self.network.next_news() {
             if news.is_guest_traffic() {
-                self.pacer.guest_is_active(clock::now());
+                self.poller.guest_is_active(clock::now());
             }
             let event = match news {
                 News::Message { from, message, .. } => Event::Message { from, message },
@@ -239,7 +253,7 @@ impl EventLoop {
             Action::Send { to, lane, message } => self.network.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
                 if urgency == Urgency::Guest {
-                    self.pacer.guest_is_active(clock::now());
+                    self.poller.guest_is_active(clock::now());
                 }
                 self.flash.enqueue(op, urgency, request);
             }
@@ -264,7 +278,7 @@ impl EventLoop {
     fn use_slice(&mut self) -> bool {
         let now = clock::now();
         self.rested = false;
-        let Some(slice) = self.pacer.background_slice(now) else { return false };
+        let Some(slice) = self.lulls.slice(now, self.poller.quiet(now)) else { return false };
         let end = now + slice;
         // This is not left to its turn, because timers fire here.
         if self.work_left || self.host.deadline().is_some_and(|deadline| deadline <= now) {

@@ -1,9 +1,9 @@
 //! The daemon's driver for [`tandem_protocol::Host`].
 //!
 //! One thread is the whole data path: it takes a guest's write, sends it to the mirror, writes it
-//! to flash and answers. Under load it lends the peer links to a second (`network.rs`). Whatever is slow and not urgent
-//! (TLS handshakes, the array, the registry, operators) runs elsewhere and reaches that thread
-//! through a channel.
+//! to flash and answers. Under load it lends the peer links to a second (`network.rs`). Whatever
+//! is slow and not urgent (TLS handshakes, the array, the registry, operators) runs elsewhere and
+//! reaches that thread through a channel.
 //!
 //! Start with `event_loop.rs`. [`Runtime`] sets it up, and a [`Handle`] talks to it.
 
@@ -17,8 +17,8 @@ pub mod inspect;
 mod latency;
 mod mailroom;
 mod network;
+mod pacing;
 mod peers;
-mod polling;
 mod runtime;
 mod settings;
 

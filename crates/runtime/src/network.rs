@@ -24,8 +24,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use crate::Polling;
 use crate::clock;
 use crate::doorbell::{self, Doorbell};
+use crate::pacing::{Load, Lulls, Poller, scheduler};
 use crate::peers::{News, Peers};
-use crate::polling::{self, Pacer};
 
 const EVENTS_PER_POLL: usize = 256;
 /// The courier stops reading while the loop is this many messages behind.
@@ -98,8 +98,13 @@ impl Network {
         let (lend, loans) = unbounded_channel();
         let (deliver, deliveries) = bell.channel();
         let unread = Arc::<AtomicUsize>::default();
-        let courier =
-            Courier { deliver, unread: unread.clone(), pacer: Pacer::new(Polling::Adaptive) };
+        let courier = Courier {
+            deliver,
+            unread: unread.clone(),
+            poller: Poller::new(Polling::Adaptive),
+            lulls: Lulls::default(),
+            load: Load::assume(0.0, Time(0)),
+        };
         array.share_thread(courier.run(loans));
 
         let events = Events::with_capacity(EVENTS_PER_POLL);
@@ -178,20 +183,22 @@ impl Network {
 struct Courier {
     deliver: doorbell::Sender<Delivery>,
     unread: Arc<AtomicUsize>,
-    pacer: Pacer,
+    poller: Poller,
+    lulls: Lulls,
+    load: Load,
 }
 
 impl Courier {
     async fn run(mut self, mut loans: UnboundedReceiver<Box<Links>>) {
         while let Some(mut links) = loans.recv().await {
-            if polling::cores_are_spare() {
-                self.pacer.guest_is_active(clock::now());
-                self.pacer.assume_loaded(clock::now());
+            if scheduler::cores_are_spare() {
+                self.poller.guest_is_active(clock::now());
+                self.load = Load::assume(1.0, clock::now());
                 while self.turn(&mut links) {
                     self.background(&mut links).await;
                 }
             }
-            let again = self.pacer.retreat_until().max(clock::now() + REST);
+            let again = self.poller.retreat_until().max(clock::now() + REST);
             self.deliver.send(Delivery::Returned(links, again));
         }
     }
@@ -208,17 +215,17 @@ impl Courier {
 
         let now = clock::now();
         if busy {
-            self.pacer.worked(started, now);
+            self.load.add(now - started);
         } else {
-            self.pacer.offer_core(now);
+            self.poller.offer_core(now);
         }
-        self.pacer.should_poll(now) && self.pacer.load() >= WORTHWHILE_LOAD
+        self.poller.should_poll(now) && self.load.share(now) >= WORTHWHILE_LOAD
     }
 
     /// Bulk links and the array client take a step each, and more if they have been kept waiting.
     async fn background(&mut self, links: &mut Links) {
         let started = clock::now();
-        let Some(slice) = self.pacer.background_slice(started) else { return };
+        let Some(slice) = self.lulls.slice(started, self.poller.quiet(started)) else { return };
         loop {
             let received = self.unread.load(Relaxed) < MAX_UNREAD && links.peers.receive_bulk();
             let moved = links.peers.send_bulk() || received;
@@ -242,7 +249,7 @@ impl Courier {
         let mut any = false;
         while let Some(news) = links.peers.next_news() {
             if news.is_guest_traffic() {
-                self.pacer.guest_is_active(clock::now());
+                self.poller.guest_is_active(clock::now());
             }
             self.unread.fetch_add(1, Relaxed);
             self.deliver.send(Delivery::News(news));

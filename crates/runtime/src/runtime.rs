@@ -20,8 +20,8 @@ use crate::guests::Guests;
 use crate::handle::{Handle, Mail, RegistryCall};
 use crate::mailroom::Mailroom;
 use crate::network::Network;
+use crate::pacing::scheduler;
 use crate::peers::{Addresses, Local, Peers};
-use crate::polling::{self, Pacer};
 
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;
@@ -122,9 +122,9 @@ impl Runtime {
         let alarm = Alarm::new(poll.registry(), WAKE)?;
         let wiring = Wiring { poll, alarm, bell, flash, network, guests: Guests::new(frontends) };
         // Only now, because new threads would inherit it.
-        polling::ask_for_short_slices();
+        scheduler::ask_for_short_slices();
         let host = Host::new(config, clock::now());
-        Ok(EventLoop::new(host, wiring, mailroom, Pacer::new(settings.polling)).run()?)
+        Ok(EventLoop::new(host, wiring, mailroom, settings.polling).run()?)
     }
 }
 

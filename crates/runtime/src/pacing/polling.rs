@@ -1,0 +1,163 @@
+//! Whether a thread with nothing to do polls or sleeps.
+//!
+//! A write meets four waits: for the guest's request, the mirror's receipt, its flash and its
+//! acknowledgement. Waking a core for each would use most of the budget, so threads poll while
+//! guests are active. But that pays only on a core of its own. On a shared one it takes time from
+//! others, and waits behind them, where a sleeper would be woken ahead of them.
+
+use std::time::Duration;
+
+use tandem_protocol::Time;
+
+use super::scheduler;
+use crate::{Polling, clock};
+
+/// How long polling goes on after a guest's last sign of life.
+const LINGER: Duration = Duration::from_millis(5);
+/// Offering the core takes longer than the rest of an empty turn, so it is done only this often.
+const OFFER_EVERY: Duration = Duration::from_micros(20);
+/// An offer that nobody takes is over sooner than this.
+const INTERRUPTION: Duration = Duration::from_micros(5);
+/// The core is shared if `TOLERATED_LOSS` is lost in one `WINDOW` of polling. That is long enough
+/// for the scheduler to separate two threads that it has put on one core while others are free.
+const WINDOW: Duration = Duration::from_millis(80);
+const TOLERATED_LOSS: Duration = Duration::from_millis(20);
+/// How long polling is given up for. It doubles for as long as the core turns out to be shared.
+const FIRST_RETREAT: Duration = Duration::from_millis(50);
+const LONGEST_RETREAT: Duration = Duration::from_secs(6);
+
+pub struct Poller {
+    mode: Polling,
+    guest_seen: Option<Time>,
+    retreat_until: Time,
+    next_retreat: Duration,
+    offered: Time,
+    preemptions: u64,
+    polled: Duration,
+    lost: Duration,
+}
+
+impl Poller {
+    pub fn new(mode: Polling) -> Self {
+        Self {
+            mode,
+            guest_seen: None,
+            retreat_until: Time(0),
+            next_retreat: FIRST_RETREAT,
+            offered: Time(0),
+            preemptions: 0,
+            polled: Duration::ZERO,
+            lost: Duration::ZERO,
+        }
+    }
+
+    pub fn mode(&self) -> Polling {
+        self.mode
+    }
+
+    /// Some guest, here or on another host, is doing I/O.
+    pub fn guest_is_active(&mut self, now: Time) {
+        self.guest_seen = Some(now);
+    }
+
+    /// If the thread should poll, the time since a guest's last sign of life.
+    pub fn quiet(&self, now: Time) -> Option<Duration> {
+        let quiet = self.guest_seen.map_or(Duration::MAX, |seen| now - seen);
+        let polls = match self.mode {
+            Polling::Always => true,
+            Polling::Never => false,
+            Polling::Adaptive => now >= self.retreat_until && quiet < LINGER,
+        };
+        polls.then_some(quiet)
+    }
+
+    pub fn should_poll(&self, now: Time) -> bool {
+        self.quiet(now).is_some()
+    }
+
+    pub fn retreat_until(&self) -> Time {
+        self.retreat_until
+    }
+
+    /// Now and then lets anything else that wants this core have it.
+    pub fn offer_core(&mut self, now: Time) {
+        if now < self.offered + OFFER_EVERY {
+            return;
+        }
+        std::thread::yield_now();
+        self.offered = clock::now();
+        let took = self.offered - now;
+        // Time that went to interrupts or a hypervisor would not be won back by sleeping.
+        let taken = took > INTERRUPTION && {
+            let before = std::mem::replace(&mut self.preemptions, scheduler::preemptions());
+            self.preemptions != before
+        };
+        self.account(self.offered, if taken { took } else { Duration::ZERO });
+    }
+
+    /// Takes note of one stretch of polling, and of the time `lost` to others at its end.
+    fn account(&mut self, now: Time, lost: Duration) {
+        self.polled += OFFER_EVERY + lost;
+        self.lost += lost;
+        if self.lost >= TOLERATED_LOSS {
+            tracing::debug!(retreat = ?self.next_retreat, "the core is shared");
+            self.retreat_until = now + self.next_retreat;
+            self.next_retreat = (self.next_retreat * 2).min(LONGEST_RETREAT);
+        } else if self.polled >= WINDOW {
+            self.next_retreat = (self.next_retreat / 2).max(FIRST_RETREAT);
+        } else {
+            return;
+        }
+        (self.polled, self.lost) = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOTHING: Duration = Duration::ZERO;
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Runs a busy guest for `span`, losing `each` at every offer. Returns the share spent polling.
+    fn run(poller: &mut Poller, now: &mut Time, span: Duration, each: Duration) -> f64 {
+        let (started, mut polling) = (*now, Duration::ZERO);
+        while *now < started + span {
+            poller.guest_is_active(*now);
+            let polls = poller.should_poll(*now);
+            *now = *now + OFFER_EVERY + each;
+            if polls {
+                poller.account(*now, each);
+                polling += OFFER_EVERY + each;
+            }
+        }
+        polling.div_duration_f64(*now - started)
+    }
+
+    #[test]
+    fn polling_starts_with_a_guest_and_ends_soon_after_it() {
+        let (mut poller, now) = (Poller::new(Polling::Adaptive), Time(1000));
+        assert!(!poller.should_poll(now));
+        poller.guest_is_active(now);
+        assert!(poller.should_poll(now + LINGER / 2));
+        assert!(!poller.should_poll(now + LINGER));
+    }
+
+    #[test]
+    fn polling_gives_way_on_a_shared_core_and_returns_when_it_is_free() {
+        let (mut poller, mut now) = (Poller::new(Polling::Adaptive), Time(0));
+        assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
+        assert!(run(&mut poller, &mut now, 60 * SECOND, Duration::from_micros(100)) < 0.01);
+        run(&mut poller, &mut now, LONGEST_RETREAT, NOTHING);
+        assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
+    }
+
+    #[test]
+    fn a_brief_interruption_does_not_end_polling() {
+        let (mut poller, mut now) = (Poller::new(Polling::Adaptive), Time(0));
+        for _ in 0..10 {
+            assert_eq!(run(&mut poller, &mut now, TOLERATED_LOSS / 2, TOLERATED_LOSS / 2), 1.0);
+            assert_eq!(run(&mut poller, &mut now, WINDOW, NOTHING), 1.0);
+        }
+    }
+}
