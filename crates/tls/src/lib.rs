@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 pub use authority::Authority;
 pub use credentials::{Credentials, install_provider};
 pub use role::Role;
-pub use stream::{Stream, dial, prepare_socket};
+pub use stream::{Stream, avoid_pacing, dial, prepare_socket};
 
 /// Why certificates could not be made or used.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,7 @@
 //! Connections for control traffic, with or without TLS.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,15 @@ pub async fn dial(
     config.alpn_protocols = vec![protocol.into()];
     let name = peer.server_name().map_err(io::Error::other)?;
     Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, socket).await?))
+}
+
+/// Keeps a socket from using BBR, which paces with timers, and every ten seconds cuts its window
+/// to four packets for 200 ms. Reno is the algorithm that is always allowed.
+pub fn avoid_pacing(socket: &impl AsFd) {
+    let socket = SockRef::from(socket);
+    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno")).ok();
+    }
 }
 
 /// Makes a socket send at once, and fail within seconds if the other machine vanishes. A request

@@ -21,6 +21,7 @@ pub(crate) async fn dial<T>(
 ) -> io::Result<T> {
     let tcp = connect(address, options.source).await?;
     liveness::keep_alive(tcp.as_fd())?;
+    tandem_tls::avoid_pacing(&tcp);
     let socket = tcp.as_fd().try_clone_to_owned()?;
     let watch = async {
         loop {

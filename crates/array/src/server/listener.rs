@@ -66,6 +66,7 @@ pub(super) async fn accept(listener: TcpListener, array: Arc<Array>) {
 
 async fn handshake(tcp: TcpStream, array: &Array) -> io::Result<(FrameReader, FrameWriter)> {
     liveness::keep_alive(tcp.as_fd())?;
+    tandem_tls::avoid_pacing(&tcp);
     let stream: Box<dyn Stream> = match &array.credentials {
         None => Box::new(tcp),
         Some(credentials) => {

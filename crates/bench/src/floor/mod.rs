@@ -133,6 +133,7 @@ impl Host {
         let address = wait_for("the mirror", || Ok(args.mirror.join(ADDRESS).read_link()?))?;
         let pipe = |stream: TcpStream, token| {
             stream.set_nodelay(true)?;
+            tandem_tls::avoid_pacing(&stream);
             stream.set_nonblocking(true)?;
             Pipe::new(mio::net::TcpStream::from_std(stream), poll.registry(), token)
         };

@@ -186,12 +186,8 @@ impl Local {
 
 fn configure(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    tandem_tls::avoid_pacing(socket);
     let socket = SockRef::from(socket);
-    // BBR paces with timers, and every ten seconds cuts its window to four packets for 200 ms.
-    // That is one record for each round trip. Reno is the algorithm that is always allowed.
-    if socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
-        socket.set_tcp_congestion(b"cubic").or_else(|_| socket.set_tcp_congestion(b"reno")).ok();
-    }
     socket.set_tcp_user_timeout(Some(BLACK_HOLE_TIMEOUT))?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(BLACK_HOLE_TIMEOUT);
     socket.set_tcp_keepalive(&keepalive)
