@@ -1,6 +1,7 @@
 //! `tandem host run`: the data path on the main thread, and all else on one thread beside it.
 
 mod control;
+mod memory;
 mod peers;
 mod process;
 
@@ -24,7 +25,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let section = config.host(host)?;
     let credentials = config.credentials(Role::Host(host))?;
     let _logs = prepare_process(global)?;
-    keep_freed_memory();
+    memory::prepare(section.flash_size).context("cannot set memory aside")?;
 
     let runtime = Runtime::open(Settings {
         name: host,
@@ -73,15 +74,4 @@ fn record(host: HostId, section: &HostSection, flash: FlashId) -> HostRecord {
         evacuating: false,
         retired: Vec::new(),
     }
-}
-
-/// Left alone, the allocator gives idle pages back to the kernel every second, and the data path
-/// then stalls for milliseconds to get them again.
-#[allow(unsafe_code)]
-fn keep_freed_memory() {
-    /// `mi_option_purge_delay`, which the bindings do not name.
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    const NEVER: std::ffi::c_long = -1;
-    // SAFETY: it sets an integer, before the threads that allocate much have started.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) }
 }
