@@ -36,6 +36,8 @@ const REST: Duration = Duration::from_millis(200);
 const WORTHWHILE_LOAD: f64 = 0.02;
 /// The array client had nothing to do if it gives the thread back within this time.
 const IDLE_STEP: Duration = Duration::from_micros(3);
+/// It is then left alone for this long, because asking it takes longer than an empty turn.
+const IDLE_PAUSE: Duration = Duration::from_micros(20);
 
 type Letter = (HostId, Lane, Message);
 
@@ -104,6 +106,7 @@ impl Network {
             poller: Poller::new(Polling::Adaptive),
             lulls: Lulls::default(),
             load: Load::assume(0.0, Time(0)),
+            background_from: Time(0),
         };
         array.share_thread(courier.run(loans));
 
@@ -186,6 +189,7 @@ struct Courier {
     poller: Poller,
     lulls: Lulls,
     load: Load,
+    background_from: Time,
 }
 
 impl Courier {
@@ -225,6 +229,9 @@ impl Courier {
     /// Bulk links and the array client take a step each, and more if they have been kept waiting.
     async fn background(&mut self, links: &mut Links) {
         let started = clock::now();
+        if started < self.background_from {
+            return;
+        }
         let Some(slice) = self.lulls.slice(started, self.poller.quiet(started)) else { return };
         loop {
             let received = self.unread.load(Relaxed) < MAX_UNREAD && links.peers.receive_bulk();
@@ -233,7 +240,11 @@ impl Courier {
             let before = clock::now();
             tokio::task::yield_now().await;
             let now = clock::now();
-            if now >= started + slice || !(moved || now - before > IDLE_STEP) {
+            let idle = !moved && now - before <= IDLE_STEP;
+            if idle {
+                self.background_from = now + IDLE_PAUSE;
+            }
+            if idle || now >= started + slice {
                 return;
             }
         }

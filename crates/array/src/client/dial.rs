@@ -5,11 +5,12 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 
 use tandem_tls::{Role, Stream};
+use tokio::io::BufReader;
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::sips::Sips;
+use super::sips::{SIP_BYTES, Sips};
 use crate::wire::{self, FrameReader, FrameWriter};
 use crate::{ClientOptions, liveness};
 
@@ -34,6 +35,8 @@ pub(crate) async fn dial<T>(
             None => Box::new(tcp),
             Some(credentials) => {
                 let name = Role::Array.server_name().map_err(io::Error::other)?;
+                // Left to read the socket itself, rustls makes a system call for every 4 KiB.
+                let tcp = BufReader::with_capacity(SIP_BYTES, tcp);
                 Box::new(TlsConnector::from(credentials.client_config()).connect(name, tcp).await?)
             }
         };

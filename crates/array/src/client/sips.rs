@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// One TLS record.
-const SIP_BYTES: usize = 16 << 10;
+pub(super) const SIP_BYTES: usize = 16 << 10;
 
 pub(super) struct Sips<S> {
     stream: S,
