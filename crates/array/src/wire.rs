@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token};
 use tandem_tls::Stream;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 /// Names the protocol and its version.
 pub const HELLO: [u8; 8] = *b"TNDMARR1";
@@ -167,7 +167,11 @@ pub(crate) fn invalid(what: &str) -> io::Error {
 }
 
 pub(crate) struct FrameReader(BufReader<tokio::io::ReadHalf<Box<dyn Stream>>>);
-pub(crate) struct FrameWriter(BufWriter<tokio::io::WriteHalf<Box<dyn Stream>>>);
+
+pub(crate) struct FrameWriter {
+    stream: tokio::io::WriteHalf<Box<dyn Stream>>,
+    unsent: Vec<u8>,
+}
 
 /// Exchanges [`HELLO`]. The client speaks first, so a stranger hears nothing.
 pub(crate) async fn greet(
@@ -185,7 +189,7 @@ pub(crate) async fn greet(
     let (reader, writer) = tokio::io::split(stream);
     Ok((
         FrameReader(BufReader::with_capacity(BUFFER_BYTES, reader)),
-        FrameWriter(BufWriter::with_capacity(BUFFER_BYTES, writer)),
+        FrameWriter { stream: writer, unsent: Vec::new() },
     ))
 }
 
@@ -204,12 +208,26 @@ impl FrameReader {
 impl FrameWriter {
     /// Buffers a frame until the next flush.
     pub(crate) async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
-        let frame = postcard::to_stdvec(message).map_err(io::Error::other)?;
-        self.0.write_u32(frame.len() as u32).await?;
-        self.0.write_all(&frame).await
+        let start = self.unsent.len();
+        self.unsent.extend_from_slice(&[0; size_of::<u32>()]);
+        postcard::to_io(message, &mut self.unsent).map_err(io::Error::other)?;
+        let (prefix, body) = self.unsent[start..].split_at_mut(size_of::<u32>());
+        prefix.copy_from_slice(&(body.len() as u32).to_be_bytes());
+        if self.unsent.len() >= BUFFER_BYTES {
+            self.write_out().await?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn flush(&mut self) -> io::Result<()> {
-        self.0.flush().await
+        self.write_out().await?;
+        self.stream.flush().await
+    }
+
+    async fn write_out(&mut self) -> io::Result<()> {
+        self.stream.write_all(&self.unsent).await?;
+        self.unsent.clear();
+        self.unsent.shrink_to(4 * BUFFER_BYTES);
+        Ok(())
     }
 }

@@ -10,9 +10,11 @@ use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::sips::{SIP_BYTES, Sips};
+use super::sips::Sips;
 use crate::wire::{self, FrameReader, FrameWriter};
 use crate::{ClientOptions, liveness};
+
+const TLS_RECORD_BYTES: usize = 17 << 10;
 
 /// Connects, and runs `talk` until it ends or the array's machine goes silent.
 pub(crate) async fn dial<T>(
@@ -36,11 +38,12 @@ pub(crate) async fn dial<T>(
             Some(credentials) => {
                 let name = Role::Array.server_name().map_err(io::Error::other)?;
                 // Left to read the socket itself, rustls makes a system call for every 4 KiB.
-                let tcp = BufReader::with_capacity(SIP_BYTES, tcp);
+                let tcp = BufReader::with_capacity(TLS_RECORD_BYTES, tcp);
                 Box::new(TlsConnector::from(credentials.client_config()).connect(name, tcp).await?)
             }
         };
-        let (reader, writer) = wire::greet(Box::new(Sips::new(stream)), true).await?;
+        let sips = Sips::new(stream, socket.try_clone()?);
+        let (reader, writer) = wire::greet(Box::new(sips), true).await?;
         talk(reader, writer).await
     };
     tokio::select! {

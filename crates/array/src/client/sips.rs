@@ -1,22 +1,27 @@
 //! A stream that lets the thread's other tasks run after every few microseconds of its work.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// One TLS record.
-pub(super) const SIP_BYTES: usize = 16 << 10;
+/// Encrypting this much and copying it to the kernel takes about as long as sending a packet.
+const SIP_BYTES: usize = 8 << 10;
 
 pub(super) struct Sips<S> {
     stream: S,
+    /// What lies under the stream. It is corked between sips, so that each need not be a packet.
+    socket: OwnedFd,
+    corked: bool,
     moved_bytes: usize,
 }
 
 impl<S> Sips<S> {
-    pub(super) fn new(stream: S) -> Self {
-        Self { stream, moved_bytes: 0 }
+    pub(super) fn new(stream: S, socket: OwnedFd) -> Self {
+        Self { stream, socket, corked: false, moved_bytes: 0 }
     }
 
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
@@ -25,6 +30,13 @@ impl<S> Sips<S> {
         }
         self.moved_bytes = 0;
         pin!(tokio::task::yield_now()).poll(context)
+    }
+
+    fn cork(&mut self, corked: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.corked, corked) != corked {
+            SockRef::from(&self.socket).set_tcp_cork(corked)?;
+        }
+        Ok(())
     }
 }
 
@@ -49,6 +61,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         ready!(self.poll_turn(context));
+        if bytes.len() > SIP_BYTES {
+            self.cork(true)?;
+        }
         let sip = &bytes[..bytes.len().min(SIP_BYTES)];
         let len = ready!(Pin::new(&mut self.stream).poll_write(context, sip))?;
         self.moved_bytes += len;
@@ -56,7 +71,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+        Poll::Ready(self.cork(false))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
