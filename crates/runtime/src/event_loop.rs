@@ -38,8 +38,8 @@ const CHORES: [fn(&mut EventLoop) -> bool; 6] = [
     |this| this.mailroom.run_errands(),
     EventLoop::read_mail,
     |this| this.flash.step(),
-    |this| this.network.peers().is_some_and(|peers| peers.send_bulk()),
-    |this| this.network.peers().is_some_and(|peers| peers.receive_bulk()),
+    |this| this.network.peers().is_some_and(|peers| peers.send_once(Lane::Bulk)),
+    |this| this.network.peers().is_some_and(|peers| peers.receive_once(Lane::Bulk)),
 ];
 
 /// The ways out for what guests wait for. A backlog, such as the answer to a large read, moves on
@@ -176,6 +176,7 @@ impl EventLoop {
     fn take_input(&mut self) -> bool {
         self.network.receive_fast();
         self.take_completions();
+        self.read_mail();
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
@@ -186,6 +187,15 @@ impl EventLoop {
             self.work_left = true;
         });
         self.serve_reads();
+        // This host's own copy is ahead of the mirror's, so answers need not wait for it either.
+        if self.network.is_lent() {
+            while let Some(action) = self.host.next_action() {
+                self.route(action);
+            }
+            self.take_completions();
+            // A guest's read may be among them, and the array's thread needs no waking now.
+            self.mailroom.run_errands();
+        }
         busy
     }
 

@@ -30,6 +30,7 @@ use crate::peers::{News, Peers};
 const EVENTS_PER_POLL: usize = 256;
 /// The courier stops reading while the loop is this many messages behind.
 const MAX_UNREAD: usize = 1024;
+const RECEIVES_PER_SEND: usize = 3;
 /// After giving the links back, it is not asked again for this long at least.
 const REST: Duration = Duration::from_millis(200);
 /// The share of its time that the courier must be at work, to be worth a core.
@@ -152,8 +153,13 @@ impl Network {
             if links.stirred {
                 links.collect_events();
             }
+            links.peers.take_reports();
             links.peers.receive_fast();
         }
+    }
+
+    pub fn is_lent(&self) -> bool {
+        self.links.is_none()
     }
 
     /// The links, if it is up to the loop to work them.
@@ -162,7 +168,7 @@ impl Network {
     }
 
     pub fn next_news(&mut self) -> Option<News<Message>> {
-        if self.links.is_none() {
+        if self.is_lent() {
             match self.deliveries.try_recv().ok()? {
                 Delivery::News(news) => {
                     self.unread.fetch_sub(1, Relaxed);
@@ -207,14 +213,20 @@ impl Courier {
         }
     }
 
-    /// Returns whether it is worth going on.
+    /// Makes one send, which takes three times as long as a receive, and then lets nothing that
+    /// has arrived wait for a second. Returns whether it is worth going on.
     fn turn(&mut self, links: &mut Links) -> bool {
         let started = clock::now();
-        let mut busy = self.post(links);
-        if self.unread.load(Relaxed) < MAX_UNREAD {
-            links.collect_events();
-            links.peers.receive_fast();
+        links.collect_letters();
+        let mut busy = links.peers.send_once(Lane::Fast);
+        links.collect_events();
+        links.peers.take_reports();
+        for _ in 0..RECEIVES_PER_SEND {
+            let received = self.has_room() && links.peers.receive_once(Lane::Fast);
             busy |= self.pass_on(links);
+            if !received {
+                break;
+            }
         }
 
         let now = clock::now();
@@ -234,8 +246,8 @@ impl Courier {
         }
         let Some(slice) = self.lulls.slice(started, self.poller.quiet(started)) else { return };
         loop {
-            let received = self.unread.load(Relaxed) < MAX_UNREAD && links.peers.receive_bulk();
-            let moved = links.peers.send_bulk() || received;
+            let received = self.has_room() && links.peers.receive_once(Lane::Bulk);
+            let moved = links.peers.send_once(Lane::Bulk) || received;
             self.pass_on(links);
             let before = clock::now();
             tokio::task::yield_now().await;
@@ -250,10 +262,8 @@ impl Courier {
         }
     }
 
-    fn post(&mut self, links: &mut Links) -> bool {
-        let any = links.collect_letters();
-        links.peers.send_fast();
-        any
+    fn has_room(&self) -> bool {
+        self.unread.load(Relaxed) < MAX_UNREAD
     }
 
     fn pass_on(&mut self, links: &mut Links) -> bool {

@@ -7,9 +7,9 @@ use tandem_protocol::Time;
 
 /// The time that a turn gives to background work. A guest's request may wait this long.
 const SLICE: Duration = Duration::from_micros(5);
-/// How long after a guest's last sign of life a lull begins.
-const LULL: Duration = Duration::from_micros(35);
-const LONGEST_DEFERRAL: Duration = Duration::from_micros(400);
+/// How long after a guest's last sign of life a lull begins. A write's next step comes sooner.
+const LULL: Duration = Duration::from_micros(70);
+const LONGEST_DEFERRAL: Duration = Duration::from_micros(800);
 const SLICE_DIVISOR: u32 = 16;
 const LONGEST_SLICE: Duration = Duration::from_micros(500);
 

@@ -35,10 +35,16 @@ use crate::doorbell::Doorbell;
 
 /// A peer that is further behind than this has stopped reading, and its link is dropped.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-/// The most that one system call moves on the fast lane: enough for a busy turn's records.
-const FAST_STEP_BYTES: usize = 128 << 10;
-/// The same on the bulk lane: one TLS record, which takes about ten microseconds.
-const BULK_STEP_BYTES: usize = 16 << 10;
+
+/// The most that one system call moves.
+fn step_bytes(lane: Lane) -> usize {
+    match lane {
+        // Enough for a busy turn's records.
+        Lane::Fast => 128 << 10,
+        // One TLS record, which takes about ten microseconds.
+        Lane::Bulk => 16 << 10,
+    }
+}
 
 /// What the host must be told.
 #[derive(Debug, PartialEq)]
@@ -95,7 +101,7 @@ impl<M: Payload> Peers<M> {
             dials: connector::spawn(local, listener, addresses, report)?,
             reports,
             news: VecDeque::new(),
-            scratch: vec![0; FAST_STEP_BYTES],
+            scratch: vec![0; step_bytes(Lane::Fast)],
             received: Vec::new(),
         })
     }
@@ -128,31 +134,25 @@ impl<M: Payload> Peers<M> {
         }
     }
 
-    /// Takes in new connections, and reads once from each fast one that has something.
-    pub fn receive_fast(&mut self) {
+    /// Takes in the connections that have been made, and word of those that could not be.
+    pub fn take_reports(&mut self) {
         while let Ok(report) = self.reports.try_recv() {
             self.take_report(report);
         }
+    }
+
+    /// Reads once from each fast connection that has something.
+    pub fn receive_fast(&mut self) {
         for _ in 0..self.agendas[Lane::Fast as usize].receive.len() {
-            self.receive_next(Lane::Fast, FAST_STEP_BYTES);
+            self.receive_once(Lane::Fast);
         }
     }
 
     /// Writes once to each fast link that has something.
     pub fn send_fast(&mut self) {
         for _ in 0..self.agendas[Lane::Fast as usize].send.len() {
-            self.send_next(Lane::Fast, FAST_STEP_BYTES);
+            self.send_once(Lane::Fast);
         }
-    }
-
-    /// Reads a little from one bulk connection. Returns whether any was ready.
-    pub fn receive_bulk(&mut self) -> bool {
-        self.receive_next(Lane::Bulk, BULK_STEP_BYTES)
-    }
-
-    /// Writes a little to one bulk link. Returns whether any was ready.
-    pub fn send_bulk(&mut self) -> bool {
-        self.send_next(Lane::Bulk, BULK_STEP_BYTES)
     }
 
     pub fn next_news(&mut self) -> Option<News<M>> {
@@ -165,10 +165,11 @@ impl<M: Payload> Peers<M> {
             && self.agendas.iter().all(|agenda| agenda.receive.is_empty() && agenda.send.is_empty())
     }
 
-    fn receive_next(&mut self, lane: Lane, limit: usize) -> bool {
+    /// Reads from the connection whose turn it is. Returns whether any was ready.
+    pub fn receive_once(&mut self, lane: Lane) -> bool {
         let Some(key) = self.agendas[lane as usize].receive.pop_front() else { return false };
         let connection = &mut self.connections[key];
-        let result = connection.receive(&mut self.scratch[..limit], &mut self.received);
+        let result = connection.receive(&mut self.scratch[..step_bytes(lane)], &mut self.received);
         let from = connection.peer;
         self.news.extend(self.received.drain(..).map(|message| News::Message {
             from,
@@ -183,7 +184,8 @@ impl<M: Payload> Peers<M> {
         true
     }
 
-    fn send_next(&mut self, lane: Lane, limit: usize) -> bool {
+    /// Writes to the link whose turn it is. Returns whether any was ready.
+    pub fn send_once(&mut self, lane: Lane) -> bool {
         let Some((to, _)) = self.agendas[lane as usize].send.pop_front() else { return false };
         let link = self.links.entry((to, lane)).or_default();
         let Some(key) = link.sender(self.local, to) else {
@@ -194,7 +196,7 @@ impl<M: Payload> Peers<M> {
         };
         let connection = &mut self.connections[key];
         if connection.can_send(&link.queue) {
-            match connection.send(&mut link.queue, limit) {
+            match connection.send(&mut link.queue, step_bytes(lane)) {
                 Ok(()) if connection.can_send(&link.queue) => {
                     self.agendas[lane as usize].send.push_back((to, lane));
                 }

@@ -66,10 +66,11 @@ impl Node {
         let timeout = Duration::from_millis(self.peers.is_idle().into());
         self.poll.poll(&mut events, Some(timeout)).unwrap();
         events.iter().filter(|it| it.token() != Token(0)).for_each(|it| self.peers.ready(it));
+        self.peers.take_reports();
         self.peers.receive_fast();
         self.peers.send_fast();
-        self.peers.send_bulk();
-        self.peers.receive_bulk();
+        self.peers.send_once(Lane::Bulk);
+        self.peers.receive_once(Lane::Bulk);
         while let Some(news) = self.peers.next_news() {
             match news {
                 News::Message { from, lane, message } => self.messages.push((from, lane, message)),
