@@ -95,7 +95,6 @@ async fn send(
 }
 
 fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
-    array.requested.notify_one();
     let lane = call.lane();
     match call {
         Call::Io { volume, token, op } => {

@@ -8,7 +8,6 @@
 
 mod budget;
 mod connection;
-mod doze;
 mod fence_file;
 mod landing;
 mod listener;
@@ -25,15 +24,10 @@ use std::time::{Duration, Instant};
 
 use tandem_tls::Credentials;
 use tokio::runtime::Runtime;
-use tokio::sync::Notify;
 
 use self::landing::Landing;
 use self::store::Store;
 use self::throttle::Throttle;
-
-const MAX_THREADS: usize = 8;
-/// The budget that one thread can carry over the network, with time to spare.
-const IOPS_PER_NETWORK_THREAD: u64 = 5000;
 
 /// What a test array is started with.
 #[derive(Clone, Debug)]
@@ -90,7 +84,6 @@ struct Array {
     writes: Throttle,
     credentials: Option<Credentials>,
     started: Instant,
-    requested: Notify,
 }
 
 impl Server {
@@ -101,10 +94,9 @@ impl Server {
             return Err(ServerError::NoBudget);
         }
         let store = Arc::new(Store::open(dir)?);
-        let threads = std::thread::available_parallelism().map_or(2, |n| n.get().min(MAX_THREADS));
-        let network_threads = threads.min(iops.div_ceil(IOPS_PER_NETWORK_THREAD) as usize);
+        let threads = std::thread::available_parallelism().map_or(2, |n| n.get().min(8));
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(network_threads)
+            .worker_threads(threads)
             .max_blocking_threads(128)
             .thread_name("array")
             .enable_all()
@@ -116,14 +108,8 @@ impl Server {
         let landing = Landing::start(threads, latency, runtime.handle())?;
         let throttle = || Throttle::start(iops, latency, landing.clone());
         let (reads, writes) = (throttle()?, throttle()?);
-        let (started, requested) = (Instant::now(), Notify::new());
-        let array =
-            Arc::new(Array { store, landing, reads, writes, credentials, started, requested });
-        // With fewer cores, its timers would take more from the hosts than it saves them.
-        if network_threads == 1 && threads == MAX_THREADS {
-            runtime.spawn(doze::between_requests(array.clone()));
-        }
-        runtime.spawn(listener::accept(listener, array));
+        let array = Array { store, landing, reads, writes, credentials, started: Instant::now() };
+        runtime.spawn(listener::accept(listener, Arc::new(array)));
         tracing::info!(%address, iops, ?latency, "the test array is serving");
         Ok(Self { address, _runtime: runtime })
     }
