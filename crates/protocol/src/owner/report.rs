@@ -65,7 +65,7 @@ impl Owner {
             (DiskState::WriteThrough, detail)
         } else if !self.can_write_back() {
             (DiskState::WriteThrough, detail.or(Some(self.why_not_write_back().into())))
-        } else if self.allowed_bytes_per_second().is_some() {
+        } else if self.is_slowed() {
             (DiskState::Throttled, detail)
         } else {
             (DiskState::WriteBack, detail)

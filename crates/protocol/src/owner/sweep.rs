@@ -21,7 +21,11 @@ use crate::share::{Permit, Turn};
 const REGISTRY_INTERVAL: Duration = Duration::from_millis(300);
 /// Space comes back only when a sweep ends, so one is worth a hurry for this part of an allowance.
 const WORTHWHILE: f64 = 1.0 / 8.0;
-const SHORTEST_SWEEP: Duration = Duration::from_millis(1500);
+const SHORT_SWEEP: Duration = Duration::from_millis(1500);
+/// A writer that is being slowed feels space come back in lumps, unless a sweep frees only this
+/// part of its log. That matters on small flash alone.
+const SMALL_LUMP: f64 = 1.0 / 64.0;
+const SHORTEST_SWEEP: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(100);
 /// How much more of the array a disk gets while it is drained or exposed.
 const URGENT_WEIGHT: u64 = 8;
@@ -107,10 +111,14 @@ impl Owner {
         bytes.max(self.node.geometry.segment_bytes) / SECTOR_BYTES
     }
 
-    /// When space is short, a sweep is sized to end within seconds.
+    /// When space is short, a sweep is sized to end within seconds. A heavy disk's may be shorter
+    /// still, since it has more of the host's registry writes.
     fn short_sweep_sectors(&self) -> u64 {
-        let seconds = self.registry_interval().max(SHORTEST_SWEEP).as_secs_f64();
-        let bytes = (self.sweeps.freeing_bytes_per_second() * seconds) as u64;
+        let freed_in = |time: Duration| self.sweeps.freeing_bytes_per_second() * time.as_secs_f64();
+        let least =
+            freed_in(self.registry_interval().div_f64(self.heaviness()).max(SHORTEST_SWEEP));
+        let most = freed_in(self.registry_interval().max(SHORT_SWEEP));
+        let bytes = (self.log_bytes() as f64 * SMALL_LUMP).max(least).min(most) as u64;
         (bytes.max(self.node.geometry.segment_bytes) / SECTOR_BYTES).min(self.worthwhile_sectors())
     }
 

@@ -18,9 +18,6 @@ use crate::*;
 
 /// Larger writes queue apart, and only a little of them is ever ahead of a small one.
 const SMALL_WRITE_SECTORS: u64 = 32;
-/// From this size a write costs the array as much now as it would later, so a disk that is short
-/// of flash loses nothing by sending it straight there.
-const STREAMING_SECTORS: u64 = 256;
 /// The rate of large writes that a disk is sure of, for round trips up to the longest.
 const LARGE_BYTES_PER_MICROSECOND: u64 = 100;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
@@ -147,15 +144,11 @@ impl Owner {
     pub(super) fn admit(self: &Rc<Self>) {
         while self.phase() == Phase::Serving {
             let Some(key) = self.writes.borrow().next(self.large_window_bytes()) else { return };
-            let (is_zero, is_large, sectors) = {
+            let (is_zero, is_large) = {
                 let write = &self.writes.borrow().all[key];
-                (
-                    matches!(write.request.op, GuestOp::Zero { .. }),
-                    write.is_large(),
-                    write.range.sectors(),
-                )
+                (matches!(write.request.op, GuestOp::Zero { .. }), write.is_large())
             };
-            match self.route(!is_zero && sectors >= STREAMING_SECTORS) {
+            match self.route() {
                 Route::Log => {
                     let limit = if is_zero { MAX_RANGE_SECTORS } else { MAX_DATA_SECTORS };
                     let (part, data) = self.writes.borrow_mut().take(key, limit);
@@ -191,7 +184,7 @@ impl Owner {
         self.node.tuning.large_write_window_bytes.max(1) + on_its_way
     }
 
-    fn route(&self, streaming: bool) -> Route {
+    fn route(&self) -> Route {
         let now = self.node.now();
         if now < self.credit.limit.next() {
             return Route::Wait(Some(self.credit.limit.next()));
@@ -214,13 +207,10 @@ impl Owner {
         {
             tracing::info!(disk = self.entry().spec.name, "back to write-back");
         }
-        match self.allowed_bytes_per_second() {
-            Some(_) if streaming => Route::Through(Manner::InTurn),
-            Some(_) if now < self.credit.space.next() => {
-                Route::Wait(Some(self.credit.space.next()))
-            }
-            _ => Route::Log,
+        if now < self.credit.space.next() && self.is_slowed() {
+            return Route::Wait(Some(self.credit.space.next()));
         }
+        Route::Log
     }
 
     fn route_without_mirrors(&self) -> Route {

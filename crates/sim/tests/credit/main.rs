@@ -1,0 +1,47 @@
+//! What guests see as the flash fills, and how a host comes back from being full.
+
+mod host;
+
+use host::{Habit, Host, layout};
+use tandem_sim::{Verdict, ms};
+
+/// It writes thirty times what an array of 130 operations a second takes.
+const HEAVY: Habit = Habit { disk_mib: 1024, write_kib: 16, writes_per_second: 4000.0 };
+const LIGHT: Habit = Habit { disk_mib: 16, write_kib: 4, writes_per_second: 2.0 };
+
+#[test]
+fn a_burst_gets_the_room_that_is_left() -> Verdict {
+    let mut host = Host::new(layout(2, 256, 130), &[HEAVY, LIGHT], 1)?;
+    host.fill_to(80.0)?;
+    let seen = host.watch(1)?;
+    assert!(seen.most_full_percent > 82.0, "{}% full", seen.most_full_percent);
+    assert!(seen.slowest(1) < ms(1));
+    Ok(())
+}
+
+#[test]
+fn heavy_disks_slow_down_gradually_and_light_ones_not_at_all() -> Verdict {
+    let heavy = Habit { disk_mib: 85, write_kib: 4, writes_per_second: 660.0 };
+    let habits = [[heavy; 6].as_slice(), &[LIGHT; 15]].concat();
+    let mut host = Host::new(layout(2, 128, 400), &habits, 1)?;
+    host.fill_to(80.0)?;
+    let seen = host.watch(16)?;
+    for guest in 0..6 {
+        let rates = seen.writes_each_second(guest);
+        assert!(rates.windows(2).all(|pair| pair[1] * 2 >= pair[0]), "{rates:?}");
+        assert!(seen.slowest(guest) < ms(300), "{:?}", seen.slowest(guest));
+    }
+    assert!((6..21).all(|guest| seen.slowest(guest) < ms(1)));
+    assert!(seen.most_full_percent < 86.0, "{}% full", seen.most_full_percent);
+    Ok(())
+}
+
+#[test]
+fn large_writes_that_are_slowed_finish_in_every_second() -> Verdict {
+    let large = Habit { write_kib: 1024, writes_per_second: 60.0, ..HEAVY };
+    let mut host = Host::new(layout(2, 128, 130), &[large], 1)?;
+    host.fill_to(80.0)?;
+    let rates = host.watch(15)?.writes_each_second(0);
+    assert!(!rates.contains(&0), "{rates:?}");
+    Ok(())
+}
