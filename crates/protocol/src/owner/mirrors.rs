@@ -201,13 +201,9 @@ impl Owner {
         }
     }
 
-    /// Now and then swaps the fullest active member with a standby: to even out the use of flash,
-    /// to get away from one that has grown slow, and so that a disk's log is spread over many
-    /// hosts, which can all help to repair it.
-    pub(super) fn vary_mirrors(&self) {
-        let committed = self.committed();
-        let mut mirrors = self.mirrors.borrow_mut();
-        let written_bytes = (committed - *mirrors.rotated_at.get_or_insert(committed)) * 512;
+    /// Of the members that are prompt, each with its bit.
+    fn fullest_active_and_emptiest_standby(&self) -> Option<[(Fullness, u32); 2]> {
+        let mirrors = self.mirrors.borrow();
         let prompt = |member: &&Member| self.node.fleet.borrow().is_prompt(member.identity.host);
         let weigh = |member: &Member| Some((self.health_of(member)?.fullness, member.bit.0));
         let side = |active: bool| {
@@ -215,10 +211,29 @@ impl Owner {
             let all = mirrors.active;
             members.filter(move |member| all.has(member.bit) == active).filter_map(weigh)
         };
-        let (Some((fullest, out)), Some((emptiest, into))) = (side(true).max(), side(false).min())
-        else {
-            return;
-        };
+        Some([side(true).max()?, side(false).min()?])
+    }
+
+    /// Leaves a mirror that is full enough to slow this disk, for a standby that is well short of it.
+    pub(super) fn seek_room(&self) {
+        if let Some([(fullest, out), (emptiest, into)]) = self.fullest_active_and_emptiest_standby()
+            && fullest > Fullness::SLOW
+            && emptiest.0 + IMBALANCE < Fullness::SLOW.0
+        {
+            let active = self.mirrors.borrow().active;
+            self.activate(MemberSet(active.0 & !out | into));
+        }
+    }
+
+    /// Now and then swaps the fullest active member with a standby: to even out the use of flash,
+    /// to get away from one that has grown slow, and so that a disk's log is spread over many
+    /// hosts, which can all help to repair it.
+    pub(super) fn vary_mirrors(&self) {
+        let committed = self.committed();
+        let extremes = self.fullest_active_and_emptiest_standby();
+        let mut mirrors = self.mirrors.borrow_mut();
+        let written_bytes = (committed - *mirrors.rotated_at.get_or_insert(committed)) * 512;
+        let Some([(fullest, out), (emptiest, into)]) = extremes else { return };
         let rotate = written_bytes >= self.node.tuning.rotate_bytes && emptiest < Fullness::SLOW;
         // At random, or every disk would rush to the same host.
         let worth_a_try =

@@ -208,7 +208,10 @@ impl Owner {
             tracing::info!(disk = self.entry().spec.name, "back to write-back");
         }
         if now < self.credit.space.next() && self.is_slowed() {
-            return Route::Wait(Some(self.credit.space.next()));
+            self.seek_room();
+            if self.is_slowed() {
+                return Route::Wait(Some(self.credit.space.next()));
+            }
         }
         Route::Log
     }

@@ -2,8 +2,8 @@
 
 mod host;
 
-use host::{Habit, Host, layout};
-use tandem_sim::{Verdict, ms};
+use host::{Habit, Host, OWNER, layout};
+use tandem_sim::{Fault, Verdict, ms};
 
 /// It writes thirty times what an array of 130 operations a second takes.
 const HEAVY: Habit = Habit { disk_mib: 1024, write_kib: 16, writes_per_second: 4000.0 };
@@ -43,5 +43,20 @@ fn large_writes_that_are_slowed_finish_in_every_second() -> Verdict {
     host.fill_to(80.0)?;
     let rates = host.watch(15)?.writes_each_second(0);
     assert!(!rates.contains(&0), "{rates:?}");
+    Ok(())
+}
+
+#[test]
+fn a_disk_moves_to_its_standby_rather_than_be_slowed_by_its_mirror() -> Verdict {
+    for seed in 1..=8 {
+        let mut layout = layout(3, 8, 130);
+        layout.hosts[OWNER.0].geometry.segments = 3 * 64;
+        let mut host = Host::new(layout, &[Habit { disk_mib: 64, ..HEAVY }], seed)?;
+        host.world.inject(Fault::ArrayStalls(OWNER));
+        // It is more than one mirror can take, and much less than both can.
+        let start = host.world.now();
+        host.fill_to(47.0)?;
+        assert!(host.world.now() - start < ms(200), "seed {seed}");
+    }
     Ok(())
 }
