@@ -13,6 +13,7 @@ use tandem_log::Span;
 use super::Owner;
 use crate::holder::Fullness;
 use crate::pace::Pacer;
+use crate::share::Turn;
 
 /// So that no second passes without progress.
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
@@ -31,6 +32,9 @@ pub struct Credit {
     pub limit: Pacer,
     /// For space.
     pub space: Pacer,
+    /// For write-throughs that wait their turn at the array. A sweep asks for one permit at a time,
+    /// so in a queue with them it would get one for every depth of the guest's.
+    pub turn: Turn,
 }
 
 /// How much of the room below `ROOM_ENDS` is used. At a stop it is two.

@@ -90,7 +90,9 @@ impl Owner {
         self.fenced().await;
         let urgent = self.sweeps.is_draining() || self.exposed.get();
         let weight = self.weight() * if urgent { URGENT_WEIGHT } else { 1 };
-        self.node.share.permit(&self.sweeps.turn, weight).await
+        // Without room every disk's guest competes for the array, however few disks hold the space.
+        let heaviness = if self.pressure().has_room() { 1.0 } else { self.heaviness() };
+        self.node.share.permit(&self.sweeps.turn, (weight as f64 * heaviness) as u64).await
     }
 
     fn swept(&self) -> Seq {

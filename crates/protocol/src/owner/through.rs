@@ -24,7 +24,7 @@ use crate::{ArrayOp, MAX_ARRAY_BYTES};
 pub enum Manner {
     /// Ahead of destage.
     First,
-    /// Within this disk's share of the array.
+    /// Beside destage, with a share of the array like a sweep's.
     InTurn,
 }
 
@@ -54,7 +54,9 @@ impl Owner {
                     write.await;
                     self.node.share.wrote_in(self.node.now() - asked);
                 };
-                self.on_permit(self.array_turn().await, timed).await;
+                self.fenced().await;
+                let permit = self.node.share.permit(&self.credit.turn, self.weight()).await;
+                self.on_permit(permit, timed).await;
             } else {
                 write.await;
             }

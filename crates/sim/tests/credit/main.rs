@@ -60,3 +60,35 @@ fn a_disk_moves_to_its_standby_rather_than_be_slowed_by_its_mirror() -> Verdict 
     }
     Ok(())
 }
+
+/// Fills the flash while the array stalls. Returns how full it gets once it has had time to recover.
+fn percent_full_after_a_stall(mut host: Host) -> Verdict<f64> {
+    host.world.inject(Fault::ArrayStalls(OWNER));
+    host.fill_to(90.0)?;
+    host.world.lift(Fault::ArrayStalls(OWNER));
+    host.watch(15)?;
+    let write_throughs = |host: &mut Host| {
+        host.world.report(OWNER).map(|it| it.expect("the host runs").counters.write_throughs)
+    };
+    let before = write_throughs(&mut host)?;
+    let seen = host.watch(10)?;
+    assert_eq!(write_throughs(&mut host)?, before);
+    Ok(seen.most_full_percent)
+}
+
+#[test]
+fn a_full_host_recovers_while_its_guests_keep_their_queues_full() -> Verdict {
+    let habit = Habit { disk_mib: 24, write_kib: 4, writes_per_second: 400.0 };
+    let host = Host::new(layout(2, 32, 100), &[habit; 21], 1)?;
+    assert!(percent_full_after_a_stall(host)? < 90.0);
+    Ok(())
+}
+
+#[test]
+fn a_full_host_recovers_when_one_disk_of_many_holds_the_space() -> Verdict {
+    let busy = Habit { writes_per_second: 15.0, ..LIGHT };
+    let habits = [[Habit { disk_mib: 256, ..HEAVY }].as_slice(), &[busy; 20]].concat();
+    let host = Host::new(layout(2, 64, 300), &habits, 1)?;
+    assert!(percent_full_after_a_stall(host)? < 90.0);
+    Ok(())
+}
