@@ -35,7 +35,8 @@ host was 98% full beside two at 60% and 65%, and 26 MB still had one copy after 
 ## Seen, and left
 
 - With flash past 90%, write-throughs of one block take most of the array's operations, and sweeps get few. Twelve hosts with
-  7.5 operations a second each were still 90% full after two minutes of unrelenting load.
+  7.5 operations a second each were still 90% full after two minutes of unrelenting load. Sweeps now keep half, but so slow an
+  array still cannot keep a host out of write-through ([credit.md](credit.md#past-90)).
 - A machine that stalled for about a second was taken for down, and its data was copied at once: 99 MB, which took the fullest
   host from 90% to 99%. The spare copies go only when the watermark passes them.
 - At 100 writes a second a host uses half a core, with four hosts on four cores. About one write in twenty was hedged there,

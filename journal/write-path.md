@@ -49,4 +49,4 @@ between threads, and is the next thing to try.
 - **That a run with p99 of 169 µs was a gain.** A cache line takes 55 ns between some of this machine's cores and 240 ns between the others, and
   which is which changes from second to second. We could not repeat that run. One without TLS gave 191, and another 261 against 254 with it.
 - **That a stall of 0.9 s was a lost wake-up.** The benchmark had filled one mirror to the point where heavy disks are slowed. That point is
-  abrupt when a disk writes thirty times faster than it drains. It is now at 80%, and no smoother.
+  abrupt when a disk writes thirty times faster than it drains. It is now at 80%, and [credit.md](credit.md) has how it was smoothed.
