@@ -79,6 +79,9 @@ Wrong guesses:
 
 A disk that would have to wait for its mirror's sake first moves to its standby, if that is under 76% full.
 
+The 240-host `debt` storm hardly moved: 1,685 and then 1,701 writes a second for a host, and 88.4% and then 88.5% on the fullest.
+Registry writes rose from 1,720 a second to 1,874.
+
 Small flash still has little to slow down in: 5% of 32 MiB lasts a writer of 64 MB/s for 25 ms. And if the array stops, a heavy
 disk is down to one record every 400 ms at 85%.
 
