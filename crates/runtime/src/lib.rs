@@ -1,7 +1,7 @@
 //! The daemon's driver for [`tandem_protocol::Host`].
 //!
 //! One thread is the whole data path: it takes a guest's write, sends it to the mirror, writes it
-//! to flash and answers. Under load it lends the peer links to a second (`network.rs`). Whatever
+//! to flash and answers. Under load it lends the peer links to a second (`network/`). Whatever
 //! is slow and not urgent (TLS handshakes, the array, the registry, operators) runs elsewhere and
 //! reaches that thread through a channel.
 //!

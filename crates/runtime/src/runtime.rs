@@ -112,7 +112,8 @@ impl Runtime {
         let tokens = (sockets.registry().try_clone()?, mio::Token(0));
         let peers = Peers::new(local, self.listener, self.addresses, tokens, &bell)?;
         let tokens = (poll.registry().try_clone()?, NETWORK);
-        let network = Network::new(peers, sockets, tokens, &bell, &array)?;
+        let network =
+            Network::new(peers, sockets, tokens, &bell, &array, scheduler::cores_are_spare)?;
         let mailroom = Mailroom::new(self.inbox, array, Box::new(registry));
 
         let tokens = poll.registry().try_clone()?;

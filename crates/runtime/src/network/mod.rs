@@ -8,6 +8,10 @@
 //! The second thread is the array client's. That keeps a host to two cores, and while it polls,
 //! the loop need not wake it for each array request.
 
+mod courier;
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -19,26 +23,15 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use tandem_array::ArrayClient;
 use tandem_log::HostId;
 use tandem_protocol::{Lane, Message, Time};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
-use crate::Polling;
-use crate::clock;
-use crate::doorbell::{self, Doorbell};
-use crate::pacing::{Load, Lulls, Poller, scheduler};
+use self::courier::Courier;
+use crate::doorbell::Doorbell;
 use crate::peers::{News, Peers};
 
 const EVENTS_PER_POLL: usize = 256;
-/// The courier stops reading while the loop is this many messages behind.
-const MAX_UNREAD: usize = 1024;
-const RECEIVES_PER_SEND: usize = 3;
-/// After giving the links back, it is not asked again for this long at least.
-const REST: Duration = Duration::from_millis(200);
-/// The share of its time that the courier must be at work, to be worth a core.
-const WORTHWHILE_LOAD: f64 = 0.02;
-/// The array client had nothing to do if it gives the thread back within this time.
-const IDLE_STEP: Duration = Duration::from_micros(3);
-/// It is then left alone for this long, because asking it takes longer than an empty turn.
-const IDLE_PAUSE: Duration = Duration::from_micros(20);
+/// The most letters taken at a time.
+const LETTERS_PER_TURN: usize = 1024;
 
 type Letter = (HostId, Lane, Message);
 
@@ -62,7 +55,7 @@ impl Links {
 
     fn collect_letters(&mut self) -> bool {
         let mut any = false;
-        for (to, lane, message) in self.letters.try_iter().take(MAX_UNREAD) {
+        for (to, lane, message) in self.letters.try_iter().take(LETTERS_PER_TURN) {
             self.peers.enqueue(to, lane, message);
             any = true;
         }
@@ -96,19 +89,13 @@ impl Network {
         (registry, token): (Registry, Token),
         bell: &Arc<Doorbell>,
         array: &ArrayClient,
+        core_is_spare: fn() -> bool,
     ) -> io::Result<Self> {
         let (letters, received) = mpsc::channel();
         let (lend, loans) = unbounded_channel();
         let (deliver, deliveries) = bell.channel();
         let unread = Arc::<AtomicUsize>::default();
-        let courier = Courier {
-            deliver,
-            unread: unread.clone(),
-            poller: Poller::new(Polling::Adaptive),
-            lulls: Lulls::default(),
-            load: Load::assume(0.0, Time(0)),
-            background_from: Time(0),
-        };
+        let courier = Courier::new(deliver, unread.clone(), core_is_spare);
         array.share_thread(courier.run(loans));
 
         let events = Events::with_capacity(EVENTS_PER_POLL);
@@ -186,97 +173,6 @@ impl Network {
     /// Whether nothing can be done until a socket or the doorbell says so.
     pub fn is_idle(&self) -> bool {
         self.links.as_ref().is_none_or(|links| !links.stirred && links.peers.is_idle())
-    }
-}
-
-struct Courier {
-    deliver: doorbell::Sender<Delivery>,
-    unread: Arc<AtomicUsize>,
-    poller: Poller,
-    lulls: Lulls,
-    load: Load,
-    background_from: Time,
-}
-
-impl Courier {
-    async fn run(mut self, mut loans: UnboundedReceiver<Box<Links>>) {
-        while let Some(mut links) = loans.recv().await {
-            if scheduler::cores_are_spare() {
-                self.poller.guest_is_active(clock::now());
-                self.load = Load::assume(1.0, clock::now());
-                while self.turn(&mut links) {
-                    self.background(&mut links).await;
-                }
-            }
-            let again = self.poller.retreat_until().max(clock::now() + REST);
-            self.deliver.send(Delivery::Returned(links, again));
-        }
-    }
-
-    /// Makes one send, which takes three times as long as a receive, and then lets nothing that
-    /// has arrived wait for a second. Returns whether it is worth going on.
-    fn turn(&mut self, links: &mut Links) -> bool {
-        let started = clock::now();
-        links.collect_letters();
-        let mut busy = links.peers.send_once(Lane::Fast);
-        links.collect_events();
-        links.peers.take_reports();
-        for _ in 0..RECEIVES_PER_SEND {
-            let received = self.has_room() && links.peers.receive_once(Lane::Fast);
-            busy |= self.pass_on(links);
-            if !received {
-                break;
-            }
-        }
-
-        let now = clock::now();
-        if busy {
-            self.load.add(now - started);
-        } else {
-            self.poller.offer_core(now);
-        }
-        self.poller.should_poll(now) && self.load.share(now) >= WORTHWHILE_LOAD
-    }
-
-    /// Bulk links and the array client take a step each, and more if they have been kept waiting.
-    async fn background(&mut self, links: &mut Links) {
-        let started = clock::now();
-        if started < self.background_from {
-            return;
-        }
-        let Some(slice) = self.lulls.slice(started, self.poller.quiet(started)) else { return };
-        loop {
-            let received = self.has_room() && links.peers.receive_once(Lane::Bulk);
-            let moved = links.peers.send_once(Lane::Bulk) || received;
-            self.pass_on(links);
-            let before = clock::now();
-            tokio::task::yield_now().await;
-            let now = clock::now();
-            let idle = !moved && now - before <= IDLE_STEP;
-            if idle {
-                self.background_from = now + IDLE_PAUSE;
-            }
-            if idle || now >= started + slice {
-                return;
-            }
-        }
-    }
-
-    fn has_room(&self) -> bool {
-        self.unread.load(Relaxed) < MAX_UNREAD
-    }
-
-    fn pass_on(&mut self, links: &mut Links) -> bool {
-        let mut any = false;
-        while let Some(news) = links.peers.next_news() {
-            if news.is_guest_traffic() {
-                self.poller.guest_is_active(clock::now());
-            }
-            self.unread.fetch_add(1, Relaxed);
-            self.deliver.send(Delivery::News(news));
-            any = true;
-        }
-        any
     }
 }
 
