@@ -55,12 +55,17 @@ impl Threads {
     pub fn choose(servers: usize, requests_per_second: f64, bytes_per_second: f64) -> Self {
         const SECONDS_PER_REQUEST: f64 = 6e-6;
         const SECONDS_PER_BYTE: f64 = 0.5e-9;
-        const MOST_BUSY: f64 = 0.25;
+        // Bursts queue in a thread long before it is busy on average.
+        const MOST_BUSY: f64 = 0.03;
         let work = requests_per_second * SECONDS_PER_REQUEST + bytes_per_second * SECONDS_PER_BYTE;
         let wanted = ((work / MOST_BUSY).ceil() as usize).clamp(servers.min(8), 4 * servers);
         match spare_cores(servers) {
             0 => Self { count: wanted.min(cores().div_ceil(4)), polling: false },
-            spare => Self { count: wanted.min(spare), polling: true },
+            // A busy host takes a second core, but only while a quarter of them all are idle.
+            spare => {
+                let plenty = spare.saturating_sub(servers + cores() / 4);
+                Self { count: wanted.min(plenty.max(servers.min(spare))), polling: true }
+            }
         }
     }
 }
