@@ -29,7 +29,7 @@ pub struct Args {
     /// How many times to measure each subject
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub(crate) runs: u32,
-    /// Draw the small writes' latencies into this SVG file
+    /// Draw the small writes' latencies into this SVG file, and keep their figures beside it as CSV
     #[arg(long, value_name = "FILE")]
     pub(crate) plot: Option<PathBuf>,
     /// Also write the results to this file, as JSON

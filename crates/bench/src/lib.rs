@@ -22,7 +22,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 pub use args::Args;
-pub use report::Outcome;
+pub use report::{Outcome, redraw};
 
 /// Runs the scenario on each subject in turn, as many times as asked.
 pub fn run(args: &Args, timeout: Option<Duration>) -> Result<Outcome> {

@@ -71,6 +71,11 @@ enum Command {
     LibvirtHook(libvirt::Args),
     /// Measure latency under load, beside the floor and other systems
     Bench(Box<tandem_bench::Args>),
+    /// Draw a benchmark's plot again
+    BenchPlot {
+        /// The CSV file that `bench --plot` left beside it
+        figures: std::path::PathBuf,
+    },
     /// One host of the benchmark's floor
     #[command(hide = true)]
     BenchFloor(tandem_bench::floor::Args),
@@ -106,6 +111,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
             daemon::raise_file_limit();
             global.print(&tandem_bench::run(&args, global.timeout)?, ToString::to_string)
         }
+        Command::BenchPlot { figures } => tandem_bench::redraw(&figures),
         Command::BenchFloor(args) => tandem_bench::floor::run(&args),
         Command::Sim(args) => {
             let batch = tandem_sim::run(args, global.timeout)?;

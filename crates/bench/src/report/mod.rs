@@ -5,6 +5,7 @@ mod summary;
 mod table;
 
 use indexmap::IndexMap;
+pub use plot::redraw;
 use serde::Serialize;
 use serde_json::Value;
 pub use summary::Summary;

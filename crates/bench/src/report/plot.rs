@@ -1,34 +1,40 @@
 //! Small writes' latency by percentile, with a line for each run and a colour for each subject.
 
 use std::path::Path;
+use std::str::FromStr;
+use std::{fmt, fs};
 
 use anyhow::{Context, Result};
+use indexmap::IndexSet;
 use plotters::prelude::*;
 
-use super::{Outcome, WORST_HOST};
+use super::summary::{POINTS_PER_NINE, nines};
+use super::{Outcome, Report, WORST_HOST};
 use crate::scenario::GOAL_US;
 
 /// Distinct to colour-blind eyes too.
-const COLOURS: [RGBColor; 5] = [
+const COLOURS: [RGBColor; 6] = [
     RGBColor(0, 114, 178),
     RGBColor(110, 110, 110),
     RGBColor(213, 94, 0),
     RGBColor(0, 158, 115),
     RGBColor(204, 121, 167),
+    RGBColor(230, 159, 0),
 ];
-const MAX_NINES: f64 = 4.0;
+const MAX_NINES: usize = 4;
 const FONT: (&str, u32) = ("sans-serif", 16);
 
+/// All that a plot shows. As text it is the title, and then a line for each run: the subject, and
+/// its latencies in microseconds, separated by commas.
+#[derive(Debug, PartialEq)]
+struct Plot {
+    title: String,
+    runs: Vec<(String, Vec<u64>)>,
+}
+
 impl Outcome {
+    /// Draws the plot at `path`, and keeps its figures beside it.
     pub(crate) fn plot(&self, path: &Path) -> Result<()> {
-        let curves = |subject: &str| -> Vec<Vec<(f64, f64)>> {
-            let runs = self.runs.iter().filter(|run| run.subject == subject);
-            let summaries = runs.filter_map(|run| run.latency_us.get(WORST_HOST));
-            let shown = |point: &(f64, f64)| point.0 <= MAX_NINES;
-            summaries.map(|it| it.curve.iter().copied().filter(shown).collect()).collect()
-        };
-        let points = self.subjects.iter().flat_map(|it| curves(&it.subject)).flatten();
-        let highest_us = points.map(|(_, us)| us).fold(5.0 * GOAL_US, f64::max);
         let conditions = &self.runs.first().context("nothing to plot")?.conditions.0;
         let condition =
             |name| conditions.get(name).map_or(String::new(), |it| it.to_string().replace('"', ""));
@@ -38,16 +44,64 @@ impl Outcome {
             condition("front_end"),
             condition("rate")
         );
+        let curve = |run: &Report| {
+            let points = run.latency_us.get(WORST_HOST)?.curve.iter();
+            let points = points.take(MAX_NINES * POINTS_PER_NINE).map(|us| us.round() as u64);
+            Some((run.subject.clone(), points.collect()))
+        };
+        let plot = Plot { title, runs: self.runs.iter().filter_map(curve).collect() };
+        let figures = path.with_extension("csv");
+        fs::write(&figures, plot.to_string())
+            .with_context(|| format!("can't write {}", figures.display()))?;
+        plot.draw(path)
+    }
+}
 
+/// Draws a plot again from the figures that `--plot` left beside it.
+pub fn redraw(figures: &Path) -> Result<()> {
+    let read = || fs::read_to_string(figures)?.parse::<Plot>();
+    let plot = read().with_context(|| format!("can't read a plot from {}", figures.display()))?;
+    plot.draw(&figures.with_extension("svg"))
+}
+
+impl fmt::Display for Plot {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(out, "{}", self.title)?;
+        self.runs.iter().try_for_each(|(subject, curve)| {
+            write!(out, "{subject}")?;
+            curve.iter().try_for_each(|us| write!(out, ",{us}"))?;
+            writeln!(out)
+        })
+    }
+}
+
+impl FromStr for Plot {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (title, runs) = text.split_once('\n').context("it has no title")?;
+        let run = |line: &str| {
+            let mut fields = line.split(',');
+            let subject = fields.next().unwrap_or_default().to_owned();
+            Ok((subject, fields.map(str::parse).collect::<Result<_, _>>()?))
+        };
+        Ok(Self { title: title.to_owned(), runs: runs.lines().map(run).collect::<Result<_>>()? })
+    }
+}
+
+impl Plot {
+    fn draw(&self, path: &Path) -> Result<()> {
+        let points = self.runs.iter().flat_map(|(_, curve)| curve);
+        let highest_us = points.map(|us| *us as f64).fold(5.0 * GOAL_US, f64::max);
         let canvas = SVGBackend::new(path, (760, 440)).into_drawing_area();
         canvas.fill(&WHITE)?;
         let mut chart = ChartBuilder::on(&canvas)
-            .caption(title, (FONT.0, 20))
+            .caption(&self.title, (FONT.0, 20))
             .margin(20)
             .margin_right(36)
             .x_label_area_size(30)
             .y_label_area_size(80)
-            .build_cartesian_2d(0.0..MAX_NINES, (10.0..highest_us * 1.2).log_scale())?;
+            .build_cartesian_2d(0.0..MAX_NINES as f64, (10.0..highest_us * 1.2).log_scale())?;
         chart
             .configure_mesh()
             .label_style(FONT)
@@ -65,15 +119,16 @@ impl Outcome {
             })
             .draw()?;
 
-        for (spread, colour) in self.subjects.iter().zip(COLOURS.into_iter().cycle()) {
-            for (run, curve) in curves(&spread.subject).into_iter().enumerate() {
-                let line = chart.draw_series(LineSeries::new(curve, colour.stroke_width(2)))?;
-                if run == 0 {
-                    let key = move |(x, y)| {
-                        PathElement::new([(x, y), (x + 20, y)], colour.stroke_width(3))
-                    };
-                    line.label(&spread.subject).legend(key);
-                }
+        let mut subjects = IndexSet::new();
+        for (subject, curve) in &self.runs {
+            let (place, is_first) = subjects.insert_full(subject);
+            let colour = COLOURS[place % COLOURS.len()];
+            let points = curve.iter().enumerate().map(|(point, us)| (nines(point), *us as f64));
+            let line = chart.draw_series(LineSeries::new(points, colour.stroke_width(2)))?;
+            if is_first {
+                let key =
+                    move |(x, y)| PathElement::new([(x, y), (x + 20, y)], colour.stroke_width(3));
+                line.label(subject).legend(key);
             }
         }
         let goal = EmptyElement::at((2.0, GOAL_US))
@@ -87,5 +142,17 @@ impl Outcome {
             .background_style(WHITE)
             .draw()?;
         canvas.present().with_context(|| format!("can't write {}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_plot_is_read_back_as_it_was_written() {
+        let runs = vec![("tandem".into(), vec![90, 120, 300]), ("floor".into(), vec![])];
+        let plot = Plot { title: "peak, nbd".into(), runs };
+        assert_eq!(plot.to_string().parse::<Plot>().unwrap(), plot);
     }
 }

@@ -5,7 +5,12 @@ use serde::Serialize;
 use crate::load::Sample;
 
 /// Points on a curve for each nine of a percentile.
-const POINTS_PER_NINE: usize = 12;
+pub const POINTS_PER_NINE: usize = 6;
+
+/// The percentile of a curve's point, in nines: 0.3 is the median and 2 is p99.
+pub fn nines(point: usize) -> f64 {
+    (point + 1) as f64 / POINTS_PER_NINE as f64
+}
 
 /// A set of latencies, in microseconds. The percentiles of an empty set are `None`.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -15,9 +20,9 @@ pub struct Summary {
     pub p99: Option<f64>,
     pub p99_9: Option<f64>,
     pub max: Option<f64>,
-    /// Latency against nines: 0.3 is the median and 2 is p99.
+    /// The latency at each of [`nines`], as far as there are samples.
     #[serde(skip)]
-    pub curve: Vec<(f64, f64)>,
+    pub curve: Vec<f64>,
 }
 
 impl Summary {
@@ -29,10 +34,10 @@ impl Summary {
             let rank = ((quantile * count as f64).ceil() as usize).max(1);
             sorted.get(rank - 1).map(|value| (f64::from(*value) * 10.0).round() / 10.0)
         };
-        let nines = (1..).map(|point| f64::from(point) / POINTS_PER_NINE as f64);
-        let curve = nines
+        let curve = (0..)
+            .map(nines)
             .take_while(|nines| 10f64.powf(*nines) <= count as f64)
-            .filter_map(|nines| Some((nines, at(1.0 - 10f64.powf(-nines))?)))
+            .filter_map(|nines| at(1.0 - 10f64.powf(-nines)))
             .collect();
         Self { count, p50: at(0.5), p99: at(0.99), p99_9: at(0.999), max: at(1.0), curve }
     }
