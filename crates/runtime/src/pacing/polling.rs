@@ -16,8 +16,8 @@ use crate::{Polling, clock};
 const LINGER: Duration = Duration::from_millis(5);
 /// Offering the core takes longer than the rest of an empty turn, so it is done only this often.
 const OFFER_EVERY: Duration = Duration::from_micros(20);
-/// An offer that nobody takes is over sooner than this.
-const INTERRUPTION: Duration = Duration::from_micros(5);
+/// An empty turn is over sooner than this, unless something else has had the core.
+const INTERRUPTION: Duration = Duration::from_micros(20);
 /// The core is shared if `TOLERATED_LOSS` is lost in one `WINDOW` of polling. That is long enough
 /// for the scheduler to separate two threads that it has put on one core while others are free.
 const WINDOW: Duration = Duration::from_millis(80);
@@ -32,6 +32,7 @@ pub struct Poller {
     retreat_until: Time,
     next_retreat: Duration,
     offered: Time,
+    last_turn: Time,
     preemptions: u64,
     polled: Duration,
     lost: Duration,
@@ -45,6 +46,7 @@ impl Poller {
             retreat_until: Time(0),
             next_retreat: FIRST_RETREAT,
             offered: Time(0),
+            last_turn: Time(0),
             preemptions: 0,
             polled: Duration::ZERO,
             lost: Duration::ZERO,
@@ -79,25 +81,26 @@ impl Poller {
         self.retreat_until
     }
 
-    /// Now and then lets anything else that wants this core have it.
-    pub fn offer_core(&mut self, now: Time) {
-        if now < self.offered + OFFER_EVERY {
-            return;
+    /// Ends an empty turn. Now and then that lets anything else that wants this core have it.
+    pub fn offer_core(&mut self, mut now: Time) {
+        if now >= self.offered + OFFER_EVERY {
+            std::thread::yield_now();
+            now = clock::now();
+            self.offered = now;
         }
-        std::thread::yield_now();
-        self.offered = clock::now();
-        let took = self.offered - now;
+        let last_turn = std::mem::replace(&mut self.last_turn, now);
+        let took = now - last_turn.max(self.guest_seen.unwrap_or(now));
         // Time that went to interrupts or a hypervisor would not be won back by sleeping.
         let taken = took > INTERRUPTION && {
             let before = std::mem::replace(&mut self.preemptions, scheduler::preemptions());
             self.preemptions != before
         };
-        self.account(self.offered, if taken { took } else { Duration::ZERO });
+        self.account(now, took, if taken { took } else { Duration::ZERO });
     }
 
-    /// Takes note of one stretch of polling, and of the time `lost` to others at its end.
-    fn account(&mut self, now: Time, lost: Duration) {
-        self.polled += OFFER_EVERY + lost;
+    /// Takes note of a stretch of polling, of which some was `lost` to other threads.
+    fn account(&mut self, now: Time, polled: Duration, lost: Duration) {
+        self.polled += polled;
         self.lost += lost;
         if self.lost >= TOLERATED_LOSS {
             tracing::debug!(retreat = ?self.next_retreat, "the core is shared");
@@ -127,7 +130,7 @@ mod tests {
             let polls = poller.should_poll(*now);
             *now = *now + OFFER_EVERY + each;
             if polls {
-                poller.account(*now, each);
+                poller.account(*now, OFFER_EVERY + each, each);
                 polling += OFFER_EVERY + each;
             }
         }
