@@ -8,6 +8,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [log-positions.md](log-positions.md): why a record's number is its position in the log, and is never used twice.
 - [record-layout.md](record-layout.md): how records lie on flash, and what each guest byte costs there.
 - [write-path.md](write-path.md): where a small write's time goes, and what shortened it.
+- [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why 200 µs is out of reach.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes are kept from delaying small ones.
 - [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.

@@ -34,7 +34,7 @@ setting. The default is adaptive:
   guest waits for. Heartbeats and background work start no polling.
 - Each empty turn yields the core, and the loop times it. If 20 ms of 80 go to someone else, it sleeps instead for
   50 ms, doubling to 6 s while that goes on. Timing the turn also catches a cgroup's quota and a hypervisor's theft,
-  which a count of context switches would miss.
+  which a count of context switches would miss. (Counting theft was [a mistake](tail.md).)
 - It does not give up at the first sign. The scheduler likes to wake a thread on the waker's core, so an owner and its
   mirror can start out stacked. If both stay runnable the load balancer parts them; if both slept, it would see
   nothing to balance.

@@ -39,7 +39,7 @@ share one. That variant was never committed. One thread remains what a host does
 build for a gain within the noise, and was dropped. Waiting for a lull has no measurement that separates it from the noise.
 
 Splitting by role instead, with one thread for a host's own disks and one for mirroring, would need no hand-offs. It needs the store shared
-between threads, and is the next thing to try.
+between threads.
 
 ## Wrong guesses
 
@@ -50,3 +50,5 @@ between threads, and is the next thing to try.
   which is which changes from second to second. We could not repeat that run. One without TLS gave 191, and another 261 against 254 with it.
 - **That a stall of 0.9 s was a lost wake-up.** The benchmark had filled one mirror to the point where heavy disks are slowed. That point is
   abrupt when a disk writes thirty times faster than it drains. It is now at 80%, and [credit.md](credit.md) has how it was smoothed.
+
+The search went on in [tail.md](tail.md), by tracing.
