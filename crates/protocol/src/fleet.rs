@@ -166,6 +166,7 @@ impl Node {
         let mut fleet = self.fleet.borrow_mut();
         let peer = fleet.peers.entry(from.host).or_default();
         let before = peer.up.filter(|(identity, _)| *identity == from).map(|(_, health)| health);
+        health.fullness = health.fullness.min(Fullness::FULL);
         health.damage = health.damage.max(before.map_or(0, |before| before.damage));
         let gist = |health: Health| (health.damage, health.fullness.has_room());
         if before.map(gist) != Some(gist(health)) {

@@ -1,0 +1,25 @@
+//! A peer that talks nonsense may cost promises, but it must not stop its partner too.
+
+use tandem_protocol::Message;
+use tandem_sim::{Layout, Node, Verdict, World, secs};
+
+/// Makes a heartbeat's answer say that the flash is 65 times full.
+fn overfill(message: Message) -> Message {
+    const PONG: u8 = 1;
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    if bytes[0] != PONG {
+        return message;
+    }
+    Message::decode(&[PONG, 0xff, 0xff, 0x03, 0]).expect("a fullness of 65,535, and no damage")
+}
+
+#[test]
+fn a_fullness_beyond_all_bounds_counts_as_full() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    let disk = world.disks()[0];
+    world.attach(Node(0), disk)?;
+    world.tamper_with_messages(overfill);
+    world.run_for(secs(2))?;
+    world.write(Node(0), disk, 0..8)
+}
