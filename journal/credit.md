@@ -78,6 +78,8 @@ Wrong guesses:
   like any other, and the longest gap is 0.2 s. Going through only once the pace was low left gaps of 2.6 s.
 
 A disk that would have to wait for its mirror's sake first moves to its standby, if that is under 76% full.
+It tries each at most once in 5 s. Without that limit, a standby with stalled flash let every write go uncharged and be hedged
+back to the mirror, which stayed at 90% with the disk in write-through. With it the mirror stays under 86%.
 
 The 240-host `debt` storm hardly moved: 1,685 and then 1,701 writes a second for a host, and 88.4% and then 88.5% on the fullest.
 Registry writes rose from 1,720 a second to 1,874.

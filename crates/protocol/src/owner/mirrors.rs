@@ -21,6 +21,8 @@ const SLOW_ROUND_TRIP: Duration = Duration::from_millis(15);
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A standby takes over from an active member that is this much fuller, in thousandths.
 const IMBALANCE: u16 = 40;
+/// How long before a disk that is being slowed looks for room at the same standby again.
+const SEEK_AGAIN: Duration = Duration::from_secs(5);
 
 /// Some members, a bit for each.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -51,6 +53,7 @@ pub(super) struct Member {
     pub lease_from: Option<Time>,
     /// It has had its share of the log, and should make way for another partner.
     pub spent: bool,
+    seek_from: Time,
 }
 
 impl Identity {
@@ -77,7 +80,14 @@ impl Owner {
         for &identity in joining {
             let used = mirrors.members.iter().fold(0, |used, member| used | member.bit.0);
             let bit = MemberSet(1 << u32::trailing_ones(used));
-            mirrors.members.push(Member { identity, bit, lease_from: None, spent: false });
+            let seek_from = Time(0);
+            mirrors.members.push(Member {
+                identity,
+                bit,
+                lease_from: None,
+                spent: false,
+                seek_from,
+            });
             self.holdings.borrow_mut().list(identity.host);
         }
         drop(mirrors);
@@ -215,13 +225,21 @@ impl Owner {
     }
 
     /// Leaves a mirror that is full enough to slow this disk, for a standby that is well short of it.
+    ///
+    /// If the standby is late, a hedge brings the disk back, with records that were never charged
+    /// for. Trying again at once would let it fill the mirror at full speed.
     pub(super) fn seek_room(&self) {
         if let Some([(fullest, out), (emptiest, into)]) = self.fullest_active_and_emptiest_standby()
             && fullest > Fullness::SLOW
             && emptiest.0 + IMBALANCE < Fullness::SLOW.0
         {
-            let active = self.mirrors.borrow().active;
-            self.activate(MemberSet(active.0 & !out | into));
+            let (now, mut mirrors) = (self.node.now(), self.mirrors.borrow_mut());
+            let active = MemberSet(mirrors.active.0 & !out | into);
+            let standby = mirrors.members.iter_mut().find(|member| member.bit.0 == into);
+            let Some(standby) = standby.filter(|it| now >= it.seek_from) else { return };
+            standby.seek_from = now + SEEK_AGAIN;
+            drop(mirrors);
+            self.activate(active);
         }
     }
 

@@ -3,7 +3,7 @@
 mod host;
 
 use host::{Habit, Host, OWNER, layout};
-use tandem_sim::{Fault, Verdict, ms};
+use tandem_sim::{Fault, Node, Verdict, ms};
 
 /// It writes thirty times what an array of 130 operations a second takes.
 const HEAVY: Habit = Habit { disk_mib: 1024, write_kib: 16, writes_per_second: 4000.0 };
@@ -57,6 +57,23 @@ fn a_disk_moves_to_its_standby_rather_than_be_slowed_by_its_mirror() -> Verdict 
         let start = host.world.now();
         host.fill_to(47.0)?;
         assert!(host.world.now() - start < ms(200), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_standby_that_never_acknowledges_is_no_way_round_being_slowed() -> Verdict {
+    let (mirror, standby) = (Node(1), Node(2));
+    let mut layout = layout(3, 64, 130);
+    layout.hosts[OWNER.0].geometry.segments = 96 * 8;
+    let mut host = Host::new(layout, &[HEAVY], 1)?;
+    host.world.inject(Fault::FlashStalls(standby));
+    host.fill_to(50.0)?;
+    for _ in 0..10 {
+        host.watch(1)?;
+        let report = host.world.report(mirror)?.expect("the host runs");
+        let percent = report.held_bytes * 100 / report.flash_bytes;
+        assert!((80..86).contains(&percent), "the mirror is {percent}% full");
     }
     Ok(())
 }
