@@ -14,7 +14,7 @@ use super::network::Envelope;
 use super::registry::RegistryStep;
 use super::{Fault, World};
 use crate::dice::{Dice, us};
-use crate::promises::Verdict;
+use crate::promises::{Promise, Verdict, ensure};
 use crate::{Node, trace};
 
 /// The calls to `work` that a host gets before others have their turn.
@@ -190,8 +190,10 @@ impl World {
         match action {
             Action::Answer { id, result } => self.answered(id, result)?,
             Action::Send { to, lane, message } => {
-                // A peer can name a host that does not exist.
                 let Some(to) = self.layout.find(to) else {
+                    // Only a garbled message can have named it.
+                    let excused = self.tamper.is_some();
+                    ensure!(excused, Promise::Boundary, "{by:?} sent to {to}, which is no host");
                     agenda.after(us(1), Step::Deliver(by, Event::Unreachable(to)));
                     return Ok(());
                 };
@@ -225,5 +227,27 @@ impl World {
             Action::CommandDone { id, result } => self.command_done(id, result)?,
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_protocol::{Lane, Message};
+
+    use super::*;
+    use crate::Layout;
+
+    #[test]
+    fn only_garbling_excuses_a_message_to_a_host_that_does_not_exist() {
+        let mut world = World::new(Layout::plain(2), 1);
+        let by = world.daemon(Node(0)).expect("the host runs").process;
+        let ping = || Action::Send {
+            to: "h9".parse().expect("a host name"),
+            lane: Lane::Fast,
+            message: Message::decode(&[0]).expect("a ping"),
+        };
+        assert!(world.carry_out(by, ping()).is_err());
+        world.tamper_with_messages(|message| message);
+        assert!(world.carry_out(by, ping()).is_ok());
     }
 }

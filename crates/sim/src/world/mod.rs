@@ -43,7 +43,7 @@ pub struct World {
     guests: guests::Guests,
     operator: operator::Operator,
     trap: Option<Trap>,
-    tamper: Box<dyn FnMut(Message) -> Message>,
+    tamper: Option<Box<dyn FnMut(Message) -> Message>>,
     totals: Totals,
     step_limit: u64,
 }
@@ -63,7 +63,7 @@ impl World {
             guests: guests::Guests::default(),
             operator: operator::Operator::default(),
             trap: None,
-            tamper: Box::new(|message| message),
+            tamper: None,
             totals: Totals::default(),
             step_limit: u64::MAX,
             agenda,
@@ -111,7 +111,7 @@ impl World {
 
     /// Passes every arriving message through `tamper`. The promises do not cover peers that lie.
     pub fn tamper_with_messages(&mut self, tamper: impl FnMut(Message) -> Message + 'static) {
-        self.tamper = Box::new(tamper);
+        self.tamper = Some(Box::new(tamper));
     }
 
     /// Lets time pass.
@@ -157,7 +157,7 @@ impl World {
                 if agenda.suffers(delay) {
                     agenda.park(delay, Step::Arrive { from, to, message });
                 } else if let Some(process) = self.daemon(to).map(|daemon| daemon.process) {
-                    let message = (self.tamper)(message);
+                    let message = self.tamper.iter_mut().fold(message, |it, tamper| tamper(it));
                     self.deliver(process, Event::Message { from, message })?;
                 }
             }
