@@ -35,6 +35,7 @@ pub struct Writes {
     /// The writes that an earlier claim began.
     resumed: Vec<usize>,
     large_uncommitted_bytes: u64,
+    last_was_large: bool,
     arrivals: u64,
     /// Since when writes have found no way into the log.
     unmirrored_since: Option<Time>,
@@ -87,10 +88,12 @@ impl Writes {
         self.small.is_empty() && self.large.is_empty()
     }
 
-    /// The oldest write, passing over large ones while their window is full.
+    /// The oldest write, passing over large ones while their window is full. Where writes are
+    /// paced it never fills, so a small one also goes after each part of a large one.
     fn next(&self, large_window_bytes: u64) -> Option<usize> {
-        let large =
-            self.large.front().filter(|_| self.large_uncommitted_bytes < large_window_bytes);
+        let gives_way = self.large_uncommitted_bytes >= large_window_bytes
+            || (self.last_was_large && !self.small.is_empty());
+        let large = self.large.front().filter(|_| !gives_way);
         large
             .into_iter()
             .chain(self.small.front())
@@ -104,6 +107,7 @@ impl Writes {
         let rest = write.admitted..write.range.end;
         let part = cut(rest, limit).next().expect("a queued write has sectors left");
         write.admitted = part.end;
+        self.last_was_large = write.is_large();
         if part.end == write.range.end {
             if write.is_large() { &mut self.large } else { &mut self.small }.pop_front();
         }

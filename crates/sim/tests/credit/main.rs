@@ -47,6 +47,21 @@ fn large_writes_that_are_slowed_finish_in_every_second() -> Verdict {
 }
 
 #[test]
+fn a_small_write_does_not_wait_for_all_the_large_ones_that_are_slowed() -> Verdict {
+    let large = Habit { write_kib: 1024, writes_per_second: 60.0, ..HEAVY };
+    let mut host = Host::new(layout(2, 128, 130), &[large], 1)?;
+    host.fill_to(80.0)?;
+    for _ in 0..5 {
+        host.watch(3)?;
+        let (start, disk) = (host.world.now(), host.world.disks()[0]);
+        host.world.write(OWNER, disk, 0..8)?;
+        let took = host.world.now() - start;
+        assert!(took < ms(50), "{took:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_disk_moves_to_its_standby_rather_than_be_slowed_by_its_mirror() -> Verdict {
     for seed in 1..=8 {
         let mut layout = layout(3, 8, 130);
