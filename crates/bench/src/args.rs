@@ -1,6 +1,6 @@
 //! The command line.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use clap::{ValueEnum, value_parser};
@@ -75,9 +75,12 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
     #[arg(help_heading = "The cluster")]
     pub(crate) hosts: Option<u16>,
-    /// Where flash and array files go. Name a folder on a real disk to measure that disk
+    /// Where the cluster's files go. To measure a real disk, use --flash-dir
     #[arg(long, default_value = "/dev/shm", help_heading = "The cluster")]
     pub(crate) dir: PathBuf,
+    /// Put only the flash here, so that the array and etcd do not share its disk [default: --dir]
+    #[arg(long, value_name = "DIR", help_heading = "The cluster")]
+    pub(crate) flash_dir: Option<PathBuf>,
     /// Each host's flash [default: enough that the run does not fill it]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = "The cluster")]
     pub(crate) flash_size: Option<u64>,
@@ -119,6 +122,10 @@ pub enum Fault {
 }
 
 impl Args {
+    pub(crate) fn flash_dir(&self) -> &Path {
+        self.flash_dir.as_ref().unwrap_or(&self.dir)
+    }
+
     pub(crate) fn subjects(&self) -> Vec<Subject> {
         let tandem = Subject::Tandem { name: "tandem".into(), binary: None };
         if !self.uris.is_empty() {

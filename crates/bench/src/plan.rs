@@ -23,8 +23,8 @@ const FULLEST: f64 = 0.7;
 const FULLEST_HOST: f64 = 2.3;
 /// Each host's disks add up to this many times its flash, which keeps overwrites few.
 const DISKS_PER_FLASH: f64 = 4.0;
-/// Flash, array files and ledgers together, as a multiple of the flash.
-const SPACE_PER_FLASH: f64 = 1.4;
+/// Array files and ledgers together, as a multiple of the flash.
+const REST_PER_FLASH: f64 = 0.4;
 
 /// What a scenario wants when the command line doesn't say.
 #[derive(Clone, Copy)]
@@ -135,17 +135,29 @@ impl<'a> Plan<'a> {
         self
     }
 
-    /// Shortens the run, if it must, until its cluster fits in the directory.
-    pub fn fit_in_dir(&mut self) -> Result<()> {
-        let room = room_bytes(&self.args.dir)?;
-        let (needed, asked) = (self.space_bytes(), self.seconds);
-        while self.space_bytes() > room {
+    /// Shortens the run, if it must, until its cluster fits in its directories.
+    pub fn fit_in_dirs(&mut self) -> Result<()> {
+        let args = self.args;
+        match &args.flash_dir {
+            Some(dir) => {
+                self.fit_in(dir, 1.0).and_then(|()| self.fit_in(&args.dir, REST_PER_FLASH))
+            }
+            None => self.fit_in(&args.dir, 1.0 + REST_PER_FLASH),
+        }
+    }
+
+    fn fit_in(&mut self, dir: &Path, space_per_flash: f64) -> Result<()> {
+        let space_bytes =
+            |plan: &Self| (plan.flash_bytes() as f64 * plan.hosts as f64 * space_per_flash) as u64;
+        let room = room_bytes(dir)?;
+        let (needed, asked) = (space_bytes(self), self.seconds);
+        while space_bytes(self) > room {
             self.seconds *= 0.9;
             ensure!(
                 self.seconds >= 0.5,
-                "this run needs {} in {}, which has room for {}: make it smaller, or pass --dir",
+                "this run needs {} in {}, which has room for {}: make it smaller, or name another folder",
                 format_size(needed),
-                self.args.dir.display(),
+                dir.display(),
                 format_size(room)
             );
         }
@@ -153,10 +165,6 @@ impl<'a> Plan<'a> {
             eprintln!("  there is only room for a run of {:.1} s", self.seconds);
         }
         Ok(())
-    }
-
-    fn space_bytes(&self) -> u64 {
-        (self.flash_bytes() as f64 * self.hosts as f64 * SPACE_PER_FLASH) as u64
     }
 
     /// Every disk, host by host. A disk's size follows its load, so all are equally dirty.

@@ -41,7 +41,7 @@ pub struct Trial<'a> {
 impl<'a> Trial<'a> {
     pub fn start(mut plan: Plan<'a>, subject: &Subject) -> Result<Self> {
         if let Subject::Tandem { .. } = subject {
-            plan.fit_in_dir()?;
+            plan.fit_in_dirs()?;
         }
         let mut report = Report::new(subject, &plan);
         let mut seats = plan.seats();

@@ -63,7 +63,8 @@ impl Report {
         conditions.set("machine_cores", cores());
         if !matches!(subject, Subject::Uris) {
             conditions.set("front_end", spelling(&args.front_end));
-            conditions.set("flash_on", if is_in_memory(&args.dir) { "memory" } else { "disk" });
+            conditions
+                .set("flash_on", if is_in_memory(args.flash_dir()) { "memory" } else { "disk" });
         }
         if matches!(subject, Subject::Tandem { .. } | Subject::Floor) {
             conditions.set("flash_latency_us", args.flash_latency.as_secs_f64() * 1e6);

@@ -28,6 +28,9 @@ pub fn start(plan: &Plan, binary: &Path) -> Result<Cluster> {
         .args(args.no_tls.then_some("--no-tls"))
         .args(args.polling.iter().map(|mode| format!("--polling={mode}")));
     builder = builder.args(args.tuning.iter().map(|setting| format!("--set={setting}")));
+    if let Some(dir) = &args.flash_dir {
+        builder = builder.flash_under(dir);
+    }
     builder.up()
 }
 

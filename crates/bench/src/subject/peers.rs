@@ -34,7 +34,8 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(plan: &Plan) -> Result<Self> {
-        let dir = tempfile::Builder::new().prefix("tandem-peer-").tempdir_in(&plan.args.dir)?;
+        let dir =
+            tempfile::Builder::new().prefix("tandem-peer-").tempdir_in(plan.args.flash_dir())?;
         Ok(Self { children: Vec::new(), dir, front_end: plan.args.front_end })
     }
 

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result};
+use tempfile::TempDir;
 
 use super::janitor::Janitor;
 use super::{Cluster, run_tool};
@@ -19,13 +20,14 @@ const MIN_MEMORY_DIR_BYTES: u64 = 4 << 30;
 pub struct Builder {
     binary: PathBuf,
     parent: Option<PathBuf>,
+    flash_parent: Option<PathBuf>,
     hosts: usize,
     args: Vec<String>,
 }
 
 impl Builder {
     pub(super) fn new(binary: PathBuf) -> Self {
-        Self { binary, parent: None, hosts: 3, args: Vec::new() }
+        Self { binary, parent: None, flash_parent: None, hosts: 3, args: Vec::new() }
     }
 
     /// The number of hosts, named `h1` and up.
@@ -82,15 +84,23 @@ impl Builder {
         self
     }
 
+    /// Keeps the flash in `parent`, apart from the array's and etcd's files.
+    pub fn flash_under(mut self, parent: impl Into<PathBuf>) -> Self {
+        self.flash_parent = Some(parent.into());
+        self
+    }
+
     /// Starts the cluster in a new directory, and returns when it is ready.
     pub fn up(self) -> Result<Cluster> {
-        let parent = self.parent.unwrap_or_else(scratch_dir);
-        let dir = tempfile::Builder::new().prefix("tandem-").tempdir_in(&parent);
-        let dir =
-            dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
+        let dir = new_dir(&self.parent.unwrap_or_else(scratch_dir))?;
+        let flash_dir = self.flash_parent.as_deref().map(new_dir).transpose()?;
+        if let Some(flash_dir) = &flash_dir {
+            std::os::unix::fs::symlink(flash_dir, dir.path().join("flash"))?;
+        }
         let dir = dir.keep().canonicalize()?;
         let cluster = Cluster {
-            _janitor: Janitor::watch(&self.binary, &dir)?,
+            _janitor: Janitor::watch(&self.binary, &dir, flash_dir.as_ref().map(TempDir::path))?,
+            _flash_dir: flash_dir,
             binary: self.binary,
             dir,
             hosts: self.hosts,
@@ -102,6 +112,11 @@ impl Builder {
         cluster.local("up", &args).inspect_err(|_| cluster.keep_logs())?;
         Ok(cluster)
     }
+}
+
+fn new_dir(parent: &Path) -> Result<TempDir> {
+    let dir = tempfile::Builder::new().prefix("tandem-").tempdir_in(parent);
+    dir.with_context(|| format!("cannot make a directory in {}", parent.display()))
 }
 
 fn scratch_dir() -> PathBuf {

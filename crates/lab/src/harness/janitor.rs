@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use super::KillOnDrop;
 
 /// Its input is a pipe from us, so `read` returns when we exit, however that happens.
-const SCRIPT: &str = r#"read -r _; "$0" local down --dir "$1" && rm -rf -- "$1""#;
+const SCRIPT: &str = r#"read -r _; "$0" local down --dir "$1" && rm -rf -- "$@""#;
 
 /// A shell in a process group of its own, where Ctrl-C does not reach it.
 #[derive(Debug)]
@@ -18,9 +18,10 @@ pub(super) struct Janitor {
 }
 
 impl Janitor {
-    pub fn watch(binary: &Path, dir: &Path) -> Result<Self> {
+    /// `flash_dir` is for flash that is kept outside the cluster's directory.
+    pub fn watch(binary: &Path, dir: &Path, flash_dir: Option<&Path>) -> Result<Self> {
         let mut shell = Command::new("sh");
-        shell.args(["-c", SCRIPT]).arg(binary).arg(dir).process_group(0);
+        shell.args(["-c", SCRIPT]).arg(binary).arg(dir).args(flash_dir).process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         Ok(Self { _shell: KillOnDrop(shell.spawn().context("cannot run sh")?) })
     }

@@ -45,6 +45,7 @@ pub struct Cluster {
     dir: PathBuf,
     hosts: usize,
     keep_logs: AtomicBool,
+    _flash_dir: Option<tempfile::TempDir>,
     _janitor: janitor::Janitor,
 }
 
