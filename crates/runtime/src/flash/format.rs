@@ -19,7 +19,7 @@ use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
 /// Partition tables, file systems and volume managers all leave a mark this near an end.
 const SIGNATURE_BYTES: u64 = 1 << 20;
 const LABEL: &str = "user.tandem.flash";
-const PREWRITE_TIME: Duration = Duration::from_secs(3);
+const PREWRITE_TIME: Duration = Duration::from_secs(60);
 const PREWRITE_STEP_BYTES: u64 = 8 << 20;
 const TOUCH_THREADS: usize = 8;
 
@@ -109,17 +109,24 @@ fn touch(file: &File, size_bytes: u64) -> io::Result<()> {
     })
 }
 
-/// The first write to allocated space is slow, because the file system must commit a change to its
-/// extents. So this makes as many of them as it has time for.
+/// The first write to allocated space is slow: the file system must commit a change to its extents,
+/// and for part of a block it holds up all other I/O to the file. So this makes as many of them as
+/// it has time for.
 fn prewrite(file: &File, size_bytes: u64) -> io::Result<()> {
     let started = Instant::now();
     let zeros = vec![0; PREWRITE_STEP_BYTES as usize];
     for offset in (0..size_bytes).step_by(zeros.len()) {
         if started.elapsed() > PREWRITE_TIME {
+            tracing::warn!(
+                unwritten_bytes = size_bytes - offset,
+                "the flash file will be slow until all of it has been used: prefer a block device"
+            );
             break;
         }
         let len = PREWRITE_STEP_BYTES.min(size_bytes - offset);
         file.write_all_at(&zeros[..len as usize], offset)?;
+        // Otherwise the time would be spent later, all at once.
+        file.sync_data()?;
     }
     Ok(())
 }
