@@ -90,7 +90,7 @@ impl Flash {
     pub fn start_urgent(&mut self) {
         self.start(Class::GuestWrite, u64::MAX);
         self.start(Class::GuestRead, READ_BATCH_BYTES);
-        self.submitted = self.device.submit();
+        self.device.submit();
         self.reap();
     }
 
@@ -98,7 +98,7 @@ impl Flash {
     /// could go on.
     pub fn step(&mut self) -> bool {
         let started = self.start(Class::Background, OPERATION_BYTES);
-        self.submitted = self.device.submit();
+        self.device.submit();
         started | self.device.step() | self.reap()
     }
 
@@ -151,6 +151,8 @@ impl Flash {
             let place = self.finished.partition_point(|(other, _)| other.due <= ticket.due);
             self.finished.insert(place, (ticket, result));
         }
+        // A finished write may have started a sync.
+        self.submitted = self.device.submit();
         self.finished.len() > before
     }
 }

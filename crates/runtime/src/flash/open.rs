@@ -47,7 +47,7 @@ pub enum FlashError {
     NoRoom { size_bytes: u64, error: io::Error },
 }
 
-/// Formatted flash that this process alone has open. Its writes are synchronous.
+/// Formatted flash that this process alone has open. Whoever writes to it must sync.
 pub struct Medium {
     pub file: File,
     pub is_device: bool,
@@ -91,7 +91,7 @@ fn directory(path: &Path) -> &Path {
 fn claim(path: &Path, is_device: bool) -> Result<File, FlashError> {
     fs::create_dir_all(directory(path))?;
     // On a block device, O_EXCL also keeps out mounts and volume managers.
-    let flags = libc::O_DSYNC | if is_device { libc::O_EXCL } else { libc::O_CREAT };
+    let flags = if is_device { libc::O_EXCL } else { libc::O_CREAT };
     let started = Instant::now();
     while started.elapsed() < CLAIM_PATIENCE {
         match File::options().read(true).write(true).mode(0o600).custom_flags(flags).open(path) {

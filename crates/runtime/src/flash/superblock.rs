@@ -85,7 +85,7 @@ impl Superblock {
         Ok([read(0)?, read(last_copy_offset(length(file)?))?])
     }
 
-    /// Writes each copy that is not already this, one at a time. `file` syncs its writes.
+    /// Writes each copy that is not already this, one at a time.
     pub(crate) fn write_copies(&self, file: &File) -> Result<(), FlashError> {
         let mut block = self.encode().as_bytes().to_vec();
         block.resize(COPY_BYTES as usize, 0);
@@ -93,6 +93,7 @@ impl Superblock {
         for (offset, copy) in offsets.into_iter().zip(Self::read_copies(file)?) {
             if copy != Some(*self) {
                 file.write_all_at(&block, offset)?;
+                file.sync_data()?;
             }
         }
         Ok(())

@@ -7,7 +7,7 @@ use tandem_log::record::{Header, Kind, Outline, Record};
 use tandem_log::{DiskId, Epoch, Sector, Seq};
 use tempfile::TempDir;
 
-use super::device::{Inline, Ring, Threads, bypass_cache};
+use super::device::{Inline, Ring, Syncs, Threads, bypass_cache};
 use super::*;
 use crate::FlashSettings;
 use crate::doorbell::Doorbell;
@@ -152,7 +152,7 @@ struct Rig {
 impl Rig {
     /// One for each kind of device that this kernel allows.
     fn each(latency: Duration) -> impl Iterator<Item = Self> {
-        ["inline", "threads", "ring"].into_iter().filter_map(move |kind| {
+        ["inline", "threads", "ring", "shared"].into_iter().filter_map(move |kind| {
             let (scratch, poll) = (Scratch::new(), Poll::new().unwrap());
             let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
             let file = scratch.open().unwrap().file;
@@ -162,7 +162,12 @@ impl Rig {
             let device: Box<dyn Device> = match kind {
                 "inline" => Box::new(Inline::new(file)),
                 "threads" => Box::new(Threads::new(file.into(), &bell).unwrap()),
-                _ => Box::new(Ring::new(file.into(), poll.registry(), Token(0)).ok()?),
+                "ring" => {
+                    Box::new(Ring::new(file.into(), Syncs::Own, poll.registry(), Token(0)).ok()?)
+                }
+                _ => {
+                    Box::new(Ring::new(file.into(), Syncs::Shared, poll.registry(), Token(0)).ok()?)
+                }
             };
             Some(Self { flash: Flash::new(device, latency), poll, bell, scratch })
         })

@@ -3,6 +3,7 @@
 mod buffer;
 mod inline;
 mod ring;
+mod shared_sync;
 mod threads;
 
 use std::fs::File;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use inline::Inline;
 use mio::{Registry, Token};
-pub use ring::Ring;
+pub use ring::{Ring, Syncs};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
@@ -54,7 +55,8 @@ pub trait Device: Send {
         false
     }
 
-    /// The next finished operation. One that finishes while the loop sleeps wakes it.
+    /// The next finished operation. One that finishes while the loop sleeps wakes it. This may
+    /// start more, which waits for [`Self::submit`].
     fn reap(&mut self) -> Option<Completion>;
 }
 
@@ -71,15 +73,17 @@ pub fn choose(
         return Ok(Box::new(Inline::new(file)));
     }
     let sector_bytes = superblock.geometry.sector_bytes;
+    let mut syncs = if shared_sync::needs_flushes(&file) { Syncs::Shared } else { Syncs::Own };
     if let Err(error) = bypass_cache(&file, sector_bytes) {
         if is_device {
             // Writing part of a device's sector would rewrite the records that share it.
             return Err(FlashError::BadSectorSize(sector_bytes));
         }
         tracing::warn!(%error, "no direct I/O at this sector size: flash will be slower");
+        syncs = Syncs::Own;
     }
     let file = Arc::new(file);
-    match Ring::new(file.clone(), registry, token) {
+    match Ring::new(file.clone(), syncs, registry, token) {
         Ok(ring) => Ok(Box::new(ring)),
         Err(error) => {
             tracing::warn!(%error, "no io_uring: flash will be slower");

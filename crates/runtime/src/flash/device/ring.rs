@@ -2,48 +2,85 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use io_uring::types::Fd;
-use io_uring::{IoUring, opcode};
+use io_uring::types::{Fd, FsyncFlags};
+use io_uring::{IoUring, opcode, squeue};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 use tandem_protocol::FlashOp;
 
 use super::buffer::{Buffer, DIRECT_ALIGN, whole};
+use super::shared_sync::{Failures, SharedSync};
 use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
 
 /// Writes up to this size reuse their buffers.
 const POOLED_BYTES: usize = 64 << 10;
+const SYNC_KEY: u64 = u64::MAX;
+
+/// How writes become durable.
+#[derive(Clone, Copy)]
+pub enum Syncs {
+    /// Each by itself, which costs nothing on a drive that needs no flush.
+    Own,
+    /// Those that overlap in time, together.
+    Shared,
+}
 
 pub struct Ring {
     ring: IoUring,
     file: Arc<File>,
     /// The kernel uses these buffers until their completions have been reaped.
     in_flight: Slab<InFlight>,
+    /// How many of those are writes.
+    writing: usize,
+    syncs: Syncs,
+    shared: SharedSync,
+    done: VecDeque<Completion>,
     pool: Vec<Buffer>,
 }
 
 struct InFlight {
     ticket: Ticket,
-    is_read: bool,
+    kind: Kind,
     buffer: Buffer,
+}
+
+enum Kind {
+    Read,
+    SyncedWrite,
+    UnsyncedWrite(Failures),
 }
 
 impl Ring {
     /// Completions show up in `registry` as `token`. The event needs no handling.
-    pub fn new(file: Arc<File>, registry: &Registry, token: Token) -> io::Result<Self> {
+    pub fn new(
+        file: Arc<File>,
+        syncs: Syncs,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
         let ring = IoUring::new(MAX_IN_FLIGHT as u32)?;
         if !ring.params().is_feature_rw_cur_pos() {
             return Err(io::Error::other("this kernel's io_uring has no plain read and write"));
         }
         registry.register(&mut SourceFd(&ring.as_raw_fd()), token, Interest::READABLE)?;
-        Ok(Self { ring, file, in_flight: Slab::new(), pool: Vec::new() })
+        Ok(Self {
+            ring,
+            file,
+            in_flight: Slab::new(),
+            writing: 0,
+            syncs,
+            shared: SharedSync::default(),
+            done: VecDeque::new(),
+            pool: Vec::new(),
+        })
     }
 
     fn write_buffer(&mut self, data: &[u8]) -> Buffer {
@@ -53,29 +90,65 @@ impl Ring {
         buffer.set(data);
         buffer
     }
+
+    /// # Safety
+    /// Whatever `entry` points to must stay in place, untouched, until its completion is reaped.
+    unsafe fn push(&mut self, entry: &squeue::Entry) {
+        // SAFETY: the caller keeps the memory, and the file stays open.
+        unsafe { self.ring.submission().push(entry) }
+            .expect("the ring has room for all that may be in flight");
+    }
+
+    /// Takes the kernel's answer to a read or a write.
+    fn finish(&mut self, key: usize, moved: Result<usize, i32>) {
+        let InFlight { ticket, kind, mut buffer } = self.in_flight.remove(key);
+        let len = ticket.len as usize;
+        let result = moved.map_err(io::Error::from_raw_os_error).and_then(|it| whole(it, len));
+        match (kind, result) {
+            (Kind::Read, Ok(())) => {
+                // SAFETY: the kernel has filled all `len` bytes.
+                unsafe { buffer.assume_filled(len) };
+                return self.done.push_back((ticket, Ok(buffer.into_bytes())));
+            }
+            (Kind::Read, Err(error)) => return self.done.push_back((ticket, Err(error))),
+            (Kind::UnsyncedWrite(before), Ok(())) => {
+                self.shared.written(ticket, before, &mut self.done);
+            }
+            (_, result) => self.done.push_back((ticket, result.map(|()| Bytes::new()))),
+        }
+        self.writing -= 1;
+        if len <= POOLED_BYTES {
+            self.pool.push(buffer);
+        }
+    }
 }
 
 impl Device for Ring {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
         let (fd, len) = (Fd(self.file.as_raw_fd()), ticket.len as u32);
-        let (entry, is_read, buffer) = match request {
+        let (entry, kind, buffer) = match request {
             FlashOp::Read { offset, .. } => {
                 let mut buffer = Buffer::new(len as usize, DIRECT_ALIGN);
                 let target = buffer.unfilled(len as usize).as_mut_ptr().cast();
-                (opcode::Read::new(fd, target, len).offset(offset).build(), true, buffer)
+                (opcode::Read::new(fd, target, len).offset(offset).build(), Kind::Read, buffer)
             }
             FlashOp::Write { offset, data } => {
+                // A write with nobody to share with saves a round trip by syncing itself.
+                let is_alone = self.writing == 0 && self.shared.is_idle();
+                let (kind, flags) = match self.syncs {
+                    Syncs::Shared if !is_alone => (Kind::UnsyncedWrite(self.shared.failures()), 0),
+                    _ => (Kind::SyncedWrite, libc::RWF_DSYNC),
+                };
+                self.writing += 1;
                 let buffer = self.write_buffer(&data);
                 let source = buffer.contents();
                 let write = opcode::Write::new(fd, source.as_ptr(), source.len() as u32);
-                (write.offset(offset).build(), false, buffer)
+                (write.offset(offset).rw_flags(flags).build(), kind, buffer)
             }
         };
-        let key = self.in_flight.insert(InFlight { ticket, is_read, buffer });
-        // SAFETY: the buffer's memory stays where it is, untouched, until the completion is
-        // reaped, and the file stays open. `drop` waits for every completion.
-        unsafe { self.ring.submission().push(&entry.user_data(key as u64)) }
-            .expect("the ring has room for all that may be in flight");
+        let key = self.in_flight.insert(InFlight { ticket, kind, buffer });
+        // SAFETY: `in_flight` keeps the buffer, and `drop` waits for its completion.
+        unsafe { self.push(&entry.user_data(key as u64)) };
     }
 
     fn submit(&mut self) -> bool {
@@ -85,23 +158,19 @@ impl Device for Ring {
     }
 
     fn reap(&mut self) -> Option<Completion> {
-        let entry = self.ring.completion().next()?;
-        let InFlight { ticket, is_read, mut buffer } =
-            self.in_flight.remove(entry.user_data() as usize);
-        let len = ticket.len as usize;
-        let result = match usize::try_from(entry.result()) {
-            Ok(moved) => whole(moved, len),
-            Err(_) => Err(io::Error::from_raw_os_error(-entry.result())),
-        };
-        if is_read && result.is_ok() {
-            // SAFETY: the kernel has filled all `len` bytes.
-            unsafe { buffer.assume_filled(len) };
-            return Some((ticket, Ok(buffer.into_bytes())));
+        while let Some(entry) = { self.ring.completion().next() } {
+            let result = usize::try_from(entry.result()).map_err(|_| -entry.result());
+            match entry.user_data() {
+                SYNC_KEY => self.shared.end(result.map(drop), &mut self.done),
+                key => self.finish(key as usize, result),
+            }
         }
-        if !is_read && len <= POOLED_BYTES {
-            self.pool.push(buffer);
+        if self.shared.begin() {
+            let sync = opcode::Fsync::new(Fd(self.file.as_raw_fd())).flags(FsyncFlags::DATASYNC);
+            // SAFETY: a sync points to no memory.
+            unsafe { self.push(&sync.build().user_data(SYNC_KEY)) };
         }
-        Some((ticket, result.map(|()| Bytes::new())))
+        self.done.pop_front()
     }
 }
 

@@ -77,6 +77,7 @@ fn transfer(file: &File, request: FlashOp) -> io::Result<Bytes> {
             let mut buffer = Buffer::new(data.len(), DIRECT_ALIGN);
             buffer.set(&data);
             file.write_all_at(buffer.contents(), offset)?;
+            file.sync_data()?;
             Ok(Bytes::new())
         }
     }

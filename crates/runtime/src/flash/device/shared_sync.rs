@@ -1,0 +1,128 @@
+//! One sync for many writes, on a drive that must flush its cache to make any of them durable.
+//!
+//! For such a drive the kernel gives each synchronous write a thread to wait for a flush in, and
+//! in a burst the writes queue for those threads longer than for the drive.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
+
+use bytes::Bytes;
+
+use super::{Completion, Ticket};
+
+/// Writes that the drive has taken, and that are not yet durable. One sync runs at a time.
+#[derive(Default)]
+pub struct SharedSync {
+    /// They had finished when the running sync began.
+    covered: Vec<Ticket>,
+    waiting: Vec<Ticket>,
+    failures: Failures,
+}
+
+/// How many syncs have failed. Any write that was under way may have been lost with one.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Failures(u64);
+
+impl SharedSync {
+    pub fn is_idle(&self) -> bool {
+        self.covered.is_empty() && self.waiting.is_empty()
+    }
+
+    pub fn failures(&self) -> Failures {
+        self.failures
+    }
+
+    /// Takes a finished write, with what [`Self::failures`] was when it started.
+    pub fn written(&mut self, ticket: Ticket, before: Failures, done: &mut VecDeque<Completion>) {
+        if before == self.failures {
+            self.waiting.push(ticket);
+        } else {
+            done.push_back((ticket, Err(io::Error::other("a sync failed during the write"))));
+        }
+    }
+
+    /// Whether the caller must start a sync now.
+    pub fn begin(&mut self) -> bool {
+        let due = self.covered.is_empty() && !self.waiting.is_empty();
+        if due {
+            std::mem::swap(&mut self.covered, &mut self.waiting);
+        }
+        due
+    }
+
+    /// The running sync has ended. An error is the kernel's number for it.
+    pub fn end(&mut self, result: Result<(), i32>, done: &mut VecDeque<Completion>) {
+        if result.is_err() {
+            self.failures.0 += 1;
+            self.covered.append(&mut self.waiting);
+        }
+        let outcome = || result.map(|()| Bytes::new()).map_err(io::Error::from_raw_os_error);
+        done.extend(self.covered.drain(..).map(|ticket| (ticket, outcome())));
+    }
+}
+
+/// Whether `file`'s drive has a volatile cache, and no way to write past it. It decides only how
+/// writes are made durable, so a wrong answer costs time and nothing else.
+pub fn needs_flushes(file: &File) -> bool {
+    let Ok(meta) = file.metadata() else { return false };
+    let number = if meta.file_type().is_block_device() { meta.rdev() } else { meta.dev() };
+    let (major, minor) = (rustix::fs::major(number), rustix::fs::minor(number));
+    // A partition's queue is its parent's.
+    ["queue", "../queue"].into_iter().any(|queue| {
+        let is = |name, value| {
+            let path = format!("/sys/dev/block/{major}:{minor}/{queue}/{name}");
+            fs::read_to_string(path).is_ok_and(|text| text.trim() == value)
+        };
+        is("write_cache", "write back") && is("fua", "0")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_protocol::{OpId, Time};
+
+    use super::*;
+    use crate::flash::Class;
+
+    fn ticket(op: u64) -> Ticket {
+        Ticket { op: OpId(op), class: Class::GuestWrite, len: 512, due: Time(0) }
+    }
+
+    fn outcomes(done: &mut VecDeque<Completion>) -> Vec<(u64, bool)> {
+        done.drain(..).map(|(ticket, result)| (ticket.op.0, result.is_ok())).collect()
+    }
+
+    #[test]
+    fn a_write_is_durable_only_after_a_sync_that_began_after_it() {
+        let (mut sync, done) = (SharedSync::default(), &mut VecDeque::new());
+        assert!(!sync.begin());
+        sync.written(ticket(1), sync.failures(), done);
+        assert!(sync.begin());
+        sync.written(ticket(2), sync.failures(), done);
+        sync.written(ticket(3), sync.failures(), done);
+        assert!(!sync.begin() && done.is_empty());
+        sync.end(Ok(()), done);
+        assert_eq!(outcomes(done), [(1, true)]);
+        assert!(sync.begin());
+        sync.end(Ok(()), done);
+        assert_eq!(outcomes(done), [(2, true), (3, true)]);
+        assert!(!sync.begin());
+    }
+
+    #[test]
+    fn a_failed_sync_fails_every_write_that_had_started_and_no_later_one() {
+        let (mut sync, done) = (SharedSync::default(), &mut VecDeque::new());
+        let before = sync.failures();
+        sync.written(ticket(1), before, done);
+        assert!(sync.begin());
+        sync.written(ticket(2), before, done);
+        sync.end(Err(libc::EIO), done);
+        sync.written(ticket(3), before, done);
+        sync.written(ticket(4), sync.failures(), done);
+        assert!(sync.begin());
+        sync.end(Ok(()), done);
+        assert_eq!(outcomes(done), [(1, false), (2, false), (3, false), (4, true)]);
+    }
+}
