@@ -118,5 +118,7 @@ pub(super) fn replace(
     let cannot = || format!("cannot write {}", path.display());
     fs::write(&draft, format!("{}\n", text.trim_end())).with_context(cannot)?;
     check(&draft).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+    // Otherwise a power cut could keep the new name and lose the contents.
+    File::open(&draft).and_then(|file| file.sync_data()).with_context(cannot)?;
     fs::rename(&draft, path).with_context(cannot)
 }
