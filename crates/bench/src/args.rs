@@ -16,7 +16,7 @@ pub struct Args {
     /// What to measure
     #[arg(value_enum, default_value_t = Scenario::Latency)]
     pub(crate) scenario: Scenario,
-    /// Whom to measure, in turn: tandem, floor, qemu, nbdkit, or NAME=PATH for another build
+    /// Whom to measure, in turn: tandem, floor, qemu, nbdkit, ceph, or NAME=PATH for another build
     /// [default: tandem,floor for `latency`; else tandem]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     subjects: Vec<Subject>,

@@ -14,7 +14,7 @@ use crate::plan::{Plan, host_name};
 use crate::report::Report;
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
-use crate::subject::{Subject, array, cluster};
+use crate::subject::{Subject, array, ceph, cluster};
 use crate::workload::{MIN_DISK_BYTES, WARM_SECTORS};
 
 const FILL_DEPTH: usize = 16;
@@ -68,6 +68,9 @@ impl<'a> Trial<'a> {
                     Subject::Qemu => peers.start_qemu(&plan, &seats).map(|()| Expect::Everything),
                     Subject::Nbdkit => {
                         peers.start_nbdkit(&plan, &seats).map(|()| Expect::Everything)
+                    }
+                    Subject::Ceph => {
+                        ceph::start(&mut peers, &plan, &seats).map(|()| Expect::Everything)
                     }
                     _ => peers.start_floor(&plan).map(|()| Expect::Nothing),
                 }?;

@@ -1,6 +1,7 @@
 //! The things that can be measured, and how each is started.
 
 pub mod array;
+pub mod ceph;
 pub mod cluster;
 pub mod peers;
 pub mod usage;
@@ -18,6 +19,8 @@ pub enum Subject {
     Qemu,
     /// One copy in a file: the ceiling for an NBD server that sleeps.
     Nbdkit,
+    /// Ceph's RBD with two copies, behind `qemu-nbd`.
+    Ceph,
     /// Whatever serves the URIs on the command line.
     Uris,
 }
@@ -29,6 +32,7 @@ impl Subject {
             Self::Floor => "floor",
             Self::Qemu => "qemu",
             Self::Nbdkit => "nbdkit",
+            Self::Ceph => "ceph",
             Self::Uris => "uris",
         }
     }
@@ -46,9 +50,10 @@ impl FromStr for Subject {
             Self::Floor,
             Self::Qemu,
             Self::Nbdkit,
+            Self::Ceph,
         ]
         .into_iter()
         .find(|subject| subject.name() == text)
-        .ok_or("write tandem, floor, qemu, nbdkit, or NAME=PATH for another build")
+        .ok_or("write tandem, floor, qemu, nbdkit, ceph, or NAME=PATH for another build")
     }
 }

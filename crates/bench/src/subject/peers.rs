@@ -1,7 +1,7 @@
 //! Starts what Tandem is compared with, in the same shape: a server for each host.
 //!
 //! QEMU and nbdkit write in place, with no injected wait, no checksums and no TLS. All of that
-//! favours them.
+//! favours them. Ceph is in [`super::ceph`].
 
 use std::fs::File;
 use std::io::Read;
@@ -57,7 +57,7 @@ impl Peers {
             command.arg(format!("--flash-latency={}ns", plan.args.flash_latency.as_nanos()));
             command.arg(format!("--flash-sector={}", plan.args.flash_sector));
             command.args((spare_cores(plan.hosts) > 0).then_some("--polling"));
-            self.spawn(host, &mut command)?;
+            self.spawn(&host_name(host), &mut command)?;
         }
         Ok(())
     }
@@ -68,7 +68,7 @@ impl Peers {
             let dir = self.host_dir(disks[0].host)?;
             disks.iter().try_for_each(|seat| write_zeros(&dir.join(&seat.name), IMAGE_BYTES))?;
             let args = ["--foreground", "--unix", floor::SOCKET, "file", "dir=."];
-            self.spawn(disks[0].host, Command::new("nbdkit").args(args))?;
+            self.spawn(&host_name(disks[0].host), Command::new("nbdkit").args(args))?;
         }
         Ok(())
     }
@@ -116,9 +116,15 @@ impl Peers {
                     inet("server")
                 );
             }
-            self.spawn(host, Command::new("qemu-storage-daemon").args(mirror.split(' ')))?;
+            self.spawn(
+                &host_name(host),
+                Command::new("qemu-storage-daemon").args(mirror.split(' ')),
+            )?;
             self.wait_for("QEMU's mirror", || Ok(TcpStream::connect(address)?))?;
-            self.spawn(host, Command::new("qemu-storage-daemon").args(owner.split(' ')))?;
+            self.spawn(
+                &host_name(host),
+                Command::new("qemu-storage-daemon").args(owner.split(' ')),
+            )?;
         }
         Ok(())
     }
@@ -128,19 +134,22 @@ impl Peers {
         let (dir, name, front_end) = (self.host_dir(seat.host)?, &seat.name, self.front_end);
         let (shared, own) = (dir.join(floor::SOCKET), dir.join(format!("{name}.sock")));
         self.wait_for(name, || {
+            // Some servers have a socket for each disk, and some have one for all.
+            let socket = if own.exists() { &own } else { &shared }.display();
             let uri = match front_end {
-                FrontEnd::Nbd => format!("nbd+unix:///{name}?socket={}", shared.display()),
-                // QEMU has a socket for each disk. The floor has one for all.
-                FrontEnd::Vhost => {
-                    format!("vhost-user:{}", if own.exists() { &own } else { &shared }.display())
-                }
+                FrontEnd::Nbd => format!("nbd+unix:///{name}?socket={socket}"),
+                FrontEnd::Vhost => format!("vhost-user:{socket}"),
             };
             Ok(Client::connect(&uri, PATIENCE)?)
         })
     }
 
     /// Gives up at once if a server has exited.
-    fn wait_for<T>(&mut self, what: &str, attempt: impl FnMut() -> Result<T>) -> Result<T> {
+    pub(super) fn wait_for<T>(
+        &mut self,
+        what: &str,
+        attempt: impl FnMut() -> Result<T>,
+    ) -> Result<T> {
         wait_guarded(what, || self.check_alive(), attempt)
     }
 
@@ -155,19 +164,24 @@ impl Peers {
     }
 
     fn host_dir(&self, host: usize) -> Result<PathBuf> {
-        let dir = std::path::absolute(self.dir.path().join(host_name(host)))?;
+        self.dir_of(&host_name(host))
+    }
+
+    pub(super) fn dir_of(&self, server: &str) -> Result<PathBuf> {
+        let dir = std::path::absolute(self.dir.path().join(server))?;
         std::fs::create_dir_all(&dir)?;
         Ok(dir)
     }
 
-    fn spawn(&mut self, host: usize, command: &mut Command) -> Result<()> {
-        let dir = self.host_dir(host)?;
+    /// Processes of one `server` share a directory and a log, and their costs are added up.
+    pub(super) fn spawn(&mut self, server: &str, command: &mut Command) -> Result<()> {
+        let dir = self.dir_of(server)?;
         let log = File::options().create(true).append(true).open(dir.join("log"))?;
         let child =
             command.current_dir(dir).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn();
         let child =
             child.with_context(|| format!("can't run {:?}: install it", command.get_program()))?;
-        self.children.push((KillOnDrop(child), host_name(host)));
+        self.children.push((KillOnDrop(child), server.to_owned()));
         Ok(())
     }
 }
