@@ -66,6 +66,9 @@ pub struct ArraySection {
     /// How long it takes to answer.
     #[serde(default = "default_array_latency", with = "humantime_serde")]
     pub latency: Duration,
+    /// Start each write on its way to the disk at once, for a disk that also holds flash.
+    #[serde(default)]
+    pub write_early: bool,
 }
 
 /// A `[hosts.NAME]` section.

@@ -33,6 +33,7 @@ fn measure(iops: u64, depth: usize, durable: bool) -> Result<f64, Box<dyn Error>
         listen: "127.0.0.1:0".parse()?,
         dir: dir.path().into(),
         iops,
+        write_early: false,
         latency: Duration::from_millis(4),
         credentials: None,
     })?;

@@ -21,6 +21,7 @@ pub fn run(global: &Global, Command::Run: Command) -> anyhow::Result<()> {
         listen: listen_address(&array.address, array.listen),
         dir: array.dir.clone(),
         iops: array.iops,
+        write_early: array.write_early,
         latency: array.latency,
         credentials: config.credentials(Role::Array)?,
     })? {}

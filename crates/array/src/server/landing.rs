@@ -30,7 +30,12 @@ pub(super) struct Landing {
 }
 
 impl Landing {
-    pub(super) fn start(threads: usize, latency: Duration, pool: &Handle) -> io::Result<Self> {
+    pub(super) fn start(
+        threads: usize,
+        latency: Duration,
+        write_early: bool,
+        pool: &Handle,
+    ) -> io::Result<Self> {
         let start_one = |_| {
             let (queue, jobs) = mpsc::channel::<(Instant, Job)>();
             let pool = pool.clone();
@@ -39,7 +44,7 @@ impl Landing {
                 let _ = set_current_timer_slack(Some(NonZeroU64::MIN));
                 for (due, job) in jobs {
                     thread::sleep(due.saturating_duration_since(Instant::now()));
-                    land(job, &pool);
+                    land(job, write_early, &pool);
                 }
             })?;
             Ok(queue)
@@ -55,7 +60,7 @@ impl Landing {
 }
 
 /// Whatever waits for the real disk goes to the `pool`, so that it delays no other request.
-fn land(job: Job, pool: &Handle) {
+fn land(job: Job, write_early: bool, pool: &Handle) {
     let slow = matches!(job.op, ArrayOp::Fence | ArrayOp::Zero { .. });
     let syncer = pool.clone();
     let work = move || {
@@ -68,7 +73,13 @@ fn land(job: Job, pool: &Handle) {
         };
         match volume.apply(claim, &op) {
             Ok((tenure, _)) if durable => tenure.sync_then(reply, &syncer),
-            result => reply.data(result.map(|(_, data)| data)),
+            Ok((tenure, read)) => {
+                if write_early && let ArrayOp::Write { offset, data, .. } = &op {
+                    tenure.start_writeback(*offset, data.len());
+                }
+                reply.data(Ok(read));
+            }
+            Err(error) => reply.data(Err(error)),
         }
     };
     if slow { drop(pool.spawn_blocking(work)) } else { work() }

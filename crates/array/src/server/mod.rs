@@ -40,6 +40,9 @@ pub struct ServerConfig {
     pub iops: u64,
     /// How long a request takes when it need not queue.
     pub latency: Duration,
+    /// Start each write on its way to the disk at once. A flush then does not flood a disk that
+    /// others use, but a power cut loses fewer of the writes that were never flushed.
+    pub write_early: bool,
     /// The array's certificate, or `None` to admit anyone, without TLS.
     pub credentials: Option<Credentials>,
 }
@@ -89,7 +92,7 @@ struct Array {
 impl Server {
     /// Returns once it listens.
     pub fn start(config: ServerConfig) -> Result<Self, ServerError> {
-        let ServerConfig { listen, dir, iops, latency, credentials } = config;
+        let ServerConfig { listen, dir, iops, latency, write_early, credentials } = config;
         if iops == 0 {
             return Err(ServerError::NoBudget);
         }
@@ -105,7 +108,7 @@ impl Server {
             .block_on(async { listener::bind(listen) })
             .map_err(|source| ServerError::Listen { address: listen, source })?;
 
-        let landing = Landing::start(threads, latency, runtime.handle())?;
+        let landing = Landing::start(threads, latency, write_early, runtime.handle())?;
         let throttle = || Throttle::start(iops, latency, landing.clone());
         let (reads, writes) = (throttle()?, throttle()?);
         let array = Array { store, landing, reads, writes, credentials, started: Instant::now() };

@@ -2,6 +2,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io::{self, Seek};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -156,6 +157,16 @@ impl Volume {
 }
 
 impl Tenure {
+    /// Makes nothing durable. If the disk fails, the next sync says so.
+    #[allow(unsafe_code)]
+    pub(super) fn start_writeback(&self, offset: u64, len: usize) {
+        let (offset, len) = (offset.cast_signed(), len as i64);
+        // SAFETY: the call takes only numbers, and the file is open.
+        unsafe {
+            libc::sync_file_range(self.file.as_raw_fd(), offset, len, libc::SYNC_FILE_RANGE_WRITE)
+        };
+    }
+
     /// Answers after a sync that starts later than this call. All who wait share one.
     pub(super) fn sync_then(self: Arc<Self>, reply: Reply, pool: &Handle) {
         let mut syncs = self.syncs.lock();

@@ -117,6 +117,7 @@ impl TestArray {
             listen: "127.0.0.1:0".parse().unwrap(),
             dir: dir.path().join("array"),
             iops,
+            write_early: false,
             latency,
             credentials: Some(credentials(&dir, Role::Array)),
         };

@@ -20,6 +20,7 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
     set(&mut config, &["tls"], !shape.no_tls)?;
     set(&mut config, &["certs"], dir.certs())?;
     set(&mut config, &["array", "dir"], dir.data(Node::Array))?;
+    set(&mut config, &["array", "write_early"], true)?;
     set_given(&mut config, &["array", "iops"], shape.array_iops)?;
     set_given(&mut config, &["array", "latency"], shape.array_latency.map(time))?;
     for number in 1..=shape.hosts() {
