@@ -15,7 +15,7 @@ To compare designs, that build held them all, and every process switched between
 gives each design the same cores, the same placement and the same neighbours. This did more for us than any one change.
 Figures below are from such runs, of 14 s on 32 quiet cores, on the busiest host. Stamping adds a few microseconds.
 
-Mean µs in each stage on `peak` over NBD, before the changes below:
+Mean µs in each stage on `peak` over NBD, in two early runs:
 
 | stage | every write | those from p98 to p99.5 |
 | --- | ---: | ---: |
@@ -94,5 +94,5 @@ a redesign.
 - **That prefetching would hide a record's move between cores.** It takes 1 µs, with or without.
 - **That the doorbell's cache line mattered.** Leaving it alone while polling changed nothing.
 - **That `mixed` was ten times the floor.** The generator was 7 ms late, on four threads. With twelve, p99 was 1.4 to 2 ms in most
-  slices, and the floor's is 1.5. Half of that is a small write waiting behind a large one in its own socket. Reading 256 KiB at a turn
+  slices, and the floor's is 1.5. Half of that has passed before the owner has read the write from its socket. Reading 256 KiB at a turn
   instead of 64 gave 1,474 against 1,577, and was not kept.

@@ -61,9 +61,9 @@ impl Threads {
         let wanted = ((work / MOST_BUSY).ceil() as usize).clamp(servers.min(8), 4 * servers);
         match spare_cores(servers) {
             0 => Self { count: wanted.min(cores().div_ceil(4)), polling: false },
-            // A busy host takes a second core, but only while a quarter of them all are idle.
+            // A busy host takes a second core, but only while an eighth of them all are idle.
             spare => {
-                let plenty = spare.saturating_sub(servers + cores() / 4);
+                let plenty = spare.saturating_sub(servers + cores() / 8);
                 Self { count: wanted.min(plenty.max(servers.min(spare))), polling: true }
             }
         }

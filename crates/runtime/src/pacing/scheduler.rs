@@ -2,14 +2,14 @@
 
 #![allow(unsafe_code)]
 
-/// Whether one more polling thread would leave a quarter of this process's cores idle.
+/// Whether one more polling thread would leave an eighth of this process's cores idle.
 pub fn cores_are_spare() -> bool {
     let runnable = || {
         let load = std::fs::read_to_string("/proc/loadavg").ok()?;
         load.split([' ', '/']).nth(3)?.parse::<usize>().ok()
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    runnable().is_some_and(|runnable| runnable <= cores * 3 / 4)
+    runnable().is_some_and(|runnable| runnable <= cores * 7 / 8)
 }
 
 /// How often this thread has given its core to another while it could have run.
