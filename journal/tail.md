@@ -43,6 +43,9 @@ A thread that lost a quarter of its time took the core to be shared, and slept. 
 hypervisor, which was wrong: sleeping wins none of it back, and on such a machine each wake-up is slower still. A pause now counts only if
 the kernel ran another thread in it.
 
+This rests on reasoning more than on measurement. On a machine that was losing a tenth of its time, with everything on this page, medians were 2,472, 805
+and 111 µs, against 75,947, 444 and 391 before, and the floor's 128, 122 and 97.
+
 ## 3. The array client, at 8% of the courier's time
 
 Its steps took 25 µs at the median and 150 at p99, and nearly all of its time was in steps over 25 µs.

@@ -15,7 +15,9 @@ const BUFFER_BYTES: [usize; 4] = [4 << 10, 32 << 10, 256 << 10, 1 << 20];
 /// Sets the allocator up, and fills it with memory that has been used once.
 pub fn prepare(flash_bytes: Option<u64>) -> io::Result<()> {
     keep_what_is_freed();
-    rustix::thread::disable_transparent_huge_pages(true)?;
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot turn huge pages off: writes may stall as memory grows");
+    }
     let reserve_bytes = flash_bytes.unwrap_or(u64::MAX) / FLASH_BYTES_PER_RESERVE_BYTE;
     let each_bytes = reserve_bytes.min(MAX_RESERVE_BYTES) as usize / BUFFER_BYTES.len();
     // Beside the recovery, which guests may be waiting for.
