@@ -129,6 +129,10 @@ impl Blocks {
         found.filter(|block| *block < blocks.end)
     }
 
+    pub fn dismantle(self) -> impl Iterator<Item = ()> {
+        self.chunks.into_values().map(drop)
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.capacity_words * size_of::<u64>() + self.chunks.len() * CHUNK_OVERHEAD_BYTES
     }

@@ -215,6 +215,11 @@ impl Index {
         extent.map(|(at, _)| at.start).or(block).map(|first| first.max(range.start))
     }
 
+    /// Frees a little more of its memory at each step.
+    pub fn dismantle(self) -> impl Iterator<Item = ()> {
+        self.blocks.dismantle().chain(self.extents.into_iter().map(drop))
+    }
+
     /// How much of the disk it knows.
     pub fn sectors(&self) -> u64 {
         self.sectors

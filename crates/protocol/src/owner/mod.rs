@@ -37,7 +37,7 @@ use crate::disk::Disk;
 use crate::migration::Follower;
 use crate::node::Node;
 use crate::takeover::Trouble;
-use crate::task::{Alarm, OnDrop, Scope, Signal, unless};
+use crate::task::{Alarm, OnDrop, Scope, Signal, breathe, unless};
 use crate::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -276,6 +276,19 @@ impl Owner {
         if let Some(follower) = &mut *self.follower.borrow_mut() {
             follower.changed.insert(range.clone());
         }
+    }
+}
+
+impl Drop for Owner {
+    /// Freeing a large index in one go would hold up every guest, and the handover that ended it.
+    fn drop(&mut self) {
+        const STEPS_AT_A_TIME: usize = 64;
+        let mut steps = self.index.take().dismantle();
+        self.node.spawn(Urgency::Background, async move {
+            while steps.nth(STEPS_AT_A_TIME).is_some() {
+                breathe().await;
+            }
+        });
     }
 }
 
