@@ -2,7 +2,8 @@
 
 #![allow(unsafe_code)]
 
-/// Whether one more polling thread would leave an eighth of this process's cores idle.
+/// Whether one more polling thread would leave an eighth of this process's cores idle. Every
+/// runnable thread on the machine counts, even on cores that this process may not use.
 pub fn cores_are_spare() -> bool {
     let runnable = || {
         let load = std::fs::read_to_string("/proc/loadavg").ok()?;
