@@ -57,8 +57,17 @@ pub fn layout(hosts: u16, flash_mib: u32, array_ops_per_second: u64) -> Layout {
 
 impl Host {
     pub fn new(mut layout: Layout, habits: &[Habit], seed: u64) -> Verdict<Self> {
+        layout.disks = Self::disks(habits);
+        Self::with_disks(layout, habits, seed)
+    }
+
+    pub fn disks(habits: &[Habit]) -> Vec<DiskLayout> {
         let disk = |(number, habit): (_, &Habit)| DiskLayout::new(number, habit.disk_mib << 20);
-        layout.disks = (1..).zip(habits).map(disk).collect();
+        (1..).zip(habits).map(disk).collect()
+    }
+
+    /// `layout` already has a disk for each habit.
+    pub fn with_disks(layout: Layout, habits: &[Habit], seed: u64) -> Verdict<Self> {
         let (mut world, mut guests) = (World::new(layout, seed), Vec::new());
         for (disk, &habit) in world.disks().into_iter().zip(habits) {
             world.attach(OWNER, disk)?;

@@ -1,6 +1,7 @@
 //! What guests see as the flash fills, and how a host comes back from being full.
 
 mod host;
+mod shares;
 
 use host::{Habit, Host, OWNER, layout};
 use tandem_sim::{Fault, Node, Verdict, ms};
