@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll};
 use socket2::{SockFilter, SockRef};
 use tandem_log::FlashId;
-use tandem_protocol::Incarnation;
+use tandem_protocol::{Incarnation, WIRE_VERSION};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
 
@@ -214,6 +214,20 @@ fn nothing_is_taken_from_a_caller_that_is_not_what_it_should_be() {
         run_until(&mut caller, &mut b, |caller, _| !caller.unreachable.is_empty());
         assert!(b.messages.is_empty() && b.peers.connections.is_empty());
     }
+}
+
+#[test]
+fn a_caller_of_another_version_gets_no_answer() {
+    let (a, b) = (Node::new("a", None), Node::new("b", None));
+    let body = postcard::to_stdvec(&(a.identity, host("b"), Lane::Fast, 512_u64)).unwrap();
+    let is_answered = |version: u16| {
+        let mut caller = TcpStream::connect(b.address).unwrap();
+        let hello = [&b"TANDEM"[..], &version.to_le_bytes(), &[body.len() as u8], &body].concat();
+        caller.write_all(&hello).unwrap();
+        caller.read(&mut [0]).is_ok_and(|len| len > 0)
+    };
+    assert!(!is_answered(WIRE_VERSION - 1) && !is_answered(WIRE_VERSION + 1));
+    assert!(is_answered(WIRE_VERSION));
 }
 
 #[test]
