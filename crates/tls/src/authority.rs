@@ -145,3 +145,25 @@ fn replace_file(path: &Path, text: &str, mode: u32) -> io::Result<()> {
     file.persist(path)?;
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_renewed_only_in_its_last_year() {
+        for (days_left, renewed) in [(360, true), (370, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let authority = Authority::open(dir.path()).unwrap();
+            let paths = authority.issue(Role::Admin, &[]).unwrap();
+            let name = Role::Admin.dns_name();
+            let key = KeyPair::from_pem(&fs::read_to_string(&paths.key).unwrap()).unwrap();
+            let aged = params(&name, vec![name.clone()], days_left).unwrap();
+            let aged = aged.signed_by(&key, &authority.issuer).unwrap().pem();
+            fs::write(&paths.cert, &aged).unwrap();
+
+            authority.issue(Role::Admin, &[]).unwrap();
+            assert_eq!(fs::read_to_string(&paths.cert).unwrap() != aged, renewed, "{days_left}");
+        }
+    }
+}
