@@ -267,4 +267,15 @@ mod tests {
         let found: Vec<_> = scanned(bytes).runs.into_iter().map(|run| run.seqs).collect();
         assert_eq!(found, [Seq(0)..Seq(9), Seq(18)..Seq(27)]);
     }
+
+    #[test]
+    fn a_guests_imitation_of_a_record_is_not_found_behind_a_damaged_header() {
+        let guessed = Header { disk: DiskId(8), ..sample(100, 7).header().clone() };
+        let imitation = Record::new(guessed, &[0; 7 * 512]);
+        let carrier = Record::new(sample(0, 8).header().clone(), imitation.bytes());
+        let mut bytes = Record::join(&[carrier, sample(9, 8)]).to_vec();
+        bytes[0] ^= 1;
+        let found = scanned(bytes).outlines(&GEOMETRY);
+        assert_eq!(found, [sample(9, 8).outline().clone()]);
+    }
 }
