@@ -13,7 +13,7 @@ use crate::{Promise, Verdict, ms, secs};
 const LOAD_SECONDS: usize = 40;
 const BULK_WRITES_PER_SECOND: f64 = 400.0;
 const DRAIN_PATIENCE_SECONDS: usize = 600;
-/// Where the heaviest writers begin to be slowed.
+/// The mean at which flash counts as full. It is short of the 80% where a host slows its writers.
 const FULL_PERCENT: f64 = 70.0;
 
 impl Fleet {
