@@ -11,6 +11,7 @@ use tandem_log::record::MAX_RECORD_SECTORS;
 use tandem_log::{SECTOR_BYTES, Seq, Span};
 
 use super::Owner;
+use super::commit::Tail;
 use crate::Time;
 use crate::holder::Fullness;
 use crate::pace::Trend;
@@ -84,6 +85,22 @@ impl Owner {
         self.changed
             .until(|| sweeps.drains_done.get() >= ticket && self.watermark() >= target)
             .await;
+    }
+
+    /// Before the epoch is open, destages the whole of a log that ends at `end`. Returns whether the
+    /// array has flushed it.
+    pub async fn destage_adopted(self: &Rc<Self>, end: Seq, give_up: impl Fn() -> bool) -> bool {
+        self.tail.replace(Tail::new(end));
+        loop {
+            let dirty_sectors = self.index.borrow().dirty_sectors();
+            if self.destage(end, &give_up).await {
+                return true;
+            }
+            // A record may be out of reach, and only a new takeover attempt can say why.
+            if give_up() || self.index.borrow().dirty_sectors() == dirty_sectors {
+                return false;
+            }
+        }
     }
 
     pub(super) async fn array_turn(&self) -> Permit {

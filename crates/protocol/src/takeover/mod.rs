@@ -1,6 +1,7 @@
 //! How an epoch begins without its predecessor's help. Fail-over, a restart and the caretaker all
-//! take this one path. It moves an index, and never waits for the data.
+//! take this one path. It moves an index, and waits for the data only if it is `cramped`.
 
+mod cramped;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use tandem_log::index::{Index, Replay};
 use tandem_log::record::{MAX_RECORD_SECTORS, Outline, Record};
 use tandem_log::{HostId, Seq};
 
+use self::cramped::destage_instead;
 pub use self::verdict::Trouble;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
@@ -105,12 +107,15 @@ async fn attempt(
         protect_tail(owner, &adoption, &write_set),
     )
     .await;
-    if !protected? {
-        *cramped = true;
+    let protected = protected?;
+    if !protected && !std::mem::replace(cramped, true) {
         return None;
     }
     owner.index.replace(index?);
     node.clock.sleep_until(leases_end).await;
+    if !protected && !destage_instead(owner, adoption.end).await {
+        return None;
+    }
 
     let opened = owner.disk.update(|entry| {
         if entry.epoch != owner.epoch {
@@ -121,6 +126,9 @@ async fn attempt(
             if let Some(holes) = &adoption.lost {
                 holes.iter().for_each(|hole| entry.void(hole.clone()));
                 entry.skip(SKIP_AFTER_LOSS_SECTORS);
+            }
+            if !protected {
+                entry.raise_watermark(entry.committed);
             }
             entry.open_epoch(write_set.clone());
         }
