@@ -36,3 +36,22 @@ The last commit with both is `0c25b8d`; add `--tune 'fallback="data"'` there.
 
 Notes fill the ring too, after 16,000 overwrites of logged blocks on one disk. Such writes then wait for the watermark or
 for a peer. Writes to other blocks go on.
+
+## A takeover with no room for its tail
+
+The rule was that an adopted tail is copied to `copies` holders or to the journal, and that otherwise the takeover waits.
+Seed 25579 at a7cead1 showed that the wait may never end. A disk with three copies and no journal lost its owner. Of three
+hosts left, one lacked 152 KiB of acknowledged writes and was full of the same log, which only a sweep could free.
+
+| option | against it |
+| --- | --- |
+| A smaller window for uncommitted records | It is sized by the owner's flash, and a holder's may be smaller, or fill later. It does nothing when no host is left. |
+| Count a retired member as a copy | It serves data with fewer copies than the rule asks for, and needs an operator. |
+| Sweep only to the known commit point | It must heed the tail's notes and ignore its data, and does nothing when no host is left. |
+| **Destage the whole adopted log, and open above it** | The guest waits for a drain. |
+
+Only the last was built. It starts once even the shortest safe tail has found no room, and stops if enough hosts have room
+again. It destages records that may never have committed. If the takeover then dies and the next adopts less, an unanswered
+write has landed in place before any later read, just as when a write-through loses its note.
+
+Few seeds get there, so a scratch build sent every takeover with a tail that way. [docs/promises.md](../docs/promises.md#what-has-been-run) has the result.

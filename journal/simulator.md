@@ -55,10 +55,11 @@ a host or misled the operator. The first end-to-end runs on real processes had p
 | 309f123 | A takeover waited for room for a tail that had never committed and could have been dropped. |
 | 5a68824 | Without a journal, the uncommitted tail could fill small flash, and a takeover had nowhere to copy it. |
 | 6bb3c00 | Writes waited for room in the journal, and the sweep for a backlog that the journal could not hold. |
+| 28b5224 | With no journal, a holder that lacked the tail was full of the same log, and the takeover waited for ever. See [array-journal.md](array-journal.md#a-takeover-with-no-room-for-its-tail). |
 
 At 5a68824, seeds 0 to 99,999 were clean: 81.5 million requests and 211,545 barriers checked, 1.8 million
 faults, 2,696 losses accepted, and 27 days of virtual time. That took 349 s on 14 threads of a busy machine.
-The next 50,000 seeds found the last bug in the table, twice. At 6bb3c00 both pass, and so did the
+The next 50,000 seeds found the bug that 6bb3c00 fixed, twice. At 6bb3c00 both pass, and so did the
 38,459 seeds from 100,000 on that there was time for.
 
 ## What it did not find
