@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::blocks::{Blocks, CHUNK_BLOCKS};
 pub use self::replay::Replay;
-use crate::record::{Kind, Outline, SECTOR_LIMIT};
+use crate::record::{Kind, MAX_DATA_SECTORS, Outline, SECTOR_LIMIT};
 use crate::{Sector, Seq, Span};
 
 /// The sectors in a 4 KiB block.
@@ -90,6 +90,16 @@ pub struct Piece {
     pub range: Range<Sector>,
     /// Their data.
     pub version: Version,
+}
+
+impl Piece {
+    /// Whether a record could have given it. Stray bits in a version would spill into a block's
+    /// address, and data takes memory for each block.
+    pub fn is_sound(&self) -> bool {
+        let Self { range, version } = self;
+        let fits = version.is_zero() || range.sectors() <= MAX_DATA_SECTORS;
+        fits && version.0 < Version::ZERO << 1
+    }
 }
 
 /// One disk's index.

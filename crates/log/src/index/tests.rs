@@ -65,3 +65,16 @@ fn randomly_placed_blocks_cost_under_twelve_bytes_each() {
     }
     assert!(index.memory_bytes() <= 12 * index.sectors() / BLOCK_SECTORS);
 }
+
+#[test]
+fn a_piece_is_sound_only_if_a_record_could_have_given_it() {
+    let mut index = Index::default();
+    index.apply(&outline(Seq::FIRST_FILL.0 - 100, Kind::Data, 3..3 + MAX_DATA_SECTORS));
+    index.apply(&outline(0, Kind::Zero, 1000..1_000_000));
+    let pieces: Vec<_> = index.pieces(Sector(0)..SECTOR_LIMIT).collect();
+    assert!(pieces.len() == 2 && pieces.iter().all(Piece::is_sound));
+
+    let Piece { range, version } = pieces[0].clone();
+    assert!(!Piece { range: range.start..range.end + 1, version }.is_sound());
+    assert!(!Piece { range, version: Version(version.0 | 1 << 53) }.is_sound());
+}

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::index::Index;
+use tandem_log::index::{Index, Piece};
 use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{Epoch, HostId, Sector, Span};
 
@@ -79,6 +79,7 @@ async fn apply(index: &mut Index, patches: Vec<Patch>) {
         for piece in pieces
             .into_iter()
             .filter(|piece| piece.range.overlap(&range).as_ref() == Some(&piece.range))
+            .filter(Piece::is_sound)
         {
             index.set(piece.range, Some(piece.version));
             steps += 1;
