@@ -1,6 +1,6 @@
 //! A peer that talks nonsense may cost promises, but it must not stop its partner too.
 
-use tandem_protocol::Message;
+use tandem_protocol::{Command, Message};
 use tandem_sim::{Layout, Node, Verdict, World, secs};
 
 /// Makes a heartbeat's answer say that the flash is 65 times full.
@@ -22,4 +22,30 @@ fn a_fullness_beyond_all_bounds_counts_as_full() -> Verdict {
     world.tamper_with_messages(overfill);
     world.run_for(secs(2))?;
     world.write(Node(0), disk, 0..8)
+}
+
+/// Puts the end of a migration's closed epoch far beyond any log.
+fn overrun(message: Message) -> Message {
+    if !format!("{message:?}").contains("closed: Some") {
+        return message;
+    }
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    let wanted = format!("end: Seq({}), lineage", 1_u64 << 56);
+    let mut garbled = (0..bytes.len()).filter_map(|at| {
+        Message::decode(&[&bytes[..at], &[0x80; 8], &[1], &bytes[at + 1..]].concat()).ok()
+    });
+    garbled.find(|it| format!("{it:?}").contains(&wanted)).expect("it is one byte")
+}
+
+#[test]
+fn a_handover_that_ends_beyond_all_bounds_becomes_a_takeover() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    let disk = world.disks()[0];
+    world.attach(Node(0), disk)?;
+    world.write(Node(0), disk, 0..8)?;
+    world.tamper_with_messages(overrun);
+    world.require(Node(1), Command::PrepareMigration(disk))?;
+    world.require(Node(1), Command::FinishMigration(disk))?;
+    world.read_back(Node(1), disk)
 }

@@ -50,7 +50,9 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
         let urgency = if arrived() { Urgency::Guest } else { Urgency::Background };
         let request = SourceRequest::Follow { after, hand_over };
         match ask_source(disk, intent, urgency, SOURCE_PATIENCE, request).await {
-            Some((source, Reply::Changes(Changes { step, patches, caught_up: done, closed }))) => {
+            Some((source, Reply::Changes(Changes { step, patches, caught_up: done, closed })))
+                if closed.as_ref().is_none_or(is_sound) =>
+            {
                 apply(&mut index, patches).await;
                 if let Some(closed) = closed {
                     return open(disk, intent, source, closed, index).await;
@@ -68,6 +70,14 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
         }
         node.clock.within(FOLLOW_INTERVAL, disk.changed.until(arrived)).await;
     }
+}
+
+/// What it says goes into the entry and is counted on from, so it must leave room to count in.
+fn is_sound(closed: &Closed) -> bool {
+    const POSITION_LIMIT: u64 = 1 << 62;
+    !closed.end.is_fill()
+        && closed.journal_tail < POSITION_LIMIT
+        && closed.frames.iter().all(|frame| frame.starts_before(closed.journal_tail))
 }
 
 async fn apply(index: &mut Index, patches: Vec<Patch>) {

@@ -23,6 +23,13 @@ pub struct Frame {
     seqs: Range<Seq>,
 }
 
+impl Frame {
+    /// Whether it could be in a journal whose tail is at `position`.
+    pub fn starts_before(&self, position: u64) -> bool {
+        self.position < position && !self.seqs.end.is_fill()
+    }
+}
+
 /// Positions count bytes from the journal's first use, without wrapping.
 #[derive(Default)]
 pub struct Journal {
