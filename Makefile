@@ -36,7 +36,7 @@ bench: build ## Measure Tandem beside the floor and its peers, and redraw docs/p
 sim: build ## Run 100,000 simulator seeds
 	$(TANDEM) sim --seeds 0..100000
 
-storms: build ## Simulate the storms on 240 hosts, and redraw their plots; takes half an hour
+storms: build ## Simulate the storms on 240 hosts, and redraw their plots; takes a quarter of an hour
 	scripts/storms $(TANDEM)
 
 full-size: deps ## Measure a restart and the index at 3 TB; needs 10 GB of RAM

@@ -78,6 +78,12 @@ Each alone is within the noise, and together they are not. p50, p90 and p99 over
 All four were kept, but with twice the deferral, not three times: a read that misses waits for it too. Offering the core every
 20 µs instead of at every empty turn took 2 to 7 µs off the median.
 
+## What it came to
+
+Over NBD, on one machine, p99 was 452, 275 and 306 µs, beside the floor's 199, 173 and 220 ([benchmarks](../docs/benchmarks.md)). Before this page, on another,
+it was 295, 326 and 82,703 beside 237, 176 and 199. So a good run is no better than it was. What has gone is the run with
+milliseconds in its tail, and `mixed`'s collapse on a fresh machine.
+
 ## What is left
 
 A TCP send on loopback takes 10 µs whether it carries 60 bytes or 4,700, in a C program that does nothing else. It takes 5 when the
