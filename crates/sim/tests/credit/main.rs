@@ -37,11 +37,17 @@ fn heavy_disks_slow_down_gradually_and_light_ones_not_at_all() -> Verdict {
     Ok(())
 }
 
-#[test]
-fn large_writes_that_are_slowed_finish_in_every_second() -> Verdict {
+/// One disk whose 1 MiB writes have filled the flash to where they are slowed.
+fn slowed_large_writer() -> Verdict<Host> {
     let large = Habit { write_kib: 1024, writes_per_second: 60.0, ..HEAVY };
     let mut host = Host::new(layout(2, 128, 130), &[large], 1)?;
     host.fill_to(80.0)?;
+    Ok(host)
+}
+
+#[test]
+fn large_writes_that_are_slowed_finish_in_every_second() -> Verdict {
+    let mut host = slowed_large_writer()?;
     let rates = host.watch(15)?.writes_each_second(0);
     assert!(!rates.contains(&0), "{rates:?}");
     Ok(())
@@ -49,9 +55,7 @@ fn large_writes_that_are_slowed_finish_in_every_second() -> Verdict {
 
 #[test]
 fn a_small_write_does_not_wait_for_all_the_large_ones_that_are_slowed() -> Verdict {
-    let large = Habit { write_kib: 1024, writes_per_second: 60.0, ..HEAVY };
-    let mut host = Host::new(layout(2, 128, 130), &[large], 1)?;
-    host.fill_to(80.0)?;
+    let mut host = slowed_large_writer()?;
     for _ in 0..5 {
         host.watch(3)?;
         let (start, disk) = (host.world.now(), host.world.disks()[0]);
