@@ -89,5 +89,7 @@ between simulated hosts, and does not invent them.
 | 3d39ecd and 410dc3e, more chaos stories and a shared wait | Nothing weakened. The history checker has not changed since its first commit. |
 | 640ce74, a read that straddles an accepted loss binds no later read | Right, by reading. It covers only reads begun before the loss was accepted, on an attachment that is not the one being served. Foreign data and stale answers still fail, and so do later reads that disagree. |
 | 999f9c2, flash with no superblock must hold a record | As strict, by reading: every old assertion stands, and one is added. The old input, with no record, is now refused, so such a host needs an operator; it has nothing to lose. |
+| a154cba, a run ends only when no swap that moves a disk is on its way | Right. Seed 8006 was replayed both ways, and the 1,199 seeds around it give the same verdicts and totals. |
+| 9d84b56, a message to a host that does not exist is dropped | Too wide: it excused every run. Now only those whose messages are garbled (4c97cc0). |
 
 The check found one bug of its own: a source did not bound the reads that a destination kept asking for again (51553ce).
