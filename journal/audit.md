@@ -85,7 +85,7 @@ between simulated hosts, and does not invent them.
 | 8773d74, the paused owner's writes wait in a relay | Stricter: they now arrive after the new owner has drained. |
 | 5137eda, the test array may answer early | Weakened without cause. The floors are back (1543ed6), and 4 ms measures 4.35. |
 | a360f4f and a1f8a26, array down during repair, stale owner hears nothing | Stricter: only the rule under test can now save the data. |
-| b8ef55a, a scenario removed | Right: it passed with the bug, and `crates/sim/tests/closing.rs` tells the same story. |
+| b8ef55a, a scenario removed | Right: it passed with the bug, and `lab/sim/tests/closing.rs` tells the same story. |
 | 3d39ecd and 410dc3e, more chaos stories and a shared wait | Nothing weakened. The history checker has not changed since its first commit. |
 | 640ce74, a read that straddles an accepted loss binds no later read | Right, by reading. It covers only reads begun before the loss was accepted, on an attachment that is not the one being served. Foreign data and stale answers still fail, and so do later reads that disagree. |
 | 999f9c2, flash with no superblock must hold a record | As strict, by reading: every old assertion stands, and one is added. The old input, with no record, is now refused, so such a host needs an operator; it has nothing to lose. |

@@ -27,7 +27,7 @@ A disk that is short of copies, and whose member is too full even for repair, st
 of swaps was the other option, and was not built: at one a sweep it would still allow 800 useless writes a second.
 
 The second copies came no sooner. After 40 s, 63 MB had one copy, against 65 MB before: there is nowhere to put it until destage
-makes room. `crates/sim/tests/full_mirrors.rs` holds this fix, and the next.
+makes room. `lab/sim/tests/full_mirrors.rs` holds this fix, and the next.
 
 A full member was never swapped for a host in its own rack, because its own domain counted as taken. With two racks left, one
 host was 98% full beside two at 60% and 65%, and 26 MB still had one copy after 20 s. 24bacad fixes that.

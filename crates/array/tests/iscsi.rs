@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 
 use common::{Array, Host, block_on, is_broken, token, write};
 use tandem_array::{AdminError, Adopted, ArrayAdmin, ClientOptions};
-use tandem_lab::harness::{San, Valve, wait_until};
+use tandem_cluster::harness::{San, Valve, wait_until};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, Volume};
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use common::{Array, Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
 use tandem_array::{AdminError, ClientOptions, Server, ServerError, wire};
-use tandem_lab::harness::Valve;
+use tandem_cluster::harness::Valve;
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp};
 use tandem_tls::Role;

@@ -64,9 +64,9 @@ enum Command {
         dir: std::path::PathBuf,
     },
     /// Run a whole cluster on this machine
-    Local(tandem_lab::local::Args),
+    Local(tandem_cluster::local::Args),
     /// Write under load, kill an owner, move a disk and verify every block, on a local cluster
-    Demo(tandem_lab::demo::Args),
+    Demo(tandem_cluster::demo::Args),
     /// Attach and move a guest's disks; libvirt runs this, with the guest's XML on stdin
     LibvirtHook(libvirt::Args),
     /// Measure latency under load, beside the floor and other systems
@@ -99,11 +99,10 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Man { dir } => manual::man_pages(&dir),
         Command::Certs => certs::run(&global),
         Command::Inspect(args) => inspect::run(&global, &args),
-        Command::Local(args) => {
-            global.print(&tandem_lab::local::run(args, global.timeout)?, |it| it.summary.clone())
-        }
+        Command::Local(args) => global
+            .print(&tandem_cluster::local::run(args, global.timeout)?, |it| it.summary.clone()),
         Command::Demo(args) => {
-            let report = tandem_lab::demo::run(&args, global.json)?;
+            let report = tandem_cluster::demo::run(&args, global.json)?;
             global.print(&report, |_| "\nNothing was lost. The cluster is gone again.".into())
         }
         Command::LibvirtHook(args) => libvirt::run(&global, args),

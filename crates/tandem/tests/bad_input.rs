@@ -6,8 +6,8 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result};
 use tandem_admin::Config;
-use tandem_client::{Address, Client, Error, Request};
-use tandem_lab::harness::{Cluster, PATIENCE, wait_for};
+use tandem_cluster::harness::{Cluster, PATIENCE, wait_for};
+use tandem_guest::{Address, Client, Error, Request};
 
 const DISK_BYTES: u64 = 16 << 20;
 const DATA: [u8; 4096] = [0xa5; 4096];

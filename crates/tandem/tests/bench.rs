@@ -4,7 +4,7 @@
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
-use tandem_lab::harness::{run_tool, wait_until};
+use tandem_cluster::harness::{run_tool, wait_until};
 
 const SMALL: &str = "--disks 3 --rate 400 --duration 1s --flash-size 128M";
 

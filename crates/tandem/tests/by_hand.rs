@@ -6,8 +6,8 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tandem_client::Client;
-use tandem_lab::harness::{KillOnDrop, PATIENCE, run_tool, wait_for};
+use tandem_cluster::harness::{KillOnDrop, PATIENCE, run_tool, wait_for};
+use tandem_guest::Client;
 
 fn start_daemon(command: &mut Command) -> Result<KillOnDrop> {
     Ok(KillOnDrop(command.stderr(Stdio::null()).spawn()?))

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use tandem_lab::harness::{Cluster, run_tool};
+use tandem_cluster::harness::{Cluster, run_tool};
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_tandem");
 

@@ -12,8 +12,8 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tandem_admin::Config;
-use tandem_client::Client;
-use tandem_lab::harness::{Cluster, PATIENCE};
+use tandem_cluster::harness::{Cluster, PATIENCE};
+use tandem_guest::Client;
 use tandem_tls::{Authority, Credentials, Role};
 
 const GET_STATUS: &[u8] = b"GET /v1/status HTTP/1.1\r\nHost: h1\r\nConnection: close\r\n\r\n";

@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tandem_client::{Client, Error};
-use tandem_lab::harness::{Builder, Cluster, PATIENCE, wait_for, wait_until};
+use tandem_cluster::harness::{Builder, Cluster, PATIENCE, wait_for, wait_until};
+use tandem_guest::{Client, Error};
 
 const DATA: [u8; 4096] = [7; 4096];
 

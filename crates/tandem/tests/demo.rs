@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use anyhow::Result;
-use tandem_lab::harness::run_tool;
+use tandem_cluster::harness::run_tool;
 
 #[test]
 fn the_demo_loses_nothing_through_a_kill_and_a_move() -> Result<()> {

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use serde_json::Value;
-use tandem_lab::harness::{Builder, Cluster, run_tool};
+use tandem_cluster::harness::{Builder, Cluster, run_tool};
 
 fn small() -> Builder {
     Cluster::builder(env!("CARGO_BIN_EXE_tandem")).flash_size("64M")

@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tandem_lab::harness::Cluster;
+use tandem_cluster::harness::Cluster;
 
 const BOOT: [&str; 3] = ["prepare begin", "start begin", "started begin"];
 const RECEIVE: [&str; 4] = ["migrate begin", "prepare begin", "start begin", "started begin"];

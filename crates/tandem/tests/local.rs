@@ -4,8 +4,8 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use tandem_client::Client;
-use tandem_lab::harness::{Builder, Cluster, PATIENCE, run_tool, wait_for};
+use tandem_cluster::harness::{Builder, Cluster, PATIENCE, run_tool, wait_for};
+use tandem_guest::Client;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_tandem");
 const EVERYONE: [&str; 5] = ["etcd", "array", "h1", "h2", "h3"];

@@ -6,8 +6,8 @@ use std::process::{Command, Stdio};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use tandem_admin::Config;
-use tandem_client::Client;
-use tandem_lab::harness::{Cluster, KillOnDrop, PATIENCE, run_tool, wait_for};
+use tandem_cluster::harness::{Cluster, KillOnDrop, PATIENCE, run_tool, wait_for};
+use tandem_guest::Client;
 
 const UNDERPROTECTED: &str = r#"ALERTS{alertname="TandemDataUnderprotected",alertstate="firing"}"#;
 

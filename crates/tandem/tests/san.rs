@@ -4,8 +4,8 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use tandem_client::{Client, Stamp};
-use tandem_lab::harness::{Cluster, PATIENCE, San, Valve, wait_until};
+use tandem_cluster::harness::{Cluster, PATIENCE, San, Valve, wait_until};
+use tandem_guest::{Client, Stamp};
 
 const DISK_BYTES: usize = 16 << 20;
 const LUN_BYTES: u64 = 96 << 20;

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
-use tandem_lab::harness::{Cluster, run_tool};
+use tandem_cluster::harness::{Cluster, run_tool};
 
 const FLASH_SIZE: &str = "32M";
 const DISK_BYTES: usize = 128 << 20;

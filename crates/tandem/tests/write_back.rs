@@ -6,8 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tandem_client::{Client, Request, Stamp};
-use tandem_lab::harness::{Builder, Cluster, PATIENCE, wait_until};
+use tandem_cluster::harness::{Builder, Cluster, PATIENCE, wait_until};
+use tandem_guest::{Client, Request, Stamp};
 
 const OFFSET: u64 = 1 << 20;
 

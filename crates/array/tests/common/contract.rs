@@ -1,6 +1,6 @@
 //! What [`ArrayOp`] promises, for any kind of array. Each check starts on an unfenced volume.
 
-use tandem_lab::harness::{Valve, wait_until};
+use tandem_cluster::harness::{Valve, wait_until};
 use tandem_protocol::{ArrayError, ArrayOp};
 
 use super::{Array, is_broken, token, write};

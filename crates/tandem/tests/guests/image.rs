@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
-use tandem_lab::harness::run_tool;
+use tandem_cluster::harness::run_tool;
 
 pub struct Image {
     pub qemu: PathBuf,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use tandem_lab::harness::{Builder, Cluster, KillOnDrop, run_tool, wait_for};
+use tandem_cluster::harness::{Builder, Cluster, KillOnDrop, run_tool, wait_for};
 
 use crate::image::Image;
 use crate::vm::progress_in;

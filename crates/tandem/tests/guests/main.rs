@@ -7,7 +7,7 @@ mod vm;
 
 use anyhow::{Context, Result};
 use image::Image;
-use tandem_lab::harness::{Attachment, Cluster};
+use tandem_cluster::harness::{Attachment, Cluster};
 use vm::{FrontEnd, Machine, Vm};
 
 const DISK: &str = "vm";

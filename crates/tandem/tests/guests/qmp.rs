@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use tandem_lab::harness::{PATIENCE, wait_for};
+use tandem_cluster::harness::{PATIENCE, wait_for};
 
 pub struct Qmp(BufReader<UnixStream>);
 

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tandem_lab::harness::{Attachment, KillOnDrop, run_tool, wait_for};
+use tandem_cluster::harness::{Attachment, KillOnDrop, run_tool, wait_for};
 use tempfile::TempDir;
 
 use crate::image::Image;

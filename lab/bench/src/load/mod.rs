@@ -1,0 +1,192 @@
+//! The load generator, which every scenario shares.
+//!
+//! A few threads drive all the guests. Meanwhile the caller's script injects faults, moves disks
+//! and takes readings. The run ends when the script returns.
+
+mod clock;
+mod guest;
+mod lane;
+mod ledger;
+mod sample;
+mod worker;
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Barrier, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use tandem_guest::Client;
+
+use self::clock::Clock;
+pub use self::guest::{Guest, Seat};
+use self::lane::Lane;
+pub use self::ledger::Expect;
+pub use self::sample::{Fate, Kind, Record, Sample};
+use self::worker::{Order, Worker};
+use crate::interrupt;
+use crate::workload::Shape;
+
+/// What one guest does in a run.
+#[derive(Clone, Copy, Debug)]
+pub struct Job {
+    pub shape: Shape,
+    pub pace: Pace,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// Requests fall due at random, whether or not earlier ones have been answered.
+    Open { writes_per_second: f64 },
+    /// `depth` requests are kept in flight, until `requests` have been sent.
+    Closed { depth: usize, requests: u64 },
+}
+
+/// The generator's own threads.
+#[derive(Clone, Copy, Debug)]
+pub struct Threads {
+    pub count: usize,
+    /// Whether they spin. Otherwise they sleep between requests, and waking makes them late.
+    pub polling: bool,
+}
+
+impl Threads {
+    /// Enough to keep each thread mostly idle, but only on cores that the servers don't need.
+    pub fn choose(servers: usize, requests_per_second: f64, bytes_per_second: f64) -> Self {
+        const SECONDS_PER_REQUEST: f64 = 6e-6;
+        const SECONDS_PER_BYTE: f64 = 0.5e-9;
+        // Bursts queue in a thread long before it is busy on average.
+        const MOST_BUSY: f64 = 0.03;
+        let work = requests_per_second * SECONDS_PER_REQUEST + bytes_per_second * SECONDS_PER_BYTE;
+        let wanted = ((work / MOST_BUSY).ceil() as usize).clamp(servers.min(8), 4 * servers);
+        match spare_cores(servers) {
+            0 => Self { count: wanted.min(cores().div_ceil(4)), polling: false },
+            // A busy host takes a second core, but only while an eighth of them all are idle.
+            spare => {
+                let plenty = spare.saturating_sub(servers + cores() / 8);
+                Self { count: wanted.min(plenty.max(servers.min(spare))), polling: true }
+            }
+        }
+    }
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// The cores left when each server has one to poll on, and the array and the rest have theirs.
+pub fn spare_cores(servers: usize) -> usize {
+    cores().saturating_sub(servers + servers.div_ceil(4) + 1)
+}
+
+/// A script's hold on the run.
+pub struct Control<'a> {
+    clock: &'a Clock,
+    running: &'a AtomicUsize,
+    lanes: HashMap<String, (mpsc::SyncSender<Order>, usize)>,
+}
+
+impl Control<'_> {
+    /// Seconds since the run began.
+    pub fn now(&self) -> f64 {
+        self.clock.now()
+    }
+
+    /// Lets the load run for a while. Returns early if every guest has finished its job.
+    pub fn wait(&self, seconds: f64) -> Result<()> {
+        let until = self.now() + seconds;
+        while self.now() < until && self.running.load(Ordering::Relaxed) > 0 {
+            interrupt::check()?;
+            ensure!(self.clock.end().is_infinite(), "the generator stopped");
+            std::thread::sleep(Duration::from_secs_f64((until - self.now()).clamp(0.0, 0.01)));
+        }
+        Ok(())
+    }
+
+    /// Moves a guest as a VMM does: it finishes what is in flight, and goes on over the connection
+    /// that `connect` returns. Requests fall due all the while.
+    pub fn reconnect(&self, disk: &str, connect: impl FnOnce() -> Result<Client>) -> Result<()> {
+        let (worker, lane) = self.lanes.get(disk).context("the disk has no load")?;
+        let send = |order| worker.send(order).map_err(|_| anyhow!("the generator stopped"));
+        let (reply, handed_over) = mpsc::sync_channel(1);
+        send(Order::Pause(*lane, reply))?;
+        // It is closed only once the guest runs again, which a VMM's source does not hold up.
+        let _old = handed_over.recv_timeout(tandem_cluster::harness::PATIENCE)?;
+        send(Order::Resume(*lane, connect()?))
+    }
+}
+
+/// The terms of a run.
+#[derive(Clone, Copy, Debug)]
+pub struct Load {
+    pub threads: Threads,
+    /// The script starts after this, and earlier requests don't count.
+    pub warm_up_seconds: f64,
+    /// How long the script should take. It only sizes buffers.
+    pub expected_seconds: f64,
+}
+
+impl Load {
+    /// Gives each guest its job, if it has one, until `script` returns. A wrong read or a lost
+    /// connection ends the run with an error.
+    pub fn run<T>(
+        self,
+        guests: &mut [Guest],
+        job: impl Fn(&Seat) -> Option<Job>,
+        script: impl FnOnce(&Control<'_>) -> Result<T>,
+    ) -> Result<(Record, T)> {
+        let clock = Clock::new();
+        let groups = self.share_out(guests, job);
+        let threads = Threads { count: groups.len(), ..self.threads };
+        let (running, ready) = (AtomicUsize::new(threads.count), Barrier::new(threads.count + 1));
+        let mut control = Control { clock: &clock, running: &running, lanes: HashMap::new() };
+
+        std::thread::scope(|scope| {
+            let mut handles = Vec::new();
+            for lanes in groups {
+                let (sender, orders) = mpsc::sync_channel(lanes.len());
+                for (place, lane) in lanes.iter().enumerate() {
+                    control.lanes.insert(lane.guest.seat.name.clone(), (sender.clone(), place));
+                }
+                let worker = Worker { lanes, orders, polling: threads.polling };
+                handles.push(scope.spawn(|| {
+                    ready.wait();
+                    let tracks = worker.run(&clock).inspect_err(|_| clock.stop());
+                    running.fetch_sub(1, Ordering::Relaxed);
+                    tracks
+                }));
+            }
+            ready.wait();
+            let outcome = control.wait(self.warm_up_seconds).and_then(|()| script(&control));
+            clock.stop();
+
+            // A worker's error comes first: it is usually why the script failed.
+            let mut tracks = Vec::new();
+            for handle in handles {
+                tracks.extend(handle.join().map_err(|_| anyhow!("the generator crashed"))??);
+            }
+            let measured = self.warm_up_seconds..clock.end();
+            Ok((Record { tracks, measured, threads }, outcome?))
+        })
+    }
+
+    /// Deals the guests out to threads, the busiest first, each to the thread with least to do.
+    fn share_out(
+        self,
+        guests: &mut [Guest],
+        job: impl Fn(&Seat) -> Option<Job>,
+    ) -> Vec<Vec<Lane<'_>>> {
+        let mut jobs: Vec<_> =
+            guests.iter_mut().filter_map(|it| Some((job(&it.seat)?, it))).collect();
+        jobs.sort_by(|(_, a), (_, b)| b.seat.share.total_cmp(&a.seat.share));
+        let mut groups: Vec<(f64, Vec<Lane>)> = Vec::new();
+        groups.resize_with(self.threads.count.clamp(1, jobs.len().max(1)), Default::default);
+        for (job, guest) in jobs {
+            if let Some((share, lanes)) = groups.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0)) {
+                *share += guest.seat.share;
+                lanes.push(Lane::new(guest, job, self.warm_up_seconds + self.expected_seconds));
+            }
+        }
+        groups.into_iter().map(|(_, lanes)| lanes).collect()
+    }
+}

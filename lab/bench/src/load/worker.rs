@@ -1,0 +1,79 @@
+//! One generator thread, and the orders that it takes while it runs.
+
+use std::sync::mpsc::{Receiver, SyncSender};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::PATIENCE;
+use tandem_guest::{Client, wait_for_any};
+
+use super::clock::Clock;
+use super::lane::Lane;
+use super::sample::Track;
+use crate::interrupt;
+
+/// The longest that a sleeping thread leaves an order unread.
+const MAX_SLEEP_SECONDS: f64 = 0.002;
+
+/// Lanes are named by their place in the thread.
+pub(super) enum Order {
+    /// Stop sending, and hand the connection over once nothing is in flight on it.
+    Pause(usize, SyncSender<Client>),
+    Resume(usize, Client),
+}
+
+pub(super) struct Worker<'a> {
+    pub lanes: Vec<Lane<'a>>,
+    pub orders: Receiver<Order>,
+    pub polling: bool,
+}
+
+impl Worker<'_> {
+    pub fn run(mut self, clock: &Clock) -> Result<Vec<Track>> {
+        // By default the kernel may wake a sleeper 50 µs late.
+        rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
+        let mut pausing = Vec::new();
+        while !self.lanes.iter().all(Lane::is_done) {
+            let (now, end) = (clock.now(), clock.end());
+            let mut busy = false;
+            for lane in &mut self.lanes {
+                busy |= lane.step(clock, now, end).with_context(|| lane.guest.seat.name.clone())?;
+            }
+            self.obey(&mut pausing);
+            if now > end {
+                interrupt::check()?;
+                let waited = now - end;
+                ensure!(waited < PATIENCE.as_secs_f64(), "a request went {waited:.0} s unanswered");
+            }
+            if !busy && !self.polling {
+                self.sleep(clock);
+            }
+        }
+        Ok(self.lanes.into_iter().map(Lane::into_track).collect())
+    }
+
+    fn obey(&mut self, pausing: &mut Vec<(usize, SyncSender<Client>)>) {
+        match self.orders.try_recv() {
+            Ok(Order::Pause(lane, reply)) => {
+                self.lanes[lane].paused = true;
+                pausing.push((lane, reply));
+            }
+            Ok(Order::Resume(lane, client)) => {
+                self.lanes[lane].paused = false;
+                self.lanes[lane].guest.client = Some(client);
+            }
+            Err(_) => {}
+        }
+        pausing.retain(|(lane, reply)| {
+            let lane = &mut self.lanes[*lane];
+            let quiet = lane.is_quiet();
+            lane.guest.client.take_if(|_| quiet).map(|client| reply.send(client)).is_none()
+        });
+    }
+
+    fn sleep(&self, clock: &Clock) {
+        let due = self.lanes.iter().filter_map(Lane::next_due).fold(f64::INFINITY, f64::min);
+        let seconds = (due - clock.now()).clamp(0.0, MAX_SLEEP_SECONDS);
+        wait_for_any(self.lanes.iter().filter_map(Lane::awaited), Duration::from_secs_f64(seconds));
+    }
+}

@@ -1,0 +1,86 @@
+//! At peak, a host that only mirrors is killed or goes silent.
+
+use anyhow::{Result, ensure};
+use tandem_cluster::harness::Cluster;
+
+use crate::args::{Args, Fault, spelling};
+use crate::load::{Control, Kind};
+use crate::plan::{DEFAULTS, Defaults, Plan, host_name};
+use crate::report::{Report, Summary};
+use crate::subject::{Subject, cluster};
+use crate::trial::Trial;
+
+const LOOK_EVERY_SECONDS: f64 = 0.05;
+
+pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
+    let hosts = args.hosts.map_or(4, usize::from);
+    let defaults = Defaults { hosts, owners: Some(hosts - 1), seconds: 15.0, ..DEFAULTS };
+    let plan = Plan::new(args, defaults)?;
+    ensure!(plan.owners < hosts, "one host must only mirror: lower --owners");
+    let mut trial = Trial::start(plan, subject)?;
+    let (cluster, plan, victim) = (trial.cluster()?, trial.plan.clone(), host_name(hosts - 1));
+    trial.fill(|_| true)?;
+
+    let disks = cluster::disks(&cluster)?.into_values();
+    let affected: Vec<_> =
+        disks.filter(|it| it.holders.contains(&victim)).map(|it| it.name).collect();
+    ensure!(!affected.is_empty(), "{victim} mirrors nothing: pass more --disks");
+
+    let script = |control: &Control<'_>| {
+        let struck = control.now();
+        match args.fault {
+            Fault::Kill => cluster.kill(&victim)?,
+            Fault::Pause => cluster.pause(&victim)?,
+        }
+        let repaired = await_repair(control, &cluster, &affected, struck + plan.seconds)?;
+        // The load goes on a little, so that a wait at the very end of the repair shows.
+        control.wait(0.5)?;
+        cluster.kill(&victim)?;
+        Ok((struck, repaired))
+    };
+    let (record, (struck, repaired)) = trial.run(|seat| plan.job(seat), script)?;
+    cluster.start(&victim)?;
+
+    let repair = struck..repaired.unwrap_or(f64::INFINITY);
+    let during_repair = Summary::worst((0..plan.owners).map(|host| {
+        let writes = record.of(|seat| seat.host == host).filter(|it| it.kind == Kind::SmallWrite);
+        Summary::of_samples(writes.filter(|it| repair.contains(&it.due_seconds.into())))
+    }));
+    let writes = record.tracks.iter().flat_map(|track| &track.samples).filter(|it| it.is_write());
+    let report = &mut trial.report;
+    report.conditions.set("fault", spelling(&args.fault));
+    report.figures.set("disks_that_lost_a_holder", affected.len());
+    report.figures.set(
+        "longest_write_us",
+        Summary::of_samples(writes.filter(|it| it.done_seconds() >= struck)).max,
+    );
+    report.figures.set("p99_during_repair_us", during_repair.p99);
+    report.figures.set("protected_again_after_seconds", repaired.map(|at| at - struck));
+    report.add_latency("worst_host_during_repair", during_repair);
+    trial.finish("longest_write_us")
+}
+
+/// When every disk had its copies again, or `None` if that was not seen by `deadline`.
+///
+/// It asks the owners one disk at a time, because `status` would wait for the silent host.
+fn await_repair(
+    control: &Control<'_>,
+    cluster: &Cluster,
+    disks: &[String],
+    deadline: f64,
+) -> Result<Option<f64>> {
+    let is_exposed =
+        |disk| Ok::<_, anyhow::Error>(cluster.show(disk)?.underprotected_bytes != Some(0));
+    // Until somebody notices the loss, nothing counts as underprotected.
+    for disk in disks.iter().cycle() {
+        if control.now() > deadline || is_exposed(disk)? {
+            break;
+        }
+    }
+    for disk in disks {
+        while control.now() <= deadline && is_exposed(disk)? {
+            control.wait(LOOK_EVERY_SECONDS)?;
+        }
+    }
+    Ok(Some(control.now()).filter(|now| *now <= deadline))
+}

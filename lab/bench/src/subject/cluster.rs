@@ -1,0 +1,81 @@
+//! A local cluster, set up and read from outside as an operator would.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tandem_admin::Config;
+use tandem_cluster::harness::{Attachment, Cluster, DiskView, PATIENCE};
+use tandem_cluster::roster::Roster;
+use tandem_guest::{Address, Client};
+use tandem_registry::Registry;
+use tandem_tls::{Credentials, Role};
+
+use super::usage::Server;
+use crate::args::FrontEnd;
+use crate::plan::Plan;
+
+pub fn start(plan: &Plan, binary: &Path) -> Result<Cluster> {
+    let args = plan.args;
+    let mut builder = Cluster::builder(binary)
+        .under(&args.dir)
+        .hosts(plan.hosts)
+        .flash_size(&plan.flash_bytes().to_string())
+        .flash_latency(&format!("{}ns", args.flash_latency.as_nanos()))
+        .array_iops((plan.array_iops_per_host * plan.hosts as f64).ceil() as u64)
+        .array_latency(&format!("{}ns", super::array::LATENCY.as_nanos()))
+        .args([format!("--flash-sector={}", args.flash_sector)])
+        .args(args.no_tls.then_some("--no-tls"))
+        .args(args.polling.iter().map(|mode| format!("--polling={mode}")));
+    builder = builder.args(args.tuning.iter().map(|setting| format!("--set={setting}")));
+    if let Some(dir) = &args.flash_dir {
+        builder = builder.flash_under(dir);
+    }
+    builder.up()
+}
+
+pub fn connect(attachment: &Attachment, front_end: FrontEnd) -> Result<Client> {
+    let address = match front_end {
+        FrontEnd::Nbd => attachment.nbd.parse()?,
+        FrontEnd::Vhost => Address::VhostUser {
+            socket: attachment.vhost_user.clone().context("this build has no vhost-user")?,
+        },
+    };
+    Ok(Client::open(&address, PATIENCE)?)
+}
+
+pub fn servers(cluster: &Cluster) -> Result<Vec<Server>> {
+    let processes = Roster::read(cluster.dir())?.processes.into_iter();
+    Ok(processes.map(|(name, member)| Server { name, pid: member.pid }).collect())
+}
+
+/// Every disk in `status`, by name.
+pub fn disks(cluster: &Cluster) -> Result<HashMap<String, DiskView>> {
+    let disks: Vec<DiskView> = serde_json::from_value(cluster.status()?["disks"].take())?;
+    Ok(disks.into_iter().map(|disk| (disk.name.clone(), disk)).collect())
+}
+
+/// `None` if some disk's is not known.
+pub fn dirty_bytes(cluster: &Cluster) -> Result<Option<u64>> {
+    Ok(disks(cluster)?.values().map(|disk| disk.dirty_bytes).sum())
+}
+
+/// etcd's revision at the last change to any disk. Every write to etcd raises it by one.
+pub fn etcd_revision(cluster: &Cluster) -> Result<u64> {
+    let config = Config::load(&cluster.config_path())?;
+    let settings = tandem_registry::Settings {
+        addresses: config.etcd.addresses().map(Into::into).collect(),
+        prefix: config.etcd.prefix.clone(),
+        credentials: credentials(&config)?,
+    };
+    let disks = block_on(async { Registry::new(settings).disks().await })??;
+    Ok(disks.iter().map(|disk| disk.revision.0).max().unwrap_or(0))
+}
+
+pub(super) fn credentials(config: &Config) -> Result<Option<Credentials>> {
+    Ok(config.tls.then(|| Credentials::load(&config.certs, Role::Admin)).transpose()?)
+}
+
+pub(super) fn block_on<T>(future: impl Future<Output = T>) -> Result<T> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future))
+}

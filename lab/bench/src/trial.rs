@@ -1,0 +1,250 @@
+//! The steps that every scenario is made of: start, fill, load, then drain and check.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail, ensure};
+use tandem_cluster::harness::{Cluster, PATIENCE};
+use tandem_guest::Client;
+
+use crate::destage::Reading;
+use crate::load::{Control, Expect, Guest, Job, Load, Pace, Record, Seat};
+use crate::parallel;
+use crate::plan::{Plan, host_name};
+use crate::report::Report;
+use crate::subject::peers::{IMAGE_BYTES, Peers};
+use crate::subject::usage::{Meter, Server};
+use crate::subject::{Subject, array, ceph, cluster};
+use crate::workload::{MIN_DISK_BYTES, WARM_SECTORS};
+
+const FILL_DEPTH: usize = 16;
+const FILL_ROUNDS: usize = 30;
+const PEER_FILL_WRITES: u64 = 500;
+
+enum Servers {
+    Cluster(Arc<Cluster>),
+    Peers(Peers),
+    Elsewhere,
+}
+
+/// One subject, running, with its guests connected.
+pub struct Trial<'a> {
+    pub plan: Plan<'a>,
+    pub guests: Vec<Guest>,
+    pub report: Report,
+    servers: Servers,
+    expect: Expect,
+    /// What the array had done before the guests' first write.
+    earlier_array_ops: u64,
+}
+
+impl<'a> Trial<'a> {
+    pub fn start(mut plan: Plan<'a>, subject: &Subject) -> Result<Self> {
+        if let Subject::Tandem { .. } = subject {
+            plan.fit_in_dirs()?;
+        }
+        let mut report = Report::new(subject, &plan);
+        let mut seats = plan.seats();
+        let mut earlier_array_ops = 0;
+        let (servers, clients, expect) = match subject {
+            Subject::Tandem { binary, .. } => {
+                let binary = binary.as_ref().or(plan.args.binary.as_ref());
+                let binary = binary.map_or_else(std::env::current_exe, std::path::absolute)?;
+                let cluster = cluster::start(&plan, &binary)?;
+                report.add_bare_array(array::measure(&cluster)?);
+                let clients =
+                    attach(&cluster, &plan, &seats).inspect_err(|_| cluster.keep_logs())?;
+                earlier_array_ops = array::stats(&cluster)?.writes.ops;
+                (Servers::Cluster(Arc::new(cluster)), clients, Expect::Everything)
+            }
+            Subject::Uris => {
+                let connect = |uri: &String| Ok(Client::connect(uri, PATIENCE)?);
+                (Servers::Elsewhere, parallel::map(&plan.args.uris, connect)?, Expect::OwnWrites)
+            }
+            peer => {
+                let mut peers = Peers::new(&plan)?;
+                seats.iter_mut().for_each(|seat| seat.size_bytes = IMAGE_BYTES);
+                let expect = match peer {
+                    Subject::Qemu => peers.start_qemu(&plan, &seats).map(|()| Expect::Everything),
+                    Subject::Nbdkit => {
+                        peers.start_nbdkit(&plan, &seats).map(|()| Expect::Everything)
+                    }
+                    Subject::Ceph => {
+                        ceph::start(&mut peers, &plan, &seats).map(|()| Expect::Everything)
+                    }
+                    _ => peers.start_floor(&plan).map(|()| Expect::Nothing),
+                }?;
+                let clients =
+                    seats.iter().map(|seat| peers.connect(seat)).collect::<Result<_>>()?;
+                (Servers::Peers(peers), clients, expect)
+            }
+        };
+        let run = fastrand::u64(..);
+        let guests = parallel::map(
+            seats.into_iter().zip(clients).zip(0..),
+            |((mut seat, client), number)| {
+                seat.size_bytes = seat.size_bytes.min(client.size_bytes());
+                ensure!(seat.size_bytes >= MIN_DISK_BYTES, "each disk must hold at least 16M");
+                Ok(Guest::new(seat, client, run, number, expect))
+            },
+        )?;
+        Ok(Self { plan, guests, report, servers, expect, earlier_array_ops })
+    }
+
+    /// For the scenarios that only make sense on Tandem.
+    pub fn cluster(&self) -> Result<Arc<Cluster>> {
+        match &self.servers {
+            Servers::Cluster(cluster) => Ok(cluster.clone()),
+            _ => bail!("this scenario needs a local cluster: measure only tandem with it"),
+        }
+    }
+
+    pub fn servers(&self) -> Result<Vec<Server>> {
+        match &self.servers {
+            Servers::Cluster(cluster) => cluster::servers(cluster),
+            Servers::Peers(peers) => Ok(peers.servers()),
+            Servers::Elsewhere => Ok(Vec::new()),
+        }
+    }
+
+    /// Gives each disk a working set that is clean, and has been read often enough to be cached.
+    pub fn warm(&mut self) -> Result<()> {
+        let cluster = self.cluster()?;
+        let warm = |guest: &mut Guest| {
+            guest.write(WARM_SECTORS)?;
+            cluster.drain(&guest.seat.name)?;
+            let pieces = WARM_SECTORS.step_by(128).map(|start| start..start + 128);
+            pieces.clone().chain(pieces).try_for_each(|sectors| guest.read(sectors))
+        };
+        parallel::map(&mut self.guests, warm).map(drop)
+    }
+
+    /// Writes as the workload does, but flat out, until the chosen disks of each host hold the
+    /// planned dirty data between them. Other subjects have no cache to fill, but get some of
+    /// the same, so that they too are measured with their buffers and threads in place.
+    pub fn fill(&mut self, chosen: impl Fn(&Seat) -> bool) -> Result<()> {
+        let (shape, wanted) = (self.plan.shape.only_writes(), self.plan.dirty_bytes());
+        if wanted == 0 {
+            return Ok(());
+        }
+        let load =
+            Load { threads: self.plan.threads(), warm_up_seconds: 0.0, expected_seconds: 0.0 };
+        let flat_out = |requests| Job { shape, pace: Pace::Closed { depth: FILL_DEPTH, requests } };
+        let until_done = |control: &Control<'_>| control.wait(f64::INFINITY);
+        let Servers::Cluster(cluster) = &self.servers else {
+            return load
+                .run(&mut self.guests, |_| Some(flat_out(PEER_FILL_WRITES)), until_done)
+                .map(drop);
+        };
+        for round in 0..FILL_ROUNDS {
+            let disks = cluster::disks(cluster)?;
+            let mut hosts = vec![(0, 0.0); self.plan.hosts];
+            for seat in self.guests.iter().map(|guest| &guest.seat).filter(|seat| chosen(seat)) {
+                hosts[seat.host].0 +=
+                    disks.get(&seat.name).and_then(|it| it.dirty_bytes).unwrap_or(0);
+                hosts[seat.host].1 += seat.share;
+            }
+            if hosts.iter().all(|&(dirty, share)| dirty >= wanted || share == 0.0) {
+                return Ok(());
+            }
+            let job = |seat: &Seat| {
+                let (dirty, share) = hosts[seat.host];
+                // A little extra, since destage and overwrites take some away meanwhile.
+                let bytes = (wanted as f64 * 1.03 - dirty as f64) * seat.share / share;
+                let requests = (bytes / shape.mean_write_bytes()).ceil() as u64;
+                chosen(seat).then_some(flat_out(requests))
+            };
+            load.run(&mut self.guests, job, until_done)?;
+            if round == 0 {
+                array::await_busy(cluster)?;
+            }
+        }
+        bail!("the cache will not stay dirty: pass a lower --array-iops, or --dirty 0")
+    }
+
+    /// Runs the plan's open-loop load for as long as it says.
+    pub fn steady(&mut self) -> Result<Record> {
+        let plan = self.plan.clone();
+        Ok(self.run(|seat| plan.job(seat), |control| control.wait(plan.seconds))?.0)
+    }
+
+    /// Runs a load until `script` returns, and reports the figures that every scenario has.
+    pub fn run<T>(
+        &mut self,
+        job: impl Fn(&Seat) -> Job,
+        script: impl FnOnce(&Control<'_>) -> Result<T>,
+    ) -> Result<(Record, T)> {
+        let (cluster, servers) = (self.cluster().ok(), self.servers()?);
+        let load = Load {
+            threads: self.plan.threads(),
+            warm_up_seconds: self.plan.warm_up_seconds(),
+            expected_seconds: self.plan.seconds,
+        };
+        let before = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
+        let mut costs = Default::default();
+        let metered = |control: &Control<'_>| {
+            let meter = Meter::start(servers);
+            script(control).inspect(|_| meter.read(&mut costs))
+        };
+        let (record, outcome) = load.run(&mut self.guests, |seat| Some(job(seat)), metered)?;
+        let after = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
+
+        self.report.add_record(&record);
+        self.report.figures.extend(costs);
+        if let Some((before, after)) = before.zip(after) {
+            self.report.figures.extend(after.since(&before, &record, &self.plan));
+        }
+        Ok((record, outcome))
+    }
+
+    /// Checks every sector where it comes to rest, and stops the subject.
+    pub fn finish(mut self, headline: &'static str) -> Result<Report> {
+        let checked =
+            |guests: &[Guest]| guests.iter().map(|it| it.ledger.checked_sectors()).sum::<u64>();
+        let in_reads = checked(&self.guests);
+        if let Ok(cluster) = self.cluster() {
+            self.drain_and_check(&cluster)?;
+        } else if self.expect != Expect::Nothing {
+            parallel::map(&mut self.guests, Guest::read_all)?;
+        }
+        self.report.figures.set("sectors_checked_in_reads", in_reads);
+        self.report.figures.set("sectors_checked_at_end", checked(&self.guests) - in_reads);
+        self.report.headline = headline;
+        // Leaving the servers in place would make `drop` keep the logs.
+        self.servers = Servers::Elsewhere;
+        Ok(std::mem::take(&mut self.report))
+    }
+
+    fn drain_and_check(&mut self, cluster: &Cluster) -> Result<()> {
+        let throttled_ops = array::stats(cluster)?.writes.ops - self.earlier_array_ops;
+        array::unthrottle(cluster).context("restarting the array for the final drain")?;
+        let started = Instant::now();
+        parallel::map(self.guests.iter().map(|it| &it.seat.name), |name| cluster.drain(name))?;
+        let figures = &mut self.report.figures;
+        figures.set("unthrottled_drain_seconds", started.elapsed().as_secs_f64());
+        let ops = (throttled_ops + array::stats(cluster)?.writes.ops) as f64;
+
+        let fewest = parallel::map(&mut self.guests, |guest| {
+            guest.check_image(&cluster.array_path(&guest.seat.name))?;
+            Ok(guest.ledger.fewest_array_ops())
+        })?;
+        figures.set("array_ops_over_fewest", ops / fewest.iter().sum::<u64>() as f64);
+        Ok(())
+    }
+}
+
+impl Drop for Trial<'_> {
+    /// A trial that did not finish has failed, and its logs may say why.
+    fn drop(&mut self) {
+        if let Servers::Cluster(cluster) = &self.servers {
+            cluster.keep_logs();
+        }
+    }
+}
+
+fn attach(cluster: &Cluster, plan: &Plan, seats: &[Seat]) -> Result<Vec<Client>> {
+    parallel::map(seats, |seat| {
+        cluster.create_disk(&seat.name, &seat.size_bytes.to_string())?;
+        cluster::connect(&cluster.attach(&seat.name, &host_name(seat.host))?, plan.args.front_end)
+    })
+}

@@ -1,0 +1,194 @@
+//! Breaking things, and telling the history what that excuses.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use tandem_cluster::harness::FlashSnapshot;
+use tandem_cluster::roster::Roster;
+
+use super::{DiskId, Trial};
+use crate::history::{Attachment, Fact, RequestId, SECTOR_BYTES};
+
+/// Rot spares the start of a flash file: a host that cannot tell that the file is its own refuses
+/// to start, and that is a matter for an operator.
+const SPARED_BYTES: u64 = 1 << 20;
+/// Rot strikes about once in this many bytes.
+const ROT_SPACING_BYTES: u64 = 32 << 10;
+
+/// What [`Trial::mend`] has to undo.
+#[derive(Default)]
+pub(super) struct Damage {
+    dead: BTreeSet<String>,
+    paused: BTreeSet<String>,
+    retired: BTreeSet<String>,
+    partitioned: bool,
+}
+
+/// A way to put a process out of action without touching its files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outage {
+    Kill,
+    Pause,
+    Cut,
+}
+
+impl Trial {
+    fn tell_vms_on(&self, host: &str, fact: fn(Attachment) -> Fact) -> Result<()> {
+        let vms =
+            self.disks.iter().flat_map(|disk| std::iter::once(&disk.vm).chain(&disk.incoming));
+        for vm in vms.filter(|vm| vm.host == host) {
+            self.recorder.note(fact(vm.via.clone()))?;
+        }
+        Ok(())
+    }
+
+    fn expect_death(&mut self, kind: &'static str, name: &str) -> Result<()> {
+        self.inject(kind, name);
+        self.damage.paused.remove(name);
+        self.damage.dead.insert(name.to_owned());
+        self.tell_vms_on(name, Fact::HostDown)
+    }
+
+    /// Fails if a process has gone that was not killed.
+    pub(super) fn nobody_died(&self) -> Result<()> {
+        let Damage { dead, retired, .. } = &self.damage;
+        for (name, process) in Roster::read(self.cluster.dir())?.processes {
+            let expected = dead.contains(&name) || retired.contains(&name);
+            ensure!(expected || process.is_alive(), "{name} has died by itself");
+        }
+        Ok(())
+    }
+
+    /// Kills these processes at the same moment.
+    pub fn kill(&mut self, names: &[&str]) -> Result<()> {
+        self.nobody_died()?;
+        names.iter().try_for_each(|name| self.expect_death("kill", name))?;
+        self.cluster.kill_together(names)
+    }
+
+    /// Asks a process to exit, and waits until it has.
+    pub fn shut_down(&mut self, name: &str) -> Result<()> {
+        self.nobody_died()?;
+        self.expect_death("shutdown", name)?;
+        self.cluster.stop(name)
+    }
+
+    /// Kills these hosts and removes their flash.
+    pub fn destroy(&mut self, hosts: &[&str]) -> Result<()> {
+        self.kill(hosts)?;
+        hosts.iter().try_for_each(|host| self.wipe(host))
+    }
+
+    /// Removes a dead host's flash.
+    pub fn wipe(&mut self, host: &str) -> Result<()> {
+        self.inject("wipe", host);
+        self.cluster.wipe_flash(host)
+    }
+
+    /// Kills a host and gives it an older copy of its flash.
+    pub fn roll_back(&mut self, host: &str, snapshot: &FlashSnapshot) -> Result<()> {
+        self.kill(&[host])?;
+        self.inject("roll-back", host);
+        self.cluster.roll_back_flash(host, snapshot)
+    }
+
+    /// Declares a dead host gone for good.
+    pub fn retire(&mut self, host: &str) -> Result<()> {
+        self.inject("retire", host);
+        self.damage.dead.remove(host);
+        self.damage.retired.insert(host.to_owned());
+        self.cluster.run(&["host", "retire", host]).map(drop)
+    }
+
+    /// Starts a dead process again.
+    pub fn restart(&mut self, name: &str) -> Result<()> {
+        self.say(format_args!("start {name}"));
+        self.damage.dead.remove(name);
+        self.tell_vms_on(name, Fact::HostUp)?;
+        self.cluster.start(name)
+    }
+
+    pub fn pause(&mut self, name: &str) -> Result<()> {
+        self.inject("pause", name);
+        self.damage.paused.insert(name.to_owned());
+        self.cluster.pause(name)
+    }
+
+    pub fn resume(&mut self, name: &str) -> Result<()> {
+        self.say(format_args!("resume {name}"));
+        self.damage.paused.remove(name);
+        self.cluster.resume(name)
+    }
+
+    /// Drops all traffic between a process and these others.
+    pub fn cut(&mut self, name: &str, others: &[&str]) -> Result<()> {
+        self.inject("cut", format_args!("{name} from {others:?}"));
+        self.damage.partitioned = true;
+        self.cluster.cut(&[name], others)
+    }
+
+    /// Drops what `senders` send to `receivers`.
+    pub fn cut_one_way(&mut self, senders: &[&str], receivers: &[&str]) -> Result<()> {
+        self.inject("one-way cut", format_args!("{senders:?} to {receivers:?}"));
+        self.damage.partitioned = true;
+        self.cluster.cut_one_way(senders, receivers)
+    }
+
+    /// Puts one process out of action until [`Trial::mend`].
+    pub fn strike(&mut self, name: &str, outage: Outage) -> Result<()> {
+        match outage {
+            Outage::Kill => self.kill(&[name]),
+            Outage::Pause => self.pause(name),
+            Outage::Cut => {
+                self.inject("cut", format_args!("{name} from everything"));
+                self.damage.partitioned = true;
+                self.cluster.isolate(name)
+            }
+        }
+    }
+
+    /// Ends every partition.
+    pub fn heal(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.damage.partitioned) {
+            self.say("heal");
+            self.cluster.heal()?;
+        }
+        Ok(())
+    }
+
+    /// Ends every partition and pause, and starts the dead in a random order.
+    pub fn mend(&mut self) -> Result<()> {
+        self.heal()?;
+        self.damage.paused.clone().iter().try_for_each(|name| self.resume(name))?;
+        let mut dead: Vec<_> = self.damage.dead.iter().cloned().collect();
+        self.rng.shuffle(&mut dead);
+        dead.iter().try_for_each(|name| self.restart(name))
+    }
+
+    /// Damages single bytes all over a host's flash.
+    pub fn rot(&mut self, host: &str) -> Result<()> {
+        self.inject("rot", host);
+        let size = std::fs::metadata(self.cluster.flash_path(host)?)?.len();
+        let mut at = SPARED_BYTES;
+        while at < size {
+            self.cluster.rot_flash(host, at..at + 1)?;
+            at += self.rng.u64(1..2 * ROT_SPACING_BYTES);
+        }
+        Ok(())
+    }
+
+    /// Damages every copy that a host has of one sector of a write. Returns whether it had any.
+    pub fn rot_write(&mut self, host: &str, write: RequestId, sector: u64) -> Result<bool> {
+        let copies = self.cluster.find_in_flash(host, &write.data(&(sector..sector + 1)))?;
+        for at in copies.iter().map(|offset| offset + SECTOR_BYTES / 2) {
+            self.inject("rot", format_args!("{host} at byte {at}"));
+            self.cluster.rot_flash(host, at..at + 1)?;
+        }
+        Ok(!copies.is_empty())
+    }
+
+    /// From now on, reads of this disk may fail.
+    pub fn excuse_read_errors(&self, disk: DiskId) -> Result<()> {
+        Ok(self.recorder.note(Fact::Damaged(self.name(disk)))?)
+    }
+}

@@ -1,0 +1,139 @@
+//! Drives a local cluster as an operator would: through the binary, signals and the cluster's files.
+//!
+//! ```no_run
+//! # fn main() -> anyhow::Result<()> {
+//! use tandem_cluster::harness::Cluster;
+//!
+//! let cluster = Cluster::builder("target/release/tandem").hosts(3).flash_size("64M").up()?;
+//! cluster.create_disk("vm", "256M")?;
+//! let before = cluster.attach("vm", "h1")?;
+//! cluster.kill("h1")?;
+//! let after = cluster.force_attach("vm", "h2")?;
+//! cluster.drain("vm")?;
+//! # Ok(()) }
+//! ```
+
+mod builder;
+mod child;
+mod commands;
+mod faults;
+mod janitor;
+mod partition;
+mod san;
+mod valve;
+mod wait;
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result};
+
+pub use builder::Builder;
+pub use child::KillOnDrop;
+pub use commands::{Attachment, DiskView, run_tool};
+pub use faults::FlashSnapshot;
+pub use san::San;
+pub use valve::Valve;
+pub use wait::{PATIENCE, wait_for, wait_guarded, wait_until};
+
+use crate::roster::{Member, Roster};
+
+/// A running local cluster, which several threads may share. Dropping it takes it down.
+#[derive(Debug)]
+pub struct Cluster {
+    binary: PathBuf,
+    dir: PathBuf,
+    hosts: usize,
+    keep_logs: AtomicBool,
+    _flash_dir: Option<tempfile::TempDir>,
+    _janitor: janitor::Janitor,
+}
+
+impl Cluster {
+    /// Begins to describe a cluster run by the `tandem` at `binary`.
+    pub fn builder(binary: impl Into<PathBuf>) -> Builder {
+        Builder::new(binary.into())
+    }
+
+    /// The cluster's directory. Scratch files put here go with it.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The cluster's config file.
+    pub fn config_path(&self) -> PathBuf {
+        self.dir.join("tandem.toml")
+    }
+
+    /// The hosts' names, in order.
+    pub fn hosts(&self) -> Vec<String> {
+        (1..=self.hosts).map(|number| format!("h{number}")).collect()
+    }
+
+    /// A process as `cluster.json` has it now: `etcd`, `array` or a host.
+    pub fn process(&self, name: &str) -> Result<Member> {
+        let found = Roster::read(&self.dir)?.processes.remove(name);
+        found.with_context(|| format!("the cluster has no process called {name}"))
+    }
+
+    /// A host's flash file.
+    pub fn flash_path(&self, host: &str) -> Result<PathBuf> {
+        self.process(host)?.flash.with_context(|| format!("{host} is not a host"))
+    }
+
+    /// The array's raw file for a disk.
+    pub fn array_path(&self, disk: &str) -> PathBuf {
+        self.dir.join(format!("array/{disk}.raw"))
+    }
+
+    /// Everything that a process has printed, over all its starts.
+    pub fn log(&self, name: &str) -> Result<String> {
+        Ok(String::from_utf8_lossy(&std::fs::read(self.process(name)?.log)?).into_owned())
+    }
+
+    /// Keeps the logs when the cluster is dropped. A panic does so too.
+    pub fn keep_logs(&self) {
+        self.keep_logs.store(true, Ordering::Relaxed);
+    }
+
+    /// Stops every process and leaves the files.
+    pub fn down(&self) -> Result<()> {
+        self.local("down", &[])
+    }
+
+    /// Brings the same cluster back after [`Self::down`], or starts whatever in it is dead.
+    pub fn up_again(&self) -> Result<()> {
+        self.local("up", &[])
+    }
+
+    fn local(&self, verb: &str, args: &[&str]) -> Result<()> {
+        let mut command = std::process::Command::new(&self.binary);
+        run_tool(command.args(["local", verb, "--dir"]).arg(&self.dir).args(args)).map(drop)
+    }
+
+    fn save_logs(&self) -> Result<PathBuf> {
+        let saved = tempfile::Builder::new().prefix("tandem-logs-").tempdir()?.keep();
+        for log in std::fs::read_dir(self.dir.join("logs"))? {
+            let log = log?;
+            std::fs::copy(log.path(), saved.join(log.file_name()))?;
+        }
+        Ok(saved)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.down() {
+            eprintln!("the cluster in {} may still be running: {error:#}", self.dir.display());
+            return;
+        }
+        if (std::thread::panicking() || *self.keep_logs.get_mut())
+            && let Ok(saved) = self.save_logs()
+        {
+            eprintln!("the cluster's logs are in {}", saved.display());
+        }
+        if let Err(error) = std::fs::remove_dir_all(&self.dir) {
+            eprintln!("cannot remove {}: {error}", self.dir.display());
+        }
+    }
+}
