@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use etcd::{Etcd, answered};
 use tandem_log::{DiskId, FlashId, HostId, Seq};
-use tandem_protocol::{DiskSpec, Entry, Holder, Policy, Stored, Volume};
-use tandem_registry::{Registry, Watches};
+use tandem_protocol::{DiskSpec, Entry, Holder, Incarnation, Policy, Stored, Volume};
+use tandem_registry::{HostRecord, Registry, Run, Watches};
 use tokio::sync::watch;
 
 const HOSTS: u64 = 240;
@@ -80,7 +80,19 @@ async fn main() {
     watches.watch(DiskId(0));
     tokio::spawn(async move {
         let report = |it: Stored| seen.send(it.entry.unwrap().watermark.0).unwrap();
-        tokio::join!(follower.stay_live(host(0)), follower.follow_disks(&watches, report));
+        let (domain, peer, admin, flashes, retired) = Default::default();
+        let record = HostRecord {
+            domain,
+            flash: FlashId(0),
+            flashes,
+            peer,
+            admin,
+            evacuating: false,
+            retired,
+        };
+        let run = Run { incarnation: Incarnation(0), port: None };
+        follower.join(host(0), &record, &run).await.unwrap();
+        tokio::join!(follower.stay_live(), follower.follow_disks(&watches, report));
     });
     latest.changed().await.unwrap();
     time("from pausing a member to a swap seen by a watch", 15, async |round| {

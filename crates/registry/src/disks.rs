@@ -111,7 +111,8 @@ impl Registry {
         Ok(Disk::from_stored(self.get(decode(pair)?).await?))
     }
 
-    /// Replaces an entry if it is still at `expected`, or else returns it as it is.
+    /// Replaces an entry if it is still at `expected`, or else returns it as it is. A client
+    /// that has joined is refused once a later run has taken its host's name.
     pub async fn swap(
         &self,
         expected: Revision,
@@ -126,13 +127,23 @@ impl Registry {
         }));
         // To etcd a missing key is at revision 0, and a swap must not bring a removed disk back.
         let exists = Compare::create_revision(&*key, CompareOp::Greater, 0);
-        let swap = Txn::new().when([exists, unchanged(&key, expected)]).and_then(writes);
-        let response = self.transact(swap.or_else([TxnOp::get(key, None)])).await?;
-        let now = revision_of(response.header());
-        match response.succeeded() {
-            true => Ok(Ok(Revision(now.cast_unsigned()))),
-            false => Ok(Err(stored(disk, reads_of(&response).flatten().next().as_ref(), now)?)),
+        let mut conditions = vec![exists, unchanged(&key, expected)];
+        let mut reads = vec![TxnOp::get(key, None)];
+        let registration = self.registration().clone();
+        if let Some(registration) = &registration {
+            conditions.push(registration.is_latest(self));
+            reads.push(TxnOp::get(self.keys().run(registration.host), None));
         }
+        let swap = Txn::new().when(conditions).and_then(writes).or_else(reads);
+        let response = self.transact(swap).await?;
+        let now = revision_of(response.header());
+        if response.succeeded() {
+            return Ok(Ok(Revision(now.cast_unsigned())));
+        }
+        let mut found = reads_of(&response);
+        let (current, latest_run) = (found.next().flatten(), found.next().flatten());
+        registration.map_or(Ok(()), |it| it.check(latest_run.as_ref()))?;
+        Ok(Err(stored(disk, current.as_ref(), now)?))
     }
 
     /// Makes a disk, unless its name or its volume is taken.

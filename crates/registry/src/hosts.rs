@@ -18,6 +18,9 @@ pub struct HostRecord {
     pub domain: String,
     /// The flash that it last started with.
     pub flash: FlashId,
+    /// Every flash device that it has started with. Version 0.2.0 did not keep this.
+    #[serde(default)]
+    pub flashes: Vec<FlashId>,
     /// Where other hosts reach it.
     pub peer: String,
     /// Where operators reach it.
@@ -32,6 +35,16 @@ impl HostRecord {
     /// Whether the flash that it last started with is retired.
     pub fn is_retired(&self) -> bool {
         self.retired.contains(&self.flash)
+    }
+
+    /// The record after a start that `fresh` describes.
+    pub(crate) fn restarted_as(self, fresh: &Self) -> Self {
+        // The replacement of a retired host starts in service.
+        let evacuating = self.evacuating && !self.is_retired();
+        let mut flashes = if self.flashes.is_empty() { vec![self.flash] } else { self.flashes };
+        flashes.retain(|flash| !fresh.flashes.contains(flash));
+        flashes.extend(&fresh.flashes);
+        Self { evacuating, flashes, retired: self.retired, ..fresh.clone() }
     }
 }
 

@@ -6,7 +6,8 @@
 //! volumes/PLACE         NAME; likewise, so that no volume serves two disks
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
 //! fleet/records/HOST    the host's record
-//! fleet/live/HOST       empty; under the host's lease
+//! fleet/live/HOST       the host's present run; under its lease
+//! runs/HOST             the run that joined last, which alone may swap entries for HOST
 //! ```
 
 use etcd_client::{KeyValue, ResponseHeader, TxnOpResponse, TxnResponse};
@@ -55,6 +56,10 @@ impl Keys {
 
     pub fn record(&self, host: HostId) -> String {
         format!("{}records/{host}", self.fleet())
+    }
+
+    pub fn run(&self, host: HostId) -> String {
+        format!("{}/runs/{host}", self.prefix)
     }
 
     pub fn live(&self, host: HostId) -> String {

@@ -8,6 +8,7 @@ mod disks;
 mod fleet;
 mod follow;
 mod hosts;
+mod join;
 mod keys;
 mod link;
 mod liveness;
@@ -18,6 +19,7 @@ use tandem_log::{FlashId, HostId};
 pub use disks::{Disk, Insertion};
 pub use follow::Watches;
 pub use hosts::{Fleet, HostRecord, Member};
+pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};
 
 /// Why the registry could not do as it was asked.
@@ -31,6 +33,16 @@ pub enum Error {
     Unreadable { key: String, cause: String },
     #[error("{host}'s flash {flash} was retired: erase it, and {host} will join as an empty host")]
     Retired { host: HostId, flash: FlashId },
+    #[error(
+        "another daemon is running as {host}, at {peer}, and is renewing its lease in etcd: stop \
+         that one first, or give this machine a name of its own"
+    )]
+    NameInUse { host: HostId, peer: String },
+    #[error(
+        "another daemon joined as {0} while this one was paused or cut off, so this one stops: \
+         `tandem status` shows where {0} runs now"
+    )]
+    Displaced(HostId),
 }
 
 impl From<etcd_client::Error> for Error {

@@ -9,12 +9,13 @@ use std::time::Duration;
 use etcd_client::{Channel, Client, ConnectOptions};
 use futures_util::future::select_ok;
 use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tandem_tls::{Credentials, Role, dial};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Endpoint;
 
+use crate::join::Registration;
 use crate::keys::Keys;
 use crate::{Error, Result};
 
@@ -51,6 +52,8 @@ struct Shared {
     link: tokio::sync::Mutex<Option<Link>>,
     /// Why there is no connection, while there is none.
     trouble: Mutex<Option<String>>,
+    /// The run that this client acts for, once it has joined.
+    registration: Mutex<Option<Registration>>,
 }
 
 #[derive(Clone)]
@@ -79,8 +82,15 @@ fn silence() -> Error {
 impl Registry {
     /// Makes a client, without any I/O.
     pub fn new(Settings { addresses, prefix, credentials }: Settings) -> Self {
-        let (link, trouble) = Default::default();
-        Self(Arc::new(Shared { keys: Keys { prefix }, addresses, credentials, link, trouble }))
+        let (link, trouble, registration) = Default::default();
+        Self(Arc::new(Shared {
+            keys: Keys { prefix },
+            addresses,
+            credentials,
+            link,
+            trouble,
+            registration,
+        }))
     }
 
     /// Why etcd cannot be reached, if that is so now.
@@ -90,6 +100,10 @@ impl Registry {
 
     pub(crate) fn keys(&self) -> &Keys {
         &self.0.keys
+    }
+
+    pub(crate) fn registration(&self) -> MutexGuard<'_, Option<Registration>> {
+        self.0.registration.lock()
     }
 
     /// Makes one request, once.
@@ -118,7 +132,7 @@ impl Registry {
     }
 
     /// Waits for a connection to a member that can reach the leader.
-    async fn link(&self) -> Link {
+    pub(crate) async fn link(&self) -> Link {
         let mut slot = self.0.link.lock().await;
         loop {
             if let Some(link) = slot.as_ref().filter(|link| !link.broken.is_cancelled()) {

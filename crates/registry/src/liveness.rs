@@ -1,85 +1,93 @@
-//! Joining the fleet, and staying live in it.
+//! Staying live in the fleet.
 //!
-//! Liveness only says when a caretaker should look in. No promise rests on it, so a lease that
-//! lapses by mistake costs a little work and nothing more.
+//! Liveness says when a caretaker should look in, and when another daemon may take the host's name.
+//! No promise rests on it, so a lease that lapses by mistake costs a little work and nothing more.
 
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use etcd_client::PutOptions;
-use tandem_log::HostId;
+use etcd_client::{PutOptions, Txn, TxnOp};
 use tokio::time::sleep;
 
-use crate::link::{Link, PATIENCE, RETRY_PAUSE};
-use crate::{Error, HostRecord, Registry, Result};
+use crate::join::Registration;
+use crate::keys::encode;
+use crate::link::{Link, RETRY_PAUSE};
+use crate::{Error, Registry, Result};
 
 const LEASE_SECONDS: i64 = 3;
 /// With [`RENEWAL_PATIENCE`], leaves time to find another member before the lease lapses.
 const RENEWAL_PERIOD: Duration = Duration::from_millis(600);
 const RENEWAL_PATIENCE: Duration = Duration::from_millis(1200);
-const NO_LEASE: i64 = 0;
 
 impl Registry {
-    /// Records that `host` has started as `fresh` describes, keeping what the operator has said of
-    /// it. Waits for etcd however long that takes, and refuses flash that was retired.
-    pub async fn join(&self, host: HostId, fresh: &HostRecord) -> Result<()> {
-        let merge = |old: Option<HostRecord>| match old {
-            None => Some(fresh.clone()),
-            Some(old) if old.retired.contains(&fresh.flash) => None,
-            Some(old) => Some(HostRecord {
-                // The replacement of a retired host starts in service.
-                evacuating: old.evacuating && !old.is_retired(),
-                retired: old.retired,
-                ..fresh.clone()
-            }),
-        };
-        loop {
-            match self.update_host(host, merge).await {
-                Ok(Some(record)) if record.retired.contains(&fresh.flash) => {
-                    return Err(Error::Retired { host, flash: fresh.flash });
-                }
-                Err(Error::Unavailable(_)) => sleep(RETRY_PAUSE).await,
-                outcome => return outcome.map(drop),
-            }
-        }
-    }
-
-    /// Keeps `host` live for as long as this is polled. The renewals are also what finds out a
+    /// Keeps the host that this client has [joined](Self::join) as live, for as long as this is
+    /// polled. Returns only with [`Error::Displaced`]. The renewals are also what finds out a
     /// silent connection, on behalf of the watches that share it.
-    pub async fn stay_live(&self, host: HostId) {
-        let lease = AtomicI64::new(NO_LEASE);
-        self.persist("lease", |link| self.hold_lease(link, host, &lease)).await;
+    ///
+    /// # Panics
+    /// If this client has not joined.
+    pub async fn stay_live(&self) -> Error {
+        let mut registration = self.registration().clone().expect("a host joins first");
+        loop {
+            let link = self.link().await;
+            let session = async {
+                renew(&link, registration.lease).await?;
+                tracing::warn!("this host's lease in etcd lapsed; taking a new one");
+                self.take_new_lease(&registration).await
+            };
+            match link.broken.run_until_cancelled(session).await {
+                Some(Ok(lease)) => {
+                    registration.lease = lease;
+                    *self.registration() = Some(registration.clone());
+                }
+                Some(Err(displaced @ Error::Displaced(_))) => return displaced,
+                Some(Err(error)) => {
+                    tracing::info!(purpose = "lease", %error, "reconnecting to etcd");
+                    link.broken.cancel();
+                }
+                None => {}
+            }
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
-    /// Returns when the lease has lapsed, as it does during a pause.
-    async fn hold_lease(&self, link: Link, host: HostId, lease: &AtomicI64) -> Result<()> {
-        let mut client = link.client.clone();
-        if lease.load(Ordering::Relaxed) == NO_LEASE {
-            let granted = link.expect(PATIENCE, client.lease_grant(LEASE_SECONDS, None)).await?;
-            let options = PutOptions::new().with_lease(granted.id());
-            link.expect(PATIENCE, client.put(self.keys().live(host), [], Some(options))).await?;
-            lease.store(granted.id(), Ordering::Relaxed);
+    pub(crate) async fn grant_lease(&self) -> Result<i64> {
+        let grant = |mut client: etcd_client::Client| async move {
+            client.lease_grant(LEASE_SECONDS, None).await
+        };
+        Ok(self.call(grant).await?.id())
+    }
+
+    async fn take_new_lease(&self, registration: &Registration) -> Result<i64> {
+        let Registration { host, run, .. } = registration;
+        let lease = self.grant_lease().await?;
+        let leased = PutOptions::new().with_lease(lease);
+        let put = TxnOp::put(self.keys().live(*host), encode(run), Some(leased));
+        let guarded = Txn::new().when([registration.is_latest(self)]).and_then([put]);
+        match self.transact(guarded).await?.succeeded() {
+            true => Ok(lease),
+            false => Err(Error::Displaced(*host)),
         }
-        let opened = link.expect(RENEWAL_PATIENCE, async {
-            match client.lease_keep_alive(lease.load(Ordering::Relaxed)).await {
-                Err(etcd_client::Error::LeaseKeepAliveError(_)) => Ok(None),
-                other => other.map(Some),
-            }
+    }
+}
+
+/// Returns when the lease has lapsed, as it does during a pause.
+async fn renew(link: &Link, lease: i64) -> Result<()> {
+    let mut client = link.client.clone();
+    let opened = link.expect(RENEWAL_PATIENCE, async {
+        match client.lease_keep_alive(lease).await {
+            Err(etcd_client::Error::LeaseKeepAliveError(_)) => Ok(None),
+            other => other.map(Some),
+        }
+    });
+    let Some((mut keeper, mut answers)) = opened.await? else { return Ok(()) };
+    loop {
+        sleep(RENEWAL_PERIOD).await;
+        let renewal = link.expect(RENEWAL_PATIENCE, async {
+            keeper.keep_alive().await?;
+            answers.message().await
         });
-        if let Some((mut keeper, mut answers)) = opened.await? {
-            loop {
-                sleep(RENEWAL_PERIOD).await;
-                let renewal = link.expect(RENEWAL_PATIENCE, async {
-                    keeper.keep_alive().await?;
-                    answers.message().await
-                });
-                if renewal.await?.ok_or_else(crate::follow::stream_ended)?.ttl() <= 0 {
-                    break;
-                }
-            }
+        if renewal.await?.ok_or_else(crate::follow::stream_ended)?.ttl() <= 0 {
+            return Ok(());
         }
-        tracing::warn!("this host's lease in etcd lapsed; taking a new one");
-        lease.store(NO_LEASE, Ordering::Relaxed);
-        Ok(())
     }
 }

@@ -8,9 +8,12 @@ use std::pin::pin;
 use etcd::{Etcd, answered, in_time};
 use tandem_log::{DiskId, FlashId, HostId, Seq};
 use tandem_protocol::{
-    DiskSpec, Entry, Holder, Policy, RegistryOp, RegistryReply, Revision, Stored, Volume,
+    DiskSpec, Entry, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Revision, Stored,
+    Volume,
 };
-use tandem_registry::{Disk, Error, Fleet, HostRecord, Insertion, Registry, Watches};
+use tandem_registry::{
+    BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Registry, Run, Watches,
+};
 use tokio::sync::watch;
 
 fn host(name: &str) -> HostId {
@@ -32,7 +35,15 @@ fn entry(id: u64, name: &str, volume: &str) -> Entry {
 
 fn record(flash: u64) -> HostRecord {
     let (domain, peer, admin) = ("rack".into(), "a:1".into(), "a:2".into());
-    HostRecord { domain, flash: FlashId(flash), peer, admin, evacuating: false, retired: vec![] }
+    let (flash, flashes) = (FlashId(flash), vec![FlashId(flash)]);
+    HostRecord { domain, flash, flashes, peer, admin, evacuating: false, retired: vec![] }
+}
+
+/// A new run, on the machine with this boot id.
+fn run_on(boot_id: &str) -> Run {
+    let address = "127.0.0.1:1".parse().unwrap();
+    let port = BoundPort { boot_id: boot_id.into(), network_namespace: 1, address };
+    Run { incarnation: Incarnation(fastrand::u64(..)), port: Some(port) }
 }
 
 async fn create(registry: &Registry, id: u64) -> Disk {
@@ -65,10 +76,10 @@ fn follow(
 ) -> (watch::Receiver<Option<Stored>>, watch::Receiver<Fleet>) {
     let (entries, fleet) = (watch::channel(None), watch::channel(Fleet::new()));
     tokio::spawn(async move {
-        registry.join(host("h1"), &record(1)).await.unwrap();
+        registry.join(host("h1"), &record(1), &run_on("a")).await.unwrap();
         let report = |stored| drop(entries.0.send_replace(Some(stored)));
         tokio::join!(
-            registry.stay_live(host("h1")),
+            registry.stay_live(),
             registry.follow_fleet(&fleet.0),
             registry.follow_disks(&watches, report),
         );
@@ -220,13 +231,13 @@ async fn a_paused_host_stops_being_live_and_is_live_again_when_it_wakes() {
     let etcd = Etcd::start(1);
     let (_, mut fleet) = follow(etcd.registry(), Watches::default());
     let registry = etcd.registry();
-    registry.join(host("h2"), &record(2)).await.unwrap();
+    registry.join(host("h2"), &record(2), &run_on("a")).await.unwrap();
 
     // It runs only while it is polled.
-    let mut renewals = pin!(registry.stay_live(host("h2")));
+    let mut renewals = pin!(registry.stay_live());
     for _ in 0..2 {
         tokio::select! {
-            () = &mut renewals => unreachable!(),
+            _ = &mut renewals => unreachable!(),
             () = see_live(&mut fleet, "h2", true) => {}
         }
         see_live(&mut fleet, "h2", false).await;
@@ -243,12 +254,65 @@ async fn retired_flash_never_joins_again_but_new_flash_does() {
     };
 
     store(HostRecord { evacuating: true, ..record(1) }).await;
-    registry.join(h1, &record(1)).await.unwrap();
+    registry.join(h1, &record(1), &run_on("a")).await.unwrap();
     assert!(joined().await.evacuating, "a restart does not end an evacuation");
 
     store(HostRecord { evacuating: true, retired: vec![FlashId(1)], ..record(1) }).await;
-    assert!(matches!(registry.join(h1, &record(1)).await, Err(Error::Retired { .. })));
-    registry.join(h1, &record(2)).await.unwrap();
-    assert_eq!(joined().await, HostRecord { retired: vec![FlashId(1)], ..record(2) });
-    assert!(matches!(registry.join(h1, &record(1)).await, Err(Error::Retired { .. })));
+    assert!(matches!(
+        registry.join(h1, &record(1), &run_on("a")).await,
+        Err(Error::Retired { .. })
+    ));
+    registry.join(h1, &record(2), &run_on("a")).await.unwrap();
+    let flashes = vec![FlashId(1), FlashId(2)];
+    assert_eq!(joined().await, HostRecord { retired: vec![FlashId(1)], flashes, ..record(2) });
+    assert!(matches!(
+        registry.join(h1, &record(1), &run_on("a")).await,
+        Err(Error::Retired { .. })
+    ));
+}
+
+#[tokio::test]
+async fn a_twin_of_a_live_host_is_refused_and_changes_nothing() {
+    let etcd = Etcd::start(1);
+    let (_, mut fleet) = follow(etcd.registry(), Watches::default());
+    see_live(&mut fleet, "h1", true).await;
+    let twin = etcd.registry();
+    let revision = async || answered(async || twin.get(DiskId(0)).await).await.revision;
+    let before = revision().await;
+    // The first has a copy of the live host's flash.
+    for flash in [1, 2] {
+        let joined =
+            in_time("a verdict", twin.join(host("h1"), &record(flash), &run_on("b"))).await;
+        assert!(matches!(joined, Err(Error::NameInUse { .. })), "{joined:?}");
+    }
+    assert_eq!(revision().await, before);
+}
+
+/// The first run goes on renewing, so a successor that waited for its lease would be refused.
+#[tokio::test]
+async fn a_run_that_holds_its_predecessors_port_does_not_wait_for_the_lease() {
+    let etcd = Etcd::start(1);
+    let (first, second, h1) = (etcd.registry(), etcd.registry(), host("h1"));
+    first.join(h1, &record(1), &run_on("a")).await.unwrap();
+    let successor = async { second.join(h1, &record(2), &run_on("a")).await.unwrap() };
+    let both = async { tokio::join!(first.stay_live(), successor).0 };
+    assert!(matches!(in_time("the first run's end", both).await, Error::Displaced(_)));
+}
+
+#[tokio::test]
+async fn a_run_that_was_replaced_during_a_pause_can_neither_swap_nor_be_live_again() {
+    let etcd = Etcd::start(1);
+    let (paused, twin, h1) = (etcd.registry(), etcd.registry(), host("h1"));
+    paused.join(h1, &record(1), &run_on("a")).await.unwrap();
+    let disk = create(&paused, 1).await;
+    in_time("the lease's end", twin.join(h1, &record(1), &run_on("b"))).await.unwrap();
+
+    let swap = async || match paused.swap(disk.revision, &disk.entry).await {
+        Err(Error::Displaced(_)) => Ok("refused"),
+        other => other.map(|_| "answered"),
+    };
+    assert_eq!(answered(swap).await, "refused");
+    assert_eq!(answered(async || twin.find("d1").await).await, Some(disk));
+    assert!(matches!(in_time("the refusal", paused.stay_live()).await, Error::Displaced(_)));
+    amend(&twin, 1, |entry| entry.watermark = Seq(1)).await;
 }

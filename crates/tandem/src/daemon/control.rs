@@ -8,7 +8,7 @@ use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
 use tandem_log::HostId;
 use tandem_protocol::{Command, Event};
-use tandem_registry::{Fleet, HostRecord, Registry, Watches};
+use tandem_registry::{Fleet, HostRecord, Registry, Run, Watches};
 use tandem_runtime::{Handle, RegistryCall};
 use tandem_tls::Credentials;
 use tokio::net::TcpListener;
@@ -27,6 +27,7 @@ const READINESS_POLL: Duration = Duration::from_millis(20);
 pub struct Control {
     pub host: HostId,
     pub record: HostRecord,
+    pub run: Run,
     pub socket_dir: PathBuf,
     pub handle: Handle,
     pub registry: Registry,
@@ -77,7 +78,7 @@ impl Control {
             fleet: told.subscribe(),
         });
         let membership = async {
-            control.registry.join(control.host, &control.record).await?;
+            control.registry.join(control.host, &control.record, &control.run).await?;
             let thread = tokio::runtime::Handle::current();
             joined.send(Gateway { thread, control: control.clone() }).ok();
             control.take_part(&told).await
@@ -101,7 +102,8 @@ impl Control {
         Ok(outcome?)
     }
 
-    /// Returns only if this host's flash is retired while it runs, say from behind a partition.
+    /// Returns only if this host's flash is retired while it runs, say from behind a partition, or
+    /// if another daemon has taken its name.
     async fn take_part(&self, told: &watch::Sender<Fleet>) -> Result<(), tandem_registry::Error> {
         let latest = watch::Sender::default();
         let addresses = AddressBook::new(&self.handle);
@@ -109,13 +111,13 @@ impl Control {
             let deliver = |stored| self.handle.deliver(Event::Entry(stored));
             tokio::join!(
                 addresses.resolve_names(latest.subscribe()),
-                self.registry.stay_live(self.host),
                 self.registry.follow_fleet(&latest),
                 self.registry.follow_disks(&self.watches, deliver),
             )
         };
         tokio::select! {
             _ = following => {}
+            displaced = self.registry.stay_live() => return Err(displaced),
             () = self.tell_of_fleet(latest.subscribe(), &addresses, told) => {}
         }
         Err(tandem_registry::Error::Retired { host: self.host, flash: self.record.flash })

@@ -3,6 +3,7 @@
 mod control;
 mod memory;
 mod peers;
+mod port;
 mod process;
 
 use std::net::TcpListener;
@@ -12,7 +13,7 @@ use anyhow::Context;
 pub use process::{prepare_process, raise_file_limit};
 use tandem_admin::config::{HostSection, listen_address};
 use tandem_log::{FlashId, HostId};
-use tandem_registry::{HostRecord, Watches};
+use tandem_registry::{HostRecord, Run, Watches};
 use tandem_runtime::{FlashSettings, Runtime, Settings};
 use tandem_tls::Role;
 
@@ -27,9 +28,10 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let _logs = prepare_process(global)?;
     memory::prepare(section.flash_size).context("cannot set memory aside")?;
 
+    let listen = listen_address(&section.peer, section.peer_listen);
     let runtime = Runtime::open(Settings {
         name: host,
-        listen: listen_address(&section.peer, section.peer_listen),
+        listen,
         flash: FlashSettings {
             path: section.flash.clone(),
             size_bytes: section.flash_size,
@@ -48,6 +50,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let control = Control {
         host,
         record: record(host, section, runtime.identity().flash),
+        run: Run { incarnation: runtime.identity().incarnation, port: port::describe(listen) },
         socket_dir: section.socket_dir.clone(),
         handle: runtime.handle(),
         registry: config.registry(credentials.clone()),
@@ -69,6 +72,7 @@ fn record(host: HostId, section: &HostSection, flash: FlashId) -> HostRecord {
     HostRecord {
         domain: section.domain.clone().unwrap_or_else(|| host.to_string()),
         flash,
+        flashes: vec![flash],
         peer: section.peer.clone(),
         admin: section.admin.clone(),
         evacuating: false,
