@@ -77,15 +77,22 @@ impl Operator {
         if record.is_retired() { Err(Error::Retired(host)) } else { Ok(()) }
     }
 
-    /// Declares that a host and its flash are gone for good, so that no takeover waits for it.
+    /// Declares that a host is gone for good, with every flash that it has had, so that no takeover
+    /// waits for it.
     pub async fn retire(&self, host: HostId) -> Result<()> {
         // Read first, so that flash which joins after the last call is not the one retired.
-        let flash = self.amend(host, |_| {}).await?.flash;
+        let record = self.amend(host, |_| {}).await?;
+        // Entries can list flash from before the record kept a history.
+        let disks = self.patiently(|| self.registry.scan(std::slice::from_ref(&host))).await?;
+        let holders = disks.iter().flat_map(|disk| &disk.entry.holders);
+        let listed = holders.filter(|holder| holder.host == host).map(|holder| holder.flash);
+        let flashes: BTreeSet<_> = listed.chain(record.flashes).chain([record.flash]).collect();
         if !matches!(self.ask(host, sleep(LAST_CALL)).await, Err(CallError::Silent(_))) {
             return Err(Error::StillRunning(host));
         }
         let retire = |record: &mut HostRecord| {
-            record.retired.extend(Some(flash).filter(|it| !record.retired.contains(it)));
+            record.retired.retain(|flash| !flashes.contains(flash));
+            record.retired.extend(&flashes);
         };
         self.amend(host, retire).await.map(drop)
     }
