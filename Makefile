@@ -2,6 +2,7 @@
 
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TANDEM := target/release/tandem
+LAB := target/release/tandem-lab
 
 .PHONY: help deps build test demo lint deb sim storms full-size chaos fuzz bench clean
 
@@ -11,11 +12,11 @@ help: ## List these targets
 deps: ## Install missing packages
 	@scripts/install-deps
 
-build: deps ## Build target/release/tandem
-	cargo build --release --locked --package tandem
+build: deps ## Build tandem and tandem-lab into target/release
+	cargo build --release --locked --package tandem --package tandem-lab
 
 demo: build ## Write under load, kill an owner, move a disk, verify every block
-	@$(TANDEM) demo
+	@$(LAB) demo
 
 test: deps ## Run every test
 	@scripts/run-tests
@@ -31,20 +32,20 @@ deb: build ## Build the Debian package into target/debian
 	@packaging/build-deb $(TANDEM) target/debian
 
 bench: build ## Measure Tandem beside the floor and its peers, and redraw docs/plots
-	scripts/bench $(TANDEM) $(BASELINE)
+	scripts/bench $(LAB) $(BASELINE)
 
 sim: build ## Run 100,000 simulator seeds
-	$(TANDEM) sim --seeds 0..100000
+	$(LAB) sim --seeds 0..100000
 
 storms: build ## Simulate the storms on 240 hosts, and redraw their plots; takes a quarter of an hour
-	scripts/storms $(TANDEM)
+	scripts/storms $(LAB)
 
 full-size: deps ## Measure a restart and the index at 3 TB; needs 10 GB of RAM
 	cargo run --release --locked --package tandem-protocol --example full_size restart
 	cargo run --release --locked --package tandem-protocol --example full_size index
 
 chaos: build ## Check the promises through an hour of faults on real processes
-	$(TANDEM) chaos --duration 1h --netns
+	$(LAB) chaos --duration 1h --netns
 
 fuzz: deps ## Fuzz each decoder for FUZZ_SECONDS (60); needs a nightly toolchain
 	@fuzz/run $(FUZZ_SECONDS)

@@ -8,7 +8,7 @@ ones. Something on the array has to supersede them. It can be the write itself, 
 
 ## Both, measured
 
-Simulated at real rates: `tandem sim --storm island --hosts 4 --shrink 1000 --slow 1 --dirty-gb 0|400`. One host is cut
+Simulated at real rates: `tandem-lab sim --storm island --hosts 4 --shrink 1000 --slow 1 --dirty-gb 0|400`. One host is cut
 from its peers for 120 s while its guests ask for 1,250 writes a second, twice its share of the array. The backlog is
 400 MB a host, which is enough to outlast the run.
 

@@ -7,7 +7,7 @@ between them cost two writes, or one read and one write.
 
 ## Both, measured
 
-Simulated at real rates: `tandem sim --storm burst --hosts 4 --shrink 5000 --slow 1 --workload W --tune
+Simulated at real rates: `tandem-lab sim --storm burst --hosts 4 --shrink 5000 --slow 1 --workload W --tune
 bridge_from_array=B`. The peak runs until 400 GB is dirty, to scale, on disks of 300 GB. *Fewest* is the least number of
 64 KiB writes that covers every sector in which the array is out of date.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 When the cache fills, the heavy disks should slow smoothly and the modest ones not at all. The first scheme did neither.
-All figures are simulated: `tandem sim --storm debt`, 240 hosts.
+All figures are simulated: `tandem-lab sim --storm debt`, 240 hosts.
 
 | | first (last at `9bb675e`) | second |
 | --- | --- | --- |

@@ -7,7 +7,7 @@ lost if both of its hosts are. The setting is `hold`.
 
 ## Measured
 
-Simulated at real rates: `tandem sim --storm calm --hosts 4 --shrink 1000 --slow 1 --tune 'hold="10s"'`. Each host has 21
+Simulated at real rates: `tandem-lab sim --storm calm --hosts 4 --shrink 1000 --slow 1 --tune 'hold="10s"'`. Each host has 21
 disks and writes at half of its share of the array. Half of the writes go to 64 hot blocks on each disk, which is kind to
 holding.
 

@@ -66,9 +66,9 @@ Turning off the scrub moved p99 by less than the noise. Merging neighbouring rec
 
 ## Everything on one disk
 
-`tandem local up` on a disk puts the test array beside the flash. The array left its writes in the page cache, and a flush
+`tandem-lab local up` on a disk puts the test array beside the flash. The array left its writes in the page cache, and a flush
 then sent them all at once, ahead of the guests' records. With `write_early`, which a local cluster sets in `[array]`, each write
-starts for the disk as it lands. At 2,000 writes a second a host, with `tandem bench --dir`:
+starts for the disk as it lands. At 2,000 writes a second a host, with `tandem-lab bench --dir`:
 
 | worst host's p99, ms | three runs |
 | --- | --- |

@@ -2,7 +2,7 @@
 
 When a mirror goes silent at peak, no write may wait over 25 ms. Nothing tells a silent mirror from a slow one.
 
-Both designs were built. `tandem bench mirror-loss` on four hosts, one run each:
+Both designs were built. `tandem-lab bench mirror-loss` on four hosts, one run each:
 
 | | killed: longest write | silent: longest write | silent: p99 during repair | protected again |
 | --- | --- | --- | --- | --- |

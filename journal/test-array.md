@@ -19,7 +19,7 @@ second, and be as unkind as a real one: a request takes effect at the *end* of i
 
 ## Figures
 
-From `cargo run --release -p tandem-array --example calibrate`: 4 KiB writes, 4 ms, files in RAM, no TLS, on a 32-core VM that
+From `cargo run --release -p tandem-test-array --example calibrate`: 4 KiB writes, 4 ms, files in RAM, no TLS, on a 32-core VM that
 other work shared. They are a rough guide.
 
 | budget | in flight | result |

@@ -1,14 +1,13 @@
-//! Clients for the array, and a throttled test array.
+//! Clients for the array.
 //!
 //! A host does its I/O through an [`ArrayClient`], under the contract of
 //! [`ArrayOp`](tandem_protocol::ArrayOp). The operator's commands use an [`ArrayAdmin`].
-//! Both reach a test array or an iSCSI target, as a [`VolumeUri`] says. [`serve`] runs the test array.
+//! Both reach a test array or an iSCSI target, as a [`VolumeUri`] says.
 
 mod admin;
 mod client;
 mod iscsi;
-mod liveness;
-mod server;
+pub mod liveness;
 mod uri;
 pub mod wire;
 
@@ -17,8 +16,7 @@ use std::net::IpAddr;
 pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
 pub use iscsi::Lun;
-pub use server::{Server, ServerConfig, ServerError, serve};
-pub use uri::{BadUri, VolumeUri};
+pub use uri::{BadUri, VolumeUri, is_volume_name};
 pub use wire::{ArrayStats, BudgetStats, VolumeInfo};
 
 /// How to reach arrays.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 
-/// How often to call [`check`].
+/// How often to call `check`.
 pub(crate) const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// How long a TCP handshake may take: two SYNs, after which the kernel's backoff grows long.
 pub(crate) const CONNECT_WITHIN: Duration = Duration::from_millis(2500);
@@ -19,7 +19,7 @@ pub(crate) const REDIAL_AFTER: Duration = Duration::from_millis(100);
 const SILENCE_MS: u32 = 4000;
 
 /// Has the kernel notice a dead peer while the connection is idle.
-pub(crate) fn keep_alive(socket: BorrowedFd<'_>) -> io::Result<()> {
+pub fn keep_alive(socket: BorrowedFd<'_>) -> io::Result<()> {
     let second = Duration::from_secs(1);
     let keepalive = TcpKeepalive::new().with_time(second).with_interval(second).with_retries(4);
     let socket = SockRef::from(&socket);

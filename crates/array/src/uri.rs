@@ -76,7 +76,7 @@ pub(crate) fn has_port(address: &str) -> bool {
 }
 
 /// Whether `name` is safe as the stem of a file's name.
-pub(crate) fn is_volume_name(name: &str) -> bool {
+pub fn is_volume_name(name: &str) -> bool {
     (1..=200).contains(&name.len())
         && !name.starts_with('.')
         && name.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_.".contains(&c))

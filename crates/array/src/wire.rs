@@ -95,18 +95,25 @@ pub struct BudgetStats {
 /// Each has its own window on a connection. A client that keeps within them is always read from,
 /// so a backlog of writes never holds up a fence or a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub enum Lane {
+    /// Fences, probes, flushes and the operator's calls.
     Control,
+    /// Reads.
     Read,
+    /// Writes that are synced before they are answered.
     Durable,
+    /// All other writes.
     Background,
 }
 
 impl Lane {
-    pub(crate) const COUNT: usize = 4;
-    pub(crate) const WINDOW_BYTES: u32 = 64 << 20;
+    /// How many there are.
+    pub const COUNT: usize = 4;
+    /// How much may be unanswered in each.
+    pub const WINDOW_BYTES: u32 = 64 << 20;
 
-    pub(crate) fn of(op: &ArrayOp) -> Self {
+    /// The lane that `op` travels in.
+    pub fn of(op: &ArrayOp) -> Self {
         match op {
             ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => Self::Control,
             ArrayOp::Read { .. } => Self::Read,
@@ -119,12 +126,13 @@ impl Lane {
 }
 
 impl Call {
-    pub(crate) fn lane(&self) -> Lane {
+    /// The lane that it travels in.
+    pub fn lane(&self) -> Lane {
         if let Self::Io { op, .. } = self { Lane::of(op) } else { Lane::Control }
     }
 
     /// How much of its lane's window it takes. The floor bounds the number of small requests.
-    pub(crate) fn window_bytes(&self) -> u32 {
+    pub fn window_bytes(&self) -> u32 {
         let bytes = match self {
             Self::Io { op: ArrayOp::Read { len, .. }, .. } => *len,
             Self::Io { op: ArrayOp::Write { data, .. }, .. } => data.len() as u64,
@@ -135,7 +143,7 @@ impl Call {
 }
 
 /// Checks that `op` is within the contract's limits, and within a volume of `size_bytes`.
-pub(crate) fn check_range(op: &ArrayOp, size_bytes: u64) -> Result<(), ArrayError> {
+pub fn check_range(op: &ArrayOp, size_bytes: u64) -> Result<(), ArrayError> {
     let (offset, len, most) = match *op {
         ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => return Ok(()),
         ArrayOp::Read { offset, len } => (offset, len, MAX_ARRAY_BYTES),
@@ -162,19 +170,22 @@ pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
     }
 }
 
-pub(crate) fn invalid(what: &str) -> io::Error {
+/// The error for a peer that breaks the protocol.
+pub fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
 }
 
-pub(crate) struct FrameReader(BufReader<tokio::io::ReadHalf<Box<dyn Stream>>>);
+/// The receiving half of a connection.
+pub struct FrameReader(BufReader<tokio::io::ReadHalf<Box<dyn Stream>>>);
 
-pub(crate) struct FrameWriter {
+/// The sending half of a connection.
+pub struct FrameWriter {
     stream: tokio::io::WriteHalf<Box<dyn Stream>>,
     unsent: Vec<u8>,
 }
 
 /// Exchanges [`HELLO`]. The client speaks first, so a stranger hears nothing.
-pub(crate) async fn greet(
+pub async fn greet(
     mut stream: Box<dyn Stream>,
     as_client: bool,
 ) -> io::Result<(FrameReader, FrameWriter)> {
@@ -194,7 +205,8 @@ pub(crate) async fn greet(
 }
 
 impl FrameReader {
-    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+    /// Waits for the next frame, and decodes it.
+    pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let len = self.0.read_u32().await?;
         if u64::from(len) > MAX_FRAME_BYTES {
             return Err(invalid("a frame is too large"));
@@ -207,7 +219,7 @@ impl FrameReader {
 
 impl FrameWriter {
     /// Buffers a frame until the next flush.
-    pub(crate) async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
         let start = self.unsent.len();
         self.unsent.extend_from_slice(&[0; size_of::<u32>()]);
         postcard::to_io(message, &mut self.unsent).map_err(io::Error::other)?;
@@ -219,7 +231,8 @@ impl FrameWriter {
         Ok(())
     }
 
-    pub(crate) async fn flush(&mut self) -> io::Result<()> {
+    /// Sends every buffered frame.
+    pub async fn flush(&mut self) -> io::Result<()> {
         self.write_out().await?;
         self.stream.flush().await
     }

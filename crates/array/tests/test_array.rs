@@ -9,10 +9,11 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use common::{Array, Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
-use tandem_array::{AdminError, ClientOptions, Server, ServerError, wire};
+use tandem_array::{AdminError, ClientOptions, wire};
 use tandem_cluster::harness::Valve;
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp};
+use tandem_test_array::{Server, ServerConfig, ServerError};
 use tandem_tls::Role;
 
 contract_tests!(TestArray::fast());
@@ -160,7 +161,7 @@ fn only_hosts_and_admins_get_in() {
 fn garbage_is_cut_off_while_others_are_served() {
     let mut array = TestArray::fast();
     array.stop();
-    let config = tandem_array::ServerConfig { credentials: None, ..array.config() };
+    let config = ServerConfig { credentials: None, ..array.config() };
     let _server = Server::start(config).unwrap();
     let after_hello = |rest: &[u8]| [&wire::HELLO, rest].concat();
     let inputs =

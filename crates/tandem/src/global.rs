@@ -9,6 +9,7 @@ use tandem_admin::Config;
 use tandem_admin::units::parse_duration;
 
 #[derive(clap::Args)]
+#[allow(missing_docs)] // A doc comment here would replace the program's own in `--help`.
 #[command(next_help_heading = "Options for every command")]
 pub struct Global {
     /// The file that names the cluster
@@ -24,6 +25,7 @@ pub struct Global {
 }
 
 impl Global {
+    /// Reads the file that `--config` names.
     pub fn load_config(&self) -> anyhow::Result<Config> {
         Ok(Config::load(&self.config)?)
     }

@@ -1,21 +1,37 @@
 //! Shell completions and man pages, made from the same definitions as `--help`.
 
 use std::io::Write;
-use std::path::Path;
+use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::CommandFactory;
 
-use crate::Cli;
-
-pub fn completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
-    let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Cli::command(), "tandem", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+/// The commands with which a program describes itself.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print a shell's completion script
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Write a man page for each command
+    Man {
+        /// Where to put them
+        dir: PathBuf,
+    },
 }
 
-pub fn man_pages(dir: &Path) -> anyhow::Result<()> {
-    std::fs::create_dir_all(dir)
-        .and_then(|()| clap_mangen::generate_to(Cli::command(), dir))
-        .with_context(|| format!("cannot write to {}", dir.display()))
+/// Describes the program whose command line is `Cli`.
+pub fn run<Cli: CommandFactory>(command: Command) -> anyhow::Result<()> {
+    let mut program = Cli::command();
+    match command {
+        Command::Completions { shell } => {
+            let (name, mut script) = (program.get_name().to_owned(), Vec::new());
+            clap_complete::generate(shell, &mut program, name, &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
+        }
+        Command::Man { dir } => std::fs::create_dir_all(&dir)
+            .and_then(|()| clap_mangen::generate_to(program, &dir))
+            .with_context(|| format!("cannot write to {}", dir.display())),
+    }
 }

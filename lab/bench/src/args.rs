@@ -10,7 +10,7 @@ use crate::scenario::Scenario;
 use crate::subject::Subject;
 use crate::workload::Workload;
 
-/// The arguments of `tandem bench`. Where none is given, the scenario chooses.
+/// The arguments of `tandem-lab bench`. Where none is given, the scenario chooses.
 #[derive(clap::Args, Clone, Debug)]
 pub struct Args {
     /// What to measure
@@ -20,7 +20,7 @@ pub struct Args {
     /// [default: tandem,floor for `latency`; else tandem]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     subjects: Vec<Subject>,
-    /// Measure this build of tandem instead of the running one
+    /// Measure this build of tandem instead of the one beside this program
     #[arg(long, value_name = "PATH")]
     pub(crate) binary: Option<PathBuf>,
     /// Measure these NBD URIs or vhost-user sockets, one disk each. THEIR DATA IS OVERWRITTEN

@@ -49,7 +49,8 @@ impl<'a> Trial<'a> {
         let (servers, clients, expect) = match subject {
             Subject::Tandem { binary, .. } => {
                 let binary = binary.as_ref().or(plan.args.binary.as_ref());
-                let binary = binary.map_or_else(std::env::current_exe, std::path::absolute)?;
+                let binary = binary.cloned().map_or_else(tandem_cluster::binaries::tandem, Ok)?;
+                let binary = std::path::absolute(binary)?;
                 let cluster = cluster::start(&plan, &binary)?;
                 report.add_bare_array(array::measure(&cluster)?);
                 let clients =

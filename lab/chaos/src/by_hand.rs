@@ -25,7 +25,7 @@ pub struct Record {
     /// Write the history to this new file, synced before each burst of requests
     #[arg(long, value_name = "FILE", required_unless_present = "collector")]
     history: Option<PathBuf>,
-    /// Or send it to `tandem chaos collect` on a machine that stays up
+    /// Or send it to `tandem-lab chaos collect` on a machine that stays up
     #[arg(long, value_name = "HOST:PORT", conflicts_with = "history")]
     collector: Option<String>,
     /// How long to read and write; 0s only reads the disk back
@@ -151,7 +151,7 @@ impl Judge {
         let verdict = checker.finish();
         ensure!(
             verdict.checks.contains_key(&Check::NothingAcknowledgedIsLost),
-            "nothing was read back: add a history from `tandem chaos record --duration 0s`"
+            "nothing was read back: add a history from `tandem-lab chaos record --duration 0s`"
         );
         Ok(verdict)
     }

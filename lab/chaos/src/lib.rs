@@ -1,4 +1,4 @@
-//! `tandem chaos`: faults on real processes, judged only from what their clients saw.
+//! `tandem-lab chaos`: faults on real processes, judged only from what their clients saw.
 //!
 //! Guests keep disks under load and record a [`history`], which the [`check`]er holds to the
 //! promises. A trial puts both around a local cluster; scenarios and the random mode say what
@@ -24,7 +24,7 @@ use serde::Serialize;
 use tandem_admin::units::{parse_duration, parse_size};
 use trial::{FrontEnd, Options};
 
-/// The options of `tandem chaos`.
+/// The options of `tandem-lab chaos`.
 #[derive(Debug, clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -53,7 +53,7 @@ pub struct Args {
     /// Each host's flash, for random faults; 32M keeps it short of space
     #[arg(long, default_value = "96M", value_parser = parse_size, value_name = "SIZE")]
     flash_size: u64,
-    /// Run the cluster from another build [default: this one]
+    /// Run the cluster from another build of tandem [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
     #[command(subcommand)]
@@ -67,7 +67,7 @@ enum Step {
     Check(by_hand::Judge),
 }
 
-/// What `tandem chaos` prints.
+/// What `tandem-lab chaos` prints.
 #[derive(Debug, Serialize)]
 #[serde(transparent)]
 pub struct Output(Kind);
@@ -92,7 +92,7 @@ pub fn run(args: &Args, timeout: Option<Duration>) -> Result<Output> {
 
 fn trials(args: &Args, timeout: Option<Duration>) -> Result<Vec<trial::Report>> {
     let options = Options {
-        binary: args.binary.clone().map_or_else(std::env::current_exe, Ok)?,
+        binary: args.binary.clone().map_or_else(tandem_cluster::binaries::tandem, Ok)?,
         front_end: args.front_end,
         seed: args.seed.unwrap_or_else(|| fastrand::u32(..).into()),
         deadline: timeout.map(|timeout| Instant::now() + timeout),

@@ -1,5 +1,6 @@
 //! A whole cluster on one machine, a harness that drives and breaks one from outside, and a demo.
 
+pub mod binaries;
 pub mod demo;
 pub mod harness;
 pub mod local;

@@ -64,7 +64,9 @@ impl Batch {
     pub fn verdict(&self) -> anyhow::Result<()> {
         let Some(Failure { seed, .. }) = self.failures.first() else { return Ok(()) };
         let (failed, runs) = (self.failures.len(), self.totals.runs);
-        anyhow::bail!("{failed} of {runs} seeds broke a promise: replay `tandem sim --seed {seed}`")
+        anyhow::bail!(
+            "{failed} of {runs} seeds broke a promise: replay `tandem-lab sim --seed {seed}`"
+        )
     }
 
     pub(crate) fn add(&mut self, seed: u64, totals: Totals, verdict: Verdict) {

@@ -1,4 +1,4 @@
-//! `tandem sim`.
+//! `tandem-lab sim`.
 
 use std::fmt;
 use std::num::NonZeroUsize;
@@ -31,7 +31,7 @@ pub struct Args {
     plan: Plan,
 }
 
-/// What `tandem sim` found.
+/// What `tandem-lab sim` found.
 #[derive(Debug, serde::Serialize)]
 #[serde(untagged)]
 pub enum Output {

@@ -10,9 +10,10 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, Server, ServerConfig, VolumeUri};
+use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, VolumeUri};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
+use tandem_test_array::{Server, ServerConfig};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
 

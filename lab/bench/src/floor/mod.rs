@@ -39,7 +39,7 @@ const DISK_BYTES: u64 = 1 << 40;
 const TO_MIRROR: Token = Token(usize::MAX - 1);
 const FROM_OWNER: Token = Token(usize::MAX - 2);
 
-/// The arguments of the hidden `tandem bench-floor`.
+/// The arguments of the hidden `tandem-lab bench-floor`.
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// The directory of the host that mirrors for this one

@@ -158,7 +158,7 @@ struct Spread {
     first_over_this: f64,
 }
 
-/// Everything that one `tandem bench` measured. `Display` gives its tables.
+/// Everything that one `tandem-lab bench` measured. `Display` gives its tables.
 #[derive(Clone, Debug, Serialize)]
 pub struct Outcome {
     headline: &'static str,

@@ -25,7 +25,7 @@ impl Sender {
     /// Connects to `address`, a host and a port.
     pub fn connect(address: &str) -> Result<Self> {
         let stream = TcpStream::connect(address).with_context(|| {
-            format!("cannot reach {address}: start `tandem chaos collect` there")
+            format!("cannot reach {address}: start `tandem-lab chaos collect` there")
         })?;
         stream.set_nodelay(true)?;
         Ok(Self(BufWriter::new(stream)))

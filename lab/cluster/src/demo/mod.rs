@@ -1,4 +1,4 @@
-//! `tandem demo`: one guest keeps writing while its host is killed and its disk is moved.
+//! `tandem-lab demo`: one guest keeps writing while its host is killed and its disk is moved.
 
 mod bare_array;
 mod guest;
@@ -22,7 +22,7 @@ const DISK_BYTES: u64 = 128 << 20;
 /// Three hosts' share of an array that 240 use.
 const ARRAY_IOPS: u64 = 3 * 625;
 
-/// The arguments of `tandem demo`.
+/// The arguments of `tandem-lab demo`.
 #[derive(clap::Args)]
 pub struct Args {
     /// How long the guest writes undisturbed in each step
@@ -50,7 +50,7 @@ pub struct Report {
 pub fn run(args: &Args, quiet: bool) -> Result<Report> {
     let mut narrator = Narrator::new(quiet);
     narrator.step("Start a cluster on this machine");
-    let builder = Cluster::builder(std::env::current_exe()?).flash_size("512M");
+    let builder = Cluster::builder(crate::binaries::tandem()?).flash_size("512M");
     let cluster = builder.array_iops(ARRAY_IOPS).up()?;
     narrator.say("etcd, an array and hosts h1, h2 and h3 are up, with mutual TLS between them.");
     narrator.say(format!(
@@ -84,7 +84,7 @@ fn play(cluster: &Cluster, step: Duration, narrator: &mut Narrator) -> Result<Re
         Ok(())
     })?;
     narrator.say(format!("The slowest write waited {}.", time(through_failover.max_us)));
-    narrator.command("tandem local start h1");
+    narrator.command("tandem-lab local start h1");
     cluster.start("h1")?;
 
     narrator.step("Move the disk, dirty data and all");

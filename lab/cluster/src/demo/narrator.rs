@@ -89,7 +89,7 @@ impl Narrator {
             self.say(format!("{name:12}{p50:>9}{p99:>9}  {bar}"));
         }
         self.print(None, "");
-        self.say("`tandem bench` measures a fleet's peak, with many disks on every host.");
+        self.say("`tandem-lab bench` measures a fleet's peak, with many disks on every host.");
     }
 }
 

@@ -1,4 +1,4 @@
-//! The shape of a cluster, as flags for `tandem local up`.
+//! The shape of a cluster, as flags for `tandem-lab local up`.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -14,7 +14,7 @@ const MEMORY_DIR: &str = "/dev/shm";
 /// Containers often have a `/dev/shm` too small to use.
 const MIN_MEMORY_DIR_BYTES: u64 = 4 << 30;
 
-/// Describes a cluster. Whatever is not set has the default of `tandem local up`.
+/// Describes a cluster. Whatever is not set has the default of `tandem-lab local up`.
 #[derive(Clone, Debug)]
 #[must_use]
 pub struct Builder {
@@ -72,7 +72,7 @@ impl Builder {
         self.args(["--set", &format!("{key}={value}")])
     }
 
-    /// Any other flags of `tandem local up`.
+    /// Any other flags of `tandem-lab local up`.
     pub fn args(mut self, args: impl IntoIterator<Item = impl Into<String>>) -> Self {
         self.args.extend(args.into_iter().map(Into::into));
         self
@@ -92,6 +92,7 @@ impl Builder {
 
     /// Starts the cluster in a new directory, and returns when it is ready.
     pub fn up(self) -> Result<Cluster> {
+        let lab = crate::binaries::lab_for(&self.binary)?;
         let dir = new_dir(&self.parent.unwrap_or_else(scratch_dir))?;
         let flash_dir = self.flash_parent.as_deref().map(new_dir).transpose()?;
         if let Some(flash_dir) = &flash_dir {
@@ -99,9 +100,10 @@ impl Builder {
         }
         let dir = dir.keep().canonicalize()?;
         let cluster = Cluster {
-            _janitor: Janitor::watch(&self.binary, &dir, flash_dir.as_ref().map(TempDir::path))?,
+            _janitor: Janitor::watch(&lab, &dir, flash_dir.as_ref().map(TempDir::path))?,
             _flash_dir: flash_dir,
             binary: self.binary,
+            lab,
             dir,
             hosts: self.hosts,
             keep_logs: false.into(),

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::{Cluster, wait_for};
+use crate::binaries::OVERRIDE_VARIABLE;
 
 /// A disk's addresses on one host.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -45,10 +46,30 @@ pub fn run_tool(command: &mut Command) -> Result<String> {
     Ok(stdout.into_owned())
 }
 
+/// Runs a program that must fail without crashing, and returns its message.
+fn refusal_of(mut command: Command) -> Result<String> {
+    const PANIC_EXIT_CODE: i32 = 101;
+    let output = command.output()?;
+    let message = String::from_utf8_lossy(&output.stderr).into_owned();
+    match output.status.code() {
+        Some(0) => bail!("{command:?} succeeded"),
+        None | Some(PANIC_EXIT_CODE) => bail!("{command:?} crashed: {message}"),
+        Some(_) => Ok(message),
+    }
+}
+
 impl Cluster {
     /// `tandem ARGS` for this cluster, not yet started.
     pub fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(&self.binary);
+        command.env("TANDEM_CONFIG", self.config_path()).args(args).stdin(Stdio::null());
+        command
+    }
+
+    /// `tandem-lab ARGS` for this cluster, not yet started.
+    pub fn lab_command(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(&self.lab);
+        command.env(OVERRIDE_VARIABLE, &self.binary);
         command.env("TANDEM_CONFIG", self.config_path()).args(args).stdin(Stdio::null());
         command
     }
@@ -66,14 +87,12 @@ impl Cluster {
 
     /// Runs a command that must fail without crashing, and returns its message.
     pub fn refusal(&self, args: &[&str]) -> Result<String> {
-        const PANIC_EXIT_CODE: i32 = 101;
-        let output = self.command(args).output()?;
-        let message = String::from_utf8_lossy(&output.stderr).into_owned();
-        match output.status.code() {
-            Some(0) => bail!("{args:?} succeeded"),
-            None | Some(PANIC_EXIT_CODE) => bail!("{args:?} crashed: {message}"),
-            Some(_) => Ok(message),
-        }
+        refusal_of(self.command(args))
+    }
+
+    /// The same for a command of `tandem-lab`.
+    pub fn lab_refusal(&self, args: &[&str]) -> Result<String> {
+        refusal_of(self.lab_command(args))
     }
 
     /// Creates a write-back disk with two copies.

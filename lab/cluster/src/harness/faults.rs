@@ -59,7 +59,7 @@ impl Cluster {
         Ok(self.process(name)?.identity().signal(Signal::CONT)?)
     }
 
-    /// `tandem local start`.
+    /// `tandem-lab local start`.
     pub fn start(&self, name: &str) -> Result<()> {
         self.local("start", &[name])
     }

@@ -19,9 +19,9 @@ pub(super) struct Janitor {
 
 impl Janitor {
     /// `flash_dir` is for flash that is kept outside the cluster's directory.
-    pub fn watch(binary: &Path, dir: &Path, flash_dir: Option<&Path>) -> Result<Self> {
+    pub fn watch(lab: &Path, dir: &Path, flash_dir: Option<&Path>) -> Result<Self> {
         let mut shell = Command::new("sh");
-        shell.args(["-c", SCRIPT]).arg(binary).arg(dir).args(flash_dir).process_group(0);
+        shell.args(["-c", SCRIPT]).arg(lab).arg(dir).args(flash_dir).process_group(0);
         shell.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
         Ok(Self { _shell: KillOnDrop(shell.spawn().context("cannot run sh")?) })
     }

@@ -1,4 +1,4 @@
-//! Drives a local cluster as an operator would: through the binary, signals and the cluster's files.
+//! Drives a local cluster as an operator would: through the commands, signals and the cluster's files.
 //!
 //! ```no_run
 //! # fn main() -> anyhow::Result<()> {
@@ -42,6 +42,7 @@ use crate::roster::{Member, Roster};
 #[derive(Debug)]
 pub struct Cluster {
     binary: PathBuf,
+    lab: PathBuf,
     dir: PathBuf,
     hosts: usize,
     keep_logs: AtomicBool,
@@ -50,7 +51,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Begins to describe a cluster run by the `tandem` at `binary`.
+    /// Begins to describe a cluster run by the `tandem` at `binary`, and the `tandem-lab` beside it.
     pub fn builder(binary: impl Into<PathBuf>) -> Builder {
         Builder::new(binary.into())
     }
@@ -107,8 +108,8 @@ impl Cluster {
     }
 
     fn local(&self, verb: &str, args: &[&str]) -> Result<()> {
-        let mut command = std::process::Command::new(&self.binary);
-        run_tool(command.args(["local", verb, "--dir"]).arg(&self.dir).args(args)).map(drop)
+        let mut command = self.lab_command(&["local", verb, "--dir"]);
+        run_tool(command.arg(&self.dir).args(args)).map(drop)
     }
 
     fn save_logs(&self) -> Result<PathBuf> {

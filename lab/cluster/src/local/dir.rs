@@ -45,7 +45,10 @@ impl ClusterDir {
     pub fn lock(&self, deadline: Deadline) -> Result<File> {
         let lock = File::open(&self.0).with_context(|| format!("cannot open {self}"))?;
         let locked = deadline.wait(|| lock.try_lock().is_ok());
-        ensure!(locked, "another `tandem local` is at work in {self}: try again when it is done");
+        ensure!(
+            locked,
+            "another `tandem-lab local` is at work in {self}: try again when it is done"
+        );
         Ok(lock)
     }
 

@@ -11,6 +11,7 @@ use tandem_tls::{PemPaths, Role};
 use super::dir::{ClusterDir, State};
 use super::node::{ETCD_PEER_PORT, ETCD_PORT};
 use super::{Deadline, Node, namespaces};
+use crate::binaries;
 use crate::process::spawn_detached;
 use crate::roster::{Member, Roster};
 
@@ -66,12 +67,12 @@ pub(super) fn launch(
 
 fn command_line(dir: &ClusterDir, state: &State, node: Node) -> Result<Vec<OsString>> {
     let name = node.to_string();
-    let verb = match node {
+    let (program, verb) = match node {
         Node::Etcd => return Ok(etcd_command_line(dir, state)),
-        Node::Array => vec!["array", "run"],
-        Node::Host(_) => vec!["host", "run", &name],
+        Node::Array => (std::env::current_exe()?, vec!["array", "run"]),
+        Node::Host(_) => (binaries::tandem()?, vec!["host", "run", &name]),
     };
-    let mut words = vec![std::env::current_exe()?.into()];
+    let mut words = vec![program.into()];
     words.extend(verb.into_iter().map(Into::into));
     words.extend(["--config".into(), dir.config().into()]);
     Ok(words)

@@ -42,7 +42,10 @@ fn prepare(dir: &ClusterDir, flags: Shape, is_running: bool) -> Result<State> {
     let is_unchanged = earlier.as_ref().is_some_and(|earlier| earlier.shape == shape);
     match &earlier {
         Some(earlier) if is_running => {
-            ensure!(is_unchanged, "{dir} is up with other flags: run `tandem local down` first");
+            ensure!(
+                is_unchanged,
+                "{dir} is up with other flags: run `tandem-lab local down` first"
+            );
             return Ok(earlier.clone());
         }
         Some(earlier) => {
@@ -52,7 +55,7 @@ fn prepare(dir: &ClusterDir, flags: Shape, is_running: bool) -> Result<State> {
         }
         None => ensure!(
             !dir.config().exists(),
-            "{dir} has a tandem.toml that `tandem local` did not write: use another directory"
+            "{dir} has a tandem.toml that `tandem-lab local` did not write: use another directory"
         ),
     }
 
@@ -97,7 +100,7 @@ fn survives(member: &Member, deadline: Deadline) -> bool {
 }
 
 pub(super) fn start(dir: &ClusterDir, node: Node, deadline: Deadline) -> Result<String> {
-    let not_up = || format!("no cluster is up in {dir}: run `tandem local up --dir {dir}`");
+    let not_up = || format!("no cluster is up in {dir}: run `tandem-lab local up --dir {dir}`");
     let state = dir.state()?.with_context(not_up)?;
     let hosts = state.shape.hosts();
     let is_known = state.shape.nodes().any(|known| known == node);

@@ -1,4 +1,4 @@
-//! `tandem local`: etcd, the test array and some hosts on one machine, each its own process.
+//! `tandem-lab local`: etcd, the test array and some hosts on one machine, each its own process.
 //!
 //! ```text
 //! DIR/tandem.toml     the config, which may be edited between starts
@@ -30,7 +30,7 @@ use crate::roster::Roster;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// The arguments of `tandem local`.
+/// The arguments of `tandem-lab local`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -80,7 +80,7 @@ pub struct Report {
     pub roster: Roster,
 }
 
-/// Runs `tandem local`. The processes that it starts are this executable.
+/// Runs `tandem-lab local`. The array is this executable, and hosts are [`crate::binaries::tandem`].
 pub fn run(args: Args, timeout: Option<Duration>) -> Result<Report> {
     let deadline = Deadline::after(timeout.unwrap_or(DEFAULT_TIMEOUT));
     let (Verb::Up { place, .. } | Verb::Start { place, .. } | Verb::Down { place }) = &args.verb;

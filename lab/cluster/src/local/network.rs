@@ -66,7 +66,9 @@ impl Network {
                 return Ok(network);
             }
         }
-        bail!("no block of addresses is free: run `tandem local down` on clusters that are done")
+        bail!(
+            "no block of addresses is free: run `tandem-lab local down` on clusters that are done"
+        )
     }
 
     /// Whether something that made no claim, such as the machine's real network, is there.

@@ -9,6 +9,7 @@ use serde::Deserialize;
 use super::dir::ClusterDir;
 use super::launch::Launched;
 use super::{Deadline, Node};
+use crate::binaries;
 use crate::harness::run_tool;
 
 /// A firewall may keep a host from etcd for as long as it likes, so `start` waits only this long.
@@ -57,7 +58,7 @@ pub(super) fn wait_for_rejoin(
 }
 
 fn check_status(dir: &ClusterDir, launched: &[Launched]) -> Result<()> {
-    let mut command = Command::new(std::env::current_exe()?);
+    let mut command = Command::new(binaries::tandem()?);
     command.args(["status", "--json", "--timeout", "3s", "--config"]).arg(dir.config());
     let status: Status = serde_json::from_str(&run_tool(&mut command)?)?;
     for node in launched.iter().map(|it| it.node).filter(|it| matches!(it, Node::Host(_))) {

@@ -1,0 +1,90 @@
+//! The `tandem` command: the daemon, and everything an operator asks of it.
+//!
+//! It is a library so that `tandem-lab` can share its options, and so that the end-to-end tests can
+//! have Cargo build it for them.
+
+mod certs;
+mod daemon;
+mod disk;
+mod global;
+mod host;
+mod inspect;
+mod libvirt;
+pub mod manual;
+mod operate;
+mod tables;
+mod top;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+pub use crate::daemon::{prepare_process, raise_file_limit};
+pub use crate::global::Global;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A flash cache for VMs' disks that acknowledges each write from two hosts.
+#[derive(Parser)]
+#[command(name = "tandem", args_override_self = true, version)]
+struct Cli {
+    #[command(flatten)]
+    global: Global,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show every host and disk
+    Status,
+    /// Watch latency, dirty data, repair and migrations, by host and by disk
+    Top,
+    /// Make, attach, move and drain disks
+    #[command(subcommand)]
+    Disk(disk::Command),
+    /// Run a host, or take one out of service
+    #[command(subcommand)]
+    Host(host::Command),
+    /// Make or renew the certificates of everything in the config
+    Certs,
+    /// Check the config, and print it with its defaults filled in
+    Config,
+    /// Verify every record on a host's flash, and list what is there
+    Inspect(inspect::Args),
+    /// Attach and move a guest's disks; libvirt runs this, with the guest's XML on stdin
+    LibvirtHook(libvirt::Args),
+    #[command(flatten)]
+    Manual(manual::Command),
+}
+
+fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
+    match command {
+        Command::Status => {
+            let view = operate::look(&global, async |operator| operator.status().await)?;
+            global.print(&view, tables::cluster)
+        }
+        Command::Disk(command) => disk::run(&global, command),
+        Command::Host(command) => host::run(&global, command),
+        Command::Top => top::run(&global),
+        Command::Manual(command) => manual::run::<Cli>(command),
+        Command::Certs => certs::run(&global),
+        Command::Inspect(args) => inspect::run(&global, &args),
+        Command::LibvirtHook(args) => libvirt::run(&global, args),
+        Command::Config => global.print(&global.load_config()?, |config| {
+            toml::to_string(config).unwrap_or_else(|error| error.to_string())
+        }),
+    }
+}
+
+/// Runs the command that the process's arguments name.
+pub fn main() -> ExitCode {
+    match run(Cli::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("tandem: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The benchmark runs, and checks what it reads. How fast anything is does not matter here.
+#![allow(clippy::unwrap_used)]
+
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+use tandem_cluster::harness::{run_tool, wait_until};
+
+const SMALL: &str = "--disks 3 --rate 400 --duration 1s --flash-size 128M";
+
+fn bench(dir: &tempfile::TempDir, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_e2e-tandem-lab"));
+    command.current_dir(dir).args(["bench", "--json", "--dir", "."]).args(args.split(' '));
+    command
+}
+
+/// Also checks that every run completed writes without errors, and left nothing behind.
+fn runs(args: &str) -> Vec<Value> {
+    let dir = tempfile::tempdir().unwrap();
+    let outcome: Value = serde_json::from_str(&run_tool(&mut bench(&dir, args)).unwrap()).unwrap();
+    assert_eq!(std::fs::read_dir(&dir).unwrap().count(), 0);
+    let runs = outcome["runs"].as_array().unwrap().clone();
+    for run in &runs {
+        assert_eq!(run["figures"]["errors"], 0, "{run}");
+        assert!(run["figures"]["worst_host_p99_us"].as_f64() > Some(0.0), "{run}");
+    }
+    runs
+}
+
+#[test]
+fn a_cluster_starts_dirty_and_every_sector_is_checked() {
+    let figures = &runs(&format!("{SMALL} --subjects tandem --array-iops 100"))[0]["figures"];
+    assert!(figures["dirty_at_start_bytes"].as_u64() > Some(0), "{figures}");
+    assert!(figures["sectors_checked_in_reads"].as_u64() > Some(0), "{figures}");
+    assert!(figures["sectors_checked_at_end"].as_u64() > Some(3 * (128 << 20) / 512), "{figures}");
+}
+
+#[test]
+fn moved_disks_are_followed_over_both_front_ends() {
+    for front_end in ["nbd", "vhost"] {
+        let moved = &runs(&format!("migration {SMALL} --dirty 4M --front-end {front_end}"))[0];
+        assert_eq!(moved["figures"]["disks_moved"], 3);
+    }
+}
+
+#[test]
+fn the_floor_and_the_peers_are_measured_in_turn() {
+    let over_nbd = runs(&format!("{SMALL} --hosts 2 --subjects floor,qemu,nbdkit"));
+    let subjects: Vec<_> = over_nbd.iter().map(|run| &run["subject"]).collect();
+    assert_eq!(subjects, ["floor", "qemu", "nbdkit"]);
+    assert!(over_nbd[1]["figures"]["sectors_checked_at_end"].as_u64() > Some(0));
+    runs(&format!("{SMALL} --hosts 2 --subjects floor,qemu --front-end vhost --workload mixed"));
+}
+
+#[test]
+fn the_floor_never_answers_before_its_injected_wait() {
+    let floor = &runs(&format!("{SMALL} --hosts 2 --subjects floor --flash-latency 20ms"))[0];
+    assert!(floor["latency_us"]["worst_host"]["p50"].as_f64() > Some(20_000.0));
+}
+
+#[test]
+fn a_server_that_forgets_writes_fails_the_benchmark() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut forgetful = Command::new("nbdkit");
+    forgetful.args(["--exit-with-parent", "-U", "socket", "-P", "pid", "null", "16M"]);
+    let mut forgetful = forgetful.current_dir(&dir).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("nbdkit", || dir.path().join("pid").exists()).unwrap();
+    let outcome = run_tool(&mut bench(&dir, "--uri nbd+unix:///?socket=socket --duration 1s"));
+    forgetful.kill().and_then(|()| forgetful.wait()).unwrap();
+    assert!(outcome.unwrap_err().to_string().contains("WRONG DATA"));
+}

@@ -1,0 +1,251 @@
+//! The operator's commands: what they print, what they refuse, and that no dead part hangs them.
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, json};
+use tandem_cluster::harness::{Builder, Cluster, PATIENCE, wait_for, wait_until};
+use tandem_guest::{Client, Error};
+
+const DATA: [u8; 4096] = [7; 4096];
+
+/// Dirty data stays dirty until something asks for it to be drained.
+fn cluster() -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("64M").set("hold", "1h")
+}
+
+fn words(line: &str) -> Vec<&str> {
+    line.split(' ').collect()
+}
+
+fn run(cluster: &Cluster, line: &str) -> Result<Value> {
+    cluster.json(&words(line))
+}
+
+fn assert_refused(cluster: &Cluster, line: &str, hint: &str) -> Result<()> {
+    let message = cluster.refusal(&words(line))?;
+    ensure!(message.contains(hint), "{line}: {message}");
+    Ok(())
+}
+
+/// Makes the disk `vm`, with one dirty block, on h1.
+fn dirty_disk(cluster: &Cluster) -> Result<Client> {
+    cluster.create_disk("vm", "16M")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    guest.write(0, &DATA)?;
+    Ok(guest)
+}
+
+fn is_on_the_array(cluster: &Cluster) -> Result<bool> {
+    Ok(std::fs::read(cluster.array_path("vm"))?.starts_with(&DATA))
+}
+
+fn wait_for_host(cluster: &Cluster, index: usize, field: &str, value: bool) -> Result<()> {
+    wait_for(field, || {
+        let host = cluster.status()?["hosts"][index].take();
+        ensure!(host[field] == value, "{host}");
+        Ok(())
+    })
+}
+
+fn wait_to_hear_that_h1_lacks_etcd(cluster: &Cluster) -> Result<()> {
+    wait_for("h1 to say why it waits", || {
+        let status = cluster.status()?;
+        ensure!(status["hosts"][0]["detail"].to_string().contains("cannot reach etcd"), "{status}");
+        Ok(())
+    })
+}
+
+#[test]
+fn create_can_be_repeated_but_not_contradicted() -> Result<()> {
+    let cluster = cluster().hosts(1).up()?;
+    let made = run(&cluster, "disk create vm --size 16M")?;
+    assert_eq!(run(&cluster, "disk create vm --size 16M")?, made);
+    for (line, hint) in [
+        ("disk create vm --size 32M", "another size"),
+        ("disk create vm --size 16M --copies 3", "another number of copies"),
+        ("disk create ../vm --size 16M", "not a disk name"),
+        ("disk create odd --size 1000", "multiple of 512"),
+        ("disk create lone --size 1M --copies 1", "2 or 3"),
+        ("disk attach none --host h1", "no disk none"),
+        ("disk attach vm --host h9", "no host h9"),
+        ("disk migrate vm --finish", "not migrating"),
+        ("host evacuate h9", "no host h9"),
+    ] {
+        assert_refused(&cluster, line, hint)?;
+    }
+
+    run(&cluster, "disk drain vm")?;
+    run(&cluster, "disk detach vm")?;
+    run(&cluster, "disk set vm --write-limit 500 --weight 3")?;
+    let shown = run(&cluster, "disk show vm")?;
+    let fields = ["state", "owner", "dirty_bytes", "guest_writes", "write_limit", "weight"];
+    assert_eq!(json!(fields.map(|it| &shown[it])), json!(["detached", null, 0, null, 500, 3]));
+    Ok(())
+}
+
+#[test]
+fn a_removed_disks_volume_can_be_added_again_with_its_data() -> Result<()> {
+    let cluster = cluster().up()?;
+    dirty_disk(&cluster)?;
+    assert_refused(&cluster, "disk remove vm", "detach")?;
+    assert_refused(&cluster, "disk add twin --volume vm.raw", "belongs to disk vm")?;
+    cluster.detach("vm")?;
+    for _ in 0..2 {
+        run(&cluster, "disk remove vm")?;
+    }
+
+    assert_refused(&cluster, "disk create vm --size 16M", "has been used")?;
+    assert_refused(&cluster, "disk add old --volume vm.raw --size 1G", "has only")?;
+    assert_eq!(run(&cluster, "disk add whole --volume vm.raw")?["journal_bytes"], 0);
+    run(&cluster, "disk remove whole")?;
+    assert_eq!(
+        run(&cluster, "disk add old --volume vm.raw --size 16M")?["journal_bytes"],
+        64 << 20
+    );
+    let mut guest = Client::connect(&cluster.attach("old", "h2")?.nbd, PATIENCE)?;
+    assert_eq!(guest.read(0, 4096)?, DATA);
+    Ok(())
+}
+
+#[test]
+fn a_drain_sent_to_a_paused_owner_is_finished_by_the_caretaker() -> Result<()> {
+    let cluster = cluster().up()?;
+    dirty_disk(&cluster)?;
+    cluster.pause("h1")?;
+    cluster.drain("vm")?;
+    assert!(is_on_the_array(&cluster)?);
+    Ok(())
+}
+
+#[test]
+fn a_disk_can_be_detached_after_its_host_has_shut_down() -> Result<()> {
+    let cluster = cluster().up()?;
+    dirty_disk(&cluster)?;
+    cluster.stop("h1")?;
+    cluster.detach("vm")?;
+    assert!(is_on_the_array(&cluster)?);
+    cluster.attach("vm", "h2").map(drop)
+}
+
+#[test]
+fn status_shows_what_it_can_while_etcd_is_down_and_a_host_is_paused() -> Result<()> {
+    let cluster = cluster().hosts(4).up()?;
+    dirty_disk(&cluster)?;
+    cluster.kill("etcd")?;
+    cluster.pause("h4")?;
+    wait_for("status from the hosts' reports", || {
+        let status = cluster.status()?;
+        let up: Vec<_> = (0..4).map(|host| &status["hosts"][host]["up"]).collect();
+        ensure!(up == [true, true, true, false] && status["disks"][0]["owner"] == "h1", "{status}");
+        Ok(())
+    })?;
+    let shown = cluster.show("vm")?;
+    assert_eq!((shown.size, shown.guest_writes), (16 << 20, Some(1)));
+    assert_refused(&cluster, "disk create more --size 1M --timeout 1s", "etcd")
+}
+
+#[test]
+fn figures_that_no_host_can_give_are_null() -> Result<()> {
+    let cluster = cluster().up()?;
+    dirty_disk(&cluster)?;
+    cluster.kill_together(&["h1", "h2", "h3"])?;
+    let shown = cluster.show("vm")?;
+    assert_eq!((shown.owner.as_deref(), &*shown.state), (Some("h1"), "unknown"));
+    assert_eq!([shown.dirty_bytes, shown.underprotected_bytes, shown.guest_writes], [None; 3]);
+    assert!(shown.holders.len() >= 2);
+    assert_refused(&cluster, "disk drain vm --timeout 3s", "h1 does not answer")
+}
+
+#[test]
+fn a_migration_is_aborted_even_if_its_destination_is_paused() -> Result<()> {
+    let cluster = cluster().up()?;
+    let mut source = dirty_disk(&cluster)?;
+    let mut destination = Client::connect(&cluster.migrate("vm", "h2")?.nbd, PATIENCE)?;
+    run(&cluster, "disk migrate vm --abort")?;
+    assert!(destination.read(0, 4096).is_err());
+    assert_refused(&cluster, "disk migrate vm --finish", "not migrating")?;
+
+    cluster.migrate("vm", "h3")?;
+    cluster.pause("h3")?;
+    for _ in 0..2 {
+        assert_eq!(run(&cluster, "disk migrate vm --abort")?["attached_to"], "h1");
+    }
+    source.write(0, &DATA)?;
+
+    cluster.migrate("vm", "h2")?;
+    for _ in 0..2 {
+        cluster.finish_migration("vm")?;
+    }
+    assert!(source.write(0, &DATA).is_err());
+    Ok(())
+}
+
+#[test]
+fn evacuation_names_attached_disks_and_leaves_nothing_on_the_host() -> Result<()> {
+    let cluster = cluster().hosts(4).up()?;
+    dirty_disk(&cluster)?;
+    assert_refused(&cluster, "host evacuate h1", "still serves vm")?;
+    cluster.migrate("vm", "h2")?;
+    cluster.finish_migration("vm")?;
+    run(&cluster, "host evacuate h1")?;
+
+    // With h1 off, the disk must still survive its owner's death.
+    cluster.kill_together(&["h1", "h2"])?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h3")?.nbd, PATIENCE)?;
+    assert_eq!(guest.read(0, 4096)?, DATA);
+
+    cluster.start("h1")?;
+    wait_for_host(&cluster, 0, "evacuating", true)?;
+    run(&cluster, "host resume h1")?;
+    wait_for_host(&cluster, 0, "evacuating", false)
+}
+
+#[test]
+fn a_retired_host_comes_back_only_with_new_flash() -> Result<()> {
+    let cluster = cluster().up()?;
+    assert_refused(&cluster, "host retire h3", "still running")?;
+    cluster.pause("h3")?;
+    for _ in 0..2 {
+        run(&cluster, "host retire h3")?;
+    }
+    cluster.resume("h3")?;
+    wait_until("h3 to stop by itself", || !cluster.is_alive("h3"))?;
+    assert_refused(&cluster, "host run h3", "was retired")?;
+
+    cluster.wipe_flash("h3")?;
+    cluster.start("h3")?;
+    wait_for_host(&cluster, 2, "up", true)?;
+    wait_for_host(&cluster, 2, "retired", false)
+}
+
+#[test]
+fn a_host_started_while_etcd_is_down_waits_for_it() -> Result<()> {
+    let cluster = cluster().up()?;
+    dirty_disk(&cluster)?;
+    cluster.kill_together(&["etcd", "h1"])?;
+    cluster.start("h1")?;
+    wait_to_hear_that_h1_lacks_etcd(&cluster)?;
+    cluster.start("etcd")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    assert_eq!(guest.read(0, 4096)?, DATA);
+    Ok(())
+}
+
+#[test]
+fn a_host_cut_off_from_etcd_says_so_and_hears_what_it_missed_once_healed() -> Result<()> {
+    if !Builder::can_use_netns() {
+        return Ok(());
+    }
+    let cluster = cluster().netns().up()?;
+    let mut stale = dirty_disk(&cluster)?;
+    cluster.isolate("h1")?;
+    wait_for_host(&cluster, 0, "registered", false)?;
+    wait_to_hear_that_h1_lacks_etcd(&cluster)?;
+    cluster.force_attach("vm", "h2")?;
+    cluster.drain("vm")?;
+
+    cluster.heal()?;
+    wait_for_host(&cluster, 0, "registered", true)?;
+    assert!(matches!(stale.write(0, &DATA), Err(Error::Refused(_) | Error::Lost(_))));
+    assert_eq!(cluster.show("vm")?.owner.as_deref(), Some("h2"));
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! The packaged hook and example domain, under a real libvirtd on each host.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::{Builder, Cluster, KillOnDrop, run_tool, wait_for};
+
+use crate::image::Image;
+use crate::vm::progress_in;
+
+const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
+const DISK: &str = "example-root";
+
+/// One host's libvirtd. Its guests end with it.
+struct Libvirtd {
+    process: KillOnDrop,
+    root: PathBuf,
+}
+
+impl Libvirtd {
+    fn start(cluster: &Cluster, host: &str) -> Result<Self> {
+        let root = cluster.dir().join(host);
+        let namespaces = "--pdeathsig KILL unshare --mount --uts --pid --mount-proc --kill-child";
+        let mut command = Command::new("setpriv");
+        command.args(namespaces.split(' '));
+        command.args([concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/run-libvirtd"), host]);
+        command.arg(&root).arg(cluster.dir()).arg(TANDEM).stdin(Stdio::null());
+        let mut libvirtd = Self { process: KillOnDrop(command.spawn()?), root };
+        wait_for("libvirtd to answer", || match libvirtd.process.try_wait()? {
+            Some(status) => Ok(Err(anyhow::anyhow!("libvirtd ended: {status}"))),
+            None => libvirtd.virsh("list").map(Ok),
+        })??;
+        Ok(libvirtd)
+    }
+
+    fn uri(&self) -> String {
+        format!("qemu+unix:///system?socket={}/run/libvirt/libvirt-sock", self.root.display())
+    }
+
+    fn virsh(&self, line: &str) -> Result<String> {
+        let mut virsh = Command::new("virsh");
+        run_tool(virsh.args(["--keepalive-interval=0", "--connect", &self.uri(), line]))
+    }
+
+    fn migrate_to(&self, other: &Self) -> Result<String> {
+        // An emulated guest on a busy machine may never converge on a shorter pause.
+        self.virsh("migrate-setmaxdowntime example 1000")?;
+        let stream = other.root.join("migration");
+        let (uri, stream) = (other.uri(), stream.display());
+        self.virsh(&format!("migrate --live example {uri} --migrateuri unix://{stream}"))
+    }
+
+    /// Waits until the guest has done and verified more I/O here.
+    fn expect_work(&self) -> Result<()> {
+        let progress = || progress_in(&fs::read_to_string(self.root.join("run/console"))?);
+        let target = progress()?.unwrap_or(0) + 4;
+        wait_for("the guest to work", || match progress() {
+            Ok(now) if now < Some(target) => anyhow::bail!("it is at {now:?}"),
+            settled => Ok(settled),
+        })?
+        .map(drop)
+    }
+}
+
+/// The example, changed only to run the test's kernel under emulation.
+fn write_domain(image: &Image) -> Result<String> {
+    let [qemu, kernel, initrd] = [&image.qemu, &image.kernel, &image.initrd].map(|it| it.display());
+    let boot = format!(
+        "<kernel>{kernel}</kernel><initrd>{initrd}</initrd>
+         <cmdline>console=ttyS0 quiet no_timer_check job=churn</cmdline></os>"
+    );
+    let console = "<serial type='file'><source path='/run/console'/></serial>";
+    let domain = include_str!("../../../../packaging/libvirt/domain.xml")
+        .replace("type='kvm'", "type='qemu'")
+        .replace(">1024<", ">256<")
+        .replace("</os>", &boot)
+        .replace("<console type='pty'/>", &format!("{console}<emulator>{qemu}</emulator>"));
+    let path = image.dir.join("domain.xml");
+    fs::write(&path, domain)?;
+    Ok(path.display().to_string())
+}
+
+fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
+    wait_for(&format!("the disk to be at {host} alone"), || {
+        let view: serde_json::Value = cluster.json(&["disk", "show", DISK])?;
+        ensure!(view["owner"] == host && view["migrating_to"].is_null(), "{view}");
+        Ok(())
+    })
+}
+
+#[test]
+fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
+    if !Builder::can_use_netns() {
+        return Ok(());
+    }
+    let cluster = Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()?;
+    cluster.create_disk(DISK, "128M")?;
+    let domain = write_domain(&Image::build(cluster.dir())?)?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    h1.virsh(&format!("create {domain}"))?;
+    h1.expect_work()?;
+
+    let refusal = h2.virsh(&format!("create {domain}")).err().context("it started twice")?;
+    assert!(refusal.to_string().contains("attached to h1"), "{refusal}");
+
+    h1.migrate_to(&h2)?;
+    h2.expect_work()?;
+    expect_settled_at(&cluster, "h2")?;
+
+    h2.virsh("migrate-setspeed example 1")?;
+    std::thread::scope(|scope| {
+        let crawling = scope.spawn(|| h2.migrate_to(&h1));
+        wait_for("a migration to cancel", || h1.virsh("domstate example"))?;
+        wait_for("it to be cancelled", || h2.virsh("domjobabort example"))?;
+        ensure!(crawling.join().is_ok_and(|moved| moved.is_err()), "it was not cancelled");
+        Ok(())
+    })?;
+    h2.expect_work()?;
+    expect_settled_at(&cluster, "h2")?;
+
+    h2.virsh("migrate-setspeed example 4096")?;
+    h2.migrate_to(&h1)?;
+    h1.expect_work()?;
+    expect_settled_at(&cluster, "h1")
+}

@@ -1,0 +1,158 @@
+//! A real Linux guest under QEMU, through migrations, restarts and the loss of its host.
+
+mod image;
+mod libvirt;
+mod qmp;
+mod vm;
+
+use anyhow::{Context, Result};
+use image::Image;
+use tandem_cluster::harness::{Attachment, Cluster};
+use vm::{FrontEnd, Machine, Vm};
+
+const DISK: &str = "vm";
+const FULL_SPEED: u64 = 4 << 30;
+const CRAWL: u64 = 1 << 20;
+
+macro_rules! over_each_front_end {
+    ($($test:ident,)*) => {$(
+        mod $test {
+            #[test]
+            fn over_nbd() -> anyhow::Result<()> {
+                super::Site::run(super::FrontEnd::Nbd, super::$test)
+            }
+
+            #[test]
+            fn over_vhost_user() -> anyhow::Result<()> {
+                super::Site::run(super::FrontEnd::VhostUser, super::$test)
+            }
+        }
+    )*};
+}
+
+over_each_front_end! {
+    a_guest_migrates_around_the_cluster_with_dirty_data,
+    a_cancelled_migration_leaves_the_source_running,
+    a_guest_sees_no_error_when_its_daemon_is_killed_and_restarted,
+    a_guest_sees_no_error_when_every_daemon_is_restarted_in_turn,
+    a_database_that_loses_its_host_has_every_commit_on_another,
+}
+
+fn a_guest_migrates_around_the_cluster_with_dirty_data(site: &Site) -> Result<()> {
+    let mut vm = site.boot_churning()?;
+    for host in ["h2", "h3", "h1"] {
+        vm = site.move_guest(vm, host)?;
+    }
+    Ok(())
+}
+
+fn a_cancelled_migration_leaves_the_source_running(site: &Site) -> Result<()> {
+    let mut source = site.boot_churning()?;
+    let destination = site.prepare_destination("h2")?;
+    source.begin_migration(&destination, CRAWL)?;
+    source.wait_for_migration("active")?;
+    source.expect_work()?;
+    source.cancel_migration()?;
+    source.wait_for_migration("cancelled")?;
+    drop(destination);
+    site.cluster.run(&["disk", "migrate", DISK, "--abort"])?;
+
+    source.expect_work()?;
+    assert_eq!(site.owner()?, "h1");
+    site.move_guest(source, "h2").map(drop)
+}
+
+fn a_guest_sees_no_error_when_its_daemon_is_killed_and_restarted(site: &Site) -> Result<()> {
+    let mut vm = site.boot_churning()?;
+    site.crash_under(&vm, "h1")?;
+    // After a migration the rings are far from zero, and the record of requests in flight is new.
+    vm = site.move_guest(vm, "h2")?;
+    site.crash_under(&vm, "h2")
+}
+
+fn a_guest_sees_no_error_when_every_daemon_is_restarted_in_turn(site: &Site) -> Result<()> {
+    let vm = site.boot_churning()?;
+    for host in site.cluster.hosts() {
+        site.cluster.stop(&host)?;
+        site.cluster.start(&host)?;
+        vm.expect_work()?;
+    }
+    Ok(())
+}
+
+fn a_database_that_loses_its_host_has_every_commit_on_another(site: &Site) -> Result<()> {
+    let vm = site.machine("ledger").boot(&site.at_h1)?;
+    vm.wait_for_progress(100)?;
+    site.expect_dirty_data()?;
+    site.cluster.kill("h1")?;
+    let committed = vm.kill()?.context("the guest committed nothing")?;
+    site.cluster.wipe_flash("h1")?;
+
+    let vm = site.machine("audit").boot(&site.cluster.force_attach(DISK, "h2")?)?;
+    let found = vm.wait_for_progress(0)?;
+    assert!(found >= committed, "{committed} rows were committed, and {found} are left");
+    Ok(())
+}
+
+/// Three hosts, and a disk on the first.
+struct Site {
+    cluster: Cluster,
+    image: Image,
+    front_end: FrontEnd,
+    at_h1: Attachment,
+}
+
+impl Site {
+    fn run(front_end: FrontEnd, test: fn(&Self) -> Result<()>) -> Result<()> {
+        // The array is too slow to keep up with a guest, so there is always dirty data.
+        let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).array_iops(100).up()?;
+        let image = Image::build(cluster.dir())?;
+        cluster.create_disk(DISK, "128M")?;
+        let site = Self { at_h1: cluster.attach(DISK, "h1")?, cluster, image, front_end };
+        test(&site).inspect_err(|_| site.cluster.keep_logs())
+    }
+
+    fn machine(&self, job: &'static str) -> Machine<'_> {
+        Machine { image: &self.image, front_end: self.front_end, job }
+    }
+
+    fn boot_churning(&self) -> Result<Vm> {
+        let vm = self.machine("churn").boot(&self.at_h1)?;
+        vm.expect_work()?;
+        Ok(vm)
+    }
+
+    fn prepare_destination(&self, host: &str) -> Result<Vm> {
+        self.machine("churn").await_migration(&self.cluster.migrate(DISK, host)?)
+    }
+
+    /// Nobody runs `--finish`: the guest's own arrival must move the disk, and nothing before it.
+    fn move_guest(&self, mut source: Vm, host: &str) -> Result<Vm> {
+        let destination = self.prepare_destination(host)?;
+        source.expect_work()?;
+        assert_ne!(self.owner()?, host);
+        self.expect_dirty_data()?;
+
+        source.begin_migration(&destination, FULL_SPEED)?;
+        source.wait_for_migration("completed")?;
+        source.kill()?;
+        destination.expect_work()?;
+        assert_eq!(self.owner()?, host);
+        Ok(destination)
+    }
+
+    fn crash_under(&self, vm: &Vm, host: &str) -> Result<()> {
+        self.expect_dirty_data()?;
+        self.cluster.kill(host)?;
+        self.cluster.start(host)?;
+        vm.expect_work()
+    }
+
+    fn expect_dirty_data(&self) -> Result<()> {
+        self.cluster.wait_for_disk(DISK, "dirty data", |disk| disk.dirty_bytes > Some(0)).map(drop)
+    }
+
+    fn owner(&self) -> Result<String> {
+        self.cluster.show(DISK)?.owner.context("the disk has no owner")
+    }
+}

@@ -1,0 +1,148 @@
+//! Disks on real iSCSI targets.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+
+use anyhow::Result;
+use tandem_cluster::harness::{Cluster, PATIENCE, San, Valve, wait_until};
+use tandem_guest::{Client, Stamp};
+
+const DISK_BYTES: usize = 16 << 20;
+const LUN_BYTES: u64 = 96 << 20;
+const PIECE_BYTES: usize = 1 << 20;
+const WITHOUT_ABORT: &str = "--allow-preempt-without-abort";
+
+fn cluster() -> Result<Cluster> {
+    Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("128M").up()
+}
+
+fn add<'a>(uri: &'a str, flags: &[&'a str]) -> Vec<&'a str> {
+    [&["disk", "add", "vm", "--size", "16M", "--volume", uri], flags].concat()
+}
+
+fn image(version: u64) -> Vec<u8> {
+    Stamp { run: 1, disk: 0, sector: 0, version }.sectors(DISK_BYTES / 512)
+}
+
+fn write_image(guest: &mut Client, version: u64) -> Result<()> {
+    for (n, piece) in image(version).chunks(PIECE_BYTES).enumerate() {
+        guest.write((n * PIECE_BYTES) as u64, piece)?;
+    }
+    Ok(())
+}
+
+fn reads_as(guest: &mut Client, version: u64) -> Result<bool> {
+    Ok(guest.read(0, DISK_BYTES as u32)? == image(version))
+}
+
+fn lun_holds(san: &San, version: u64) -> Result<bool> {
+    Ok(fs::read(san.lun_path())?.starts_with(&image(version)))
+}
+
+fn fail_over_migrate_and_drain(mut san: San, flags: &[&str]) -> Result<()> {
+    OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&image(1), 0)?;
+    let cluster = cluster()?;
+    cluster.run(&add(&san.uri(), flags))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    assert!(reads_as(&mut guest, 1)?);
+    write_image(&mut guest, 2)?;
+
+    cluster.kill("h1")?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    assert!(reads_as(&mut guest, 2)?);
+    cluster.start("h1")?;
+    write_image(&mut guest, 3)?;
+
+    let mut moved = Client::connect(&cluster.migrate("vm", "h3")?.nbd, PATIENCE)?;
+    cluster.finish_migration("vm")?;
+    assert!(reads_as(&mut moved, 3)?);
+    assert!(guest.write(0, &[0; 512]).is_err());
+    cluster.drain("vm")?;
+    assert!(lun_holds(&san, 3)?);
+
+    write_image(&mut moved, 4)?;
+    san.restart()?;
+    cluster.drain("vm")?;
+    assert!(lun_holds(&san, 4)?);
+
+    let mut shown = cluster.status()?.to_string() + &cluster.run(&["disk", "show", "vm"])?;
+    for host in cluster.hosts() {
+        shown += &cluster.log(&host)?;
+    }
+    assert!(!shown.contains(San::PASSWORD));
+    Ok(())
+}
+
+#[test]
+fn fail_over_migration_and_drain_work_on_tgt() -> Result<()> {
+    fail_over_migrate_and_drain(San::tgt(LUN_BYTES)?, &[WITHOUT_ABORT])
+}
+
+#[test]
+fn fail_over_migration_and_drain_work_on_lio() -> Result<()> {
+    fail_over_migrate_and_drain(San::lio(LUN_BYTES)?, &[])
+}
+
+#[test]
+fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Result<()> {
+    let (san, cluster) = (San::lio(LUN_BYTES)?, cluster()?);
+    let valve = Valve::new(san.portal())?;
+    let uri = san.uri().replace(&san.portal().to_string(), &valve.address().to_string());
+    cluster.run(&add(&uri, &[]))?;
+    let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    stale.read(0, 512)?;
+    // The valve keeps the owner's writes on their way for as long as it is paused.
+    valve.allow(0);
+    write_image(&mut stale, 1)?;
+    let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
+    wait_until("destage", || cluster.show("vm").is_ok_and(|disk| disk.array_writes > Some(0)))?;
+    cluster.pause("h1")?;
+    drain.kill().and_then(|()| drain.wait())?;
+    valve.spare_new_connections();
+
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    assert!(reads_as(&mut guest, 1)?);
+    write_image(&mut guest, 2)?;
+    cluster.detach("vm")?;
+    assert!(lun_holds(&san, 2)?);
+    let before = fs::read(san.lun_path())?;
+
+    valve.allow(usize::MAX);
+    cluster.resume("h1")?;
+    assert!(stale.write(0, &[9; 512]).is_err());
+    wait_until("the old owner's session to end", || valve.is_drained())?;
+    assert!(fs::read(san.lun_path())? == before);
+    Ok(())
+}
+
+#[test]
+fn a_target_without_abort_needs_the_flag_and_the_risk_is_told() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
+    let uri = san.uri();
+    let refusal = cluster.refusal(&add(&uri, &[]))?;
+    assert!(refusal.contains("PREEMPT AND ABORT") && refusal.contains(WITHOUT_ABORT));
+    assert!(!refusal.contains(San::PASSWORD));
+
+    let added = cluster.command(&add(&uri, &[WITHOUT_ABORT])).output()?;
+    assert!(added.status.success());
+    assert!(String::from_utf8(added.stderr)?.contains("may still land"));
+    cluster.run(&add(&uri, &[WITHOUT_ABORT]))?;
+    Ok(())
+}
+
+#[test]
+fn a_removed_disks_lun_is_free_to_be_added_again() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(0, &[7; 4096])?;
+    cluster.detach("vm")?;
+    let uri = san.uri();
+    let again = ["disk", "add", "other", "--volume", &uri, WITHOUT_ABORT];
+    assert!(cluster.refusal(&again)?.contains("another Tandem disk"));
+
+    cluster.run(&["disk", "remove", "vm"])?;
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h2")?.nbd, PATIENCE)?;
+    assert_eq!(guest.read(0, 4096)?, [7; 4096]);
+    Ok(())
+}
