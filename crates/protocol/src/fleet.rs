@@ -1,6 +1,8 @@
 //! Which peers answer, and which of them this host mirrors to.
 //!
-//! Nothing here bears on safety: a wrong guess about a peer costs a repair or a wait.
+//! A wrong guess about a peer never loses data: it costs a repair or a wait. But a dead host in a
+//! write set uses up one of the failures that a takeover can bear, so only a peer that has answered
+//! a recent ping is a candidate for one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -11,6 +13,7 @@ use tandem_log::{FlashId, HostId};
 use crate::holder::Fullness;
 use crate::message::{Body, Health};
 use crate::node::{Node, Stage, Totals};
+use crate::rules::{Rule, holds};
 use crate::{HostInfo, Identity, Lane, Time};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
@@ -18,6 +21,9 @@ pub const HEARTBEAT: Duration = Duration::from_millis(200);
 const MISSED_PINGS_TO_BE_DOWN: u32 = 5;
 /// A host that the registry misses is still not absent if it has spoken this recently.
 const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
+/// How long after a ping was sent its answer shows that the peer is alive. It spans three
+/// heartbeats, so that one lost ping changes nothing.
+const PROOF_OF_LIFE_LASTS: Duration = HEARTBEAT.saturating_mul(3);
 const ROLL_CALL_POLL: Duration = Duration::from_millis(1);
 
 pub struct Fleet {
@@ -34,6 +40,18 @@ struct Peer {
     up: Option<(Identity, Health)>,
     missed_pings: u32,
     last_heard: Option<Time>,
+    /// When the newest ping that it has answered was sent, and who answered. When an answer
+    /// arrives says nothing: it may have waited in the network, or while this host was paused.
+    alive_at: Option<(Time, Identity)>,
+}
+
+impl Peer {
+    /// Whether the run that is taken to be up has answered a recent ping.
+    fn is_proven_alive(&self, now: Time) -> bool {
+        self.alive_at.zip(self.up).is_some_and(|((pinged, answerer), (identity, _))| {
+            answerer == identity && now - pinged <= PROOF_OF_LIFE_LASTS
+        })
+    }
 }
 
 /// The same for both orders of a pair, so that partners tend to choose each other, and few pairs
@@ -112,6 +130,7 @@ impl Fleet {
         &self,
         taken: &[HostId],
         handicap: impl Fn(HostId) -> Fullness,
+        now: Time,
         rng: &mut fastrand::Rng,
     ) -> Vec<Identity> {
         let weigh = |host, fullness: Fullness| {
@@ -119,6 +138,7 @@ impl Fleet {
         };
         let mut able: Vec<_> = (self.partners.iter())
             .filter(|host| self.is_prompt(**host))
+            .filter(|host| self.peers[host].is_proven_alive(now) || !holds(Rule::ListOnlyTheLiving))
             .filter_map(|host| self.up(*host))
             .filter(|(_, health)| health.fullness.has_room())
             .map(|(identity, health)| {
@@ -151,9 +171,9 @@ impl Node {
         }
     }
 
-    pub fn pong(&self, to: HostId) {
+    pub fn pong(&self, to: HostId, pinged: Option<Time>) {
         if self.stage.get() > Stage::Recovering {
-            self.send(to, Lane::Fast, Body::Pong(self.health()));
+            self.send(to, Lane::Fast, Body::Pong { pinged, health: self.health() });
         }
     }
 
@@ -175,11 +195,25 @@ impl Node {
         (peer.up, peer.missed_pings) = (Some((from, health)), 0);
     }
 
+    /// Notes that `from` was alive at some moment after this host's clock showed `pinged`.
+    pub fn ping_answered(&self, from: Identity, pinged: Time) {
+        let (now, mut fleet) = (self.now(), self.fleet.borrow_mut());
+        let peer = fleet.peers.entry(from.host).or_default();
+        if pinged > now || peer.alive_at.is_some_and(|(newest, _)| pinged < newest) {
+            return;
+        }
+        let was_proven = peer.is_proven_alive(now);
+        peer.alive_at = Some((pinged, from));
+        if !was_proven && peer.is_proven_alive(now) {
+            self.fleet_changed.notify();
+        }
+    }
+
     pub fn lost_touch(&self, host: HostId) {
         self.calls.borrow_mut().fail_all_to(host);
         if self.fleet.borrow_mut().peers.get_mut(&host).and_then(|peer| peer.up.take()).is_some() {
             tracing::info!(peer = %host, "peer is not answering");
-            self.send(host, Lane::Fast, Body::Ping);
+            self.send(host, Lane::Fast, Body::Ping(self.now()));
             self.fleet_changed.notify();
         }
     }
@@ -206,7 +240,7 @@ impl Node {
     pub fn greet_strangers(&self) {
         for host in self.hosts_of_interest() {
             if self.fleet.borrow().up(host).is_none() {
-                self.send(host, Lane::Fast, Body::Ping);
+                self.send(host, Lane::Fast, Body::Ping(self.now()));
             }
         }
     }
@@ -219,7 +253,7 @@ impl Node {
             silent.extend(owner.entry().holders.iter().map(|holder| holder.host));
         }
         silent.retain(|host| self.fleet.borrow().is_prompt(*host));
-        silent.iter().for_each(|host| self.send(*host, Lane::Fast, Body::Ping));
+        silent.iter().for_each(|host| self.send(*host, Lane::Fast, Body::Ping(self.now())));
         while !silent.is_empty() {
             self.clock.sleep(ROLL_CALL_POLL).await;
             let fleet = self.fleet.borrow();
@@ -245,7 +279,7 @@ impl Node {
             };
             match missed {
                 Some(MISSED_PINGS_TO_BE_DOWN..) => self.lost_touch(host),
-                _ => self.send(host, Lane::Fast, Body::Ping),
+                _ => self.send(host, Lane::Fast, Body::Ping(self.now())),
             }
         }
     }

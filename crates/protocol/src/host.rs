@@ -161,8 +161,13 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
     }
     node.heard_from(from);
     match body {
-        Body::Ping => node.pong(from.host),
-        Body::Pong(health) => node.answered_by(from, health),
+        Body::Ping(at) => node.pong(from.host, Some(at)),
+        Body::Pong { pinged, health } => {
+            node.answered_by(from, health);
+            if let Some(pinged) = pinged {
+                node.ping_answered(from, pinged);
+            }
+        }
         Body::Remind(disk) if node.stage.get() == Stage::Running => drop(Disk::follow(node, disk)),
         Body::Remind(_) => {}
         Body::Append { asked, record } => holder::append(node, from.host, asked, Some(record)),

@@ -14,7 +14,7 @@ use crate::owner::Frame;
 use crate::{Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 /// No encoded message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
@@ -81,8 +81,13 @@ impl From<Urgency> for Lane {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    Ping,
-    Pong(Health),
+    /// Carries the sender's time, for the answer to echo.
+    Ping(Time),
+    Pong {
+        /// `None` if it answers no ping, and only reports a change of health.
+        pinged: Option<Time>,
+        health: Health,
+    },
     /// The disk's entry names the receiver as its taker, which it may not know.
     Remind(DiskId),
     /// From an owner to a member of its write set: make this record durable.

@@ -15,6 +15,8 @@ pub enum Rule {
     StopCountingFirst,
     /// A member counts only after the swap that lists it.
     ListBeforeCounting,
+    /// A host joins a write set only if it has answered a recent ping.
+    ListOnlyTheLiving,
     /// Connections die with their attachment's generation.
     Generations,
     /// A record commits only with all its copies, or in the journal.

@@ -231,7 +231,7 @@ impl Node {
                 Then::Acknowledge(to, asked) if durable => {
                     disk.acknowledge(to, asked, records[0].seqs())
                 }
-                Then::Acknowledge(to, _) => self.pong(to),
+                Then::Acknowledge(to, _) => self.pong(to, None),
                 Then::Tell(sender) => drop(sender.send(durable)),
                 Then::Nothing => {}
             }

@@ -82,7 +82,7 @@ fn accept(disk: &Disk, from: HostId, asked: Asked, record: Option<Bytes>) {
     if node.store.borrow().has(disk.id, &record.seqs()) {
         disk.acknowledge(from, asked, record.seqs());
     } else if node.append(disk.id, Stream::Live, &[record], Then::Acknowledge(from, asked)) == 0 {
-        node.pong(from);
+        node.pong(from, None);
     }
 }
 

@@ -81,8 +81,8 @@ impl Owner {
             let is_other = |host: &HostId| *host != member.identity.host;
             let hosts = mirrors.members.iter().map(|member| member.identity.host);
             let staying: Vec<_> = hosts.filter(is_other).collect();
-            let found =
-                fleet.candidates(&staying, |_| Fullness(0), &mut self.node.rng.borrow_mut());
+            let (now, mut rng) = (self.node.now(), self.node.rng.borrow_mut());
+            let found = fleet.candidates(&staying, |_| Fullness(0), now, &mut rng);
             let others = found.iter().map(|it| it.host).filter(is_other);
             others.filter_map(|host| fleet.up(host)).any(|(_, it)| it.fullness < limit)
         };
@@ -152,7 +152,7 @@ impl crate::node::Node {
             let bytes = bytes.fold(0, u64::saturating_add);
             Fullness::of(bytes.saturating_mul(fleet.partners().len() as u64), self.geometry.bytes())
         };
-        let mut found = fleet.candidates(&taken, handicap, &mut self.rng.borrow_mut());
+        let mut found = fleet.candidates(&taken, handicap, self.now(), &mut self.rng.borrow_mut());
         found.sort_by_key(|candidate| leaving.contains(&candidate.host));
         found.truncate(wanted);
         found

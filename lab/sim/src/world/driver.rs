@@ -244,7 +244,7 @@ mod tests {
         let ping = || Action::Send {
             to: "h9".parse().expect("a host name"),
             lane: Lane::Fast,
-            message: Message::decode(&[0]).expect("a ping"),
+            message: Message::decode(&[0, 0]).expect("a ping"),
         };
         assert!(world.carry_out(by, ping()).is_err());
         world.tamper_with_messages(|message| message);

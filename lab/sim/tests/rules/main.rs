@@ -48,6 +48,8 @@ needed! {
     a_dropped_mirror_that_counts_loses_writes: StopCountingFirst, a_drop_lands_late => LatestRead;
     an_unlisted_mirror_that_counts_loses_writes:
         ListBeforeCounting, a_listing_never_lands => LatestRead;
+    a_dead_host_that_is_listed_makes_one_failure_two:
+        ListOnlyTheLiving, a_dead_hosts_answer_arrives_late => Protection;
     a_stale_guest_writes_when_its_disk_returns: Generations, random_run => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;

@@ -83,6 +83,28 @@ pub fn a_listing_never_lands(seed: u64) -> Verdict {
     world.read_back(mirror, DISK)
 }
 
+/// A mirror dies and is dropped. Its last answers arrive long afterwards, and then the owner's flash
+/// is lost. The array has everything, so the disk must open without an operator's consent to a loss.
+pub fn a_dead_hosts_answer_arrives_late(seed: u64) -> Verdict {
+    let (mut world, mirror) = (World::new(Layout::plain(2), seed), Node(1));
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.inject(Fault::Delayed(mirror, OWNER));
+    world.run_for(ms(500))?;
+    world.inject(Fault::Destroyed(mirror));
+    world.run_for(secs(10))?;
+    // The owner hears of no broken connection, so only missed pings can correct it.
+    world.set_weather(Weather { missing_hint: 1, ..Weather::default() });
+    world.lift(Fault::Delayed(mirror, OWNER));
+    world.run_for(ms(500))?;
+    world.inject_for(Fault::Wiped(OWNER), ms(1));
+    world.retire(mirror);
+    world.run_for(secs(1))?;
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
+}
+
 /// Each mirror finishes the first writes of a segment in its own order, and then loses power.
 pub fn power_fails_on_slow_flash(seed: u64) -> Verdict {
     let Scene { mut world, mirror, third } = scene(seed, 1)?;
