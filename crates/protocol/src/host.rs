@@ -137,6 +137,9 @@ impl Drop for Host {
 async fn start(node: Rc<Node>) {
     holder::recover(&node).await;
     node.advance(Stage::Joining);
+    if node.store.borrow().has_unread_segments() {
+        node.spawn(Urgency::Background, holder::read_unread_segments(node.clone()));
+    }
     let held = node.store.borrow().disks();
     for id in held {
         Disk::follow(&node, id);

@@ -189,6 +189,9 @@ pub(crate) struct Inventory {
     pub committed: Seq,
     /// The end of the last record that it had in this incarnation and can no longer produce.
     pub damaged_until: Seq,
+    /// Part of its flash could not be read at its start, so it may have more than it says of what
+    /// earlier incarnations acknowledged.
+    pub incomplete: bool,
 }
 
 /// Names one reply in a stream of index changes, so that none is skipped or repeated.

@@ -27,6 +27,8 @@ pub enum Rule {
     KeepNeededRecords,
     /// A segment's writes count in order, because recovery knows it by its first record.
     SegmentOrder,
+    /// A segment that could not be read at a start is not taken for an empty one.
+    UnreadIsNotEmpty,
     /// A read needs a lease.
     ReadLease,
     /// A slow fill never replaces a newer write.

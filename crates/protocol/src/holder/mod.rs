@@ -10,6 +10,7 @@ mod copy;
 mod read;
 mod recovery;
 mod store;
+mod unread;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use self::append::{Stream, Then};
 pub use self::copy::{CopyPace, MAX_PAUSE};
 pub use self::recovery::{recover, scrub};
 pub use self::store::{Fullness, SegmentId, Store};
+pub use self::unread::read_unread_segments;
 use crate::calls::Answer;
 use crate::disk::Disk;
 use crate::message::{Asked, Body, HolderRequest, Reply};

@@ -97,7 +97,9 @@ impl Node {
         };
         let summary = match self.read_summary(id, self.usual_summary_bytes()).await {
             Some(summary) if summary.disk == disk => summary,
-            _ => self.scan(id, Some(disk), None).await.unwrap_or_else(|| Summary::new(disk)),
+            _ => {
+                self.scan(id, Some(disk), None).await.summary.unwrap_or_else(|| Summary::new(disk))
+            }
         };
         let unchanged = self.store.borrow_mut().segment(id).life == life;
         if unchanged { summary.outlines(&self.geometry) } else { Vec::new() }

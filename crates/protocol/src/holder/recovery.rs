@@ -1,5 +1,6 @@
 //! Finding out what the flash really holds: at a start, after a bad read, and slowly all the time.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,14 +10,27 @@ use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
 use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, SECTOR_BYTES, Span};
 
-use super::store::{Location, SegmentId};
+use super::cache::Class;
+use super::store::{Location, SegmentId, Store};
 use crate::Urgency;
 use crate::node::Node;
 use crate::pace::Pacer;
+use crate::rules::{Rule, holds};
 
 const SEGMENTS_AT_ONCE: usize = 32;
 const SCAN_STEP_BYTES: u64 = 64 << 10;
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
+
+/// What reading a segment has shown.
+#[derive(Default)]
+pub(super) struct Contents {
+    /// Its log records, if it has any.
+    pub summary: Option<Summary>,
+    /// Whether that is the summary at the segment's end, rather than the result of a scan.
+    summary_on_flash: bool,
+    /// The first read that failed. If there was one, the segment may have more records.
+    failed_read: Option<Range<u64>>,
+}
 
 /// Reads every segment's first sector and summary. Only those left open are read through.
 pub async fn recover(node: &Rc<Node>) {
@@ -24,9 +38,36 @@ pub async fn recover(node: &Rc<Node>) {
     let mut found = segments
         .map(|id| async move { (id, identify(node, id).await) })
         .buffer_unordered(SEGMENTS_AT_ONCE);
-    while let Some((id, identified)) = found.next().await {
-        let Some((summary, on_flash)) = identified else { continue };
-        let mut store = node.store.borrow_mut();
+    while let Some((id, contents)) = found.next().await {
+        load(&mut node.store.borrow_mut(), id, contents);
+    }
+    let store = node.store.borrow();
+    tracing::info!(held_bytes = store.held_bytes(), "read the flash");
+    if store.has_unread_segments() {
+        tracing::error!(
+            unread_segments = store.unread.len(),
+            "part of the flash cannot be read: keeping it untouched, and trying again"
+        );
+    }
+}
+
+/// Enters what has been found in a segment that this incarnation has not written to.
+pub(super) fn load(store: &mut Store, id: SegmentId, contents: Contents) {
+    let Contents { summary, summary_on_flash, failed_read } = contents;
+    let was_unread = store.unread.remove(&id).is_some();
+    if let Some(failed_read) = failed_read.filter(|_| holds(Rule::UnreadIsNotEmpty)) {
+        store.unread.insert(id, failed_read);
+    }
+    let is_unread = store.unread.contains_key(&id);
+    if is_unread && !store.segment(id).runs.is_empty() {
+        // A second scan that fails somewhere else may have found less than the first.
+        return;
+    }
+    if was_unread || is_unread {
+        store.withdraw(id);
+        store.forget_runs(id);
+    }
+    if let Some(summary) = summary {
         store.segment(id).disk = summary.disk;
         for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
             store.hold(id, run.seqs.end);
@@ -34,13 +75,15 @@ pub async fn recover(node: &Rc<Node>) {
         }
         let shelf = store.shelf(summary.disk);
         shelf.committed = shelf.committed.max(summary.committed);
-        store.segment(id).summary = (!on_flash).then(|| Box::new(summary));
+        store.segment(id).summary = (!summary_on_flash).then(|| Box::new(summary));
     }
-    tracing::info!(held_bytes = node.store.borrow().held_bytes(), "read the flash");
+    if was_unread && !is_unread && store.segment(id).runs.is_empty() {
+        store.offer(id, Class::Spare);
+    }
 }
 
-/// What log records a segment has, and whether its own summary says so.
-async fn identify(node: &Node, id: SegmentId) -> Option<(Summary, bool)> {
+/// Finds out what log records a segment has.
+pub(super) async fn identify(node: &Node, id: SegmentId) -> Contents {
     let sector = node.geometry.sector_bytes;
     let head = node.read_segment(id, 0..sector, Urgency::Background).await;
     let first = head.as_ref().map(|head| Header::peek(head));
@@ -50,11 +93,13 @@ async fn identify(node: &Node, id: SegmentId) -> Option<(Summary, bool)> {
         (Some(Ok(first)), Some(summary))
             if summary.starts_with(first.disk, first.outline.seqs.start) =>
         {
-            Some((summary, true))
+            Contents { summary: Some(summary), summary_on_flash: true, failed_read: None }
         }
-        (Some(Ok(first)), _) if first.outline.seqs.start.is_fill() => None,
-        (Some(Err(_)), None) if head.is_some_and(|head| head.iter().all(|byte| *byte == 0)) => None,
-        _ => Some((node.scan(id, None, None).await?, false)),
+        (Some(Ok(first)), _) if first.outline.seqs.start.is_fill() => Contents::default(),
+        (Some(Err(_)), None) if head.is_some_and(|head| head.iter().all(|byte| *byte == 0)) => {
+            Contents::default()
+        }
+        _ => node.scan(id, None, None).await,
     }
 }
 
@@ -65,13 +110,16 @@ impl Node {
         id: SegmentId,
         disk: Option<DiskId>,
         pacer: Option<&Pacer>,
-    ) -> Option<Summary> {
-        let mut summary = disk.map(Summary::new);
+    ) -> Contents {
+        let (mut summary, mut failed_read) = (disk.map(Summary::new), None);
         let (mut offset, size) = (0, self.geometry.segment_bytes);
         while offset < size {
             let end = size.min(offset + SCAN_STEP_BYTES + MAX_RECORD_SECTORS * SECTOR_BYTES);
             let step = SCAN_STEP_BYTES.min(size - offset) as usize;
             let window = self.read_segment(id, offset..end, Urgency::Background).await;
+            if window.is_none() {
+                failed_read.get_or_insert(offset..end);
+            }
             let window = window.unwrap_or_default();
             summary = summary.or_else(|| {
                 let starts = (0..step.min(window.len())).step_by(SECTOR_BYTES as usize);
@@ -86,7 +134,7 @@ impl Node {
                 self.clock.sleep_until(pacer.charge(self.now(), step as u64, rate)).await;
             }
         }
-        summary
+        Contents { summary, summary_on_flash: false, failed_read }
     }
 
     /// Maps the damage in a segment that gave a bad read. Callers share one pass over it.
@@ -110,7 +158,8 @@ impl Node {
             let segment = store.segment(id);
             (segment.disk, segment.life, segment.runs.clone())
         };
-        let found = self.scan(id, Some(disk), pacer).await.map(|it| it.runs).unwrap_or_default();
+        let found = self.scan(id, Some(disk), pacer).await.summary;
+        let found = found.map(|it| it.runs).unwrap_or_default();
 
         let bytes = |run: &Run| run.offset..run.offset + run.seqs.bytes();
         let mut holes = RangeSet::new();

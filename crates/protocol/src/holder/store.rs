@@ -10,6 +10,7 @@ use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 
 use super::append::{Stream, Writer};
 use super::cache::{Cache, Class, Ticket};
+use super::unread::UnreadSegments;
 use crate::Time;
 use crate::message::{Health, Inventory};
 
@@ -101,6 +102,7 @@ pub struct Store {
     pub(super) segments: Vec<Segment>,
     pub(super) shelves: BTreeMap<DiskId, Shelf>,
     pub(super) cache: Cache,
+    pub(super) unread: UnreadSegments,
     pub(super) damage: u64,
     pub(super) failing_until: Time,
 }
@@ -112,6 +114,7 @@ impl Store {
             segments: (0..geometry.segments).map(|_| Segment::default()).collect(),
             shelves: BTreeMap::new(),
             cache: Cache::default(),
+            unread: UnreadSegments::new(),
             damage: 0,
             failing_until: Time(0),
         };
@@ -181,22 +184,37 @@ impl Store {
     }
 
     pub fn inventory(&self, disk: DiskId) -> Inventory {
-        let Some(shelf) = self.shelves.get(&disk) else { return Inventory::default() };
+        let incomplete = self.has_unread_segments();
+        let Some(shelf) = self.shelves.get(&disk) else {
+            return Inventory { incomplete, ..Inventory::default() };
+        };
         let log = shelf.watermark.min(Seq::FIRST_FILL)..Seq::FIRST_FILL;
         let have: RangeSet<Seq> = shelf.runs.overlapping(log).map(|(run, _)| run.clone()).collect();
         let missing = shelf.damaged.iter().flat_map(|damaged| have.gaps(damaged));
         let damaged_until = missing.map(|seqs| seqs.end).max().unwrap_or_default();
-        Inventory { have: have.into_iter().collect(), committed: shelf.committed, damaged_until }
+        let have = have.into_iter().collect();
+        Inventory { have, committed: shelf.committed, damaged_until, incomplete }
+    }
+
+    pub fn has_unread_segments(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Takes a segment out of both the order of reuse and its disk's needed segments.
+    pub(super) fn withdraw(&mut self, id: SegmentId) {
+        let segment = &mut self.segments[id.0 as usize];
+        if let Some(ticket) = segment.ticket.take() {
+            self.cache.remove(ticket);
+        } else if let Some(shelf) = self.shelves.get_mut(&segment.disk) {
+            shelf.held.remove(&(segment.end, id));
+        }
     }
 
     /// Keeps a segment from reuse until the watermark reaches `end`.
     pub(super) fn hold(&mut self, id: SegmentId, end: Seq) {
+        self.withdraw(id);
         let segment = &mut self.segments[id.0 as usize];
         let shelf = self.shelves.entry(segment.disk).or_default();
-        match segment.ticket.take() {
-            Some(ticket) => self.cache.remove(ticket),
-            None => drop(shelf.held.remove(&(segment.end, id))),
-        }
         segment.end = segment.end.max(end);
         shelf.held.insert((segment.end, id));
     }
@@ -215,7 +233,9 @@ impl Store {
             && end <= watermark
         {
             self.shelf(disk).held.pop_first();
-            self.offer(id, class);
+            if !self.unread.contains_key(&id) {
+                self.offer(id, class);
+            }
         }
     }
 
@@ -227,8 +247,16 @@ impl Store {
     /// Empties the segment that is least worth keeping, and gives it to `disk` as clean.
     pub(super) fn recycle(&mut self, disk: DiskId, class: Class) -> Option<SegmentId> {
         let id = self.evict()?;
+        self.forget_runs(id);
+        self.segment(id).disk = disk;
+        self.offer(id, class);
+        Some(id)
+    }
+
+    /// Forgets what is in a segment that is neither needed nor in the order of reuse.
+    pub(super) fn forget_runs(&mut self, id: SegmentId) {
         let life = self.segment(id).life + 1;
-        let old = std::mem::replace(self.segment(id), Segment { disk, life, ..Segment::default() });
+        let old = std::mem::replace(self.segment(id), Segment { life, ..Segment::default() });
         if let Some(shelf) = self.shelves.get_mut(&old.disk) {
             shelf.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
             for run in &old.runs {
@@ -239,8 +267,6 @@ impl Store {
                 }
             }
         }
-        self.offer(id, class);
-        Some(id)
     }
 
     /// Records that a run is durable.

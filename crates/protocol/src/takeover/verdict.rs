@@ -120,6 +120,7 @@ impl Evidence {
                 None => &mut silent,
                 Some((it, _)) if it.is(listed) && it.flash != listed.flash => continue,
                 Some((it, has)) if it.flash != listed.flash || has.damaged_until > end => &mut lost,
+                Some((it, has)) if !it.is(listed) && has.incomplete => &mut lost,
                 Some((it, _)) if !it.is(listed) => &mut restarted,
                 Some(_) => continue,
             }

@@ -55,6 +55,8 @@ needed! {
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     rewritten_flash_loses_writes: KeepNeededRecords, random_run => Protection;
     a_torn_first_record_hides_the_rest: SegmentOrder, power_fails_on_slow_flash => LatestRead;
+    unreadable_flash_passes_for_empty_flash:
+        UnreadIsNotEmpty, the_last_copy_is_unreadable_at_a_start => LatestRead;
     a_stale_owner_reads_without_a_lease: ReadLease, a_disk_is_taken_from_a_live_owner => OneOwner;
     a_slow_fill_hides_a_newer_write: FillBehindWrites, random_run => LatestRead;
     a_restarted_holder_passes_for_its_old_self: Incarnations, a_mirror_is_rolled_back => LatestRead;

@@ -124,6 +124,19 @@ pub fn power_fails_on_slow_flash(seed: u64) -> Verdict {
     world.read_back(mirror, DISK)
 }
 
+/// The mirror is wiped, and the owner starts again while its flash fails every read. The disk may
+/// say that it is lost, but must not open without the write, and must have it once the flash works.
+pub fn the_last_copy_is_unreadable_at_a_start(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, .. } = scene(seed, 0)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.allow_loss();
+    world.inject_for(Fault::FlashFails(OWNER), secs(10));
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.inject_for(Fault::Wiped(mirror), ms(1));
+    world.read_back(OWNER, DISK)?;
+    world.check_drain()
+}
+
 /// The old owner still reaches a mirror, but hears from neither the registry nor the taker.
 pub fn a_disk_is_taken_from_a_live_owner(seed: u64) -> Verdict {
     let Scene { mut world, third, .. } = scene(seed, 1)?;

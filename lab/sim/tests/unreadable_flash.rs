@@ -1,0 +1,49 @@
+//! A host that starts while its flash fails every read.
+
+use tandem_log::DiskId;
+use tandem_sim::{Fault, Layout, Node, Verdict, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+const MIRROR: Node = Node(1);
+
+/// Two hosts that have one write, which the array lacks.
+fn dirty_world() -> Verdict<World> {
+    let mut layout = Layout::plain(2);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    Ok(world)
+}
+
+#[test]
+fn its_disk_opens_from_the_mirror_and_its_space_returns_with_the_flash() -> Verdict {
+    let mut world = dirty_world()?;
+    world.inject(Fault::FlashFails(OWNER));
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.read_back(OWNER, DISK)?;
+    world.write(OWNER, DISK, 8..16)?;
+    world.require(OWNER, tandem_protocol::Command::Drain(DISK))?;
+    world.lift(Fault::FlashFails(OWNER));
+    world.check_drain()
+}
+
+#[test]
+fn what_it_could_not_read_is_not_overwritten_when_the_flash_works_again() -> Verdict {
+    let mut world = dirty_world()?;
+    // A clean shutdown closes the epoch, so the mirror's copy is the last, and is known to be needed.
+    world.inject(Fault::ShutDown(OWNER));
+    world.run_for(secs(1))?;
+    world.allow_loss();
+    world.inject(Fault::FlashFails(MIRROR));
+    world.inject_for(Fault::Down(MIRROR), ms(1));
+    world.run_for(secs(1))?;
+    let mirror = world.report(MIRROR)?.expect("the mirror runs");
+    assert_eq!(mirror.held_bytes, mirror.flash_bytes, "no segment may be offered for reuse");
+
+    world.inject_for(Fault::Wiped(OWNER), ms(1));
+    world.heal();
+    world.read_back(OWNER, DISK)
+}
