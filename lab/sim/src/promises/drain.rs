@@ -20,6 +20,7 @@ impl World {
 
     /// Returns what is still amiss after `limit`, if anything is.
     pub(crate) fn wait_for_rest(&mut self, limit: Duration) -> Verdict<Option<String>> {
+        self.wait_for_abandoned_finishes()?;
         self.run_until(limit, |world| Ok(world.unrest()?.is_none()))?;
         self.unrest()
     }

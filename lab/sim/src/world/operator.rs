@@ -14,11 +14,17 @@ use super::{Fault, Process, World};
 use crate::Node;
 use crate::promises::{Promise, Tick, Verdict, ensure};
 
+/// How long after the last fault an abandoned order may still move a disk. It allows for the
+/// seconds by which the destination's last request to the registry may be late.
+const ABANDONED_FINISH_LIMIT: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(crate) struct Operator {
     pending: BTreeMap<CommandId, Pending>,
     results: BTreeMap<CommandId, Result<Outcome, Refusal>>,
     issued: u64,
+    /// The disk and the destination of each order to finish a migration that was given up on.
+    abandoned_finishes: Vec<(DiskId, Node)>,
 }
 
 struct Pending {
@@ -62,8 +68,26 @@ impl World {
     pub fn abandon(&mut self, id: CommandId) {
         if let Some(pending) = self.close(id) {
             info!("operator: command {} is abandoned", id.0);
+            if let Command::FinishMigration(disk) = pending.command {
+                self.operator.abandoned_finishes.push((disk, pending.to.node));
+            }
             self.agenda.after(Duration::ZERO, Step::Deliver(pending.to, Event::Abandon(id)));
         }
+    }
+
+    /// A destination that was told to finish a migration goes on with it after the operator has
+    /// given up. Nothing outside shows whether the order reached it, so this waits until the disk
+    /// has moved, or for as long as that may take. A later move is a fault.
+    pub(crate) fn wait_for_abandoned_finishes(&mut self) -> Verdict {
+        let finishes = std::mem::take(&mut self.operator.abandoned_finishes);
+        let is_prepared = |world: &Self, (disk, node): (DiskId, Node)| {
+            world.entry(disk).migration.is_some_and(|intent| intent.host == node.id())
+        };
+        let settled = |world: &Self| !finishes.iter().any(|finish| is_prepared(world, *finish));
+        if !settled(self) {
+            self.run_until(ABANDONED_FINISH_LIMIT, |world| Ok(settled(world)))?;
+        }
+        Ok(())
     }
 
     /// What came of a command, once it is done.
