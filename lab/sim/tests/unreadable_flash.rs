@@ -1,7 +1,8 @@
 //! A host that starts while its flash fails every read.
 
 use tandem_log::DiskId;
-use tandem_sim::{Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_protocol::Command;
+use tandem_sim::{Fault, Layout, Node, Verdict, World, ms, secs, us};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -25,7 +26,7 @@ fn its_disk_opens_from_the_mirror_and_its_space_returns_with_the_flash() -> Verd
     world.inject_for(Fault::Down(OWNER), ms(1));
     world.read_back(OWNER, DISK)?;
     world.write(OWNER, DISK, 8..16)?;
-    world.require(OWNER, tandem_protocol::Command::Drain(DISK))?;
+    world.require(OWNER, Command::Drain(DISK))?;
     world.lift(Fault::FlashFails(OWNER));
     world.check_drain()
 }
@@ -41,9 +42,31 @@ fn what_it_could_not_read_is_not_overwritten_when_the_flash_works_again() -> Ver
     world.inject_for(Fault::Down(MIRROR), ms(1));
     world.run_for(secs(1))?;
     let mirror = world.report(MIRROR)?.expect("the mirror runs");
+    assert!(mirror.flash_failing);
     assert_eq!(mirror.held_bytes, mirror.flash_bytes, "no segment may be offered for reuse");
 
     world.inject_for(Fault::Wiped(OWNER), ms(1));
     world.heal();
     world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn a_segment_that_was_read_in_part_is_completed_later() -> Verdict {
+    // The failure begins at every stage of recovery in turn, so some scans are cut off midway.
+    for delay in (0..400).step_by(10).map(us) {
+        let mut world = dirty_world()?;
+        for first in (8..200).step_by(8) {
+            world.write(OWNER, DISK, first..first + 8)?;
+        }
+        world.allow_loss();
+        world.inject_for(Fault::Wiped(MIRROR), ms(1));
+        world.inject(Fault::Down(OWNER));
+        world.lift(Fault::Down(OWNER));
+        world.run_for(delay)?;
+        world.inject_for(Fault::FlashFails(OWNER), ms(100));
+        world.read_back(OWNER, DISK)?;
+        world.require(OWNER, Command::Drain(DISK))?;
+        world.check_drain()?;
+    }
+    Ok(())
 }

@@ -22,7 +22,7 @@ type Metric<T, V> = (&'static str, &'static str, fn(&T) -> V);
 #[rustfmt::skip]
 const HOST_GAUGES: &[Metric<HostReport, Option<f64>>] = &[
     ("ready", "Whether it has read its flash and learned its disks", |it| Some(it.ready.into())),
-    ("flash_failing", "Whether writes to its flash fail", |it| Some(it.flash_failing.into())),
+    ("flash_failing", "Whether its flash returns errors", |it| Some(it.flash_failing.into())),
     ("flash_bytes", "The size of its flash", |it| Some(it.flash_bytes as f64)),
     ("held_bytes", "Flash that holds records still needed", |it| Some(it.held_bytes as f64)),
     ("cached_bytes", "Flash that holds clean data", |it| Some(it.cached_bytes as f64)),

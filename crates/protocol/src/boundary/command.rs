@@ -77,7 +77,7 @@ pub enum Refusal {
 pub struct HostReport {
     /// Whether it has read its flash and learned its disks from the registry.
     pub ready: bool,
-    /// Whether writes to its flash are failing.
+    /// Whether writes to its flash are failing, or part of it has been unreadable since the start.
     pub flash_failing: bool,
     /// The size of its flash.
     pub flash_bytes: u64,

@@ -170,7 +170,7 @@ fn report(node: &Node) -> HostReport {
     let slow_from = (node.geometry.bytes() as f64 * Fullness::SLOW.fraction()) as u64;
     HostReport {
         ready: node.stage.get() == Stage::Running,
-        flash_failing: store.is_failing(node.now()),
+        flash_failing: store.is_failing(node.now()) || store.has_unread_segments(),
         flash_bytes: node.geometry.bytes(),
         held_bytes: store.held_bytes(),
         cached_bytes: store.cached_bytes(),

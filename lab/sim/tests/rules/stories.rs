@@ -134,6 +134,7 @@ pub fn the_last_copy_is_unreadable_at_a_start(seed: u64) -> Verdict {
     world.inject_for(Fault::Down(OWNER), ms(1));
     world.inject_for(Fault::Wiped(mirror), ms(1));
     world.read_back(OWNER, DISK)?;
+    world.require(OWNER, Command::Drain(DISK))?;
     world.check_drain()
 }
 
