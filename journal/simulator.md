@@ -90,4 +90,4 @@ Each of these made a correct protocol look wrong, and the check or the fault was
   opens without them. No takeover rule can see that, so disasters are limited to losses that can be seen.
 - A late message from a dead host can get it listed in a write set again. If the owner then dies too,
   the disk says that data is lost although none is. A harmed host now counts until its messages
-  have died out.
+  have died out. (The protocol was at fault after all: see [five-seeds.md](five-seeds.md).)
