@@ -55,6 +55,7 @@ tests:
       - { series: 'tandem_host_etcd_reachable{host="h1"}', values: 0x30 }
       - { series: 'tandem_host_flash_failing{host="h1"}', values: 1x30 }
       - { series: 'tandem_host_damaged_segments_total{host="h1"}', values: 0 1x30 }
+      - { series: 'tandem_host_array_medium_errors_total{host="h1"}', values: 0 1x30 }
       - { series: 'tandem_host_time_to_full_seconds{host="h1"}', values: 600x30 }
       - { series: 'tandem_disk_state{host="h1",disk="a",state="waiting"}', values: 1x30 }
       - { series: 'tandem_disk_state{host="h1",disk="b",state="lost"}', values: 1x30 }
@@ -72,6 +73,7 @@ tests:
           - { labels: '{alertname="TandemEtcdUnreachable"}', value: 1 }
           - { labels: '{alertname="TandemFlashFailing"}', value: 1 }
           - { labels: '{alertname="TandemFlashDamaged"}', value: 1 }
+          - { labels: '{alertname="TandemArrayErrors"}', value: 1 }
           - { labels: '{alertname="TandemFlashFillingUp"}', value: 1 }
           - { labels: '{alertname="TandemDiskWaiting"}', value: 1 }
           - { labels: '{alertname="TandemDataLost"}', value: 1 }

@@ -84,6 +84,15 @@ groups:
         annotations:
           summary: "{{ $labels.host }} found a damaged segment"
 
+      - alert: TandemArrayErrors
+        expr: >-
+          increase(tandem_host_array_medium_errors_total[1h]) > 0
+          or increase(tandem_host_array_rejections_total[1h]) > 0
+          or increase(tandem_host_array_timeouts_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The array has failed or lost commands from {{ $labels.host }}"
+
       - alert: TandemWritesSlow
         expr: histogram_quantile(0.99, rate(tandem_request_duration_seconds_bucket{op="write"}[5m])) > 0.001
         for: 15m

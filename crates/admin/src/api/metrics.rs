@@ -41,6 +41,10 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
     ("journal_bytes", "Bytes appended to array journals", |it| it.journal_bytes),
     ("repaired_bytes", "Bytes copied to restore protection", |it| it.repaired_bytes),
     ("damaged_segments", "Times that a segment was found damaged", |it| it.damaged_segments),
+    ("array_medium_errors", "Array commands that met a bad sector", |it| it.array_medium_errors),
+    ("array_rejections", "Array commands turned down otherwise", |it| it.array_rejections),
+    ("array_timeouts", "Array commands that missed their deadline", |it| it.array_timeouts),
+    ("array_logins", "Attempts to connect to a volume and fence it", |it| it.array_logins),
 ];
 
 #[rustfmt::skip]

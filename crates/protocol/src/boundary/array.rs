@@ -25,7 +25,7 @@ pub struct Token {
 /// An operation on a volume. Offsets and lengths are in bytes, and multiples of 512.
 ///
 /// All but `Fence` take effect only while their token is the volume's fence. A slow array makes
-/// them wait; only a dead connection makes them fail.
+/// them wait. The host sets each a deadline, and releases the token when one is overdue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum ArrayOp {
@@ -51,6 +51,16 @@ pub enum ArrayError {
     /// A higher token has fenced this one.
     #[error("fenced by a newer owner")]
     Fenced,
+    /// Some sector in the range cannot be read, or cannot be written. The command is over, and the
+    /// connection still works. A write may have landed in part.
+    #[error("medium error")]
+    Medium,
+    /// A thin volume cannot allocate space for a write. The same terms apply.
+    #[error("out of space")]
+    NoSpace,
+    /// The array failed the command for another reason that it gave. The same terms apply.
+    #[error("{0}")]
+    Rejected(String),
     /// Anything else. The request may have landed, or may land until the next fence.
     #[error("{0}")]
     Broken(String),

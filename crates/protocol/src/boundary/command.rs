@@ -116,6 +116,14 @@ pub struct Counters {
     pub repaired_bytes: u64,
     /// Times that a segment was found damaged.
     pub damaged_segments: u64,
+    /// Array commands that met a sector that cannot be read or written.
+    pub array_medium_errors: u64,
+    /// Array commands that were turned down for another reason, such as a full thin pool.
+    pub array_rejections: u64,
+    /// Array commands that missed their deadline.
+    pub array_timeouts: u64,
+    /// Attempts to connect to a volume and fence it.
+    pub array_logins: u64,
 }
 
 /// What a disk is doing.

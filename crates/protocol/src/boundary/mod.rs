@@ -106,7 +106,8 @@ pub enum Action {
     Flash { op: OpId, urgency: Urgency, request: FlashOp },
     /// Use a volume on the array.
     Array { op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp },
-    /// Nothing more will be sent under this token: its connection can be closed.
+    /// Nothing more will be sent under this token: its connection can be closed. What is still in
+    /// flight must complete soon, if only as broken.
     ReleaseVolume { volume: Arc<Volume>, token: Token },
     /// Use the registry.
     Registry { op: OpId, request: RegistryOp },

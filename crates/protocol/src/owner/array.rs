@@ -1,4 +1,11 @@
 //! This claim's fenced connection to its volume.
+//!
+//! A command that the array fails is over, and the connection goes on. A command whose outcome is
+//! unknown, because it is overdue or its connection broke, may still land, so a new fence follows.
+
+mod backoff;
+mod deadline;
+mod errors;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -9,15 +16,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
+pub(super) use self::backoff::Backoff;
+use self::deadline::Deadline;
+use self::errors::RecentErrors;
 use super::Owner;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
 use crate::task::{Signal, unless};
-use crate::{Action, ArrayError, ArrayOp, Token, Volume};
+use crate::{Action, ArrayError, ArrayOp, Time, Token, Volume};
 
 /// The array charges one operation for each of these that is started.
 pub const OPERATION_SECTORS: u64 = 128;
-const RETRY: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(250);
 
 pub fn operations(range: &Range<Sector>) -> u64 {
     range.sectors().div_ceil(OPERATION_SECTORS)
@@ -36,21 +45,60 @@ impl ArrayOp {
             None => Self::Zero { offset, len: range.bytes(), durable },
         }
     }
+
+    /// What it does and where, for the operator.
+    fn describe(&self) -> String {
+        match self {
+            Self::Fence => "a fence".into(),
+            Self::Probe => "a check of the fence".into(),
+            Self::Flush => "a flush".into(),
+            Self::Read { offset, len } => format!("a read of {len} bytes at {offset}"),
+            Self::Write { offset, data, .. } => {
+                format!("a write of {} bytes at {offset}", data.len())
+            }
+            Self::Zero { offset, len, .. } => format!("a write of {len} zeros at {offset}"),
+        }
+    }
 }
+
+/// Why one try at a command failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Failure {
+    /// Its connection is being replaced.
+    Disconnected,
+    /// Some sector in its range is bad.
+    Medium,
+    /// The array turned it down, and may take it later.
+    Rejected,
+}
+
+/// Some sector in a command's range is bad.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct MediumError;
 
 pub struct Connection {
     volume: Arc<Volume>,
     number: Cell<u64>,
     fenced: Cell<bool>,
     changed: Signal,
+    deadline: RefCell<Deadline>,
     /// Why the last fence failed, until one succeeds.
-    pub(super) trouble: RefCell<Option<String>>,
+    trouble: RefCell<Option<String>>,
+    errors: RefCell<RecentErrors>,
 }
 
 impl Connection {
-    pub fn new(volume: &Volume) -> Self {
-        let (number, fenced, changed, trouble) = Default::default();
-        Self { volume: Arc::new(volume.clone()), number, fenced, changed, trouble }
+    pub fn new(volume: &Volume, deadline: Duration) -> Self {
+        let (number, fenced, changed, trouble, errors) = Default::default();
+        let (volume, deadline) = (Arc::new(volume.clone()), Deadline::new(deadline).into());
+        Self { volume, number, fenced, changed, deadline, trouble, errors }
+    }
+
+    /// What the operator should know about the volume now.
+    pub fn detail(&self, now: Time) -> Option<String> {
+        let waiting =
+            self.trouble.borrow().as_ref().map(|why| format!("waiting for the array: {why}"));
+        waiting.or_else(|| self.errors.borrow().latest(now).map(str::to_owned))
     }
 }
 
@@ -63,18 +111,24 @@ impl Owner {
     /// request that failed may still land.
     pub(super) async fn keep_fenced(self: Rc<Self>) {
         let array = &self.array;
-        let mut pause = RETRY.start;
+        let mut backoff = Backoff::default();
         loop {
-            match self.node.array(array.volume.clone(), self.token(), ArrayOp::Fence).await {
+            self.node.counters.borrow_mut().array_logins += 1;
+            match self.send_with_deadline(self.token(), ArrayOp::Fence).await {
                 Ok(_) => {
+                    let since = self.node.now();
                     array.trouble.take();
                     array.fenced.set(true);
                     array.changed.notify();
                     array.changed.until(|| !array.fenced.get()).await;
-                    pause = RETRY.start;
+                    // A login that works proves little: the next command may break it again.
+                    if self.node.now() - since >= backoff::LONGEST {
+                        backoff = Backoff::default();
+                    }
                 }
                 Err(ArrayError::Fenced) => return self.end("fenced by the array"),
-                Err(ArrayError::Broken(why)) => {
+                Err(error) => {
+                    let why = error.to_string();
                     if array.trouble.replace(Some(why.clone())).is_none() {
                         tracing::warn!(
                             disk = self.entry().spec.name,
@@ -82,14 +136,13 @@ impl Owner {
                             "cannot reach the array"
                         );
                     }
-                    self.node.clock.sleep(pause).await;
-                    pause = (pause * 2).min(RETRY.end);
                 }
             }
             if holds(Rule::FenceOwnConnection) {
                 self.release_volume();
                 array.number.set(array.number.get() + 1);
             }
+            self.back_off(&mut backoff).await;
         }
     }
 
@@ -114,8 +167,29 @@ impl Owner {
         work.await
     }
 
+    /// Sends a command. One that is overdue counts as a broken connection.
+    async fn send_with_deadline(
+        &self,
+        token: Token,
+        request: ArrayOp,
+    ) -> Result<Bytes, ArrayError> {
+        let (node, array) = (&self.node, &self.array);
+        let (sent, limit) = (node.now(), array.deadline.borrow().current());
+        let answer = node.clock.within(limit, node.array(array.volume.clone(), token, request));
+        let Some(result) = answer.await else {
+            node.counters.borrow_mut().array_timeouts += 1;
+            // Commands that were sent together are overdue together, and count as one miss.
+            if limit == array.deadline.borrow().current() {
+                array.deadline.borrow_mut().missed(node.now());
+            }
+            return Err(ArrayError::Broken(format!("no answer within {limit:?}")));
+        };
+        array.deadline.borrow_mut().met(node.now(), node.now() - sent);
+        result
+    }
+
     /// Tries once. Returns the result, and the connection that it came over.
-    pub(super) async fn attempt(&self, request: ArrayOp) -> Option<(Bytes, Token)> {
+    pub(super) async fn attempt(&self, request: ArrayOp) -> Result<(Bytes, Token), Failure> {
         self.fenced().await;
         let token = self.token();
         let (charged, expected_bytes) = match &request {
@@ -129,23 +203,79 @@ impl Owner {
         self.figures.borrow_mut().array_writes += charged.min(1);
         self.figures.borrow_mut().array_write_ops += charged;
 
-        let result = self.node.array(self.array.volume.clone(), token, request).await;
-        let bytes = result.ok().filter(|bytes| bytes.len() as u64 == expected_bytes);
+        let error = match self.send_with_deadline(token, request.clone()).await {
+            Ok(bytes) if bytes.len() as u64 == expected_bytes => return Ok((bytes, token)),
+            Ok(bytes) => ArrayError::Broken(format!("its answer has {} bytes", bytes.len())),
+            Err(error) => error,
+        };
+        Err(self.handle_failure(token, &request, &error))
+    }
+
+    /// Counts and reports a failed command, and has its connection replaced if need be.
+    fn handle_failure(&self, token: Token, request: &ArrayOp, error: &ArrayError) -> Failure {
+        let failure = match error {
+            ArrayError::Medium => {
+                self.node.counters.borrow_mut().array_medium_errors += 1;
+                Failure::Medium
+            }
+            ArrayError::NoSpace | ArrayError::Rejected(_) => {
+                self.node.counters.borrow_mut().array_rejections += 1;
+                Failure::Rejected
+            }
+            ArrayError::Fenced | ArrayError::Broken(_) => Failure::Disconnected,
+        };
+        let is_current = token == self.token() && self.array.fenced.get();
+        if *error != ArrayError::Fenced && (is_current || failure != Failure::Disconnected) {
+            let what = format!("the array failed {}: {error}", request.describe());
+            if let Some(unlogged) =
+                self.array.errors.borrow_mut().record(self.node.now(), what.clone())
+            {
+                tracing::warn!(disk = self.entry().spec.name, unlogged, "{what}");
+            }
+        }
+        // After a failed flush the array may have dropped any write in its cache, so no later
+        // flush on this connection can vouch for them.
+        if failure != Failure::Disconnected && !matches!(request, ArrayOp::Flush) {
+            return failure;
+        }
         // If a newer owner is the cause, the next fence will say so.
-        if bytes.is_none() && token == self.token() {
+        if is_current {
             self.array.fenced.set(false);
             self.array.changed.notify();
         }
-        Some((bytes?, token))
+        Failure::Disconnected
+    }
+
+    /// Tries until it succeeds or meets a bad sector. If the claim ends, it never returns.
+    pub(super) async fn retry_unless_medium_error(
+        &self,
+        request: ArrayOp,
+    ) -> Result<Bytes, MediumError> {
+        let mut backoff = Backoff::default();
+        loop {
+            match self.attempt(request.clone()).await {
+                Ok((bytes, _)) => return Ok(bytes),
+                Err(Failure::Medium) => return Err(MediumError),
+                Err(Failure::Rejected) => self.back_off(&mut backoff).await,
+                // The next try waits for the next fence, which backs off by itself.
+                Err(Failure::Disconnected) => {}
+            }
+        }
     }
 
     /// Tries until it succeeds. If the claim ends, it never returns.
     pub(super) async fn insist(&self, request: ArrayOp) -> Bytes {
+        let mut backoff = Backoff::default();
         loop {
-            match self.attempt(request.clone()).await {
-                Some((bytes, _)) => return bytes,
-                None => self.node.clock.sleep(RETRY.start).await,
+            match self.retry_unless_medium_error(request.clone()).await {
+                Ok(bytes) => return bytes,
+                Err(MediumError) => self.back_off(&mut backoff).await,
             }
         }
+    }
+
+    pub(super) async fn back_off(&self, backoff: &mut Backoff) {
+        let pause = backoff.next(&mut self.node.rng.borrow_mut());
+        self.node.clock.sleep(pause).await;
     }
 }

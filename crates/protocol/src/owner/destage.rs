@@ -3,26 +3,46 @@
 //! A write starts at a sector that is due, and takes along all dirty data in the next 64 KiB that
 //! it can reach. Gaps are bridged with cached clean data or, when the array has reads to spare,
 //! with what the array already has there.
+//!
+//! A write that meets a bad sector is halved until the blocks that the array will not take are
+//! known. Those are appended to the log again, so they stay dirty and protected, but do not hold
+//! the watermark back.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use tandem_log::index::{Piece, Version};
+use bytes::Bytes;
+use tandem_log::index::{BLOCK_SECTORS, Piece, Version};
 use tandem_log::record::MAX_RANGE_SECTORS;
 use tandem_log::{Sector, Seq, Span};
 
-use super::Owner;
-use super::array::OPERATION_SECTORS;
+use super::array::{Failure, OPERATION_SECTORS};
 use super::fetch::{Part, join};
 use super::locks::Mode;
+use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, breathe};
 use crate::{ArrayOp, Token, Urgency};
 
 /// A long pass flushes as it goes, so that a broken connection costs little of its work.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+/// With more unwritable blocks than this the volume has failed, and looking for each is no use.
+const MAX_UNWRITABLE_BLOCKS: u32 = 256;
+
+/// How a pass ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PassOutcome {
+    /// The array has flushed all that was due.
+    Complete,
+    /// The same, but for unwritable blocks, which now have newer records in the log.
+    Relogged,
+    /// Some data is still due, because the array failed its write.
+    Rejected,
+    /// Some data is still due for another reason.
+    Incomplete,
+}
 
 #[derive(Default)]
 struct Pass {
@@ -30,6 +50,8 @@ struct Pass {
     task_ended: Signal,
     unflushed: RefCell<Vec<Written>>,
     failed: Cell<bool>,
+    rejected: Cell<bool>,
+    unwritable_blocks: Cell<u32>,
 }
 
 struct Written {
@@ -48,9 +70,12 @@ enum Plan {
 }
 
 impl Owner {
-    /// Destages every dirty sector whose record is before `due`. Returns whether the array has
-    /// flushed them all.
-    pub(super) async fn destage(self: &Rc<Self>, due: Seq, give_up: impl Fn() -> bool) -> bool {
+    /// Destages every dirty sector whose record is before `due`.
+    pub(super) async fn destage(
+        self: &Rc<Self>,
+        due: Seq,
+        give_up: impl Fn() -> bool,
+    ) -> PassOutcome {
         let pass = Rc::new(Pass::default());
         let (mut from, mut flushed_at) = (Sector(0), self.node.now());
         while let Some(start) = self.next_due(from, due).await {
@@ -75,7 +100,12 @@ impl Owner {
             }
         }
         pass.task_ended.until(|| pass.tasks.get() == 0).await;
-        self.flush(&pass).await.is_some() && !pass.failed.get()
+        match self.flush(&pass).await.is_some() && !pass.failed.get() {
+            true if pass.unwritable_blocks.get() == 0 => PassOutcome::Complete,
+            true => PassOutcome::Relogged,
+            false if pass.rejected.get() => PassOutcome::Rejected,
+            false => PassOutcome::Incomplete,
+        }
     }
 
     fn spawn_in(
@@ -144,14 +174,8 @@ impl Owner {
         before: Seq,
         pass: &Pass,
     ) -> Option<()> {
-        let write = async |range: Range<Sector>, data| {
-            self.fenced().await;
-            let asked = self.node.now();
-            let (_, token) = self.attempt(ArrayOp::write(&range, data, false)).await?;
-            self.node.share.wrote_in(self.node.now() - asked);
-            pass.unflushed.borrow_mut().push(Written { range, before, token });
-            Some(())
-        };
+        let write =
+            async |range, data| self.write_around_bad_sectors(range, data, before, pass).await;
         let parts = match plan {
             Plan::Zeros => return write(range, None).await,
             Plan::Merge(mut parts) => {
@@ -162,14 +186,19 @@ impl Owner {
                 parts
                     .iter_mut()
                     .for_each(|part| part.version = part.version.filter(|it| it.is_dirty()));
-                let (old, _) = self.attempt(ArrayOp::read(&range)).await?;
+                let old = self.attempt(ArrayOp::read(&range)).await;
+                if old == Err(Failure::Disconnected) {
+                    return None;
+                }
                 self.gather(&mut parts, Urgency::Background).await;
-                let clean = parts.iter_mut().filter(|part| !part.is_dirty());
-                clean.for_each(|part| part.fill_from(range.start, &old));
+                if let Ok((old, _)) = old {
+                    let clean = parts.iter_mut().filter(|part| !part.is_dirty());
+                    clean.for_each(|part| part.fill_from(range.start, &old));
+                }
                 parts
             }
         };
-        // There is one run, unless a record could not be had after all.
+        // There is one run, unless a record or a gap could not be read after all.
         for run in
             parts.split(|part| part.data.is_none()).filter(|run| run.iter().any(Part::is_dirty))
         {
@@ -178,12 +207,82 @@ impl Owner {
         parts.iter().all(|part| part.data.is_some() || !part.is_dirty()).then_some(())
     }
 
+    /// Writes data, or else zeros, that was chosen at the commit point `before`.
+    async fn write_around_bad_sectors(
+        &self,
+        range: Range<Sector>,
+        data: Option<Bytes>,
+        before: Seq,
+        pass: &Pass,
+    ) -> Option<()> {
+        let slice = |part: &Range<Sector>| {
+            let skip = (range.start..part.start).bytes() as usize;
+            data.as_ref().map(|data| data.slice(skip..skip + part.bytes() as usize))
+        };
+        let (mut next, mut later) = (Some(range.clone()), Vec::new());
+        let mut all_safe = true;
+        while let Some(part) = next.take().or_else(|| later.pop()) {
+            self.fenced().await;
+            let asked = self.node.now();
+            match self.attempt(ArrayOp::write(&part, slice(&part), false)).await {
+                Ok((_, token)) => {
+                    self.node.share.wrote_in(self.node.now() - asked);
+                    pass.unflushed.borrow_mut().push(Written { range: part, before, token });
+                }
+                Err(Failure::Disconnected) => return None,
+                Err(Failure::Medium) if pass.unwritable_blocks.get() < MAX_UNWRITABLE_BLOCKS => {
+                    if let Some(middle) = middle_block_boundary(&part) {
+                        later.extend([middle..part.end, part.start..middle]);
+                    } else if self.relog(&part, slice, before, pass).await.is_none() {
+                        pass.rejected.set(true);
+                        all_safe = false;
+                    }
+                }
+                Err(Failure::Medium | Failure::Rejected) => {
+                    pass.rejected.set(true);
+                    return None;
+                }
+            }
+        }
+        all_safe.then_some(())
+    }
+
+    /// Gives new records to what is dirty in an unwritable block and older than `before`. The
+    /// caller's lock keeps write-throughs out.
+    async fn relog(
+        &self,
+        block: &Range<Sector>,
+        data_of: impl Fn(&Range<Sector>) -> Option<Bytes>,
+        before: Seq,
+        pass: &Pass,
+    ) -> Option<()> {
+        let oldest_piece = || {
+            let index = self.index.borrow();
+            index
+                .pieces(block.clone())
+                .find(|it| it.version.is_dirty() && it.version.seq() < before)
+        };
+        if oldest_piece().is_some() {
+            pass.unwritable_blocks.set(pass.unwritable_blocks.get() + 1);
+        }
+        loop {
+            // The copy must not follow a guest's newer write that has yet to commit.
+            let may_append = || self.tail_has_room() && !self.is_being_logged(block);
+            self.progress.until(|| may_append() || oldest_piece().is_none()).await;
+            let Some(Piece { range, .. }) = oldest_piece() else { return Some(()) };
+            if self.phase() != Phase::Serving || !self.can_commit() {
+                return None;
+            }
+            self.log_and_commit(range.clone(), data_of(&range)).await;
+        }
+    }
+
     /// Marks clean what has been written, once the same connection has flushed it.
     async fn flush(&self, pass: &Pass) -> Option<()> {
         let written = pass.unflushed.take();
         let Some(last) = written.last() else { return Some(()) };
         let flushed = match holds(Rule::FlushBeforeWatermark) {
-            true => self.attempt(ArrayOp::Flush).await?.1,
+            true => self.attempt(ArrayOp::Flush).await.ok()?.1,
             false => last.token,
         };
         for some in written.chunks(16) {
@@ -206,4 +305,11 @@ impl Owner {
             self.change_index(&range, |index| index.set(range.clone(), Some(version.settled())));
         }
     }
+}
+
+/// Where to halve a range, unless it lies within one block.
+fn middle_block_boundary(range: &Range<Sector>) -> Option<Sector> {
+    let blocks = range.start.0 / BLOCK_SECTORS..range.end.0.div_ceil(BLOCK_SECTORS);
+    (blocks.end - blocks.start > 1)
+        .then(|| Sector(blocks.start.midpoint(blocks.end) * BLOCK_SECTORS))
 }

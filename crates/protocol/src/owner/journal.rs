@@ -2,19 +2,27 @@
 //! reads. A record there needs no other copy.
 //!
 //! An owner uses at most half of it. The rest is for a takeover's tail.
+//!
+//! A bad sector past the last frame does no harm. One that hides a frame, or the place where the
+//! next would start, makes a takeover wait until it can be read or the operator accepts the loss.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tandem_log::record::{Outline, Record};
-use tandem_log::{Seq, Span, frame};
+use tandem_log::{SECTOR_BYTES, Seq, Span, frame};
 
 use super::Owner;
+use super::array::MediumError;
 use crate::ArrayOp;
+
+/// How often a takeover tries again to read a bad sector.
+const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where some records are in the journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,11 +43,26 @@ impl Frame {
 pub struct Journal {
     pub frames: VecDeque<Frame>,
     pub tail: u64,
+    /// The positions of frames that failed to give a record back, and no longer count as a copy.
+    damaged: BTreeSet<u64>,
+    /// The volume's byte that a takeover waits to be able to read.
+    blocked_at: Option<u64>,
+    cut_short: bool,
 }
 
 impl Journal {
     pub fn seqs(&self) -> impl Iterator<Item = Range<Seq>> {
-        self.frames.iter().map(|frame| frame.seqs.clone()).filter(|seqs| !seqs.is_empty())
+        let sound = self.frames.iter().filter(|frame| !self.damaged.contains(&frame.position));
+        sound.map(|frame| frame.seqs.clone()).filter(|seqs| !seqs.is_empty())
+    }
+
+    pub fn blocked_at(&self) -> Option<u64> {
+        self.blocked_at
+    }
+
+    /// Whether the operator had it opened without its end. How far the log reached is then unknown.
+    pub fn is_cut_short(&self) -> bool {
+        self.cut_short
     }
 
     /// Where the oldest frame starts that is still needed at a watermark.
@@ -50,6 +73,7 @@ impl Journal {
     /// Forgets the frames before a head that the registry has.
     pub fn release(&mut self, head: u64) {
         while self.frames.pop_front_if(|frame| frame.position < head).is_some() {}
+        self.damaged.retain(|position| *position >= head);
     }
 
     fn push(&mut self, seqs: Range<Seq>) {
@@ -104,11 +128,31 @@ impl Owner {
         halves.into_iter().filter(|it| !it.is_empty()).map(move |it| base + it.start..base + it.end)
     }
 
-    async fn read_journal(&self, positions: Range<u64>) -> Bytes {
+    async fn read_journal(&self, positions: Range<u64>) -> Result<Bytes, MediumError> {
         let read = |at: Range<u64>| {
-            self.insist(ArrayOp::Read { offset: at.start, len: at.end - at.start })
+            self.retry_unless_medium_error(ArrayOp::Read {
+                offset: at.start,
+                len: at.end - at.start,
+            })
         };
-        join_all(self.unwrap_positions(positions).map(read)).await.concat().into()
+        let halves = join_all(self.unwrap_positions(positions).map(read)).await;
+        Ok(halves.into_iter().collect::<Result<Vec<_>, _>>()?.concat().into())
+    }
+
+    /// Reads as far as the first bad sector, which it finds by halving.
+    async fn read_journal_prefix(&self, positions: Range<u64>) -> Bytes {
+        let (mut prefix, mut step) = (Vec::new(), positions.end - positions.start);
+        loop {
+            let from = positions.start + prefix.len() as u64;
+            step = step.min(positions.end - from);
+            if step == 0 {
+                return prefix.into();
+            }
+            match self.read_journal(from..from + step).await {
+                Ok(bytes) => prefix.extend_from_slice(&bytes),
+                Err(MediumError) => step = step / SECTOR_BYTES / 2 * SECTOR_BYTES,
+            }
+        }
     }
 
     /// Appends one frame. Only one is ever in flight, so a torn frame is always the last.
@@ -172,14 +216,26 @@ impl Owner {
         if size == 0 {
             return (outlines, committed);
         }
-        let mut buffer = self.read_journal(head..head + frame::HEADER_BYTES).await;
+        let mut buffer = self.read_journal_prefix(head..head + frame::HEADER_BYTES).await;
         loop {
             let position = self.journal.borrow().tail;
-            let Some(len) = frame::peek(self.disk.id, position, &buffer) else { break };
-            if (buffer.len() as u64) < len + frame::HEADER_BYTES {
-                buffer =
-                    self.read_journal(position..position + size.min(2 * frame::MAX_BYTES)).await;
+            // The size of the frame here, or of the header that shows that there is none.
+            let needed = |bytes: &[u8]| {
+                frame::peek(self.disk.id, position, bytes).unwrap_or(frame::HEADER_BYTES)
+            };
+            if (buffer.len() as u64) < needed(&buffer) {
+                let ahead = position..position + size.min(2 * frame::MAX_BYTES);
+                buffer = self.read_journal_prefix(ahead).await;
             }
+            let len = needed(&buffer);
+            if (buffer.len() as u64) < len.min(size) {
+                if self.may_stop_at_bad_sector(position + buffer.len() as u64) {
+                    break;
+                }
+                self.node.clock.sleep(REREAD_INTERVAL).await;
+                continue;
+            }
+            self.journal.borrow_mut().blocked_at = None;
             let Some(records) = frame::decode(self.disk.id, position, &buffer) else { break };
             self.journal
                 .borrow_mut()
@@ -193,6 +249,28 @@ impl Owner {
         (outlines, committed)
     }
 
+    /// Whether a takeover may go on without what follows a bad sector. If not, it notes why it waits.
+    fn may_stop_at_bad_sector(&self, position: u64) -> bool {
+        let (entry, journal) = (self.entry(), &mut *self.journal.borrow_mut());
+        let (disk, offset) =
+            (&entry.spec.name, entry.spec.size_bytes + position % self.journal_bytes());
+        let was_blocked = journal.blocked_at.take().is_some();
+        // The registry knows where a closed epoch ended, so the verdict will miss no record.
+        if entry.owner.is_none() {
+            return true;
+        }
+        if self.disk.loss_accepted.get() > 0 {
+            tracing::warn!(disk, offset, "giving up the array journal from a bad sector on");
+            journal.cut_short = true;
+            return true;
+        }
+        if !was_blocked {
+            tracing::warn!(disk, offset, "the takeover waits: the array cannot read its journal");
+        }
+        journal.blocked_at = Some(offset);
+        false
+    }
+
     pub(super) async fn fetch_from_journal(&self, seqs: Range<Seq>) -> Vec<Record> {
         let frame =
             self.journal.borrow().frames.iter().find(|it| it.seqs.contains(&seqs.start)).cloned();
@@ -200,10 +278,14 @@ impl Owner {
         let start = position + frame::HEADER_BYTES + (all.start..seqs.start).bytes();
         // A record's checksum covers its padding too.
         let len = seqs.bytes().next_multiple_of(self.node.geometry.sector_bytes);
-        let bytes = self.read_journal(start..start + len.min((seqs.start..all.end).bytes())).await;
+        let len = len.min((seqs.start..all.end).bytes());
+        let bytes = self.read_journal_prefix(start..start + len).await;
         let mut records = Record::parse_run(self.disk.id, &bytes);
         if records.first().is_none_or(|first| first.seqs().start != seqs.start) {
             records.clear();
+        }
+        if records.is_empty() && (bytes.len() as u64) < len {
+            self.journal.borrow_mut().damaged.insert(position);
         }
         records
     }

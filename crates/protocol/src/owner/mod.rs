@@ -107,7 +107,7 @@ impl Owner {
             mirrors: RefCell::default(),
             holdings: holdings::Holdings::new(&entry, disk.node.me.host).into(),
             journal: RefCell::default(),
-            array: array::Connection::new(&entry.spec.volume),
+            array: array::Connection::new(&entry.spec.volume, disk.node.tuning.array_deadline),
             locks: RefCell::default(),
             lease: Default::default(),
             credit: Default::default(),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use tandem_log::{Sector, Span};
 
-use super::array::operations;
+use super::array::{Backoff, MediumError, operations};
 use super::fetch::{Part, join};
 use super::locks::Mode;
 use super::{Owner, cut};
@@ -54,6 +54,7 @@ impl Owner {
         range: Range<Sector>,
         stream: Stream,
     ) -> Result<(Bytes, bool), GuestError> {
+        let mut backoff = Backoff::default();
         loop {
             let lock = self.lock(range.clone(), Mode::Shared).await;
             let mut parts = self.parts(&range);
@@ -64,7 +65,16 @@ impl Owner {
             if stranded.is_empty() {
                 let missed = self.read_misses(&mut parts).await;
                 self.admit_fills(&parts, stream);
-                return Ok((join(&parts), missed));
+                let unreadable = || parts.iter().filter(|part| part.data.is_none());
+                if unreadable().next().is_none() {
+                    return Ok((join(&parts), missed));
+                }
+                if unreadable().any(|part| !self.holders_may_have(part)) {
+                    return Err(GuestError::Damaged);
+                }
+                drop(lock);
+                self.back_off(&mut backoff).await;
+                continue;
             }
             // Its holders may come back, or it may be destaged or overwritten meanwhile.
             drop(lock);
@@ -77,7 +87,14 @@ impl Owner {
         }
     }
 
-    /// Reads from the array what no flash had, in as few operations as can be.
+    /// Whether a destaged part is still in the log, on a holder that may just be slow to answer.
+    fn holders_may_have(&self, part: &Part) -> bool {
+        let in_log = part.version.filter(|version| version.is_logged(self.watermark()));
+        in_log.is_some_and(|version| !self.holes().contains(&version.seq()))
+    }
+
+    /// Reads from the array what no flash had, in as few operations as can be. A part with a bad
+    /// sector is left without data. Returns whether any part needed the array.
     async fn read_misses(&self, parts: &mut [Part]) -> bool {
         let mut spans: Vec<Range<Sector>> = Vec::new();
         for part in parts.iter().filter(|part| part.data.is_none()) {
@@ -92,17 +109,26 @@ impl Owner {
                 _ => spans.push(part.range.clone()),
             }
         }
-        let reads = spans.iter().map(|span| async {
-            let asked = self.node.now();
-            let bytes = self.insist(ArrayOp::read(span)).await;
-            self.node.share.read_in(self.node.now(), self.node.now() - asked);
-            bytes
-        });
-        for (span, bytes) in spans.iter().zip(join_all(reads).await) {
+        let reads = join_all(spans.iter().map(|span| self.read_array(span))).await;
+        for (span, read) in spans.iter().zip(reads) {
             let missing =
                 |part: &&mut Part| part.data.is_none() && span.contains(&part.range.start);
-            parts.iter_mut().filter(missing).for_each(|part| part.fill_from(span.start, &bytes));
+            for part in parts.iter_mut().filter(missing) {
+                match &read {
+                    Ok(bytes) => part.fill_from(span.start, bytes),
+                    Err(MediumError) if part.range == *span => {}
+                    // The bad sector may lie between the parts, under data that flash has.
+                    Err(MediumError) => part.data = self.read_array(&part.range).await.ok(),
+                }
+            }
         }
         !spans.is_empty()
+    }
+
+    async fn read_array(&self, range: &Range<Sector>) -> Result<Bytes, MediumError> {
+        let asked = self.node.now();
+        let bytes = self.retry_unless_medium_error(ArrayOp::read(range)).await?;
+        self.node.share.read_in(self.node.now(), self.node.now() - asked);
+        Ok(bytes)
     }
 }

@@ -47,14 +47,21 @@ impl Owner {
     }
 
     fn state(&self, trouble: Option<&Trouble>) -> (DiskState, Option<String>) {
-        let detail =
-            self.array.trouble.borrow().as_ref().map(|why| format!("waiting for the array: {why}"));
+        let detail = self.array.detail(self.node.now());
         if let Some(trouble) = trouble {
             let lost = trouble.waiting_for.is_empty();
             return (
                 if lost { DiskState::Lost } else { DiskState::Waiting },
                 Some(trouble.advice()),
             );
+        }
+        if let Some(offset) = self.journal.borrow().blocked_at() {
+            let why = format!(
+                "waiting for the array: it cannot read byte {offset} of the volume, where the \
+                 journal may hold acknowledged writes; `disk attach --force --accept-loss` opens \
+                 the disk without them"
+            );
+            return (DiskState::Waiting, Some(why));
         }
         if self.phase() == Phase::Opening {
             return (DiskState::Recovering, detail);

@@ -12,6 +12,7 @@ use tandem_log::{SECTOR_BYTES, Seq, Span};
 
 use super::Owner;
 use super::commit::Tail;
+use super::destage::PassOutcome;
 use crate::Time;
 use crate::holder::Fullness;
 use crate::pace::Trend;
@@ -28,6 +29,8 @@ const SHORT_SWEEP: Duration = Duration::from_millis(1500);
 const SMALL_LUMP: f64 = 1.0 / 64.0;
 const SHORTEST_SWEEP: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(100);
+/// Each try at a write that the array fails uses up some of its budget, to no end.
+const RETRY_REJECTED: Duration = Duration::from_secs(1);
 /// How much more of the array a disk gets while it is drained or exposed.
 const URGENT_WEIGHT: u64 = 8;
 
@@ -93,8 +96,10 @@ impl Owner {
         self.tail.replace(Tail::new(end));
         loop {
             let dirty_sectors = self.index.borrow().dirty_sectors();
-            if self.destage(end, &give_up).await {
-                return true;
+            match self.destage(end, &give_up).await {
+                PassOutcome::Complete => return true,
+                PassOutcome::Rejected => self.node.clock.sleep(RETRY_REJECTED).await,
+                PassOutcome::Relogged | PassOutcome::Incomplete => {}
             }
             // A record may be out of reach, and only a new takeover attempt can say why.
             if give_up() || self.index.borrow().dirty_sectors() == dirty_sectors {
@@ -170,16 +175,24 @@ impl Owner {
             let is_long = || !short && log_bytes / SECTOR_BYTES > 4 * self.short_sweep_sectors();
             let give_up =
                 || !draining && (sweeps.is_draining() || (self.space_is_short() && is_long()));
-            if self.destage(due, give_up).await {
+            let outcome = self.destage(due, give_up).await;
+            if let PassOutcome::Complete | PassOutcome::Relogged = outcome {
                 sweeps.freed_bytes.set(sweeps.freed_bytes.get() + log_bytes);
                 sweeps.swept.set(to);
-                sweeps.drains_done.set(drains);
                 self.changed.notify();
-            } else {
-                if !give_up() {
-                    self.node.clock.sleep(RETRY).await;
+            }
+            match outcome {
+                PassOutcome::Complete => sweeps.drains_done.set(drains),
+                // The volume lacks those blocks, so a drain goes on.
+                PassOutcome::Relogged if draining => self.node.clock.sleep(RETRY_REJECTED).await,
+                PassOutcome::Relogged => {}
+                PassOutcome::Rejected | PassOutcome::Incomplete => {
+                    if !give_up() {
+                        let rejected = outcome == PassOutcome::Rejected;
+                        self.node.clock.sleep(if rejected { RETRY_REJECTED } else { RETRY }).await;
+                    }
+                    sweeps.hurry();
                 }
-                sweeps.hurry();
             }
         }
     }

@@ -3,22 +3,24 @@
 //! The trap: a block is dirty on a mirror, it is written through, the owner dies, and the takeover
 //! replays the old block over the new. So if the log has anything on the range, a *note* follows
 //! the write, and must commit before the write is acknowledged.
+//!
+//! If the array cannot write some sector, the data goes into the log after all, and stays dirty.
 
 use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
-use tandem_log::record::{Kind, MAX_RANGE_SECTORS};
+use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
-use super::array::OPERATION_SECTORS;
+use super::array::{Backoff, MediumError, OPERATION_SECTORS};
 use super::commit::Waiter;
 use super::locks::{Lock, Mode};
 use super::write::WriteKey;
 use super::{Owner, Phase, cut};
 use crate::rules::{Rule, holds};
-use crate::{ArrayOp, MAX_ARRAY_BYTES};
+use crate::{ArrayOp, MAX_ARRAY_BYTES, Policy};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Manner {
@@ -26,6 +28,13 @@ pub enum Manner {
     First,
     /// Beside destage, with a share of the array like a sweep's.
     InTurn,
+}
+
+/// Where a write-through's data ended up.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stored {
+    InPlace,
+    InLog,
 }
 
 impl Owner {
@@ -47,21 +56,24 @@ impl Owner {
         for part in cut(range, limit) {
             let data = rest.as_mut().map(|rest| rest.split_to(part.bytes() as usize));
             let _lock = self.lock_for_write_through(&part).await;
-            let write = self.insist(ArrayOp::write(&part, data, true));
-            if manner == Manner::InTurn {
+            let write = self.write_in_place(&part, data);
+            let stored = if manner == Manner::InTurn {
                 let timed = async {
                     let asked = self.node.now();
-                    write.await;
+                    let stored = write.await;
                     self.node.share.wrote_in(self.node.now() - asked);
+                    stored
                 };
                 self.fenced().await;
                 let permit = self.node.share.permit(&self.credit.turn, self.weight()).await;
-                self.on_permit(permit, timed).await;
+                self.on_permit(permit, timed).await
             } else {
-                write.await;
-            }
+                write.await
+            };
 
-            if self.is_logged(&part) && holds(Rule::Supersede) {
+            if stored == Stored::InLog {
+                // Its own records supersede the older ones.
+            } else if self.is_logged(&part) && holds(Rule::Supersede) {
                 self.progress.until(|| self.tail_has_room()).await;
                 let (sender, committed) = oneshot::channel();
                 self.log(Kind::Note, part.clone(), &[], Waiter::Note(sender));
@@ -75,13 +87,47 @@ impl Owner {
         }
     }
 
+    /// Writes durably to the array. A failed write may have landed in part, so the caller keeps its
+    /// lock until this returns.
+    async fn write_in_place(&self, range: &Range<Sector>, data: Option<Bytes>) -> Stored {
+        let write = ArrayOp::write(range, data.clone(), true);
+        let mut backoff = Backoff::default();
+        while let Err(MediumError) = self.retry_unless_medium_error(write.clone()).await {
+            // A disk with the write-through policy promises that the volume has what it acknowledges.
+            if self.entry().spec.policy == Policy::WriteBack && self.can_commit() {
+                let limit = if data.is_some() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS };
+                let mut rest = data;
+                for part in cut(range.clone(), limit) {
+                    let data = rest.as_mut().map(|rest| rest.split_to(part.bytes() as usize));
+                    self.progress.until(|| self.tail_has_room()).await;
+                    self.log_and_commit(part, data).await;
+                }
+                return Stored::InLog;
+            }
+            self.back_off(&mut backoff).await;
+        }
+        Stored::InPlace
+    }
+
+    /// Appends a record of data, or else of zeros, and waits until it commits.
+    pub(super) async fn log_and_commit(&self, range: Range<Sector>, data: Option<Bytes>) {
+        let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
+        let (sender, committed) = oneshot::channel();
+        self.log(kind, range, &data.unwrap_or_default(), Waiter::Note(sender));
+        let _ = committed.await;
+    }
+
+    /// Whether a new record has somewhere to go.
+    pub(super) fn can_commit(&self) -> bool {
+        self.journal_has_room() || self.can_write_back()
+    }
+
     /// Waits, without the lock, while a note would be needed and has nowhere to go. Holding the
     /// lock would stop the very sweep that ends the need.
     async fn lock_for_write_through(self: &Rc<Self>, range: &Range<Sector>) -> Lock {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;
-            let can_note = self.journal_has_room() || self.can_write_back();
-            if self.phase() == Phase::Serving && (can_note || !self.is_logged(range)) {
+            if self.phase() == Phase::Serving && (self.can_commit() || !self.is_logged(range)) {
                 return lock;
             }
             drop(lock);
@@ -93,8 +139,13 @@ impl Owner {
     /// Whether a takeover could replay something over this range.
     fn is_logged(&self, range: &Range<Sector>) -> bool {
         let watermark = self.watermark();
+        self.is_being_logged(range)
+            || self.index.borrow().pieces(range.clone()).any(|it| it.version.is_logged(watermark))
+    }
+
+    /// Whether a record that has yet to commit overlaps this range.
+    pub(super) fn is_being_logged(&self, range: &Range<Sector>) -> bool {
         let pending = &self.tail.borrow().pending;
         pending.iter().any(|it| it.record.outline().range.overlap(range).is_some())
-            || self.index.borrow().pieces(range.clone()).any(|it| it.version.is_logged(watermark))
     }
 }

@@ -125,6 +125,8 @@ async fn attempt(
             entry.close_epoch(adoption.end);
             if let Some(holes) = &adoption.lost {
                 holes.iter().for_each(|hole| entry.void(hole.clone()));
+            }
+            if adoption.lost.is_some() || owner.journal.borrow().is_cut_short() {
                 entry.skip(SKIP_AFTER_LOSS_SECTORS);
             }
             if !protected {

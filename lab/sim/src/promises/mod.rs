@@ -82,6 +82,8 @@ pub(crate) struct Request {
     stale: bool,
     /// When its host last opened a new epoch while it was unanswered.
     resumed: Tick,
+    /// Whether the array has failed to read a sector that would have been a right answer to it.
+    met_bad_sector: bool,
 }
 
 pub(crate) struct Promises {
@@ -89,6 +91,8 @@ pub(crate) struct Promises {
     pub ownership: ownership::Ownership,
     /// Whether more has been destroyed than the promises cover, so that hosts may admit to a loss.
     pub loss_possible: bool,
+    /// The disks whose journal the array has failed to read. A record there may have no other copy.
+    unreadable_journals: BTreeSet<DiskId>,
     histories: BTreeMap<DiskId, History>,
     /// Request `n` is at `n - 1`.
     requests: Vec<Request>,
@@ -110,6 +114,7 @@ impl Promises {
             protection: protection::Protection::new(layout),
             ownership: ownership::Ownership::default(),
             loss_possible: false,
+            unreadable_journals: BTreeSet::new(),
             histories: histories.collect(),
             requests: Vec::new(),
             unanswered: BTreeSet::new(),
@@ -158,6 +163,7 @@ impl Promises {
             began,
             succeeded: None,
             resumed: 0,
+            met_bad_sector: false,
             stale,
         };
         self.requests.push(request);
@@ -180,6 +186,8 @@ impl Promises {
         self.ownership.check_answer(id, request, result.as_ref().err())?;
         let (Connection { disk, generation, .. }, began) = (request.connection, request.began);
         match (request.ask.clone(), result) {
+            (_, Err(GuestError::Damaged)) if request.met_bad_sector => {}
+            (Ask::Read(_), Err(GuestError::Damaged)) if self.journal_was_unreadable(disk) => {}
             (_, Err(GuestError::Damaged)) => {
                 self.admits_loss(format_args!("#{} found every copy damaged", id.0))?
             }
@@ -281,6 +289,28 @@ impl Promises {
             _ => None,
         });
         writes.collect()
+    }
+
+    /// The array has given a medium error for a sector that holds `bytes`. That excuses the failure
+    /// of a read that covers the sector, unless flash has newer data for it.
+    pub fn array_cannot_read(&mut self, disk: DiskId, sector: u64, bytes: &[u8]) {
+        if sector >= self.history(disk).sectors() {
+            self.unreadable_journals.insert(disk);
+            return;
+        }
+        let content = Content::of(disk, sector, bytes);
+        for id in self.unanswered.clone() {
+            let Request { connection, ask, began, .. } = self.request(id);
+            let covers = matches!(ask, Ask::Read(sectors) if sectors.contains(&sector));
+            let (covers, began) = (covers && connection.disk == disk, *began);
+            if covers && self.history(disk).allows(sector, content, began).is_ok() {
+                self.requests[id.0 as usize - 1].met_bad_sector = true;
+            }
+        }
+    }
+
+    pub fn journal_was_unreadable(&self, disk: DiskId) -> bool {
+        self.unreadable_journals.contains(&disk)
     }
 
     /// A host says that acknowledged data is gone.

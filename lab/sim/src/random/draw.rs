@@ -54,6 +54,7 @@ fn tuning(rng: &mut Rng) -> Tuning {
         large_write_window_bytes: rng.pick(&[32 << 10, 64 << 10, 1 << 20]),
         index_budget_bytes: rng.pick(&[1 << 20, 12 << 30]),
         bridge_from_array: !rng.one_in(4),
+        array_deadline: rng.pick(&[ms(300), secs(2), secs(15)]),
     }
 }
 

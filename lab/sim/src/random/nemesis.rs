@@ -17,6 +17,8 @@ enum Move {
     Hinder(fn(Node) -> Fault),
     /// The same, between two hosts.
     Divide(fn(Node, Node) -> Fault),
+    /// The same, at a disk's volume.
+    Spoil(fn(DiskId) -> Fault),
     /// The same, at the moment when a host does something.
     Ambush(fn(Node) -> Fault),
     /// A fault that destroys data.
@@ -46,6 +48,7 @@ const MOVES: &[Move] = &[
     Move::Hinder(Fault::FlashStalls),
     Move::Hinder(Fault::ArrayCut),
     Move::Hinder(Fault::ArrayStalls),
+    Move::Hinder(Fault::ArrayLosesCommands),
     Move::Hinder(Fault::RegistryCut),
     Move::Hinder(Fault::RegistryStalls),
     Move::Hinder(Fault::WatchStalls),
@@ -54,6 +57,10 @@ const MOVES: &[Move] = &[
     Move::Hinder(|_| Fault::RegistryDown),
     Move::Divide(Fault::Cut),
     Move::Divide(Fault::Delayed),
+    Move::Spoil(Fault::UnreadableSectors),
+    Move::Spoil(Fault::UnreadableJournal),
+    Move::Spoil(Fault::UnwritableSectors),
+    Move::Spoil(Fault::VolumeFull),
     Move::Ambush(Fault::Down),
     Move::Ambush(Fault::Paused),
     Move::Ambush(Fault::Isolated),
@@ -135,6 +142,7 @@ impl Nemesis {
             Move::Hinder(fault) => world.inject_for(fault(node), lasts),
             Move::Divide(fault) if self.rng.bool() => world.inject_for(fault(node, other), lasts),
             Move::Divide(fault) => world.inject_for(fault(other, node), lasts),
+            Move::Spoil(fault) => world.inject_for(fault(disk), lasts),
             Move::Ambush(fault) => {
                 world.set_trap(Trap {
                     bait: self.rng.pick(BAITS),

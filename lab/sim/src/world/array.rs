@@ -1,4 +1,4 @@
-//! The array: a budget, connections that break, requests that land late, and the fence.
+//! The array: a budget, connections that break, requests that land late or never, and the fence.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +25,8 @@ pub(crate) struct Array {
     names: BTreeMap<String, DiskId>,
     connections: BTreeMap<(DiskId, Token), Connection>,
     in_flight: BTreeMap<u64, Request>,
+    /// Commands that get no answer until their connection is closed.
+    lost: Vec<Request>,
     submitted: u64,
     reads_busy_until: Time,
     writes_busy_until: Time,
@@ -35,6 +37,7 @@ struct Connection {
     broken: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Request {
     pub by: Process,
     /// `None` once it has been reported broken.
@@ -83,6 +86,7 @@ impl Array {
             names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
             connections: BTreeMap::new(),
             in_flight: BTreeMap::new(),
+            lost: Vec::new(),
             submitted: 0,
             reads_busy_until: Time(0),
             writes_busy_until: Time(0),
@@ -91,6 +95,10 @@ impl Array {
 
     pub fn disk_at(&self, uri: &str) -> DiskId {
         self.names[uri]
+    }
+
+    pub fn volume(&mut self, disk: DiskId) -> &mut Volume {
+        self.volumes.get_mut(&disk).expect("every disk has a volume")
     }
 
     pub fn submit(&mut self, mut request: Request, agenda: &mut Agenda) -> Verdict {
@@ -151,7 +159,7 @@ impl Array {
 
     /// A request reaches the array, whether or not anybody still waits for it.
     pub fn land(&mut self, key: u64, agenda: &mut Agenda, promises: &mut Promises) -> Verdict {
-        let Some(request) = self.in_flight.remove(&key) else { return Ok(()) };
+        let Some(mut request) = self.in_flight.remove(&key) else { return Ok(()) };
         let stall = Fault::ArrayStalls(request.by.node);
         if agenda.suffers(stall) {
             self.in_flight.insert(key, request);
@@ -164,6 +172,14 @@ impl Array {
             self.release(disk, token, agenda);
             return self.land(key, agenda, promises);
         }
+        let is_lossy = agenda.suffers(Fault::ArrayLosesCommands(request.by.node));
+        if request.op.is_some() && is_lossy && agenda.rng.one_in(4) {
+            self.lost.push(request.clone());
+            request.op = None;
+            if agenda.rng.bool() {
+                return Ok(());
+            }
+        }
         if request.op.is_none() && agenda.rng.bool() {
             self.in_flight.insert(key, request);
             let delay = agenda.rng.span(ms(1)..secs(4));
@@ -171,7 +187,7 @@ impl Array {
             return Ok(());
         }
         let back = agenda.latency(agenda.speeds.array / 2, agenda.weather.late_array, secs(3));
-        let result = self.apply(&request, agenda.now + back, promises)?;
+        let result = self.apply(&request, agenda.now + back, agenda, promises)?;
         let Request { by, disk, token, .. } = request;
         let (offset, len) = request.extent();
         trace!(
@@ -194,14 +210,16 @@ impl Array {
         &mut self,
         request: &Request,
         completes: Time,
+        agenda: &mut Agenda,
         promises: &mut Promises,
     ) -> Verdict<Result<Bytes, ArrayError>> {
-        let volume = self.volumes.get_mut(&request.disk).expect("every disk has a volume");
+        let volume = self.volume(request.disk);
         if request.token < volume.fence && holds(Rule::ArrayEnforcesFence) {
             return Ok(Err(ArrayError::Fenced));
         }
         let (offset, len) = request.extent();
-        let first = offset / SECTOR_BYTES;
+        let sectors = offset / SECTOR_BYTES..(offset + len) / SECTOR_BYTES;
+        let first = sectors.start;
         let durability = |durable| match request.op {
             _ if durable => Durability::Now,
             Some(_) => Durability::AfterFlush(completes),
@@ -213,17 +231,37 @@ impl Array {
                 return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
             }
             ArrayOp::Probe => {}
-            ArrayOp::Read { .. } => return Ok(Ok(volume.visible.read(first, len / SECTOR_BYTES))),
-            ArrayOp::Write { data, durable, .. } => {
-                volume.write(first, data, durability(*durable), promises)?;
+            ArrayOp::Read { .. } => {
+                let bad = volume.bad.unreadable(sectors);
+                if bad.is_empty() {
+                    return Ok(Ok(volume.visible.read(first, len / SECTOR_BYTES)));
+                }
+                for sector in bad {
+                    promises.array_cannot_read(
+                        request.disk,
+                        sector,
+                        &volume.visible.sector(sector),
+                    );
+                }
+                return Ok(Err(ArrayError::Medium));
             }
-            ArrayOp::Zero { durable, .. } => {
-                volume.write(
-                    first,
-                    &vec![0; len as usize].into(),
-                    durability(*durable),
-                    promises,
-                )?;
+            ArrayOp::Write { durable, .. } | ArrayOp::Zero { durable, .. } => {
+                let mut data = match &request.what {
+                    ArrayOp::Write { data, .. } => data.clone(),
+                    _ => vec![0; len as usize].into(),
+                };
+                let failure = match volume.bad.first_unwritable(sectors.clone()) {
+                    Some(bad) => Some((bad, ArrayError::Medium)),
+                    None => agenda
+                        .suffers(Fault::VolumeFull(request.disk))
+                        .then_some((sectors.end, ArrayError::NoSpace)),
+                };
+                if let Some((stop, error)) = failure {
+                    data.truncate((agenda.rng.u64(..=stop - first) * SECTOR_BYTES) as usize);
+                    volume.write(first, &data, Durability::AfterFence, promises)?;
+                    return Ok(Err(error));
+                }
+                volume.write(first, &data, durability(*durable), promises)?;
             }
             ArrayOp::Flush => volume.flush(request.sent, promises),
         }
@@ -234,6 +272,9 @@ impl Array {
     fn disconnect(&mut self, agenda: &mut Agenda, chosen: impl Fn((DiskId, Token), Node) -> bool) {
         for (key, connection) in &mut self.connections {
             connection.broken |= chosen(*key, connection.opener.node);
+        }
+        for mut request in self.lost.extract_if(.., |it| chosen((it.disk, it.token), it.by.node)) {
+            request.report_broken(agenda);
         }
         self.in_flight.retain(|_, request| {
             if request.op.is_none() || !chosen((request.disk, request.token), request.by.node) {

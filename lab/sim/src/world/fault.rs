@@ -46,6 +46,16 @@ pub enum Fault {
     ArrayStalls(Node),
     /// The array fails every request for this disk's volume.
     VolumeOffline(DiskId),
+    /// The array never answers some of this host's commands. They may still land.
+    ArrayLosesCommands(Node),
+    /// A few sectors of this disk on its volume cannot be read, until they are overwritten.
+    UnreadableSectors(DiskId),
+    /// The same, in the part of its journal that is in use.
+    UnreadableJournal(DiskId),
+    /// A few sectors of this disk's volume cannot be written.
+    UnwritableSectors(DiskId),
+    /// The array has no space for any write to this disk's volume.
+    VolumeFull(DiskId),
     /// The array is restarting.
     ArrayDown,
     /// The array is restarting, and forgets writes that were not flushed.
@@ -105,6 +115,9 @@ impl World {
             Fault::RolledBack(node) => self.machines[node.0].flash.roll_back(),
             Fault::Rot(node) => self.rot_somewhere(node),
             Fault::ArrayCut(node) => self.array.cut_off(node, &mut self.agenda),
+            Fault::UnreadableSectors(disk)
+            | Fault::UnreadableJournal(disk)
+            | Fault::UnwritableSectors(disk) => self.spoil_some_sectors(disk, fault),
             Fault::ArrayDown => self.array.stop(false, &mut self.agenda),
             Fault::ArrayPowerLoss => self.array.stop(true, &mut self.agenda),
             _ => {}
@@ -129,6 +142,9 @@ impl World {
                     self.agenda.after(Duration::ZERO, Step::Wake(daemon.process));
                 }
             }
+            Fault::UnreadableSectors(disk)
+            | Fault::UnreadableJournal(disk)
+            | Fault::UnwritableSectors(disk) => self.array.volume(disk).bad.lift(fault),
             Fault::ShutDown(node) => {
                 self.stop(node);
                 self.restart(node);

@@ -2,6 +2,7 @@
 
 mod agenda;
 mod array;
+mod bad_sectors;
 mod census;
 mod driver;
 mod fault;

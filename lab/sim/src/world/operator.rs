@@ -112,7 +112,10 @@ impl World {
         let Some(Ok(Outcome::Report(report))) = self.operator.results.remove(&id) else {
             return Ok(None);
         };
-        if let Some(lost) = report.disks.iter().find(|disk| disk.state == DiskState::Lost) {
+        // A bad sector in a journal looks like a loss until it can be read again.
+        let mut disks =
+            report.disks.iter().filter(|it| !self.promises.journal_was_unreadable(it.disk));
+        if let Some(lost) = disks.find(|disk| disk.state == DiskState::Lost) {
             self.promises.admits_loss(format_args!("{node:?} reports {lost:?}"))?;
         }
         Ok(Some(report))
@@ -159,6 +162,7 @@ impl World {
 
     /// Checks that a disk that says it is lost opens when the operator accepts that, and not before.
     pub fn accept_loss(&mut self, disk: DiskId) -> Verdict {
+        self.promises.admits_loss(format_args!("d{} is still lost", disk.0))?;
         let node = Node::of(self.entry(disk).taker.expect("a taker has reported on the disk"));
         let attach = |accept_loss| Command::Attach { disk, force: true, accept_loss };
         // An owner that was already serving goes on with the sectors that it still has.

@@ -7,6 +7,7 @@ use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{Time, Token};
 
+use super::bad_sectors::BadSectors;
 use super::medium::Medium;
 use crate::DiskLayout;
 use crate::promises::{Promises, Verdict};
@@ -20,6 +21,7 @@ pub(crate) struct Volume {
     pub fence: Token,
     pub visible: Medium,
     pub durable: Medium,
+    pub bad: BadSectors,
     /// For each sector, what was written since its durable contents, oldest first.
     unflushed: BTreeMap<u64, Vec<Unflushed>>,
 }
@@ -55,6 +57,7 @@ impl Volume {
             fence: Token::default(),
             visible: durable.clone(),
             durable,
+            bad: BadSectors::default(),
             unflushed: BTreeMap::new(),
         }
     }
@@ -88,6 +91,7 @@ impl Volume {
             self.unflushed.entry(sector).or_default().push(write);
         }
         self.visible.write(first, data);
+        self.bad.overwritten(first..first + data.len() as u64 / SECTOR_BYTES);
         Ok(())
     }
 

@@ -1,0 +1,83 @@
+//! How long an array command may take.
+//!
+//! A lost command looks like a slow one. Giving up on a command fences everything that was sent
+//! with it, so under a fixed deadline an array that is always slower would complete nothing. The
+//! deadline therefore doubles when it is missed, and comes down again once answers are prompt.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A shorter setting would replace connections faster than a fence completes.
+const SHORTEST: Duration = Duration::from_millis(100);
+/// Bounds the wait for a command that is lost just after a long outage.
+const LONGEST: Duration = Duration::from_secs(16 * 60);
+
+pub struct Deadline {
+    usual: Duration,
+    current: Duration,
+    /// Since when every answer has taken under a quarter of the current deadline.
+    prompt_since: Time,
+}
+
+impl Deadline {
+    pub fn new(usual: Duration) -> Self {
+        let usual = usual.clamp(SHORTEST, LONGEST);
+        Self { usual, current: usual, prompt_since: Time(0) }
+    }
+
+    pub fn current(&self) -> Duration {
+        self.current
+    }
+
+    pub fn missed(&mut self, now: Time) {
+        self.current = (self.current * 2).min(LONGEST);
+        self.prompt_since = now;
+    }
+
+    pub fn met(&mut self, now: Time, took: Duration) {
+        if took > self.current / 4 {
+            self.prompt_since = now;
+        } else if now - self.prompt_since >= self.usual {
+            self.current = (self.current / 2).max(self.usual);
+            self.prompt_since = now;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const USUAL: Duration = Duration::from_secs(15);
+
+    /// Sends commands one after another that each need `latency`. Returns how many were overdue.
+    fn misses(deadline: &mut Deadline, now: &mut Time, latency: Duration, count: u32) -> u32 {
+        let mut misses = 0;
+        for _ in 0..count {
+            *now = *now + latency.min(deadline.current());
+            if latency > deadline.current() {
+                deadline.missed(*now);
+                misses += 1;
+            } else {
+                deadline.met(*now, latency);
+            }
+        }
+        misses
+    }
+
+    #[test]
+    fn an_array_that_stays_slow_misses_only_its_first_deadlines() {
+        let (mut deadline, mut now) = (Deadline::new(USUAL), Time(0));
+        assert_eq!(misses(&mut deadline, &mut now, Duration::from_secs(100), 1000), 3);
+    }
+
+    #[test]
+    fn prompt_answers_bring_the_deadline_back() {
+        let (mut deadline, mut now) = (Deadline::new(USUAL), Time(0));
+        misses(&mut deadline, &mut now, Duration::MAX, 20);
+        assert_eq!(deadline.current(), LONGEST);
+        misses(&mut deadline, &mut now, Duration::from_secs(1), 120);
+        assert_eq!(deadline.current(), USUAL);
+    }
+}

@@ -1,0 +1,248 @@
+//! An array that fails some commands, loses them or is very slow, while it stays up.
+
+use std::ops::Range;
+
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Command, Counters, DiskReport, DiskState, GuestError, Policy};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, Weather, World, ms, secs,
+};
+
+const DISK: DiskId = DiskId(1);
+const DISK_SECTORS: u64 = 1 << 15;
+const OWNER: Node = Node(0);
+const HEIR: Node = Node(1);
+const UNREADABLE: Fault = Fault::UnreadableSectors(DISK);
+const UNWRITABLE: Fault = Fault::UnwritableSectors(DISK);
+const BAD_JOURNAL: Fault = Fault::UnreadableJournal(DISK);
+
+fn attached(adjust: impl FnOnce(&mut Layout)) -> Verdict<World> {
+    let mut layout = Layout::plain(3);
+    layout.disks = vec![DiskLayout::new(DISK.0, DISK_SECTORS * SECTOR_BYTES)];
+    layout.disks[0].prefilled = true;
+    adjust(&mut layout);
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    Ok(world)
+}
+
+fn never_sweep_unasked(layout: &mut Layout) {
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+}
+
+/// `None` if the read is never answered.
+fn try_read(world: &mut World, sectors: Range<u64>) -> Verdict<Option<Result<(), GuestError>>> {
+    let read = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(sectors));
+    world.succeeds(read, PATIENCE)?;
+    Ok(world.answer(read).map(|(result, _)| result))
+}
+
+fn counters(world: &mut World) -> Verdict<Counters> {
+    Ok(world.report(OWNER)?.expect("it runs").counters)
+}
+
+fn report(world: &mut World) -> Verdict<DiskReport> {
+    Ok(world.disk_report(DISK)?.expect("its taker runs"))
+}
+
+fn detail(world: &mut World) -> Verdict<String> {
+    Ok(report(world)?.detail.unwrap_or_default())
+}
+
+fn dirty_sectors(world: &mut World) -> Verdict<u64> {
+    Ok(report(world)?.figures.expect("it is served").dirty_bytes / SECTOR_BYTES)
+}
+
+#[test]
+fn a_bad_sector_fails_only_the_reads_that_need_it_until_it_is_overwritten() -> Verdict {
+    let mut world = attached(never_sweep_unasked)?;
+    world.spoil_sector(DISK, 20, UNREADABLE);
+    assert_eq!(try_read(&mut world, 16..24)?, Some(Err(GuestError::Damaged)));
+    assert!(detail(&mut world)?.contains("4096 bytes at 8192: medium error"));
+    world.read(OWNER, DISK, 19..20)?;
+
+    // One array read would serve both sides of the sector that flash has.
+    world.write(OWNER, DISK, 20..21)?;
+    world.read(OWNER, DISK, 0..64)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    let Counters { array_medium_errors, array_logins, .. } = counters(&mut world)?;
+    assert_eq!((array_medium_errors, array_logins), (2, 1));
+
+    world.attach(HEIR, DISK)?;
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn destage_does_without_a_gap_that_cannot_be_read() -> Verdict {
+    let mut world = attached(|layout| {
+        never_sweep_unasked(layout);
+        layout.speeds.array_ops_per_second = 300;
+    })?;
+    for first in (0..DISK_SECTORS).step_by(128) {
+        world.write(OWNER, DISK, first..first + 8)?;
+        world.write(OWNER, DISK, first + 64..first + 72)?;
+        world.spoil_sector(DISK, first + 32, UNREADABLE);
+    }
+    world.require(OWNER, Command::Drain(DISK))?;
+    let Counters { array_medium_errors, array_logins, .. } = counters(&mut world)?;
+    assert!(array_medium_errors > 0, "destage never tried to bridge a gap");
+    assert_eq!(array_logins, 1);
+    Ok(())
+}
+
+#[test]
+fn an_unwritable_block_stays_dirty_and_holds_nothing_else_back() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.spoil_sector(DISK, 42, UNWRITABLE);
+    world.write(OWNER, DISK, 0..128)?;
+    let drain = world.command(OWNER, Command::Drain(DISK)).expect("it runs");
+    // More than the flash holds, so the log must be freed past the bad block's first record.
+    let flash_bytes = world.report(OWNER)?.expect("it runs").flash_bytes;
+    for _ in 0..2 * flash_bytes / (1024 * SECTOR_BYTES) {
+        world.write(OWNER, DISK, 1024..2048)?;
+        world.run_for(ms(100))?;
+    }
+    world.run_for(secs(10))?;
+    assert_eq!(dirty_sectors(&mut world)?, 8);
+    assert_eq!(report(&mut world)?.state, DiskState::WriteBack);
+    assert!(detail(&mut world)?.contains("a write of 4096 bytes at 20480: medium error"));
+    assert!(world.result(drain).is_none());
+    assert_eq!(counters(&mut world)?.array_logins, 1);
+
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(HEIR, DISK)?;
+    world.read_back(HEIR, DISK)?;
+    world.heal();
+    world.check_drain()
+}
+
+#[test]
+fn a_write_through_that_meets_a_bad_sector_is_logged_instead() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.spoil_sector(DISK, 42, UNWRITABLE);
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(5))?;
+    world.write(OWNER, DISK, 0..128)?;
+    assert!(counters(&mut world)?.write_throughs > 0);
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(HEIR, DISK)?;
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn a_full_volume_keeps_its_dirty_data_says_why_and_is_not_hammered() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.inject(Fault::VolumeFull(DISK));
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(secs(60))?;
+    assert_eq!(dirty_sectors(&mut world)?, 8);
+    assert!(detail(&mut world)?.contains("out of space"));
+    let Counters { array_rejections, array_logins, .. } = counters(&mut world)?;
+    assert!((1..=60).contains(&array_rejections) && array_logins == 1);
+    world.heal();
+    world.check_drain()
+}
+
+/// The owner is alone for one write, whose note is the journal's only frame, and then dies.
+fn owner_dies_after_one_frame() -> Verdict<World> {
+    let mut world = attached(never_sweep_unasked)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.inject(Fault::RegistryCut(OWNER));
+    world.run_for(ms(1500))?;
+    world.write(OWNER, DISK, 0..8)?;
+    assert_eq!(counters(&mut world)?.journal_bytes, 2 * SECTOR_BYTES);
+    world.inject(Fault::Destroyed(OWNER));
+    Ok(world)
+}
+
+#[test]
+fn a_bad_sector_past_the_end_of_the_journal_delays_no_takeover() -> Verdict {
+    let mut world = owner_dies_after_one_frame()?;
+    world.spoil_sector(DISK, DISK_SECTORS + 3, BAD_JOURNAL);
+    world.attach(HEIR, DISK)?;
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn a_takeover_waits_for_a_journal_that_it_cannot_read_and_says_so() -> Verdict {
+    // The frame's header, its record, and the place where the next frame would start.
+    for sector in DISK_SECTORS..DISK_SECTORS + 3 {
+        let mut world = owner_dies_after_one_frame()?;
+        world.spoil_sector(DISK, sector, BAD_JOURNAL);
+        world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
+        world.run_for(secs(60))?;
+        assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
+        assert!(detail(&mut world)?.contains(&format!("byte {}", sector * SECTOR_BYTES)));
+        world.lift(BAD_JOURNAL);
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_operator_can_give_up_a_journal_that_cannot_be_read() -> Verdict {
+    let mut world = owner_dies_after_one_frame()?;
+    world.spoil_sector(DISK, DISK_SECTORS + 2, BAD_JOURNAL);
+    world.require(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
+    // Frames that could not be seen may have records at any position that a flash could hold.
+    assert!(world.entry(DISK).committed.0 > 1 << 32);
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn a_lost_command_is_fenced_and_sent_again() -> Verdict {
+    let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
+    world.inject(Fault::ArrayLosesCommands(OWNER));
+    let connection = world.connect(OWNER, DISK).expect("it is attached");
+    let writes: Vec<_> = (0..32).map(|n| world.ask(connection, Ask::Write(n..n + 1))).collect();
+    world.run_for(secs(1))?;
+    world.heal();
+    for write in writes {
+        assert!(world.succeeds(write, PATIENCE)?);
+    }
+    let Counters { array_timeouts, array_logins, .. } = counters(&mut world)?;
+    assert!(array_timeouts > 0 && array_logins == 2);
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn an_array_that_is_always_slower_than_the_deadline_still_serves() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.speeds.array = secs(10);
+        layout.hosts.iter_mut().for_each(|host| host.tuning.array_deadline = secs(1));
+    })?;
+    for first in (0..160).step_by(8) {
+        world.read(OWNER, DISK, first..first + 8)?;
+    }
+    assert_eq!(counters(&mut world)?.array_logins, 5);
+    Ok(())
+}
+
+#[test]
+fn an_array_that_pauses_for_ten_minutes_fails_no_read_and_gets_few_logins() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.inject(Fault::ArrayStalls(OWNER));
+    let read = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(0..8));
+    world.run_for(secs(600))?;
+    assert!(detail(&mut world)?.contains("no answer within"));
+    world.heal();
+    assert!(world.succeeds(read, secs(1))?);
+    assert!(counters(&mut world)?.array_logins < 10);
+    Ok(())
+}
+
+#[test]
+fn logins_back_off_while_each_new_connection_breaks() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.set_weather(Weather { broken_array: 2, ..Weather::default() });
+    let connection = world.connect(OWNER, DISK).expect("it is attached");
+    for first in (0..DISK_SECTORS).step_by(32) {
+        world.ask(connection, Ask::Read(first..first + 8));
+    }
+    world.run_for(secs(20))?;
+    let logins = counters(&mut world)?.array_logins;
+    assert!((10..50).contains(&logins), "{logins}");
+    Ok(())
+}
