@@ -28,6 +28,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 ## Around it
 
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
+- [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
 
 ## Checking it

@@ -8,7 +8,7 @@ use tandem_protocol::Volume;
 use crate::client::dial::dial;
 use crate::iscsi::probe;
 use crate::wire::{self, Answer, Call, Request, Response};
-use crate::{ArrayStats, BadUri, ClientOptions, VolumeInfo, VolumeUri};
+use crate::{ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo, VolumeUri};
 
 /// Makes and examines volumes. Calls need a tokio runtime, and wait for as long as the array lives.
 #[derive(Clone, Debug)]
@@ -106,6 +106,14 @@ impl ArrayAdmin {
             _ => None,
         })
         .await
+    }
+
+    /// Makes a volume of the test array misbehave.
+    pub async fn inject(&self, uri: &VolumeUri, fault: VolumeFault) -> Result<(), AdminError> {
+        let VolumeUri::Test { address, name } = uri else {
+            return Err(AdminError::Refused("only the test array takes faults".into()));
+        };
+        self.call(address, Call::Inject { volume: name.clone(), fault }, |_| Some(())).await
     }
 
     async fn volume_call(&self, address: &str, call: Call) -> Result<VolumeInfo, AdminError> {

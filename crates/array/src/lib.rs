@@ -17,7 +17,7 @@ pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
 pub use iscsi::Lun;
 pub use uri::{BadUri, VolumeUri, is_volume_name};
-pub use wire::{ArrayStats, BudgetStats, VolumeInfo};
+pub use wire::{ArrayStats, BudgetStats, VolumeFault, VolumeInfo};
 
 /// How to reach arrays.
 #[derive(Clone, Debug, Default)]

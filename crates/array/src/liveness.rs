@@ -15,6 +15,9 @@ pub(crate) const CHECK_EVERY: Duration = Duration::from_millis(500);
 pub(crate) const CONNECT_WITHIN: Duration = Duration::from_millis(2500);
 /// Keeps a caller that retries at once from spinning on a dead array.
 pub(crate) const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// How long commands may stay unanswered after their token's release. Then they count as lost, and
+/// their connection is closed.
+pub(crate) const LINGER_AFTER_RELEASE: Duration = Duration::from_secs(5);
 
 const SILENCE_MS: u32 = 4000;
 

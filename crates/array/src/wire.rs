@@ -15,7 +15,7 @@ use tandem_tls::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 /// Names the protocol and its version.
-pub const HELLO: [u8; 8] = *b"TNDMARR1";
+pub const HELLO: [u8; 8] = *b"TNDMARR2";
 
 const MAX_FRAME_BYTES: u64 = MAX_ARRAY_BYTES + 1024;
 const MAX_ZERO_BYTES: u64 = 1 << 30;
@@ -37,6 +37,22 @@ pub enum Call {
     Create { volume: String, size_bytes: u64 },
     Inspect { volume: String },
     Stats,
+    Inject { volume: String, fault: VolumeFault },
+}
+
+/// A way for one of the test array's volumes to misbehave, until it is healed or the array restarts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum VolumeFault {
+    /// Reads of this sector give a medium error, until it is overwritten.
+    Unreadable(u64),
+    /// Writes to this sector give a medium error.
+    Unwritable(u64),
+    /// Writes fail for lack of space.
+    Full,
+    /// This many of the next commands get no answer. Every second one still takes effect.
+    LoseCommands(u32),
+    /// Ends all of these.
+    Heal,
 }
 
 /// The end of the [`Request`] with the same `id`.
@@ -126,6 +142,11 @@ impl Lane {
 }
 
 impl Call {
+    /// The volume and the token of a host's call.
+    pub(crate) fn sender(&self) -> Option<(&str, Token)> {
+        if let Self::Io { volume, token, .. } = self { Some((volume, *token)) } else { None }
+    }
+
     /// The lane that it travels in.
     pub fn lane(&self) -> Lane {
         if let Self::Io { op, .. } = self { Lane::of(op) } else { Lane::Control }

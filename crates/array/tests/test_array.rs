@@ -9,7 +9,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use common::{Array, Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
-use tandem_array::{AdminError, ClientOptions, wire};
+use tandem_array::{AdminError, ClientOptions, VolumeFault, wire};
 use tandem_cluster::harness::Valve;
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp};
@@ -177,4 +177,18 @@ fn garbage_is_cut_off_while_others_are_served() {
         let _ = caller.read_to_end(&mut heard);
         assert!(wire::HELLO.starts_with(&heard));
     }
+}
+
+#[test]
+fn a_bad_sector_fails_only_the_commands_that_touch_it() {
+    let array = TestArray::fast();
+    let (mut host, token) = (array.host(), token(1, 0));
+    host.fence(token);
+    for fault in [VolumeFault::Unreadable(1), VolumeFault::Unwritable(2)] {
+        block_on(array.admin().inject(&array.uri("v"), fault)).unwrap();
+    }
+    assert_eq!(host.run(token, ArrayOp::Read { offset: 0, len: 1024 }), Err(ArrayError::Medium));
+    assert_eq!(host.run(token, write(1024, 1, 512)), Err(ArrayError::Medium));
+    host.run(token, write(0, 1, 1024)).unwrap();
+    assert!(host.read(token, 0, 1024) == [1; 1024][..]);
 }

@@ -7,12 +7,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tandem_cluster::harness::FlashSnapshot;
+use tandem_cluster::harness::{FlashSnapshot, VolumeFault};
 
 use crate::check::Check::NothingAcknowledgedIsLost as NothingLost;
 use crate::scenarios::migration::{STEPS, Victim, disturb};
 use crate::trial::faults::Outage;
-use crate::trial::{DiskId, Options, Report, Setup, Trial};
+use crate::trial::{DiskId, GUEST_SECTORS, Options, Report, Setup, Trial};
 
 /// Long enough for a caretaker to step in.
 const LONG_OUTAGE: Duration = Duration::from_secs(8);
@@ -24,7 +24,7 @@ const KINDS: [&[&str]; 4] = [&[], &[], &["--copies", "3"], &["--policy", "write-
 type Episode = fn(&mut Storm<'_>) -> Result<()>;
 
 /// Each with its weight.
-const EPISODES: [(usize, Episode); 13] = [
+const EPISODES: [(usize, Episode); 15] = [
     (4, |storm| storm.outage()),
     (3, |storm| storm.overlapping_outages()),
     (1, |storm| storm.blackout()),
@@ -33,6 +33,8 @@ const EPISODES: [(usize, Episode); 13] = [
     (2, |storm| storm.wipe()),
     (2, |storm| storm.roll_back()),
     (1, |storm| storm.rot()),
+    (2, |storm| storm.bad_sectors()),
+    (2, |storm| storm.lost_commands()),
     (4, |storm| storm.fail_over()),
     (2, |storm| storm.migration()),
     (4, |storm| storm.disturbed_migration()),
@@ -52,8 +54,8 @@ pub struct Shape {
 
 pub fn run(shape: Shape, options: &Options) -> Result<Report> {
     let Shape { duration, hosts, disks, flash_bytes, netns } = shape;
-    let setup =
-        Setup { hosts, netns, flash_bytes, array_iops: Setup::PLAIN.array_iops * disks as u64 };
+    let array_iops = Setup::PLAIN.array_iops * disks as u64;
+    let setup = Setup { hosts, netns, flash_bytes, array_iops, short_array_deadline: true };
     Trial::run("random", setup, options, |trial| {
         for (host, flags) in
             trial.cluster.hosts().iter().cycle().zip(KINDS.iter().cycle()).take(disks)
@@ -208,6 +210,36 @@ impl Storm<'_> {
             self.trial.mend()?;
         }
         self.trial.disks().try_for_each(|disk| self.trial.drain(disk))
+    }
+
+    /// A disk's volume has bad sectors or is full.
+    fn bad_sectors(&mut self) -> Result<()> {
+        let disk = self.disk()?;
+        for _ in 0..self.trial.rng.usize(1..8) {
+            let sector = self.trial.rng.u64(..GUEST_SECTORS);
+            let fault = match self.trial.rng.u8(..16) {
+                0 => VolumeFault::Full,
+                1..8 => VolumeFault::Unwritable(sector),
+                _ => VolumeFault::Unreadable(sector),
+            };
+            self.trial.spoil_volume(disk, fault)?;
+        }
+        self.linger_and_perhaps_kill_owner(disk)
+    }
+
+    fn lost_commands(&mut self) -> Result<()> {
+        let (disk, count) = (self.disk()?, self.trial.rng.u32(1..8));
+        self.trial.spoil_volume(disk, VolumeFault::LoseCommands(count))?;
+        self.linger_and_perhaps_kill_owner(disk)
+    }
+
+    fn linger_and_perhaps_kill_owner(&mut self, disk: DiskId) -> Result<()> {
+        self.trial.dawdle(LONG_OUTAGE / 2);
+        if self.trial.rng.bool() {
+            self.trial.kill(&[&self.trial.host(disk)])?;
+            self.linger();
+        }
+        Ok(())
     }
 
     fn fail_over(&mut self) -> Result<()> {

@@ -59,6 +59,8 @@ mod promises_hold_when {
         write_through_policy
         etcd_down
         array_restarted
+        array_has_bad_sectors
+        array_loses_commands
         everything_killed
         everything_killed_owner_wiped
         rot_on_owner

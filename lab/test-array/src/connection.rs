@@ -10,6 +10,7 @@ use tandem_protocol::{ArrayError, ArrayOp, Token};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Array;
+use crate::faults::Loss;
 use crate::landing::Job;
 use crate::store::Store;
 use tandem_array::wire::{Answer, Call, FrameReader, FrameWriter, Lane, Request, Response};
@@ -32,10 +33,14 @@ pub(crate) struct Reply {
     id: u64,
     window: OwnedSemaphorePermit,
     outbox: mpsc::UnboundedSender<(Response, OwnedSemaphorePermit)>,
+    lost: bool,
 }
 
 impl Reply {
     fn answer(self, result: Result<Answer, ArrayError>) {
+        if self.lost {
+            return;
+        }
         // The connection may be gone.
         let _ = self.outbox.send((Response { id: self.id, result }, self.window));
     }
@@ -77,7 +82,12 @@ async fn receive(
         let Request { id, call } = reader.receive().await?;
         let window = windows[call.lane() as usize].clone().acquire_many_owned(call.window_bytes());
         let window = window.await.map_err(io::Error::other)?;
-        dispatch(array, connection, call, Reply { id, window, outbox: outbox.clone() });
+        dispatch(
+            array,
+            connection,
+            call,
+            Reply { id, window, outbox: outbox.clone(), lost: false },
+        );
     }
 }
 
@@ -102,6 +112,11 @@ fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
                 Ok(volume) => volume,
                 Err(error) => return reply.done(Err(error)),
             };
+            let loss = volume.faults.lock().next_loss();
+            if loss == Some(Loss::Request) {
+                return;
+            }
+            let reply = Reply { lost: loss == Some(Loss::Answer), ..reply };
             let job = Job { volume, claim: Claim { token, connection }, op, reply };
             match job.op {
                 ArrayOp::Read { .. } => array.reads.submit(job, lane),
@@ -113,6 +128,9 @@ fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
             administer(array, reply, move |store| store.create(&volume, size_bytes));
         }
         Call::Inspect { volume } => administer(array, reply, move |store| store.inspect(&volume)),
+        Call::Inject { volume, fault } => {
+            reply.done(array.store.volume(&volume).map(|it| it.faults.lock().inject(fault)));
+        }
         Call::Stats => reply.answer(Ok(Answer::Stats(ArrayStats {
             uptime: array.started.elapsed(),
             writes: array.writes.stats(),

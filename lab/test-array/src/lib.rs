@@ -8,6 +8,7 @@
 
 mod budget;
 mod connection;
+mod faults;
 mod fence_file;
 mod landing;
 mod listener;

@@ -15,6 +15,7 @@ use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token};
 use tokio::runtime::Handle;
 
 use crate::connection::{Claim, Reply};
+use crate::faults::Faults;
 use crate::fence_file;
 use tandem_array::{VolumeInfo, wire};
 
@@ -27,6 +28,7 @@ pub(crate) struct Volume {
     landing: RwLock<()>,
     /// Held while the fence file is read or changed.
     fencing: Mutex<()>,
+    pub(crate) faults: Mutex<Faults>,
 }
 
 /// One token's use of a volume, over one connection.
@@ -47,8 +49,8 @@ struct Syncs {
 
 impl Volume {
     pub(crate) fn new(path: PathBuf, number: usize) -> Self {
-        let (tenure, landing, fencing) = Default::default();
-        Self { path, number, tenure, landing, fencing }
+        let (tenure, landing, fencing, faults) = Default::default();
+        Self { path, number, tenure, landing, fencing, faults }
     }
 
     pub(crate) fn number(&self) -> usize {
@@ -87,6 +89,7 @@ impl Volume {
         let _landing = self.landing.read();
         let tenure = self.tenure_of(claim)?;
         wire::check_range(op, tenure.size_bytes)?;
+        self.faults.lock().admit(op)?;
         let mut read = Vec::new();
         match *op {
             ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => Ok(()),
@@ -97,7 +100,11 @@ impl Volume {
             ArrayOp::Write { offset, ref data, .. } => write_sparse(&tenure.file, data, offset),
             ArrayOp::Zero { offset, len, .. } => zero(&tenure.file, offset, len),
         }
-        .map_err(|error| self.failed(error))?;
+        .map_err(|error| match Errno::from_io_error(&error) {
+            Some(Errno::NOSPC | Errno::DQUOT) => ArrayError::NoSpace,
+            Some(Errno::IO | Errno::NODATA) => ArrayError::Medium,
+            _ => self.failed(error),
+        })?;
         Ok((tenure, read.into()))
     }
 

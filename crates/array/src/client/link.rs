@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
 
-use tandem_protocol::{ArrayError, ArrayOp, OpId};
+use tandem_protocol::{ArrayError, ArrayOp, OpId, Token};
 use tokio::sync::Notify;
 
 use super::Complete;
@@ -21,6 +21,8 @@ pub(super) struct Link {
     window: RefCell<Window>,
     /// There may be something to send.
     wake: Notify,
+    /// The array has lost a command, or has stopped reading this connection.
+    stuck: Notify,
     complete: Complete,
 }
 
@@ -34,6 +36,8 @@ struct Window {
 
 struct Sent {
     op: OpId,
+    /// Its volume and token.
+    sender: Option<(String, Token)>,
     lane: Lane,
     window_bytes: u32,
     answer_bytes: u64,
@@ -53,7 +57,8 @@ impl Window {
         };
         self.used_bytes[lane as usize] += window_bytes;
         self.next_id += 1;
-        self.sent.insert(self.next_id, Sent { op, lane, window_bytes, answer_bytes });
+        let sender = call.sender().map(|(volume, token)| (volume.to_owned(), token));
+        self.sent.insert(self.next_id, Sent { op, sender, lane, window_bytes, answer_bytes });
         Some(Request { id: self.next_id, call })
     }
 
@@ -61,6 +66,14 @@ impl Window {
         let sent = self.sent.remove(&id)?;
         self.used_bytes[sent.lane as usize] -= sent.window_bytes;
         Some(sent)
+    }
+
+    fn has_calls_from(&self, volume: &str, token: Token) -> bool {
+        let sent = self.sent.values().filter_map(|sent| sent.sender.as_ref());
+        let queued = self.queued.iter().flatten().filter_map(|(_, call)| call.sender());
+        sent.map(|(volume, token)| (&**volume, *token))
+            .chain(queued)
+            .any(|it| it == (volume, token))
     }
 
     fn into_ops(self) -> impl Iterator<Item = OpId> {
@@ -71,7 +84,8 @@ impl Window {
 
 impl Link {
     pub(super) fn spawn(address: String, options: ClientOptions, complete: Complete) -> Rc<Self> {
-        let link = Rc::new(Self { window: RefCell::default(), wake: Notify::new(), complete });
+        let (window, wake, stuck) = Default::default();
+        let link = Rc::new(Self { window, wake, stuck, complete });
         tokio::task::spawn_local(link.clone().run(address, options));
         link
     }
@@ -81,13 +95,24 @@ impl Link {
         self.wake.notify_one();
     }
 
+    /// The array itself tracks tokens, so the connection stays unless this one's calls never end.
+    pub(super) fn release(self: &Rc<Self>, volume: String, token: Token) {
+        let link = self.clone();
+        tokio::task::spawn_local(async move {
+            tokio::time::sleep(liveness::LINGER_AFTER_RELEASE).await;
+            if link.window.borrow().has_calls_from(&volume, token) {
+                link.stuck.notify_waiters();
+            }
+        });
+    }
+
     async fn run(self: Rc<Self>, address: String, options: ClientOptions) {
         let outage_logged = Cell::new(false);
         loop {
             while self.window.borrow().queued.iter().all(VecDeque::is_empty) {
                 self.wake.notified().await;
             }
-            let Err(error) = dial(&address, &options, async |reader, writer| {
+            let connection = dial(&address, &options, async |reader, writer| {
                 if outage_logged.replace(false) {
                     tracing::info!(address, "the array is back");
                 }
@@ -95,8 +120,11 @@ impl Link {
                     ended = self.receive(reader) => ended,
                     ended = self.send(writer) => ended,
                 }
-            })
-            .await;
+            });
+            let Err(error) = tokio::select! {
+                ended = connection => ended,
+                () = self.stuck.notified() => Err(io::Error::other("it never answered a command")),
+            };
             if !outage_logged.replace(true) {
                 tracing::warn!(address, %error, "no connection to the array");
             }

@@ -67,7 +67,8 @@ impl ArrayClient {
         self.order(Order::Submit { op, volume, token, request });
     }
 
-    /// Says that nothing more will be submitted under `token`. What is in flight still completes.
+    /// Says that nothing more will be submitted under `token`. What is in flight still completes,
+    /// as broken if the array does not answer within a few seconds.
     pub fn release(&self, volume: Arc<Volume>, token: Token) {
         self.order(Order::Release { volume, token });
     }
@@ -94,12 +95,15 @@ impl Router {
                     (self.complete)(op, Err(error));
                 }
             }
-            // The test array's connection is shared, and the array itself tracks its tokens.
-            Order::Release { volume, token } => {
-                if let Ok(VolumeUri::Iscsi(lun)) = volume.uri.parse() {
-                    self.luns.release(&lun, token);
+            Order::Release { volume, token } => match volume.uri.parse() {
+                Ok(VolumeUri::Iscsi(lun)) => self.luns.release(&lun, token),
+                Ok(VolumeUri::Test { address, name }) => {
+                    if let Some(link) = self.links.get(&address) {
+                        link.release(name, token);
+                    }
                 }
-            }
+                Err(_) => {}
+            },
         }
     }
 

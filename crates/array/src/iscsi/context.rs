@@ -14,7 +14,7 @@ use rustix::event::PollFlags;
 use tokio::sync::oneshot;
 
 use super::library::{self, Handle, Libiscsi, Task};
-use super::scsi::{Command, Fault, Transfer};
+use super::scsi::{Command, Fault, Sense, Transfer};
 use super::uri::Lun;
 
 /// Resolves when a step ends. It is dropped unresolved if the context is.
@@ -196,7 +196,12 @@ impl Context {
         let task = unsafe { &*task };
         let missing =
             if task.residual_status == library::RESIDUAL_UNDERFLOW { task.residual } else { 0 };
-        let result = match Fault::of_status(status, task.sense_key as u8, task.sense_code as u16) {
+        let sense = Sense {
+            response_code: task.sense_response_code,
+            key: task.sense_key as u8,
+            code: task.sense_code as u16,
+        };
+        let result = match Fault::of_status(status, sense) {
             None if missing == 0 || buffers.outgoing.is_empty() => {
                 let mut data = std::mem::take(&mut buffers.incoming);
                 data.truncate(data.len().saturating_sub(missing));

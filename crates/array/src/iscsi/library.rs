@@ -28,7 +28,7 @@ pub(super) struct Task {
     _cdb: [u8; 16],
     pub residual_status: c_int,
     pub residual: usize,
-    _sense_format: u8,
+    pub sense_response_code: u8,
     pub sense_key: c_int,
     pub sense_code: c_int,
 }

@@ -15,7 +15,15 @@ const MAGIC: &[u8; 8] = b"TNDMFNC1";
 
 /// The key in the sector at `offset`, or `None` if it holds anything else.
 pub(super) async fn read(session: &Session, offset: u64) -> Result<Option<Key>, Fault> {
-    let sector = session.insist(&Command::read(offset, SECTOR_BYTES)).await?;
+    let sector = match session.insist(&Command::read(offset, SECTOR_BYTES)).await {
+        // Overwriting it would heal it, and might let an old owner in.
+        Err(Fault::Medium(_)) => {
+            return Err(Fault::Unusable(format!(
+                "the copy of its fence, at byte {offset}, is on a bad sector: see docs/san.md"
+            )));
+        }
+        sector => sector?,
+    };
     let key = Key(field(&sector, MAGIC.len(), 8)?);
     Ok((sector == encode(key)).then_some(key))
 }

@@ -125,6 +125,15 @@ async fn try_fencing(lun: &Lun) -> Result<Fencing, Fault> {
             taken => (taken?, true),
         };
         sessions.push(new);
+        match sessions[1].insist(&Command::synchronize_cache()).await {
+            Err(fault @ (Fault::Unsupported(_) | Fault::Failed { .. })) => {
+                return Err(Fault::Unusable(format!(
+                    "SYNCHRONIZE CACHE does not work ({fault}), so nothing destaged would be known \
+                     to be durable: use another target"
+                )));
+            }
+            flushed => flushed?,
+        };
         // The bytes that are there already, in case the target lets them through.
         let sector = sessions[1].insist(&Command::read(0, SECTOR_BYTES)).await?;
         match sessions[0].insist(&Command::write(0, sector, false)).await {

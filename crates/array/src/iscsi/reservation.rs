@@ -128,7 +128,7 @@ impl Reservations for Registrar<'_> {
 
     async fn register(&self, own: Key) -> Result<(), Fault> {
         match self.register_durably(own).await {
-            Err(Fault::Unsupported(_) | Fault::Failed { .. }) => {
+            Err(Fault::Unsupported(_) | Fault::Failed { .. } | Fault::Medium(_)) => {
                 self.change(Change::RegisterAndIgnoreExistingKey, Key::NONE, own, false).await
             }
             result => result,

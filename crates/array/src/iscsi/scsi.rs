@@ -1,15 +1,34 @@
 //! The SCSI commands that we send, as SPC-3 and SBC-3 lay them out, and how they fail.
 
-use std::io;
+use std::{fmt, io};
 
 use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
+use tandem_protocol::ArrayError;
 
 /// The type of reservation: only its one holder may write, while a backup may still read.
 pub(super) const WRITE_EXCLUSIVE: u8 = 1;
 
+const NOT_READY: u8 = 2;
+const MEDIUM_ERROR: u8 = 3;
 const ILLEGAL_REQUEST: u8 = 5;
 const UNIT_ATTENTION: u8 = 6;
+const DATA_PROTECT: u8 = 7;
+const ABORTED_COMMAND: u8 = 0xb;
+
+const SPACE_ALLOCATION_IN_PROGRESS: u16 = 0x0414;
+const SPACE_ALLOCATION_FAILED: u16 = 0x2707;
+/// The response codes of sense data about an earlier command, in its two formats.
+const DEFERRED: [u8; 2] = [0x71, 0x73];
+
+/// What comes with a CHECK CONDITION.
+#[derive(Clone, Copy)]
+pub(super) struct Sense {
+    pub response_code: u8,
+    pub key: u8,
+    /// The additional sense code and its qualifier.
+    pub code: u16,
+}
 
 pub(super) struct Command {
     pub cdb: Vec<u8>,
@@ -45,6 +64,13 @@ pub(super) enum Fault {
     Unsupported(u16),
     #[error("it failed a command (status {status:02X}h, sense key {key:X}h, code {code:04X}h)")]
     Failed { status: u8, key: u8, code: u16 },
+    #[error("it reports a medium error (code {0:04X}h)")]
+    Medium(u16),
+    #[error("it is out of space")]
+    NoSpace,
+    /// A write that it had acknowledged from its cache has failed since.
+    #[error("it reports a deferred error (sense key {key:X}h, code {code:04X}h)")]
+    Deferred { key: u8, code: u16 },
     #[error("it moved too few bytes")]
     Short,
     #[error("a newer owner has fenced it")]
@@ -57,9 +83,14 @@ pub(super) enum Fault {
 }
 
 impl Fault {
-    pub(super) fn of_status(status: u8, key: u8, code: u16) -> Option<Self> {
+    pub(super) fn of_status(status: u8, sense: Sense) -> Option<Self> {
+        let Sense { response_code, key, code } = sense;
         Some(match (status, key) {
             (0x00, _) => return None,
+            (0x02, _) if DEFERRED.contains(&response_code) => Self::Deferred { key, code },
+            (0x02, MEDIUM_ERROR) => Self::Medium(code),
+            (0x02, DATA_PROTECT) if code == SPACE_ALLOCATION_FAILED => Self::NoSpace,
+            (0x02, NOT_READY) if code == SPACE_ALLOCATION_IN_PROGRESS => Self::NoSpace,
             (0x02, ILLEGAL_REQUEST) => Self::Unsupported(code),
             (0x02, UNIT_ATTENTION) => Self::Attention(code),
             (0x08 | 0x28, _) => Self::Busy,
@@ -67,6 +98,20 @@ impl Fault {
             (0x40, _) => Self::Aborted,
             _ => Self::Failed { status, key, code },
         })
+    }
+
+    /// What a host is told when a command on a fenced LUN ends this way.
+    pub(super) fn to_array_error(&self, lun: &impl fmt::Display) -> ArrayError {
+        match self {
+            Self::Fenced => ArrayError::Fenced,
+            Self::Medium(_) => ArrayError::Medium,
+            Self::NoSpace => ArrayError::NoSpace,
+            Self::Unsupported(_) => ArrayError::Rejected(self.to_string()),
+            Self::Failed { status: 0x02, key, .. } if *key != ABORTED_COMMAND => {
+                ArrayError::Rejected(self.to_string())
+            }
+            _ => ArrayError::Broken(format!("cannot use {lun}: {self}")),
+        }
     }
 }
 
@@ -151,4 +196,23 @@ impl Command {
 pub(super) fn field(answer: &[u8], at: usize, len: usize) -> Result<u64, Fault> {
     let bytes = answer.get(at..at + len).ok_or(Fault::Short)?;
     Ok(bytes.iter().fold(0, |number, &byte| number << 8 | u64::from(byte)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn error_for(response_code: u8, key: u8, code: u16) -> ArrayError {
+        Fault::of_status(0x02, Sense { response_code, key, code }).unwrap().to_array_error(&"lun")
+    }
+
+    #[test]
+    fn only_sense_data_that_leaves_a_write_in_doubt_breaks_the_connection() {
+        assert_eq!(error_for(0x70, MEDIUM_ERROR, 0x1100), ArrayError::Medium);
+        assert_eq!(error_for(0x72, DATA_PROTECT, 0x2707), ArrayError::NoSpace);
+        assert!(matches!(error_for(0x70, DATA_PROTECT, 0x2700), ArrayError::Rejected(_)));
+        assert!(matches!(error_for(0x70, NOT_READY, 0x0800), ArrayError::Rejected(_)));
+        assert!(matches!(error_for(0x70, ABORTED_COMMAND, 0x4705), ArrayError::Broken(_)));
+        assert!(matches!(error_for(0x71, MEDIUM_ERROR, 0x0c00), ArrayError::Broken(_)));
+    }
 }

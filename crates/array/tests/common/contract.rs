@@ -122,6 +122,19 @@ pub fn a_write_paused_halfway_does_not_land_after_a_fence(array: &impl Array) {
     assert!(new.read(token(2, 0), 0, MIB).iter().all(|&byte| byte == 2));
 }
 
+pub fn what_is_never_answered_ends_once_its_token_is_released(array: &impl Array) {
+    let valve = Valve::new(array.socket()).unwrap();
+    let mut host = array.host_via(valve.address());
+    host.fence(token(1, 0));
+    valve.allow(0);
+    let lost = host.submit(token(1, 0), write(0, 1, MIB as usize));
+    wait_until("a pause", || valve.is_shut()).unwrap();
+    valve.spare_new_connections();
+    host.release(token(1, 0));
+    assert!(is_broken(&host.wait(lost)));
+    host.fence(token(1, 1));
+}
+
 pub fn of_racing_takers_the_highest_wins(array: &impl Array) {
     let mut hosts = [array.host(), array.host(), array.host(), array.host()];
     for round in 0..10 {
@@ -156,6 +169,7 @@ macro_rules! contract_tests {
             a_token_cannot_move_to_another_connection
             the_fence_outlives_its_owner
             a_write_paused_halfway_does_not_land_after_a_fence
+            what_is_never_answered_ends_once_its_token_is_released
             of_racing_takers_the_highest_wins
         );
     };

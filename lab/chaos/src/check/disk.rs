@@ -48,6 +48,7 @@ pub struct Disk {
     /// The latest attachment that has acknowledged a write.
     writer: u32,
     pub damaged: bool,
+    pub bad_sectors: Vec<u64>,
 }
 
 impl Disk {
@@ -59,6 +60,7 @@ impl Disk {
             standings: HashMap::new(),
             writer: 0,
             damaged: false,
+            bad_sectors: Vec::new(),
         }
     }
 
@@ -175,7 +177,9 @@ impl Disk {
             let succeeded = matches!(outcome, Outcome::Done(_));
             count(Check::StaleOwnerNeverAnswers, succeeded, "succeeded after the disk had moved");
         }
-        let may_be_damaged = self.damaged && matches!(request.op, Op::Read(_));
+        let covers_bad_sector = self.bad_sectors.iter().any(|it| request.sectors.contains(it));
+        let may_be_damaged =
+            (self.damaged || covers_bad_sector) && matches!(request.op, Op::Read(_));
         let standing = self.standing(request.via.number);
         if !standing.may_fail {
             let (wrong, what) = match outcome {

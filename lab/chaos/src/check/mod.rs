@@ -96,6 +96,7 @@ impl Checker {
                 (standing.host_down, standing.host_up_since) = (false, Some(at));
             }
             Fact::Damaged(name) => self.disk(&name).damaged = true,
+            Fact::BadSector(name, sector) => self.disk(&name).bad_sectors.push(sector),
             Fact::LossAccepted(name) => self.disk(&name).accept_loss(at),
             Fact::Silence => {
                 for request in self.disks.values_mut().flat_map(|disk| disk.silence(at.clock)) {

@@ -243,6 +243,9 @@ fn an_error_needs_a_moved_attachment_or_damage() {
         (Fact::Ending(via), Op::Write, vec![]),
         (Fact::Damaged("d".into()), read, vec![]),
         (Fact::Damaged("d".into()), Op::Write, vec![FaultsOnlyDelay]),
+        (Fact::BadSector("d".into(), 0), read, vec![]),
+        (Fact::BadSector("d".into(), 0), Op::Write, vec![FaultsOnlyDelay]),
+        (Fact::BadSector("d".into(), 1 << 30), read, vec![FaultsOnlyDelay]),
     ];
     for (fact, op, failed) in cases {
         let mut story = Story::new();

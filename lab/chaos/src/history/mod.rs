@@ -106,6 +106,8 @@ pub enum Fact {
     HostUp(Attachment),
     /// Every copy of some of this disk's data is about to be damaged, so reads may fail.
     Damaged(Arc<str>),
+    /// The array is about to be unable to read this sector, so reads that cover it may fail.
+    BadSector(Arc<str>, u64),
     /// The operator has accepted a loss, so each sector may hold anything ever written to it.
     LossAccepted(Arc<str>),
     /// This recorder's history stops here. Its unanswered writes may land at any later time.

@@ -71,6 +71,8 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("write-through-policy", THREE, write_through::policy),
     scenario("etcd-down", THREE, services::etcd_down),
     scenario("array-restarted", THREE, services::array_restarted),
+    scenario("array-has-bad-sectors", THREE, services::array_has_bad_sectors),
+    scenario("array-loses-commands", Setup { short_array_deadline: true, ..THREE }, services::array_loses_commands),
     scenario("everything-killed", THREE, services::everything_killed),
     scenario("everything-killed-owner-wiped", THREE, services::everything_killed_owner_wiped),
     scenario("rot-on-owner", THREE, loss::rot_on_owner),

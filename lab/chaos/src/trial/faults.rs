@@ -1,9 +1,10 @@
 //! Breaking things, and telling the history what that excuses.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::FlashSnapshot;
+use tandem_cluster::harness::{FlashSnapshot, VolumeFault};
 use tandem_cluster::roster::Roster;
 
 use super::{DiskId, Trial};
@@ -22,6 +23,7 @@ pub(super) struct Damage {
     paused: BTreeSet<String>,
     retired: BTreeSet<String>,
     partitioned: bool,
+    faulty_volumes: BTreeSet<Arc<str>>,
 }
 
 /// A way to put a process out of action without touching its files.
@@ -156,13 +158,26 @@ impl Trial {
         Ok(())
     }
 
-    /// Ends every partition and pause, and starts the dead in a random order.
+    /// Ends every partition and pause, starts the dead in a random order, and heals the volumes.
     pub fn mend(&mut self) -> Result<()> {
         self.heal()?;
         self.damage.paused.clone().iter().try_for_each(|name| self.resume(name))?;
         let mut dead: Vec<_> = self.damage.dead.iter().cloned().collect();
         self.rng.shuffle(&mut dead);
-        dead.iter().try_for_each(|name| self.restart(name))
+        dead.iter().try_for_each(|name| self.restart(name))?;
+        let volumes = std::mem::take(&mut self.damage.faulty_volumes);
+        volumes.iter().try_for_each(|name| self.cluster.spoil_volume(name, VolumeFault::Heal))
+    }
+
+    /// Makes a disk's volume misbehave until [`Trial::mend`].
+    pub fn spoil_volume(&mut self, disk: DiskId, fault: VolumeFault) -> Result<()> {
+        let name = self.name(disk);
+        self.inject("array fault", format_args!("{name}: {fault:?}"));
+        if let VolumeFault::Unreadable(sector) = fault {
+            self.recorder.note(Fact::BadSector(name.clone(), sector))?;
+        }
+        self.damage.faulty_volumes.insert(name.clone());
+        self.cluster.spoil_volume(&name, fault)
     }
 
     /// Damages single bytes all over a host's flash.

@@ -31,6 +31,8 @@ pub const DISK_SECTORS: u64 = GUEST_SECTORS + (1 << 20) / SECTOR_BYTES;
 
 /// Long enough for a fault to find writes on their way to flash.
 const FLASH_LATENCY: &str = "300us";
+/// A lost command costs a run this long, and a long pause of the array outlasts it.
+const SHORT_ARRAY_DEADLINE: &str = "3s";
 
 /// Which front end each VM's main guest uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -62,11 +64,17 @@ pub struct Setup {
     pub flash_bytes: u64,
     /// Low enough for the array to be always behind the guests.
     pub array_iops: u64,
+    pub short_array_deadline: bool,
 }
 
 impl Setup {
-    pub const PLAIN: Self =
-        Self { hosts: 3, netns: false, flash_bytes: 96 << 20, array_iops: 1000 };
+    pub const PLAIN: Self = Self {
+        hosts: 3,
+        netns: false,
+        flash_bytes: 96 << 20,
+        array_iops: 1000,
+        short_array_deadline: false,
+    };
 
     pub const fn hosts(self, hosts: usize) -> Self {
         Self { hosts, ..self }
@@ -174,6 +182,10 @@ impl Trial {
             .flash_size(&setup.flash_bytes.to_string())
             .flash_latency(FLASH_LATENCY)
             .array_iops(setup.array_iops);
+        let builder = match setup.short_array_deadline {
+            true => builder.set("array_deadline", SHORT_ARRAY_DEADLINE),
+            false => builder,
+        };
         let judge = Judge(Arc::new(Mutex::new(Checker::new(Duration::ZERO))));
         Ok(Self {
             disks: Vec::new(),

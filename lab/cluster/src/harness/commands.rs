@@ -30,6 +30,7 @@ pub struct DiskView {
     pub epoch: u64,
     pub holders: Vec<String>,
     pub state: String,
+    pub detail: Option<String>,
     pub dirty_bytes: Option<u64>,
     pub underprotected_bytes: Option<u64>,
     pub guest_writes: Option<u64>,

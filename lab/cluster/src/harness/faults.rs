@@ -1,4 +1,4 @@
-//! Faults in one process: signals, and damage to its flash.
+//! Faults in one process: signals, and damage to its flash or to its volumes.
 
 use std::fs::File;
 use std::ops::Range;
@@ -8,9 +8,12 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
+use tandem_admin::Config;
+use tandem_array::{ArrayAdmin, ClientOptions, VolumeFault, VolumeUri};
+use tandem_tls::Role;
 use tempfile::TempPath;
 
-use super::{Cluster, run_tool, wait_until};
+use super::{Cluster, run_tool, wait_for, wait_until};
 
 /// A copy of a host's flash, deleted when dropped.
 #[derive(Debug)]
@@ -24,6 +27,18 @@ impl FlashSnapshot {
 }
 
 impl Cluster {
+    /// Makes a volume of the test array misbehave, or heals it. It waits until the array answers.
+    pub fn spoil_volume(&self, volume: &str, fault: VolumeFault) -> Result<()> {
+        let config = Config::load(&self.config_path())?;
+        let uri = VolumeUri::test(&config.array()?.address, volume)?;
+        let credentials = config.credentials(Role::Admin)?;
+        let admin = ArrayAdmin::new(ClientOptions { credentials, ..ClientOptions::default() });
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        wait_for("the array to take a fault", || {
+            Ok(runtime.block_on(admin.inject(&uri, fault.clone()))?)
+        })
+    }
+
     /// Sends SIGKILL, and returns when the process has gone.
     pub fn kill(&self, name: &str) -> Result<()> {
         self.end(&[name], Signal::KILL)

@@ -33,6 +33,7 @@ pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use faults::FlashSnapshot;
 pub use san::San;
+pub use tandem_array::VolumeFault;
 pub use valve::Valve;
 pub use wait::{PATIENCE, wait_for, wait_guarded, wait_until};
 

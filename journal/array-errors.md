@@ -1,0 +1,60 @@
+# What a host does when the array fails a command
+
+## The problem
+
+0.2.0 knew two failures at the array: fenced, and broken. One unreadable sector on a tgt LUN therefore hung the guest's read,
+made the host log in again about 90 times a second, and stalled the drain, since each new login voided the writes that had not
+been flushed. Nothing was logged. No command had a deadline, so a target that lost one hung it for ever.
+
+## Which failures replace the connection
+
+A new fence exists to stop a command that may still land. A command that ended in CHECK CONDITION cannot, so medium errors, a
+full pool and other refusals keep the connection. Three exceptions replace it, because they put *other* writes in doubt or
+leave the outcome open: a failed flush, a deferred error (sense data about an earlier, cached write), and an aborted command.
+
+## A write that meets a bad sector
+
+| option | why not, or why |
+| --- | --- |
+| Fail the guest's write | It was acknowledged long ago, and its data is intact on flash. |
+| Keep it dirty, and retry | The watermark cannot pass its record, so no flash is freed. One sector would end write-back for every disk on the host. |
+| **Append it to the log again** | The old record is then overwritten like any other, and the watermark passes. It costs one small record a sweep. |
+
+The failed write is halved down to 4 KiB blocks, which takes nine commands for one bad sector in 64 KiB. The copy is made only
+while no newer write to the block is uncommitted, and under the range lock that keeps write-throughs out. A drain does not count
+such a sweep. Past 256 bad blocks in one sweep the volume is taken to have failed, and the second option applies.
+
+A write-through cannot give up its lock between tries, since a failed write may have landed in part, and the lock would stop the
+sweep. So its data goes into the log instead. A disk with the write-through policy promises otherwise, and waits.
+
+## The journal
+
+A takeover reads 512 KiB ahead, so it finds the first bad sector by halving and ignores one past the last frame. If the sector
+hides a frame, or the place where the next would start, acknowledged writes may be behind it. Searching on for later frames was
+left out: a later frame's commit point may lie before the hidden one's end, so the log could still be cut short unnoticed.
+The takeover waits, and `--accept-loss` skips the log's positions as it does after any loss. A cleanly closed epoch does not wait,
+because the registry knows its end.
+
+## The deadline
+
+| option | why not, or why |
+| --- | --- |
+| A fixed deadline | The fence after a miss voids all that was queued. An array that is always slower than the deadline would complete nothing. |
+| A deadline on the connection's silence | One lost command among many that are answered is never noticed. |
+| **Per command, doubled at each miss** | Any finite latency is outgrown. In the simulator, an array that takes 10 s against a deadline of 1 s costs five logins in all. |
+
+The deadline is in the protocol, so iSCSI, the test array and the simulator share it. The clients only close a connection whose
+commands are still unanswered 5 s after the host has released its token.
+
+Logins back off from 10 ms to between 0.5 and 1 s. A login that succeeds does not reset that, since in the storm above every
+login succeeded. A connection that lasts a second does.
+
+## How it is checked
+
+The simulator excuses a failed read only if the array failed on a sector in its range *whose contents would have been a right answer*.
+So failing for a sector that flash had, or for a neighbour's, breaks a promise. Once the array has failed to read a disk's journal,
+that disk's reads may fail and it may say `lost`, but it must recover unaided when the sector does.
+
+## Left open
+
+The copy of the fence has one sector and no spare. If it goes bad, the disk waits for the operator ([san.md](../docs/san.md#when-the-array-fails-a-command)).
