@@ -4,16 +4,25 @@ export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
-.PHONY: help deps build test demo lint deb sim storms full-size chaos fuzz bench clean
+.NOTPARALLEL:
+.PHONY: help deps build-deps run-deps binaries build test demo lint deb sim storms full-size chaos fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
 
-deps: ## Install missing packages
-	@scripts/install-deps
+deps: ## Install every missing package, those for the tests included
+	@scripts/install-deps test
 
-build: deps ## Build tandem and tandem-lab into target/release
+build-deps:
+	@scripts/install-deps build
+
+run-deps:
+	@scripts/install-deps run
+
+binaries: build-deps
 	cargo build --release --locked --package tandem --package tandem-lab
+
+build: run-deps binaries ## Build tandem and tandem-lab into target/release, ready to run a local cluster
 
 demo: build ## Write under load, kill an owner, move a disk, verify every block
 	@$(LAB) demo
@@ -21,33 +30,33 @@ demo: build ## Write under load, kill an owner, move a disk, verify every block
 test: deps ## Run every test
 	@scripts/run-tests
 
-lint: deps ## Check formatting, and run clippy, on the fuzz targets too
+lint: build-deps ## Check formatting, and run clippy, on the fuzz targets too
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cp Cargo.lock fuzz/
 	cargo fmt --manifest-path fuzz/Cargo.toml --check
 	cargo clippy --manifest-path fuzz/Cargo.toml --no-default-features -- -D warnings
 
-deb: build ## Build the Debian package into target/debian
-	@packaging/build-deb $(TANDEM) target/debian
+deb: binaries ## Build the two Debian packages into target/debian
+	@packaging/build-deb $(TANDEM) $(LAB) target/debian
 
-bench: build ## Measure Tandem beside the floor and its peers, and redraw docs/plots
+bench: deps build ## Measure Tandem beside the floor and its peers, and redraw docs/plots
 	scripts/bench $(LAB) $(BASELINE)
 
-sim: build ## Run 100,000 simulator seeds
+sim: binaries ## Run 100,000 simulator seeds
 	$(LAB) sim --seeds 0..100000
 
-storms: build ## Simulate the storms on 240 hosts, and redraw their plots; takes a quarter of an hour
+storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes a quarter of an hour
 	scripts/storms $(LAB)
 
-full-size: deps ## Measure a restart and the index at 3 TB; needs 10 GB of RAM
+full-size: build-deps ## Measure a restart and the index at 3 TB; needs 10 GB of RAM
 	cargo run --release --locked --package tandem-protocol --example full_size restart
 	cargo run --release --locked --package tandem-protocol --example full_size index
 
 chaos: build ## Check the promises through an hour of faults on real processes
 	$(LAB) chaos --duration 1h --netns
 
-fuzz: deps ## Fuzz each decoder for FUZZ_SECONDS (60); needs a nightly toolchain
+fuzz: build-deps ## Fuzz each decoder for FUZZ_SECONDS (60); needs a nightly toolchain
 	@fuzz/run $(FUZZ_SECONDS)
 
 clean: ## Remove everything built
