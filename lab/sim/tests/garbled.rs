@@ -1,21 +1,36 @@
 //! A peer that talks nonsense may cost promises, but it must not stop its partner too.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tandem_protocol::{Command, Message};
 use tandem_sim::{Layout, Node, Verdict, World, secs};
 
+/// Replaces each message that `garble` has a version of, and returns a running count of those.
+fn tamper(world: &mut World, garble: fn(&Message) -> Option<Message>) -> Rc<Cell<usize>> {
+    let garbled = Rc::new(Cell::new(0));
+    let count = garbled.clone();
+    world.tamper_with_messages(move |message| {
+        garble(&message).inspect(|_| count.set(count.get() + 1)).unwrap_or(message)
+    });
+    garbled
+}
+
 /// Makes a heartbeat's answer say that the flash is 65 times full.
-fn overfill(message: Message) -> Message {
+fn overfill(message: &Message) -> Option<Message> {
     const PONG: u8 = 1;
     let mut bytes = Vec::new();
     message.encode(&mut bytes);
     if bytes[0] != PONG {
-        return message;
+        return None;
     }
     // The ping's time stays: a byte that says whether there is one, and then a varint.
     let time = bytes[2..].iter().position(|byte| byte & 0x80 == 0).expect("a varint ends") + 1;
     bytes.truncate(2 + time * usize::from(bytes[1]));
     bytes.extend([0xff, 0xff, 0x03, 0]);
-    Message::decode(&bytes).expect("a fullness of 65,535, and no damage")
+    let garbled = Message::decode(&bytes).expect("a fullness of 65,535, and no damage");
+    assert!(format!("{garbled:?}").contains("65535"), "the encoding has changed: {garbled:?}");
+    Some(garbled)
 }
 
 #[test]
@@ -23,15 +38,16 @@ fn a_fullness_beyond_all_bounds_counts_as_full() -> Verdict {
     let mut world = World::new(Layout::plain(3), 1);
     let disk = world.disks()[0];
     world.attach(Node(0), disk)?;
-    world.tamper_with_messages(overfill);
+    let garbled = tamper(&mut world, overfill);
     world.run_for(secs(2))?;
+    assert!(garbled.get() > 0, "no answer to a heartbeat was garbled");
     world.write(Node(0), disk, 0..8)
 }
 
 /// Puts the end of a migration's closed epoch far beyond any log.
-fn overrun(message: Message) -> Message {
+fn overrun(message: &Message) -> Option<Message> {
     if !format!("{message:?}").contains("closed: Some") {
-        return message;
+        return None;
     }
     let mut bytes = Vec::new();
     message.encode(&mut bytes);
@@ -39,7 +55,7 @@ fn overrun(message: Message) -> Message {
     let mut garbled = (0..bytes.len()).filter_map(|at| {
         Message::decode(&[&bytes[..at], &[0x80; 8], &[1], &bytes[at + 1..]].concat()).ok()
     });
-    garbled.find(|it| format!("{it:?}").contains(&wanted)).expect("it is one byte")
+    Some(garbled.find(|it| format!("{it:?}").contains(&wanted)).expect("it is one byte"))
 }
 
 #[test]
@@ -48,8 +64,9 @@ fn a_handover_that_ends_beyond_all_bounds_becomes_a_takeover() -> Verdict {
     let disk = world.disks()[0];
     world.attach(Node(0), disk)?;
     world.write(Node(0), disk, 0..8)?;
-    world.tamper_with_messages(overrun);
+    let garbled = tamper(&mut world, overrun);
     world.require(Node(1), Command::PrepareMigration(disk))?;
     world.require(Node(1), Command::FinishMigration(disk))?;
+    assert!(garbled.get() > 0, "no end of an epoch was garbled");
     world.read_back(Node(1), disk)
 }
