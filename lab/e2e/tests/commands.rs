@@ -232,9 +232,6 @@ fn a_host_started_while_etcd_is_down_waits_for_it() -> Result<()> {
 
 #[test]
 fn a_host_cut_off_from_etcd_says_so_and_hears_what_it_missed_once_healed() -> Result<()> {
-    if !Builder::can_use_netns() {
-        return Ok(());
-    }
     let cluster = cluster().netns().up()?;
     let mut stale = dirty_disk(&cluster)?;
     cluster.isolate("h1")?;

@@ -127,9 +127,6 @@ fn an_up_that_fails_says_why_and_leaves_nothing_running() -> Result<()> {
 
 #[test]
 fn each_process_has_its_own_namespace_until_down() -> Result<()> {
-    if !Builder::can_use_netns() {
-        return Ok(());
-    }
     let cluster = small().netns().up()?;
     let uri = write_a_block(&cluster)?;
     let namespace_of = |name| {

@@ -1,13 +1,12 @@
 //! The shape of a cluster, as flags for `tandem-lab local up`.
 
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
+use super::Cluster;
 use super::janitor::Janitor;
-use super::{Cluster, run_tool};
 
 /// Memory is the only place where a flash write takes no longer than the latency injected.
 const MEMORY_DIR: &str = "/dev/shm";
@@ -59,12 +58,6 @@ impl Builder {
     /// Gives each process a network namespace, which partitions need. Only root can.
     pub fn netns(self) -> Self {
         self.args(["--netns"])
-    }
-
-    /// Whether this user may make namespaces. If not, it says that the caller is skipping its work.
-    pub fn can_use_netns() -> bool {
-        let probe = run_tool(Command::new("unshare").args(["--net", "--mount", "true"]));
-        probe.inspect_err(|_| eprintln!("skipped: network namespaces need root")).is_ok()
     }
 
     /// Sets a field of the hosts' tuning, such as `("hold", "1h")`.

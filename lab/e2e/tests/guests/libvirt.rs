@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{Builder, Cluster, KillOnDrop, run_tool, wait_for};
+use tandem_cluster::harness::{Cluster, KillOnDrop, run_tool, wait_for};
 
 use crate::image::Image;
 use crate::vm::progress_in;
@@ -92,9 +92,8 @@ fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
 
 #[test]
 fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
-    if !Builder::can_use_netns() {
-        return Ok(());
-    }
+    run_tool(Command::new("unshare").args(["--net", "--mount", "true"]))
+        .context("each libvirtd needs namespaces of its own: run this test as root")?;
     let cluster = Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()?;
     cluster.create_disk(DISK, "128M")?;
     let domain = write_domain(&Image::build(cluster.dir())?)?;
