@@ -88,6 +88,12 @@ pub(crate) fn claimant(entry: &Entry) -> Option<HostId> {
     open.or(entry.taker).or(entry.owner.map(|owner| owner.host))
 }
 
+/// An owner's count of underprotected data. A count of 0 is withheld while a member of the write
+/// set is silent, since the owner has not yet worked out what that member's loss exposes.
+pub(crate) fn underprotected_bytes(figures: &DiskFigures) -> Option<u64> {
+    Some(figures.underprotected_bytes).filter(|bytes| figures.write_set_sound || *bytes > 0)
+}
+
 impl DiskView {
     /// A disk as its entry has it, and as the newest of its claimants says, unless that is stale.
     pub(crate) fn new(entry: &Entry, claim: Option<Claim<'_>>) -> Self {
@@ -128,7 +134,6 @@ impl DiskView {
     pub(crate) fn with_claim(self, (host, report): Claim<'_>) -> Self {
         let figures = report.figures.as_ref();
         let count = |read: fn(&DiskFigures) -> u64| figures.map(read);
-        let settled = figures.filter(|it| it.write_set_sound || it.underprotected_bytes > 0);
         Self {
             name: report.name.clone(),
             size: report.size_bytes,
@@ -138,7 +143,7 @@ impl DiskView {
             holders: if report.holders.is_empty() { self.holders } else { report.holders.clone() },
             state: State::Reported(report.state),
             dirty_bytes: count(|it| it.dirty_bytes),
-            underprotected_bytes: settled.map(|it| it.underprotected_bytes),
+            underprotected_bytes: figures.and_then(underprotected_bytes),
             guest_writes: count(|it| it.guest_writes),
             array_writes: count(|it| it.array_writes),
             array_write_ops: count(|it| it.array_write_ops),

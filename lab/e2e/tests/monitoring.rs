@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tandem_admin::Config;
 use tandem_cluster::harness::{Cluster, KillOnDrop, PATIENCE, run_tool, wait_for};
@@ -13,6 +13,23 @@ const UNDERPROTECTED: &str = r#"ALERTS{alertname="TandemDataUnderprotected",aler
 
 fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+fn dashboard() -> Result<Value> {
+    Ok(serde_json::from_slice(&std::fs::read(repository("packaging/grafana/tandem.json"))?)?)
+}
+
+/// What Grafana would send for a panel's `target`, with every host selected.
+fn query_of(target: &Value) -> String {
+    let expression = target["expr"].as_str().unwrap_or_default();
+    expression.replace("$host", ".+").replace("$__rate_interval", "1m")
+}
+
+fn panel_query(title: &str) -> Result<String> {
+    let dashboard = dashboard()?;
+    let mut panels = dashboard["panels"].as_array().into_iter().flatten();
+    let panel = panels.find(|it| it["title"] == title).with_context(|| format!("no {title}"))?;
+    Ok(query_of(&panel["targets"][0]))
 }
 
 struct Prometheus {
@@ -51,6 +68,12 @@ impl Prometheus {
         let mut query = Command::new("promtool");
         query.args(["query", "instant", "--format=json", &self.url, expression]);
         Ok(serde_json::from_str(&run_tool(&mut query)?)?)
+    }
+
+    /// The value of an expression that has at most one series.
+    fn value(&self, expression: &str) -> Result<Option<f64>> {
+        let series = self.query(expression)?;
+        Ok(series.first().and_then(|it| it["value"][1].as_str()).map(str::parse).transpose()?)
     }
 
     fn wait_for(&self, expression: &str) -> Result<()> {
@@ -94,14 +117,54 @@ fn killing_a_host_fires_the_alert_for_underprotected_data() -> Result<()> {
     assert_dashboard_and_rules_fit(&prometheus)
 }
 
+#[test]
+fn slow_writes_show_in_the_percentiles_and_raise_their_alert() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(2).flash_size("32M");
+    let cluster = builder.flash_latency("3ms").up()?;
+    let prometheus = Prometheus::scraping(&cluster)?;
+    cluster.create_disk("vm", "8M")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let p99 = panel_query("Write p99, worst host")?;
+    wait_for("the dashboard and the alert to see slow writes", || {
+        guest.write(0, &[1; 4096])?;
+        let seconds = prometheus.value(&p99)?;
+        ensure!(seconds >= Some(0.002), "the dashboard's p99 is {seconds:?}");
+        let alerts = prometheus.query(r#"ALERTS{alertname="TandemWritesSlow",host="h1"}"#)?;
+        ensure!(!alerts.is_empty(), "the alert is not pending");
+        Ok(())
+    })
+}
+
+#[test]
+fn the_dashboard_shows_no_zero_while_a_disk_is_unaccounted_for() -> Result<()> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("32M").up()?;
+    let prometheus = Prometheus::scraping(&cluster)?;
+    for (disk, host) in [("quiet", "h1"), ("orphan", "h2")] {
+        cluster.create_disk(disk, "8M")?;
+        cluster.attach(disk, host)?;
+    }
+    let underprotected = panel_query("Underprotected")?;
+    let is_zero = format!("({underprotected}) == 0");
+    prometheus.wait_for("count(tandem_disk_underprotected_bytes) == 2")?;
+    prometheus.wait_for(&is_zero)?;
+
+    // Without etcd, nobody can take the dead host's disk over.
+    cluster.kill_together(&["etcd", "h2"])?;
+    prometheus.wait_for(r#"absent(tandem_host_ready{host="h2"})"#)?;
+    assert_eq!(prometheus.value(&underprotected)?, None);
+    assert_eq!(prometheus.value(&panel_query("Dirty")?)?, None);
+    assert!(prometheus.value(&panel_query("Disks unknown")?)? >= Some(1.0));
+
+    cluster.up_again()?;
+    prometheus.wait_for(&is_zero)
+}
+
 /// Every query parses, and every metric that they name is one that hosts declare.
 fn assert_dashboard_and_rules_fit(prometheus: &Prometheus) -> Result<()> {
     let text = std::fs::read_to_string(repository("packaging/grafana/tandem.json"))?;
-    let dashboard: Value = serde_json::from_str(&text)?;
-    for panel in dashboard["panels"].as_array().into_iter().flatten() {
+    for panel in dashboard()?["panels"].as_array().into_iter().flatten() {
         for target in panel["targets"].as_array().into_iter().flatten() {
-            let query = target["expr"].as_str().unwrap_or_default();
-            prometheus.query(&query.replace("$host", ".+").replace("$__rate_interval", "1m"))?;
+            prometheus.query(&query_of(target))?;
         }
     }
     let text = text + &std::fs::read_to_string(repository("packaging/prometheus/alerts.yml"))?;

@@ -12,7 +12,7 @@ use tandem_registry::Fleet;
 
 use super::latency::BOUNDS_MICROS;
 use super::{Buckets, HostStatus, LatencyReport};
-use crate::view::State;
+use crate::view::{State, underprotected_bytes};
 
 pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -51,7 +51,7 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
 const DISK_GAUGES: &[Metric<DiskFigures, Option<f64>>] = &[
     ("dirty_bytes", "Data not yet in place on the array", |it| Some(it.dirty_bytes as f64)),
     ("log_bytes", "The log above the watermark", |it| Some(it.log_bytes as f64)),
-    ("underprotected_bytes", "Log with too few copies", |it| Some(it.underprotected_bytes as f64)),
+    ("underprotected_bytes", "Log with too few copies", |it| Some(underprotected_bytes(it)? as f64)),
     ("write_set_sound", "Whether all its write set answers", |it| Some(it.write_set_sound.into())),
     ("time_to_full_seconds", "When its writes will be slowed", |it| it.seconds_to_full),
     ("time_to_drain_seconds", "When it would be clean if writes stopped", |it| it.seconds_to_drain),
@@ -170,7 +170,8 @@ impl Page<'_> {
         let (name, help) = ("request_duration_seconds", "From a request's arrival to its answer");
         let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Histogram)?;
         for (op, buckets) in series {
-            let bounds = BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6).chain([f64::MAX]);
+            let bounds =
+                BOUNDS_MICROS.iter().map(|micros| *micros as f64 / 1e6).chain([f64::INFINITY]);
             let counts: Vec<_> = bounds.zip(buckets.counts).collect();
             let (sum, total) = (buckets.sum_seconds, buckets.total());
             let labels = [("op", op)];

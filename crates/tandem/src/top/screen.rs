@@ -8,7 +8,7 @@ use ratatui::layout::{Constraint, Layout, Rect};
 use ratatui::style::{Color, Style, Stylize};
 use ratatui::text::{Line, Text};
 use ratatui::widgets::{Block, Borders, Row, Table};
-use tandem_admin::view::{DiskView, State};
+use tandem_admin::view::{ClusterView, DiskView, State};
 use tandem_protocol::DiskState;
 
 use super::sample::{Activity, Sample};
@@ -114,9 +114,6 @@ impl Screen {
 
     fn summary(&self) -> Line<'_> {
         let Sample { view, host_activity, .. } = &self.sample;
-        let total = |read: fn(&DiskView) -> Option<u64>| {
-            size(view.disks.iter().filter_map(read).reduce(u64::saturating_add))
-        };
         let writes = || host_activity.values().map(|it| it.writes);
         let figures = format!(
             "  {}/{} hosts up  {} disks, {} moving  {} writes/s, worst p99 {}  {} dirty, {} underprotected",
@@ -126,8 +123,8 @@ impl Screen {
             view.disks.iter().filter(|disk| disk.migrating_to.is_some()).count(),
             writes().map(|it| it.per_second).sum::<u64>(),
             latency(writes().filter_map(|it| it.p99_micros).max()),
-            total(|disk| disk.dirty_bytes),
-            total(|disk| disk.underprotected_bytes),
+            total(view, |disk| disk.dirty_bytes),
+            total(view, |disk| disk.underprotected_bytes),
         );
         Line::from(vec!["Tandem".bold(), figures.into()])
     }
@@ -190,6 +187,19 @@ impl Pane {
     }
 }
 
+/// The sum of a figure over all disks. If some disk's is missing, the rest give only a lower bound.
+fn total(view: &ClusterView, read: fn(&DiskView) -> Option<u64>) -> String {
+    let bytes = view.disks.iter().filter_map(read).fold(0, u64::saturating_add);
+    // While etcd is down, the disks of a host that does not answer are not even listed.
+    let all_listed = view.etcd_trouble.is_none() || view.hosts.iter().all(|host| host.up);
+    let complete = all_listed && view.disks.iter().all(|disk| read(disk).is_some());
+    match (complete, bytes) {
+        (true, _) => size(Some(bytes)),
+        (false, 0) => "unknown".into(),
+        (false, _) => format!("at least {}", size(Some(bytes))),
+    }
+}
+
 fn sorted(mut rows: Vec<(impl Ord, Entry)>) -> Vec<Entry> {
     rows.sort_by(|a, b| a.0.cmp(&b.0));
     rows.into_iter().map(|(_, row)| row).collect()
@@ -211,4 +221,23 @@ fn cells(activity: Option<Activity>) -> [String; 2] {
 
 fn latency(micros: Option<u64>) -> String {
     known(micros.map(|micros| format!("{:?}", std::time::Duration::from_micros(micros))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn summary_of(underprotected: &[Option<u64>]) -> String {
+        let disk = |bytes: &_| DiskView { underprotected_bytes: *bytes, ..DiskView::default() };
+        let mut screen = Screen::default();
+        screen.sample.view.disks = underprotected.iter().map(disk).collect();
+        screen.summary().to_string()
+    }
+
+    #[test]
+    fn a_total_admits_the_disks_that_it_could_not_count() {
+        assert!(summary_of(&[Some(0), Some(0)]).ends_with(", 0 underprotected"));
+        assert!(summary_of(&[Some(0), None]).ends_with(", unknown underprotected"));
+        assert!(summary_of(&[Some(4096), None]).ends_with(", at least 4K underprotected"));
+    }
 }
