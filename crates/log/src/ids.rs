@@ -6,6 +6,7 @@ use std::str::FromStr;
 
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// The unit of guest addresses and of log positions.
 pub const SECTOR_BYTES: u64 = 512;
@@ -13,7 +14,7 @@ pub const SECTOR_BYTES: u64 = 512;
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident, $format:literal) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, ToSchema)]
         #[derive(Serialize, Deserialize)]
         pub struct $name(pub u64);
 
@@ -106,7 +107,8 @@ impl<T: Copy + Ord + Sub<Output = u64>> Span for Range<T> {
 }
 
 /// A host's name, which is also the name in its certificate.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[schema(value_type = String)]
 pub struct HostId(ArrayString<32>);
 
 /// The text is not a usable host name.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
+use utoipa::ToSchema;
 
 use crate::rules::{Rule, holds};
 
@@ -35,7 +36,7 @@ pub struct Identity {
 }
 
 /// When a write is acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Policy {
     /// When it is on flash at `copies` hosts, if they can be had.

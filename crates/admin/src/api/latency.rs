@@ -7,6 +7,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 use tandem_protocol::HostReport;
 use tandem_runtime::Latencies;
+use utoipa::ToSchema;
 
 /// The upper bound of each bucket but the last, closest around the goal of 200 µs.
 pub(super) const BOUNDS_MICROS: [u64; 20] = [
@@ -15,7 +16,7 @@ pub(super) const BOUNDS_MICROS: [u64; 20] = [
 ];
 
 /// A host's answer to `GET /v1/latencies`: from a request's arrival to its answer.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LatencyReport {
     /// Reads.
     pub read: Buckets,
@@ -28,9 +29,11 @@ pub struct LatencyReport {
 }
 
 /// A histogram of latencies.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Buckets {
-    /// How many requests fell in each bucket.
+    /// How many requests fell in each bucket. The bounds are those of the metric
+    /// `tandem_request_duration_seconds`.
+    #[schema(value_type = Vec<u64>)]
     pub counts: [u64; BOUNDS_MICROS.len() + 1],
     /// All their latencies together.
     pub sum_seconds: f64,

@@ -1,9 +1,11 @@
-//! Each host's admin API: HTTP and JSON over mutual TLS. `docs/openapi.json` describes it.
+//! Each host's admin API: HTTP and JSON over mutual TLS. `docs/openapi.json` describes it,
+//! and `make openapi` generates that from the handlers and types here.
 
 mod client;
 mod latency;
 mod listener;
 mod metrics;
+mod openapi;
 mod routes;
 
 use std::path::PathBuf;
@@ -11,13 +13,14 @@ use std::path::PathBuf;
 pub use client::{CallError, HostClient};
 pub use latency::{Buckets, LatencyReport};
 pub use listener::serve;
-pub use routes::Daemon;
+pub use routes::{Daemon, openapi};
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::{Command, HostReport};
+use utoipa::{IntoParams, ToSchema};
 
 /// A host's answer to `GET /v1/status`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HostStatus {
     /// Its name.
     pub host: HostId,
@@ -32,16 +35,17 @@ pub struct HostStatus {
 }
 
 /// Where a guest finds a disk on one host.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Sockets {
     /// An `nbd+unix://` URI.
     pub nbd: String,
     /// The vhost-user-blk socket.
+    #[schema(value_type = Option<String>)]
     pub vhost_user: Option<PathBuf>,
 }
 
-/// What `POST /v1/disks/NAME/VERB` can ask for. Each is a [`Command`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What `POST /v1/disks/NAME/VERB` can ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 #[allow(missing_docs)]
 pub enum Verb {
@@ -54,8 +58,9 @@ pub enum Verb {
 }
 
 /// The query of an attach.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Overrides {
     /// Take the disk from another host.
     pub force: bool,
@@ -77,7 +82,7 @@ impl Verb {
 }
 
 /// The body of an answer that is not a success.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// For programs.
     pub code: ProblemCode,
@@ -86,7 +91,7 @@ pub struct Problem {
 }
 
 /// What kind of problem it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum ProblemCode {
     /// The caller's certificate does not allow it.

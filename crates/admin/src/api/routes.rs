@@ -7,8 +7,8 @@ use std::time::Duration;
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
+use serde::Serialize;
 use tandem_frontend::Addresses;
 use tandem_log::HostId;
 use tandem_protocol::{Command, HostReport, Outcome, Refusal};
@@ -17,10 +17,14 @@ use tandem_runtime::{Handle, Stopped};
 use tandem_tls::Role;
 use tokio::sync::watch;
 use tokio::time::timeout;
+use utoipa::{OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
+use super::openapi::Preamble;
 use super::{HostStatus, LatencyReport, Overrides, Problem, ProblemCode, Sockets, Verb, metrics};
 
-const OPENAPI: &str = include_str!("../../../../docs/openapi.json");
+const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
 const REPORT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The running host that the API speaks for.
@@ -39,24 +43,70 @@ pub struct Daemon {
 
 type Answer<T> = Result<T, Problem>;
 
-pub(super) fn router(daemon: Arc<Daemon>) -> Router {
-    Router::new()
-        .route("/metrics", get(scrape))
-        .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
-        .route("/v1/status", get(status))
-        .route("/v1/latencies", get(latencies))
-        .route("/v1/disks/{name}/{verb}", post(command))
-        .with_state(daemon)
+/// `attach` and `prepare-migration` answer with the disk's sockets, and the rest with an empty object.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum Done {
+    Sockets(Sockets),
+    Empty(Empty),
 }
 
+#[derive(Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Empty {}
+
+fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
+    OpenApiRouter::with_openapi(Preamble::openapi())
+        .routes(routes!(scrape))
+        .routes(routes!(describe))
+        .routes(routes!(status))
+        .routes(routes!(latencies))
+        .routes(routes!(command))
+}
+
+pub(super) fn router(daemon: Arc<Daemon>) -> Router {
+    documented_routes().with_state(daemon).into()
+}
+
+/// The OpenAPI document, as JSON. It is made from the same definitions as the routes.
+pub fn openapi() -> String {
+    let json = documented_routes().into_openapi().to_pretty_json().expect("every key is a string");
+    // The descriptions are the types' doc comments, which speak Rust.
+    json.replace("`None`", "`null`") + "\n"
+}
+
+/// This document
+#[utoipa::path(get, path = "/v1/openapi.json", operation_id = "openapi", responses(
+    (status = OK, description = "The document.", body = Object),
+))]
+async fn describe() -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], openapi())
+}
+
+/// The host's view of itself and of the disks that it owns or is taking over
+#[utoipa::path(get, path = "/v1/status", responses(
+    (status = OK, description = "It does not wait for etcd.", body = HostStatus),
+    (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+))]
 async fn status(State(daemon): State<Arc<Daemon>>) -> Answer<Json<HostStatus>> {
     daemon.status().await.map(Json)
 }
 
+/// How long guests have waited since the host started
+#[utoipa::path(get, path = "/v1/latencies", responses(
+    (status = OK, description = "Histograms.", body = LatencyReport),
+    (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+))]
 async fn latencies(State(daemon): State<Arc<Daemon>>) -> Answer<Json<LatencyReport>> {
     daemon.latencies(&daemon.status().await?.report).await.map(Json)
 }
 
+/// The host's figures, for Prometheus
+#[utoipa::path(get, path = "/metrics", operation_id = "metrics", responses(
+    (status = OK, description = "OpenMetrics text.", body = String,
+        content_type = "application/openmetrics-text"),
+    (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+))]
 async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
     let status = daemon.status().await?;
     let latencies = daemon.latencies(&status.report).await?;
@@ -65,6 +115,27 @@ async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())
 }
 
+/// Have this host carry out a command
+///
+/// The answer comes when the command is done and durable, which for a drain may take hours. Hanging
+/// up abandons the wait, not the work. Every command can be repeated.
+///
+/// Send `attach`, `prepare-migration` and `finish-migration` to the host that is to have the disk;
+/// `abort-migration` to the destination or, if that is down, to any host; `drain` and `detach` to
+/// the owner.
+#[utoipa::path(
+    post,
+    path = "/v1/disks/{name}/{verb}",
+    params(("name" = String, Path, description = "The disk."), ("verb" = Verb, Path), Overrides),
+    responses(
+        (status = OK, description = "It is done.", body = Done),
+        (status = BAD_REQUEST, description = "The verb or the query is wrong. The body says how, in plain text."),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
+        (status = CONFLICT, description = "The disk's state forbids it, or another host must be asked.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
 async fn command(
     State(daemon): State<Arc<Daemon>>,
     Extension(caller): Extension<Role>,
@@ -81,10 +152,10 @@ async fn command(
     tracing::info!(disk = name, ?verb, force, accept_loss, "an operator asks");
     daemon.handle.command(verb.command(disk, overrides)).await??;
     if !matches!(verb, Verb::Attach | Verb::PrepareMigration) {
-        return Ok(Json(serde_json::Map::new()).into_response());
+        return Ok(Json(Done::Empty(Empty {})).into_response());
     }
     let Addresses { nbd_uri, vhost_user, .. } = Addresses::of(&daemon.socket_dir, &name);
-    Ok(Json(Sockets { nbd: nbd_uri, vhost_user: Some(vhost_user) }).into_response())
+    Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user: Some(vhost_user) })).into_response())
 }
 
 impl Daemon {

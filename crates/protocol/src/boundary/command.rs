@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, HostId};
+use utoipa::ToSchema;
 
 use crate::Policy;
 
@@ -73,7 +74,7 @@ pub enum Refusal {
 }
 
 /// A host's view of itself.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct HostReport {
     /// Whether it has read its flash and learned its disks from the registry.
     pub ready: bool,
@@ -100,7 +101,7 @@ pub struct HostReport {
 }
 
 /// Totals since a host started.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
     /// Takeovers completed.
     pub takeovers: u64,
@@ -127,7 +128,7 @@ pub struct Counters {
 }
 
 /// What a disk is doing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum DiskState {
     /// A takeover is under way.
@@ -147,7 +148,7 @@ pub enum DiskState {
 }
 
 /// A disk as its owner or taker sees it. A figure that can't be known now is `None`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DiskReport {
     /// The disk.
     pub disk: DiskId,
@@ -172,7 +173,7 @@ pub struct DiskReport {
 }
 
 /// An owner's figures. Counts run from when it took over.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DiskFigures {
     /// Live data that is not yet in place on the array. Zero only when the log is empty.
     pub dirty_bytes: u64,

@@ -1,0 +1,33 @@
+//! The parts of the OpenAPI document that belong to no one handler.
+
+use utoipa::openapi::security::SecurityScheme;
+use utoipa::{Modify, OpenApi};
+
+use super::Verb;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tandem host admin API",
+        description = "Every host serves this at its `admin` address, over HTTP/1.1 and mutual TLS. Any certificate of the cluster may read; only the admin certificate may command. No request has a body.",
+    ),
+    servers((
+        url = "https://{host}:{port}",
+        variables(("host" = (default = "localhost")), ("port" = (default = "7411"))),
+    )),
+    security(("certificate" = [])),
+    modifiers(&ClientCertificate),
+    // Types that appear only as parameters are not collected from the handlers.
+    components(schemas(Verb)),
+)]
+pub(super) struct Preamble;
+
+struct ClientCertificate;
+
+impl Modify for ClientCertificate {
+    fn modify(&self, document: &mut utoipa::openapi::OpenApi) {
+        let scheme =
+            SecurityScheme::MutualTls { description: None, deprecated: None, extensions: None };
+        document.components.get_or_insert_default().add_security_scheme("certificate", scheme);
+    }
+}
