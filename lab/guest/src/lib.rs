@@ -24,6 +24,5 @@ mod vhost;
 pub use address::Address;
 pub use client::{Client, wait_for_any};
 pub use error::{Error, Refusal};
-pub use nbd::wire as nbd_wire;
 pub use request::{Completion, Request};
 pub use stamp::{SECTOR_BYTES, Stamp};

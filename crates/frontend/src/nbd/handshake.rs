@@ -1,51 +1,29 @@
 //! From the greeting to the start of transmission.
 
 use bytes::{Buf, BufMut};
+use tandem_nbd::{
+    FLAG_CAN_MULTI_CONN, FLAG_FIXED_NEWSTYLE, FLAG_HAS_FLAGS, FLAG_NO_ZEROES, FLAG_SEND_FAST_ZERO,
+    FLAG_SEND_FLUSH, FLAG_SEND_FUA, FLAG_SEND_TRIM, FLAG_SEND_WRITE_ZEROES, INFO_BLOCK_SIZE,
+    INFO_EXPORT, OPT_ABORT, OPT_EXPORT_NAME, OPT_GO, OPT_INFO, OPT_LIST, OPTION_HEADER_BYTES,
+    OPTION_MAGIC, OPTION_REPLY_MAGIC, REP_ACK, REP_ERR_INVALID, REP_ERR_UNKNOWN, REP_ERR_UNSUP,
+    REP_INFO, REP_SERVER,
+};
 use tandem_protocol::{Export, MAX_REQUEST_BYTES};
 
 use super::Violation;
 use crate::connection::SECTOR_BYTES;
 
-const OPTION_MAGIC: u64 = u64::from_be_bytes(*b"IHAVEOPT");
-const OPTION_REPLY_MAGIC: u64 = 0x0003_e889_0455_65a9;
-const OPTION_HEADER_BYTES: usize = 16;
 /// Twice the longest name that the protocol allows.
 const MAX_OPTION_BYTES: u32 = 8 << 10;
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
 
-const FLAG_FIXED_NEWSTYLE: u32 = 1 << 0;
-const FLAG_NO_ZEROES: u32 = 1 << 1;
-
-const OPT_EXPORT_NAME: u32 = 1;
-const OPT_ABORT: u32 = 2;
-const OPT_LIST: u32 = 3;
-const OPT_INFO: u32 = 6;
-const OPT_GO: u32 = 7;
-
-const REP_ACK: u32 = 1;
-const REP_SERVER: u32 = 2;
-const REP_INFO: u32 = 3;
-const REP_ERR_UNSUP: u32 = 1 << 31 | 1;
-const REP_ERR_INVALID: u32 = 1 << 31 | 3;
-const REP_ERR_UNKNOWN: u32 = 1 << 31 | 6;
-
-const INFO_EXPORT: u16 = 0;
-const INFO_BLOCK_SIZE: u16 = 3;
-
-const HAS_FLAGS: u16 = 1 << 0;
-const SEND_FLUSH: u16 = 1 << 2;
-const SEND_FUA: u16 = 1 << 3;
-const SEND_TRIM: u16 = 1 << 5;
-const SEND_WRITE_ZEROES: u16 = 1 << 6;
-const CAN_MULTI_CONN: u16 = 1 << 8;
-const SEND_FAST_ZERO: u16 = 1 << 11;
-const TRANSMISSION_FLAGS: u16 = HAS_FLAGS
-    | SEND_FLUSH
-    | SEND_FUA
-    | SEND_TRIM
-    | SEND_WRITE_ZEROES
-    | CAN_MULTI_CONN
-    | SEND_FAST_ZERO;
+const TRANSMISSION_FLAGS: u16 = FLAG_HAS_FLAGS
+    | FLAG_SEND_FLUSH
+    | FLAG_SEND_FUA
+    | FLAG_SEND_TRIM
+    | FLAG_SEND_WRITE_ZEROES
+    | FLAG_CAN_MULTI_CONN
+    | FLAG_SEND_FAST_ZERO;
 
 /// What follows a step of the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,7 +44,7 @@ pub struct Handshake {
 
 impl Handshake {
     /// What the server says first: two magic numbers, and that it is fixed newstyle without zeros.
-    pub const GREETING: &[u8] = b"NBDMAGICIHAVEOPT\x00\x03";
+    pub const GREETING: &[u8] = &tandem_nbd::greeting(FLAG_FIXED_NEWSTYLE | FLAG_NO_ZEROES);
 
     /// Handles the message at the start of `input` and appends its answer to `reply`. Returns the
     /// message's length and what follows it, or `None` if it has not all arrived.

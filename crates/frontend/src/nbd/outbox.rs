@@ -10,8 +10,8 @@ use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
+use tandem_nbd::REPLY_HEADER_BYTES;
 
-use super::request::REPLY_HEADER_BYTES;
 use crate::budget::Permit;
 use crate::connection::{Hangup, TURN_BYTES};
 

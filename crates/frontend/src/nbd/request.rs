@@ -1,25 +1,15 @@
 //! Requests and their replies.
 
 use bytes::{Buf, BufMut};
+use tandem_nbd::{
+    CMD_DISC, CMD_FLAG_FAST_ZERO, CMD_FLAG_FUA, CMD_FLAG_NO_HOLE, CMD_FLUSH, CMD_READ, CMD_TRIM,
+    CMD_WRITE, CMD_WRITE_ZEROES, REPLY_HEADER_BYTES, REQUEST_HEADER_BYTES, REQUEST_MAGIC,
+    SIMPLE_REPLY_MAGIC,
+};
 use tandem_protocol::{GuestError, MAX_REQUEST_BYTES};
 
 use super::Violation;
 use crate::connection::{BadRange, check_range};
-
-const REQUEST_MAGIC: u32 = 0x2560_9513;
-const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
-pub const REPLY_HEADER_BYTES: usize = 16;
-
-const CMD_READ: u16 = 0;
-const CMD_WRITE: u16 = 1;
-const CMD_DISC: u16 = 2;
-const CMD_FLUSH: u16 = 3;
-const CMD_TRIM: u16 = 4;
-const CMD_WRITE_ZEROES: u16 = 6;
-
-const FLAG_FUA: u16 = 1 << 0;
-const FLAG_NO_HOLE: u16 = 1 << 1;
-const FLAG_FAST_ZERO: u16 = 1 << 4;
 
 /// The errors that a client can be told, with their numbers on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,7 +53,7 @@ pub struct Request {
 
 impl Request {
     /// The length of every header.
-    pub const HEADER_BYTES: usize = 28;
+    pub const HEADER_BYTES: usize = REQUEST_HEADER_BYTES;
 
     /// Decodes the header at the start of `input`, or returns `None` if it has not all arrived.
     pub fn decode(mut input: &[u8], size_bytes: u64) -> Result<Option<Self>, Violation> {
@@ -82,10 +72,11 @@ impl Request {
             Err(BadRange::NotWholeSectors) => Err(Errno::Invalid),
             Err(BadRange::PastTheEnd) => Err(past_the_end),
         };
-        let zero_flags = if kind == CMD_WRITE_ZEROES { FLAG_NO_HOLE | FLAG_FAST_ZERO } else { 0 };
+        let zero_flags =
+            if kind == CMD_WRITE_ZEROES { CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO } else { 0 };
         let command = match kind {
             CMD_DISC => Ok(Command::Disconnect),
-            _ if flags & !(FLAG_FUA | zero_flags) != 0 => Err(Errno::Invalid),
+            _ if flags & !(CMD_FLAG_FUA | zero_flags) != 0 => Err(Errno::Invalid),
             CMD_READ | CMD_WRITE if len > MAX_REQUEST_BYTES => Err(Errno::Invalid),
             CMD_READ => in_range(Command::Read { offset, len }, Errno::Invalid),
             CMD_WRITE => in_range(Command::Write { offset }, Errno::NoSpace),

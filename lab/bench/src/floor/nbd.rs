@@ -7,8 +7,9 @@ use anyhow::Result;
 use bytes::{Buf, BufMut};
 use mio::unix::SourceFd;
 use mio::{Interest, Poll, Registry, Token};
-use tandem_guest::nbd_wire::{
-    CMD_READ, CMD_WRITE, OPT_GO, OPTION_REPLY_MAGIC, REP_ACK, REP_INFO, REPLY_MAGIC, REQUEST_BYTES,
+use tandem_nbd::{
+    CMD_READ, CMD_WRITE, FLAG_FIXED_NEWSTYLE, OPT_GO, OPTION_REPLY_MAGIC, REP_ACK, REP_INFO,
+    REQUEST_HEADER_BYTES, SIMPLE_REPLY_MAGIC,
 };
 
 use super::pipe::Pipe;
@@ -46,7 +47,7 @@ impl Server {
 
 /// Expects `NBD_OPT_GO` and nothing else.
 fn greet(stream: &mut UnixStream) -> Result<()> {
-    stream.write_all(b"NBDMAGICIHAVEOPT\0\x01")?;
+    stream.write_all(&tandem_nbd::greeting(FLAG_FIXED_NEWSTYLE))?;
     let mut option = [0; 20];
     stream.read_exact(&mut option)?;
     stream.read_exact(&mut vec![0; (&option[16..]).get_u32() as usize])?;
@@ -74,13 +75,13 @@ impl Guests for Server {
         for &Token(connection) in ready {
             let Some(pipe) = self.connections.get_mut(connection) else { continue };
             pipe.receive()?;
-            while let Some(mut header) = pipe.unread().get(6..REQUEST_BYTES) {
+            while let Some(mut header) = pipe.unread().get(6..REQUEST_HEADER_BYTES) {
                 let (command, request) = (header.get_u16(), header.get_u64());
                 let (_offset, len) = (header.get_u64(), header.get_u32() as usize);
                 let data_bytes = if command == CMD_WRITE { len } else { 0 };
-                let Some(message) = pipe.take(REQUEST_BYTES + data_bytes) else { break };
+                let Some(message) = pipe.take(REQUEST_HEADER_BYTES + data_bytes) else { break };
                 let asked = match command {
-                    CMD_WRITE => Ask::Write(&message[REQUEST_BYTES..]),
+                    CMD_WRITE => Ask::Write(&message[REQUEST_HEADER_BYTES..]),
                     CMD_READ => Ask::Read(len),
                     _ => Ask::Flush,
                 };
@@ -92,7 +93,7 @@ impl Guests for Server {
 
     fn answer(&mut self, ticket: Ticket, data: &[u8]) -> Result<()> {
         let outbox = &mut self.connections[ticket.connection].outbox;
-        outbox.put_u32(REPLY_MAGIC);
+        outbox.put_u32(SIMPLE_REPLY_MAGIC);
         outbox.put_u32(0);
         outbox.put_u64(ticket.request);
         outbox.put_slice(data);

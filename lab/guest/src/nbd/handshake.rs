@@ -3,8 +3,10 @@
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, BufMut};
+use tandem_nbd::{
+    FLAG_FIXED_NEWSTYLE, INFO_EXPORT, OPT_GO, OPTION_MAGIC, REP_ACK, REP_FLAG_ERROR, REP_INFO,
+};
 
-use super::wire::{FIXED_NEWSTYLE, GREETING, INFO_EXPORT, OPT_GO, REP_ACK, REP_INFO, REP_IS_ERROR};
 use crate::error::violation;
 
 const MAX_REPLY_BYTES: u32 = 64 << 10;
@@ -13,14 +15,14 @@ const MAX_REPLY_BYTES: u32 = 64 << 10;
 pub(super) fn negotiate(stream: &mut (impl Read + Write), export: &str) -> io::Result<u64> {
     let mut greeting = [0; 18];
     stream.read_exact(&mut greeting)?;
-    if !greeting.starts_with(GREETING) {
+    if greeting[..16] != tandem_nbd::greeting(0)[..16] {
         return Err(violation("this is not a newstyle NBD server"));
     }
 
     let name_bytes = u16::try_from(export.len()).map_err(io::Error::other)?;
     let mut go = Vec::new();
-    go.put_u32(FIXED_NEWSTYLE);
-    go.put_slice(b"IHAVEOPT");
+    go.put_u32(FLAG_FIXED_NEWSTYLE);
+    go.put_u64(OPTION_MAGIC);
     go.put_u32(OPT_GO);
     go.put_u32(4 + u32::from(name_bytes) + 2);
     go.put_u32(name_bytes.into());
@@ -37,7 +39,7 @@ pub(super) fn negotiate(stream: &mut (impl Read + Write), export: &str) -> io::R
             REP_INFO if body.try_get_u16()? == INFO_EXPORT => {
                 size_bytes = Some(body.try_get_u64()?)
             }
-            _ if kind & REP_IS_ERROR != 0 => {
+            _ if kind & REP_FLAG_ERROR != 0 => {
                 let reason = String::from_utf8_lossy(body);
                 return Err(io::Error::other(format!("the export was refused: {reason}")));
             }

@@ -1,7 +1,6 @@
 //! An NBD client with simple replies, over a non-blocking socket.
 
 mod handshake;
-pub mod wire;
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
@@ -13,11 +12,11 @@ use std::time::Duration;
 use bytes::{Buf, BufMut, BytesMut};
 use rustix::event::{PollFd, PollFlags};
 use slab::Slab;
-
-use self::wire::{
-    CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES, REPLY_BYTES, REPLY_MAGIC,
-    REQUEST_MAGIC,
+use tandem_nbd::{
+    CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES, REPLY_HEADER_BYTES, REQUEST_MAGIC,
+    SIMPLE_REPLY_MAGIC,
 };
+
 use crate::client::Transport;
 use crate::error::violation;
 use crate::{Completion, Error, Refusal, Request};
@@ -103,19 +102,20 @@ impl<S: Read + Write> Nbd<S> {
             Err(error) => return Err(error),
         }
         let mut at = 0;
-        while self.received_bytes - at >= REPLY_BYTES {
+        while self.received_bytes - at >= REPLY_HEADER_BYTES {
             let mut header = &self.inbox[at..];
             let (magic, errno, cookie) = (header.get_u32(), header.get_i32(), header.get_u64());
             let cookie = usize::try_from(cookie).unwrap_or(usize::MAX);
-            let Some(pending) = self.pending.get(cookie).filter(|_| magic == REPLY_MAGIC) else {
+            let Some(pending) = self.pending.get(cookie).filter(|_| magic == SIMPLE_REPLY_MAGIC)
+            else {
                 return Err(violation("the server's reply answers no request"));
             };
-            let reply_bytes = REPLY_BYTES + if errno == 0 { pending.read_bytes } else { 0 };
+            let reply_bytes = REPLY_HEADER_BYTES + if errno == 0 { pending.read_bytes } else { 0 };
             if self.received_bytes - at < reply_bytes {
                 self.inbox.resize(self.inbox.len().max(reply_bytes), 0);
                 break;
             }
-            let data = &self.inbox[at + REPLY_BYTES..at + reply_bytes];
+            let data = &self.inbox[at + REPLY_HEADER_BYTES..at + reply_bytes];
             let result = if errno == 0 { Ok(data) } else { Err(Refusal { errno }) };
             complete(Completion { tag: self.pending.remove(cookie).tag, result });
             at += reply_bytes;
