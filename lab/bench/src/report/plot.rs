@@ -5,24 +5,15 @@ use std::str::FromStr;
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
-use indexmap::IndexSet;
+use plotters::coord::Shift;
 use plotters::prelude::*;
+use tandem_plot::{FONT, TITLE_FONT};
 
 use super::summary::{POINTS_PER_NINE, nines};
 use super::{Outcome, Report, WORST_HOST};
 use crate::scenario::GOAL_US;
 
-/// Distinct to colour-blind eyes too.
-const COLOURS: [RGBColor; 6] = [
-    RGBColor(0, 114, 178),
-    RGBColor(110, 110, 110),
-    RGBColor(213, 94, 0),
-    RGBColor(0, 158, 115),
-    RGBColor(204, 121, 167),
-    RGBColor(230, 159, 0),
-];
 const MAX_NINES: usize = 4;
-const FONT: (&str, u32) = ("sans-serif", 16);
 
 /// All that a plot shows. As text it is the title, and then a line for each run: the subject, and
 /// its latencies in microseconds, separated by commas.
@@ -91,12 +82,14 @@ impl FromStr for Plot {
 
 impl Plot {
     fn draw(&self, path: &Path) -> Result<()> {
+        tandem_plot::save(path, 440, |page| self.draw_on(page))
+    }
+
+    fn draw_on(&self, page: &DrawingArea<SVGBackend<'_>, Shift>) -> Result<()> {
         let points = self.runs.iter().flat_map(|(_, curve)| curve);
         let highest_us = points.map(|us| *us as f64).fold(5.0 * GOAL_US, f64::max);
-        let canvas = SVGBackend::new(path, (760, 440)).into_drawing_area();
-        canvas.fill(&WHITE)?;
-        let mut chart = ChartBuilder::on(&canvas)
-            .caption(&self.title, (FONT.0, 20))
+        let mut chart = ChartBuilder::on(page)
+            .caption(&self.title, TITLE_FONT)
             .margin(20)
             .margin_right(36)
             .x_label_area_size(30)
@@ -119,29 +112,16 @@ impl Plot {
             })
             .draw()?;
 
-        let mut subjects = IndexSet::new();
-        for (subject, curve) in &self.runs {
-            let (place, is_first) = subjects.insert_full(subject);
-            let colour = COLOURS[place % COLOURS.len()];
+        let curves = self.runs.iter().map(|(subject, curve)| {
             let points = curve.iter().enumerate().map(|(point, us)| (nines(point), *us as f64));
-            let line = chart.draw_series(LineSeries::new(points, colour.stroke_width(2)))?;
-            if is_first {
-                let key =
-                    move |(x, y)| PathElement::new([(x, y), (x + 20, y)], colour.stroke_width(3));
-                line.label(subject).legend(key);
-            }
-        }
+            (subject.as_str(), points.collect())
+        });
+        tandem_plot::lines(&mut chart, curves)?;
         let goal = EmptyElement::at((2.0, GOAL_US))
             + Cross::new((0, 0), 5, BLACK.stroke_width(2))
             + Text::new("goal", (9, -6), FONT);
         chart.draw_series([goal])?;
-        chart
-            .configure_series_labels()
-            .position(SeriesLabelPosition::LowerRight)
-            .label_font(FONT)
-            .background_style(WHITE)
-            .draw()?;
-        canvas.present().with_context(|| format!("can't write {}", path.display()))
+        tandem_plot::legend(&mut chart, SeriesLabelPosition::LowerRight)
     }
 }
 

@@ -2,14 +2,12 @@
 
 use std::path::Path;
 
+use plotters::coord::Shift;
 use plotters::prelude::*;
+use tandem_plot::{FONT, TITLE_FONT};
 
 use super::report::Sample;
 use super::{Report, Storm};
-
-/// Distinct to colour-blind eyes too.
-const COLOURS: [RGBColor; 3] = [RGBColor(0, 114, 178), RGBColor(213, 94, 0), RGBColor(0, 158, 115)];
-const FONT: (&str, u32) = ("sans-serif", 15);
 
 type Line = (&'static str, fn(&Sample) -> f64);
 
@@ -23,13 +21,15 @@ const EXPOSED: &[Line] = &[("GB with one copy", |it| it.underprotected_gb)];
 
 impl Report {
     pub(super) fn plot(&self, path: &Path) -> anyhow::Result<()> {
+        tandem_plot::save(path, 500, |page| self.draw_on(page))
+    }
+
+    fn draw_on(&self, page: &DrawingArea<SVGBackend<'_>, Shift>) -> anyhow::Result<()> {
         let panels = match self.storm {
             Storm::Reprotection | Storm::Rack | Storm::Maintenance => [EXPOSED, &PERCENTS[..2]],
             _ => [PERCENTS, WRITES],
         };
-        let canvas = SVGBackend::new(path, (760, 500)).into_drawing_area();
-        canvas.fill(&WHITE)?;
-        let areas = canvas.titled(&self.title(), (FONT.0, 19))?.split_evenly((panels.len(), 1));
+        let areas = page.titled(&self.title(), TITLE_FONT)?.split_evenly((panels.len(), 1));
         for (area, lines) in areas.iter().zip(panels) {
             let top = lines.iter().map(|(_, value)| self.highest(value)).fold(1.0, f64::max);
             let corner = match lines {
@@ -50,20 +50,12 @@ impl Report {
                 .y_label_formatter(&|value| format!("{value:.0}"))
                 .x_desc("simulated seconds")
                 .draw()?;
-            for ((name, value), colour) in lines.iter().zip(COLOURS) {
-                let points = self.samples.iter().map(|it| (it.seconds, value(it)));
-                let pen = colour.stroke_width(2);
-                let line = chart.draw_series(LineSeries::new(points, pen))?;
-                line.label(*name)
-                    .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], pen));
-            }
-            chart
-                .configure_series_labels()
-                .position(corner)
-                .label_font(FONT)
-                .background_style(WHITE.mix(0.8))
-                .draw()?;
+            let curves = lines.iter().map(|(name, value)| {
+                (*name, self.samples.iter().map(|it| (it.seconds, value(it))).collect())
+            });
+            tandem_plot::lines(&mut chart, curves)?;
+            tandem_plot::legend(&mut chart, corner)?;
         }
-        Ok(canvas.present()?)
+        Ok(())
     }
 }
