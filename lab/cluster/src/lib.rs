@@ -2,6 +2,7 @@
 
 pub mod binaries;
 pub mod demo;
+pub mod etcd;
 pub mod harness;
 pub mod local;
 mod process;

@@ -1,16 +1,40 @@
 //! A cluster set up as on real machines: a written config, DNS names, `certs` and `host run`.
 
+use std::fs::{self, File};
 use std::net::TcpListener;
-use std::path::Path;
-use std::process::{Command, Stdio};
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{KillOnDrop, PATIENCE, run_tool, wait_for};
+use tandem_cluster::etcd::{Ensemble, Member};
+use tandem_cluster::harness::{KillOnDrop, PATIENCE, run_tool, wait_guarded};
 use tandem_guest::Client;
 
-fn start_daemon(command: &mut Command) -> Result<KillOnDrop> {
-    Ok(KillOnDrop(command.stderr(Stdio::null()).spawn()?))
+/// Processes that must all keep running.
+#[derive(Default)]
+struct Daemons(Vec<(KillOnDrop, PathBuf)>);
+
+impl Daemons {
+    fn start(&mut self, command: &mut Command, log: PathBuf) -> Result<()> {
+        self.0.push((KillOnDrop(command.stderr(File::create(&log)?).spawn()?), log));
+        Ok(())
+    }
+
+    fn check_alive(&mut self) -> Result<()> {
+        for (process, log) in &mut self.0 {
+            if let Some(status) = process.try_wait()? {
+                bail!("{} ends with {status}:\n{}", log.display(), fs::read_to_string(&log)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs a command. It would wait for ever for a daemon that has exited, so it is given up and
+    /// repeated now and then.
+    fn ask(&mut self, dir: &Path, line: &str) -> Result<Value> {
+        wait_guarded(line, || self.check_alive(), || json(dir, &format!("{line} --timeout 5s")))
+    }
 }
 
 fn tandem(dir: &Path, line: &str) -> Command {
@@ -40,31 +64,36 @@ fn hosts_known_only_by_name_find_each_other_and_mirror() -> Result<()> {
         config += &format!("[hosts.{host}]\npeer = '{}'\nadmin = '{}'\n", address(), address());
         config += &format!("flash = '{host}.flash'\nflash_size = '32M'\nsocket_dir = '{host}'\n");
     }
-    std::fs::write(dir.join("tandem.toml"), config)?;
+    fs::write(dir.join("tandem.toml"), config)?;
     json(dir, "certs")?;
 
-    let mut daemons = Vec::new();
-    for line in ["host run east", "host run west"] {
-        daemons.push(start_daemon(&mut tandem(dir, line))?);
+    let mut daemons = Daemons::default();
+    for host in ["east", "west"] {
+        daemons.start(tandem(dir, "host run").arg(host), dir.join(format!("{host}.log")))?;
     }
     let mut array = Command::new(env!("CARGO_BIN_EXE_e2e-tandem-lab"));
-    daemons
-        .push(start_daemon(array.args(["array", "run", "--config"]).arg(dir.join("tandem.toml")))?);
-    let flags = format!(
-        "--listen-client-urls=https://{etcd} --advertise-client-urls=https://{etcd}
-         --listen-peer-urls=http://{etcd_peer} --client-cert-auth --trusted-ca-file=certs/ca.crt
-         --cert-file=certs/etcd.crt --key-file=certs/etcd.key"
-    );
-    daemons
-        .push(start_daemon(Command::new("etcd").args(flags.split_whitespace()).current_dir(dir))?);
+    array.args(["array", "run", "--config"]).arg(dir.join("tandem.toml"));
+    daemons.start(&mut array, dir.join("array.log"))?;
+    let member = Member {
+        name: "etcd".into(),
+        client_address: etcd,
+        peer_address: etcd_peer,
+        data_dir: dir.join("etcd"),
+    };
+    let ensemble = Ensemble { members: vec![member], certs: Some(dir.join("certs")) };
+    daemons.start(&mut ensemble.command(0), dir.join("etcd.log"))?;
 
-    json(dir, "disk create vm --size 8M")?;
-    let sockets = json(dir, "disk attach vm --host east")?;
+    daemons.ask(dir, "disk create vm --size 8M")?;
+    let sockets = daemons.ask(dir, "disk attach vm --host east")?;
     let mut guest = Client::connect(sockets["nbd"].as_str().unwrap_or_default(), PATIENCE)?;
-    wait_for("a mirror", || {
-        guest.write(0, &[1; 4096])?;
-        let shown = json(dir, "disk show vm")?;
-        ensure!(shown["state"] == "write-back" && shown["holders"][1] == "west", "{shown}");
-        Ok(())
-    })
+    wait_guarded(
+        "a mirror",
+        || daemons.check_alive(),
+        || {
+            guest.write(0, &[1; 4096])?;
+            let shown = json(dir, "disk show vm --timeout 5s")?;
+            ensure!(shown["state"] == "write-back" && shown["holders"][1] == "west", "{shown}");
+            Ok(())
+        },
+    )
 }

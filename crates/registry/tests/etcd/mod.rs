@@ -3,6 +3,7 @@
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use tandem_cluster::etcd::{Ensemble, Member};
 use tandem_registry::{Registry, Settings};
 use tempfile::TempDir;
 
@@ -10,8 +11,8 @@ use tempfile::TempDir;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Etcd {
-    dir: TempDir,
-    network: String,
+    _dir: TempDir,
+    ensemble: Ensemble,
     members: Vec<Option<Child>>,
 }
 
@@ -19,13 +20,20 @@ impl Etcd {
     pub fn start(members: usize) -> Self {
         let network = format!("127.{}.{}", fastrand::u8(1..), fastrand::u8(1..));
         let dir = TempDir::new().unwrap();
-        let mut etcd = Self { dir, network, members: (0..members).map(|_| None).collect() };
+        let member = |index: usize| Member {
+            name: format!("m{index}"),
+            client_address: format!("{network}.{}:7579", index + 1),
+            peer_address: format!("{network}.{}:7580", index + 1),
+            data_dir: dir.path().join(index.to_string()),
+        };
+        let ensemble = Ensemble { members: (0..members).map(member).collect(), certs: None };
+        let mut etcd = Self { _dir: dir, ensemble, members: (0..members).map(|_| None).collect() };
         (0..members).for_each(|member| etcd.revive(member));
         etcd
     }
 
     pub fn address(&self, member: usize) -> String {
-        format!("{}.{}:7579", self.network, member + 1)
+        self.ensemble.members[member].client_address.clone()
     }
 
     pub fn registry(&self) -> Registry {
@@ -34,17 +42,7 @@ impl Etcd {
     }
 
     pub fn revive(&mut self, member: usize) {
-        let peer = |member: usize| format!("http://{}.{}:7580", self.network, member + 1);
-        let all: Vec<_> = (0..self.members.len()).map(|it| format!("m{it}={}", peer(it))).collect();
-        let client = format!("http://{}", self.address(member));
-        let child = Command::new("etcd")
-            .args(["--name", &format!("m{member}"), "--initial-cluster", &all.join(",")])
-            .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
-            .args(["--listen-peer-urls", &peer(member)])
-            .args(["--initial-advertise-peer-urls", &peer(member), "--data-dir"])
-            .arg(self.dir.path().join(member.to_string()))
-            .stderr(Stdio::null())
-            .spawn();
+        let child = self.ensemble.command(member).stderr(Stdio::null()).spawn();
         self.members[member] = Some(child.expect("etcd is installed: run scripts/install-deps"));
     }
 

@@ -2,18 +2,16 @@
 
 use std::ffi::OsString;
 use std::io::{Read, Seek, SeekFrom};
-use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
-use tandem_tls::{PemPaths, Role};
 
 use super::dir::{ClusterDir, State};
 use super::node::{ETCD_PEER_PORT, ETCD_PORT};
 use super::{Deadline, Node, namespaces};
-use crate::binaries;
 use crate::process::spawn_detached;
 use crate::roster::{Member, Roster};
+use crate::{binaries, etcd};
 
 /// Settings that are meant for whoever ran us: the machine's own etcd, or a systemd unit.
 const FOREIGN_VARIABLES: [&str; 3] = ["ETCD_", "LISTEN_", "NOTIFY_SOCKET"];
@@ -79,32 +77,15 @@ fn command_line(dir: &ClusterDir, state: &State, node: Node) -> Result<Vec<OsStr
 }
 
 fn etcd_command_line(dir: &ClusterDir, state: &State) -> Vec<OsString> {
-    let scheme = if state.shape.no_tls { "http" } else { "https" };
-    let url = |port| format!("{scheme}://{}", state.network().socket(Node::Etcd, port));
-    let (client_url, peer_url) = (url(ETCD_PORT), url(ETCD_PEER_PORT));
-    let flags = format!(
-        "etcd --name=local --logger=zap --log-level=warn --enable-grpc-gateway=false
-         --listen-client-urls={client_url} --advertise-client-urls={client_url}
-         --listen-peer-urls={peer_url} --initial-advertise-peer-urls={peer_url}
-         --initial-cluster=local={peer_url}
-         --auto-compaction-retention=5m --snapshot-count=10000"
-    );
-    // A lone member has no rival to wait for.
-    let quick_election = ["--heartbeat-interval=20", "--election-timeout=100"];
-    let mut words: Vec<_> =
-        flags.split_whitespace().chain(quick_election).map(Into::into).collect();
-    let mut add_path = |flag: String, path: PathBuf| words.extend([flag.into(), path.into()]);
-    add_path("--data-dir".into(), dir.data(Node::Etcd));
-    if !state.shape.no_tls {
-        let pem = PemPaths::new(&dir.certs(), Role::Etcd);
-        for side in ["--", "--peer-"] {
-            add_path(format!("{side}trusted-ca-file"), pem.ca.clone());
-            add_path(format!("{side}cert-file"), pem.cert.clone());
-            add_path(format!("{side}key-file"), pem.key.clone());
-        }
-        words.extend(["--client-cert-auth", "--peer-client-cert-auth"].map(Into::into));
-    }
-    words
+    let address = |port| state.network().socket(Node::Etcd, port).to_string();
+    let member = etcd::Member {
+        name: "local".into(),
+        client_address: address(ETCD_PORT),
+        peer_address: address(ETCD_PEER_PORT),
+        data_dir: dir.data(Node::Etcd),
+    };
+    let certs = (!state.shape.no_tls).then(|| dir.certs());
+    etcd::Ensemble { members: vec![member], certs }.command_line(0)
 }
 
 impl Launched {
