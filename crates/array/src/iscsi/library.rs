@@ -1,6 +1,9 @@
 //! The part of libiscsi that we use. It is loaded on first use, so only hosts on a SAN need it.
 #![allow(unsafe_code)]
 
+#[cfg(test)]
+mod header;
+
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::OnceLock;
 
@@ -39,6 +42,11 @@ macro_rules! functions {
             $(pub $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
             _library: Library,
         }
+
+        /// Each function's name, the types of its arguments, and that of its result if it has one.
+        #[cfg(test)]
+        const SIGNATURES: &[(&str, &[&str], &str)] =
+            &[$((stringify!($name), &[$(stringify!($argument)),*], stringify!($($result)?)),)*];
 
         impl Libiscsi {
             fn open(name: &str) -> Result<Self, libloading::Error> {
