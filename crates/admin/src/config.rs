@@ -3,7 +3,7 @@
 //! Addresses are `HOST:PORT`, where `HOST` may be a DNS name. Relative paths start at the file's
 //! own folder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -102,6 +102,9 @@ pub struct HostSection {
     /// How its data path waits for work.
     #[serde(default)]
     pub polling: Polling,
+    /// The cores that the daemon runs on, by the kernel's numbers. With none, it may use any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cores: Vec<usize>,
 }
 
 fn default_tls() -> bool {
@@ -197,6 +200,9 @@ impl Config {
             name.as_str().parse::<HostId>().map_err(|error| error.to_string())?;
             if ![512, 4096].contains(&host.flash_sector_size) {
                 return Err(format!("hosts.{name}.flash_sector_size must be 512 or 4096"));
+            }
+            if BTreeSet::from_iter(&host.cores).len() < host.cores.len() {
+                return Err(format!("hosts.{name}.cores names a core twice"));
             }
             addresses.push((format!("hosts.{name}.peer"), &host.peer));
             addresses.push((format!("hosts.{name}.admin"), &host.admin));

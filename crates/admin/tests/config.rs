@@ -49,6 +49,7 @@ fn each_mistake_is_named() {
         ("hosts.h1", "hosts.H_1", "is not a host name"),
         ("\"https://etcd.example.net:2379\"", "", "etcd.endpoints is empty"),
         ("flash_size = \"64M\"", "flash_sector_size = 1000", "512 or 4096"),
+        ("flash_size = \"64M\"", "cores = [2, 3, 2]", "a core twice"),
     ] {
         let message = load(&GOOD.replace(right, wrong)).unwrap_err().to_string();
         assert!(message.contains(hint) && message.contains("tandem.toml"), "{message}");

@@ -155,3 +155,33 @@ fn each_process_has_its_own_namespace_until_down() -> Result<()> {
     assert_eq!(read_the_block(&uri)?, DATA);
     Ok(())
 }
+
+/// The cores that any of a process's threads may use.
+fn cores_of(cluster: &Cluster, name: &str) -> Result<Vec<usize>> {
+    let mut lists = Vec::new();
+    for thread in std::fs::read_dir(format!("/proc/{}/task", cluster.process(name)?.pid))? {
+        let status = std::fs::read_to_string(thread?.path().join("status")).unwrap_or_default();
+        let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
+        lists.extend(list.map(|list| list.trim().to_owned()));
+    }
+    tandem_cluster::cores::parse_list(&lists.join(","))
+}
+
+#[test]
+fn a_host_keeps_to_its_own_cores_and_refuses_one_that_is_missing() -> Result<()> {
+    let allowed = tandem_cluster::cores::allowed()?;
+    let cluster = small().hosts(1).args(["--cores", "1"]).up()?;
+    let own = allowed[allowed.len() - 1];
+    assert_eq!(cores_of(&cluster, "h1")?, [own]);
+    for service in ["array", "etcd"] {
+        assert!(allowed.len() == 1 || !cores_of(&cluster, service)?.contains(&own), "{service}");
+    }
+
+    cluster.kill("h1")?;
+    let config = std::fs::read_to_string(cluster.config_path())?;
+    let config = config.replace(&format!("cores = [{own}]"), &format!("cores = [{own}, 1023]"));
+    std::fs::write(cluster.config_path(), config)?;
+    let message = cluster.refusal(&["host", "run", "h1"])?;
+    assert!(message.contains("hosts.h1.cores") && message.contains("1023"), "{message}");
+    Ok(())
+}

@@ -1,6 +1,7 @@
 //! `tandem host run`: the data path on the main thread, and all else on one thread beside it.
 
 mod control;
+mod cores;
 mod memory;
 mod peers;
 mod port;
@@ -25,6 +26,8 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let config = global.load_config()?;
     let section = config.host(host)?;
     let credentials = config.credentials(Role::Host(host))?;
+    // Before any other thread starts, so that they all inherit it.
+    cores::confine_to(&section.cores).with_context(|| format!("correct hosts.{host}.cores"))?;
     let _logs = prepare_process(global)?;
     memory::prepare(section.flash_size).context("cannot set memory aside")?;
 

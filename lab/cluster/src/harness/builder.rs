@@ -1,12 +1,13 @@
 //! The shape of a cluster, as flags for `tandem-lab local up`.
 
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
-use super::Cluster;
 use super::janitor::Janitor;
+use super::{Cluster, run_tool};
 
 /// Memory is the only place where a flash write takes no longer than the latency injected.
 const MEMORY_DIR: &str = "/dev/shm";
@@ -22,11 +23,19 @@ pub struct Builder {
     flash_parent: Option<PathBuf>,
     hosts: usize,
     args: Vec<String>,
+    environment: Vec<(String, String)>,
 }
 
 impl Builder {
     pub(super) fn new(binary: PathBuf) -> Self {
-        Self { binary, parent: None, flash_parent: None, hosts: 3, args: Vec::new() }
+        Self {
+            binary,
+            parent: None,
+            flash_parent: None,
+            hosts: 3,
+            args: Vec::new(),
+            environment: Vec::new(),
+        }
     }
 
     /// The number of hosts, named `h1` and up.
@@ -71,6 +80,19 @@ impl Builder {
         self
     }
 
+    /// Sets an environment variable for the cluster's processes.
+    pub fn env(mut self, name: &str, value: &str) -> Self {
+        self.environment.push((name.into(), value.into()));
+        self
+    }
+
+    /// Whether this build's `local up` has the flag. An older release may not.
+    pub fn knows_flag(&self, flag: &str) -> Result<bool> {
+        let lab = crate::binaries::lab_for(&self.binary)?;
+        let help = run_tool(Command::new(lab).args(["local", "up", "--help"]))?;
+        Ok(help.split_whitespace().any(|word| word == flag))
+    }
+
     /// Makes the cluster's directory in `parent`, and not in memory.
     pub fn under(mut self, parent: impl Into<PathBuf>) -> Self {
         self.parent = Some(parent.into());
@@ -99,6 +121,7 @@ impl Builder {
             lab,
             dir,
             hosts: self.hosts,
+            environment: self.environment,
             keep_logs: false.into(),
         };
         let hosts = self.hosts.to_string();

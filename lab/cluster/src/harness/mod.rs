@@ -46,6 +46,7 @@ pub struct Cluster {
     lab: PathBuf,
     dir: PathBuf,
     hosts: usize,
+    environment: Vec<(String, String)>,
     keep_logs: AtomicBool,
     _flash_dir: Option<tempfile::TempDir>,
     _janitor: janitor::Janitor,
@@ -110,6 +111,7 @@ impl Cluster {
 
     fn local(&self, verb: &str, args: &[&str]) -> Result<()> {
         let mut command = self.lab_command(&["local", verb, "--dir"]);
+        command.envs(self.environment.iter().cloned());
         run_tool(command.arg(&self.dir).args(args)).map(drop)
     }
 

@@ -12,6 +12,7 @@ use super::dir::{ClusterDir, replace};
 use super::network::Network;
 use super::node::{ADMIN_PORT, ARRAY_PORT, ETCD_PORT, PEER_PORT};
 use super::{Node, Shape};
+use crate::cores::{self, Allotment};
 
 /// Writes a new config. Whatever `shape` leaves open keeps the config's own default.
 pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result<()> {
@@ -23,6 +24,8 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
     set(&mut config, &["array", "write_early"], true)?;
     set_given(&mut config, &["array", "iops"], shape.array_iops)?;
     set_given(&mut config, &["array", "latency"], shape.array_latency.map(time))?;
+    let allot = |each: u16| Allotment::new(&cores::allowed()?, shape.hosts().into(), each.into());
+    let mut cores = shape.cores.map(allot).transpose()?.into_iter().flat_map(|it| it.hosts);
     for number in 1..=shape.hosts() {
         let node = Node::Host(number);
         let mut host = Table::new();
@@ -32,6 +35,7 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
         set(&mut host, &["socket_dir"], dir.sockets(node))?;
         set_given(&mut host, &["flash_sector_size"], shape.flash_sector)?;
         set_given(&mut host, &["polling"], shape.polling.as_ref())?;
+        set_given(&mut host, &["cores"], cores.next())?;
         let rack = shape.racks.map(|racks| format!("rack{}", (number - 1) % racks + 1));
         set_given(&mut host, &["domain"], rack)?;
         set(&mut config, &["hosts", &node.to_string()], host)?;

@@ -5,13 +5,14 @@ use std::io::{Read, Seek, SeekFrom};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
+use tandem_admin::Config;
 
 use super::dir::{ClusterDir, State};
 use super::node::{ETCD_PEER_PORT, ETCD_PORT};
 use super::{Deadline, Node, namespaces};
 use crate::process::spawn_detached;
 use crate::roster::{Member, Roster};
-use crate::{binaries, etcd};
+use crate::{binaries, cores, etcd};
 
 /// Settings that are meant for whoever ran us: the machine's own etcd, or a systemd unit.
 const FOREIGN_VARIABLES: [&str; 3] = ["ETCD_", "LISTEN_", "NOTIFY_SOCKET"];
@@ -35,6 +36,12 @@ pub(super) fn launch(
     let mut words: Vec<OsString> = Vec::new();
     if let Some(netns) = &netns {
         words.extend(["ip", "netns", "exec", netns].map(Into::into));
+    }
+    if state.shape.cores.is_some()
+        && !matches!(node, Node::Host(_))
+        && let Some(list) = cores_left_by_hosts(dir)?
+    {
+        words.extend(["taskset", "--cpu-list", &list].map(Into::into));
     }
     words.extend(command_line(dir, state, node)?);
     let mut command = Command::new(&words[0]);
@@ -61,6 +68,15 @@ pub(super) fn launch(
     // A process that is not on record could never be stopped.
     dir.save_roster(roster).inspect_err(|_| drop(process.signal(rustix::process::Signal::KILL)))?;
     Ok(Launched { node, member, log_start_bytes })
+}
+
+/// The cores that no host has to itself, as a list for `taskset`. `None` if there are none, and
+/// etcd and the array have to share the hosts' cores.
+fn cores_left_by_hosts(dir: &ClusterDir) -> Result<Option<String>> {
+    let hosts = Config::load(&dir.config())?.hosts;
+    let is_left = |core: &usize| hosts.values().all(|host| !host.cores.contains(core));
+    let left = cores::allowed()?.into_iter().filter(is_left).map(|core| core.to_string());
+    Ok(left.reduce(|list, core| list + "," + &core))
 }
 
 fn command_line(dir: &ClusterDir, state: &State, node: Node) -> Result<Vec<OsString>> {

@@ -33,6 +33,10 @@ pub(super) struct Shape {
     /// Give each process a network namespace, so that a firewall can cut it off. Needs root
     #[arg(long)]
     pub netns: bool,
+    /// Give each host N cores of its own: the highest of those that this command may use
+    /// [default: hosts share them all]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub cores: Option<u16>,
     /// Deal the hosts out to this many fault domains [default: one for each host]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub racks: Option<u16>,
@@ -76,6 +80,7 @@ impl Shape {
             array_iops: self.array_iops.or(earlier.array_iops),
             array_latency: self.array_latency.or(earlier.array_latency),
             netns: self.netns || earlier.netns,
+            cores: self.cores.or(earlier.cores),
             racks: self.racks.or(earlier.racks),
             polling: self.polling.or(earlier.polling),
             no_tls: self.no_tls || earlier.no_tls,
