@@ -1,13 +1,14 @@
 //! One interface over both front ends.
 
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, Timespec};
 
 use crate::nbd::Nbd;
 use crate::vhost::VhostUser;
-use crate::{Address, Completion, Error, Request};
+use crate::{Address, Completion, Error, Request, Transfer};
 
 /// Tags from here up belong to blocking calls.
 const FIRST_BLOCKING_TAG: u64 = 1 << 63;
@@ -17,6 +18,8 @@ pub(crate) trait Transport: Send {
     fn size_bytes(&self) -> u64;
     fn in_flight(&self) -> usize;
     fn submit(&mut self, tag: u64, request: Request<'_>) -> Result<(), Error>;
+    fn buffer(&mut self, range: Range<usize>) -> &mut [u8];
+    fn transfer(&mut self, tag: u64, transfer: Transfer) -> Result<(), Error>;
     fn poll(&mut self, complete: &mut dyn FnMut(Completion<'_>)) -> io::Result<()>;
     /// Adds the descriptors that wake a sleeper. Returns false if there is work already.
     fn prepare_to_sleep<'a>(&'a self, wakers: &mut Vec<PollFd<'a>>) -> bool;
@@ -74,6 +77,19 @@ impl Client {
     /// protocol cannot express. A lost connection is reported by the next [`poll`](Self::poll).
     pub fn submit(&mut self, tag: u64, request: Request<'_>) -> Result<(), Error> {
         self.transport.submit(tag, request)
+    }
+
+    /// A range of this client's memory, below [`BUFFER_MEMORY_BYTES`](crate::BUFFER_MEMORY_BYTES).
+    /// It must be left alone while a transfer of it is in flight.
+    pub fn buffer(&mut self, range: Range<usize>) -> &mut [u8] {
+        self.transport.buffer(range)
+    }
+
+    /// Like [`submit`](Self::submit), but the data stays in a [`buffer`](Self::buffer), and the
+    /// completion carries none. Neither this nor a poll takes longer for a large request: over
+    /// vhost-user nothing is copied, and over NBD each call moves a piece.
+    pub fn transfer(&mut self, tag: u64, transfer: Transfer) -> Result<(), Error> {
+        self.transport.transfer(tag, transfer)
     }
 
     /// Sends what is queued, and calls `complete` for each answer that has arrived. The only error

@@ -16,6 +16,7 @@
 mod address;
 mod client;
 mod error;
+mod memory;
 mod nbd;
 mod request;
 pub mod stamp;
@@ -24,5 +25,6 @@ mod vhost;
 pub use address::Address;
 pub use client::{Client, wait_for_any};
 pub use error::{Error, Refusal};
+pub use memory::{BUFFER_MEMORY_BYTES, Transfer};
 pub use request::{Completion, Request};
 pub use stamp::{SECTOR_BYTES, Stamp};

@@ -4,7 +4,7 @@
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
-use tandem_guest::{Client, Error, Request, Stamp, stamp};
+use tandem_guest::{Client, Error, Request, Stamp, Transfer, stamp};
 
 const SIZE_BYTES: u64 = 16 << 20;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -63,6 +63,35 @@ fn every_kind_of_request_has_its_effect() {
         let versions = stamp::versions(&disk.read(0, 2 << 20).unwrap(), 1, 0, 0).unwrap();
         assert_eq!(versions[..3], [1, 2, 0]);
         assert_eq!(versions[3..], [1; 4093]);
+    });
+}
+
+#[test]
+fn transfers_move_data_between_buffers_and_the_disk_beside_other_requests() {
+    over_each_front_end(|mut disk, _server| {
+        let finish = |disk: &mut Client| {
+            while disk.in_flight() > 0 {
+                disk.wait(PATIENCE);
+                disk.poll(|answer| assert!(answer.result.is_ok())).unwrap();
+            }
+        };
+        let (large, small) = (0..1 << 20, 1 << 20..(1 << 20) + 512);
+        stamp(0, 1).fill(disk.buffer(0..small.end));
+        disk.transfer(0, Transfer::Write { offset: 0, buffer: large, fua: false }).unwrap();
+        disk.submit(1, Request::Flush).unwrap();
+        let copied = stamp(2049, 2).sectors(1);
+        disk.submit(2, Request::Write { offset: 2049 * 512, data: &copied, fua: false }).unwrap();
+        disk.transfer(3, Transfer::Write { offset: 1 << 20, buffer: small, fua: true }).unwrap();
+        finish(&mut disk);
+
+        let at = |sector: usize| (4 << 20) + sector * 512;
+        for (start, end) in [(0, 3), (3, 2047), (2047, 2050)] {
+            let read = Transfer::Read { offset: start as u64 * 512, buffer: at(start)..at(end) };
+            disk.transfer(start as u64, read).unwrap();
+        }
+        finish(&mut disk);
+        let versions = stamp::versions(disk.buffer(at(0)..at(2050)), 1, 0, 0).unwrap();
+        assert_eq!(versions, [vec![1; 2049], vec![2]].concat());
     });
 }
 

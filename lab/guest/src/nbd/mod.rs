@@ -2,8 +2,10 @@
 
 mod handshake;
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -16,18 +18,42 @@ use tandem_nbd::{
     CMD_FLUSH, CMD_READ, CMD_TRIM, CMD_WRITE, CMD_WRITE_ZEROES, REPLY_HEADER_BYTES, REQUEST_MAGIC,
     SIMPLE_REPLY_MAGIC,
 };
+use vm_memory::MmapRegion;
 
 use crate::client::Transport;
 use crate::error::violation;
-use crate::{Completion, Error, Refusal, Request};
+use crate::memory::{self, BUFFER_MEMORY_BYTES};
+use crate::{Completion, Error, Refusal, Request, Transfer};
 
 const MAX_IN_FLIGHT: usize = 1024;
 const MAX_UNSENT_BYTES: usize = 64 << 20;
-const MIN_RECEIVE_BYTES: usize = 16 << 10;
+/// The most of a transfer's data that one system call moves.
+const PIECE_BYTES: usize = 32 << 10;
 
 struct Pending {
     tag: u64,
     read_bytes: usize,
+    /// The part of a transfer's buffer that its reply has yet to fill.
+    unfilled: Range<usize>,
+}
+
+struct Header {
+    command: u16,
+    fua: bool,
+    cookie: usize,
+    offset: u64,
+    len: u32,
+}
+
+impl Header {
+    fn put(self, out: &mut BytesMut) {
+        out.put_u32(REQUEST_MAGIC);
+        out.put_u16(self.fua.into());
+        out.put_u16(self.command);
+        out.put_u64(self.cookie as u64);
+        out.put_u64(self.offset);
+        out.put_u32(self.len);
+    }
 }
 
 pub(crate) struct Nbd<S> {
@@ -36,6 +62,11 @@ pub(crate) struct Nbd<S> {
     /// Keyed by the cookie on the wire.
     pending: Slab<Pending>,
     unsent: BytesMut,
+    memory: MmapRegion,
+    /// Transfers that come after `unsent`, each with the data that it has yet to add to it.
+    queued: VecDeque<(Option<Header>, Range<usize>)>,
+    /// The cookie of the transfer whose data is arriving.
+    filling: Option<usize>,
     /// The first `received_bytes` hold the start of the next reply.
     inbox: Vec<u8>,
     received_bytes: usize,
@@ -77,12 +108,33 @@ impl<S: Read + Write> Nbd<S> {
             size_bytes,
             pending: Slab::new(),
             unsent: BytesMut::new(),
-            inbox: vec![0; MIN_RECEIVE_BYTES],
+            memory: MmapRegion::new(BUFFER_MEMORY_BYTES).map_err(io::Error::other)?,
+            queued: VecDeque::new(),
+            filling: None,
+            inbox: vec![0; PIECE_BYTES],
             received_bytes: 0,
         })
     }
 
+    /// Moves queued transfers to `unsent`, until it holds `most_bytes`.
+    fn dequeue(&mut self, most_bytes: usize) {
+        while self.unsent.len() < most_bytes
+            && let Some((header, data)) = self.queued.front_mut()
+        {
+            let piece = data.start..data.start + data.len().min(most_bytes - self.unsent.len());
+            if let Some(header) = header.take() {
+                header.put(&mut self.unsent);
+            }
+            data.start = piece.end;
+            self.unsent.put_slice(memory::buffer(&mut self.memory, piece));
+            if data.start == data.end {
+                self.queued.pop_front();
+            }
+        }
+    }
+
     fn send(&mut self) -> io::Result<()> {
+        self.dequeue(PIECE_BYTES);
         while !self.unsent.is_empty() {
             match self.stream.write(&self.unsent) {
                 Ok(sent) => self.unsent.advance(sent),
@@ -102,7 +154,11 @@ impl<S: Read + Write> Nbd<S> {
             Err(error) => return Err(error),
         }
         let mut at = 0;
-        while self.received_bytes - at >= REPLY_HEADER_BYTES {
+        loop {
+            at += self.fill(at, complete);
+            if self.received_bytes - at < REPLY_HEADER_BYTES {
+                break;
+            }
             let mut header = &self.inbox[at..];
             let (magic, errno, cookie) = (header.get_u32(), header.get_i32(), header.get_u64());
             let cookie = usize::try_from(cookie).unwrap_or(usize::MAX);
@@ -110,6 +166,11 @@ impl<S: Read + Write> Nbd<S> {
             else {
                 return Err(violation("the server's reply answers no request"));
             };
+            if errno == 0 && !pending.unfilled.is_empty() {
+                self.filling = Some(cookie);
+                at += REPLY_HEADER_BYTES;
+                continue;
+            }
             let reply_bytes = REPLY_HEADER_BYTES + if errno == 0 { pending.read_bytes } else { 0 };
             if self.received_bytes - at < reply_bytes {
                 self.inbox.resize(self.inbox.len().max(reply_bytes), 0);
@@ -125,6 +186,21 @@ impl<S: Read + Write> Nbd<S> {
             self.received_bytes -= at;
         }
         Ok(true)
+    }
+
+    /// Gives the inbox from `at` to the transfer whose data is arriving. Returns the bytes taken.
+    fn fill(&mut self, at: usize, complete: &mut dyn FnMut(Completion<'_>)) -> usize {
+        let Some(cookie) = self.filling else { return 0 };
+        let unfilled = &mut self.pending[cookie].unfilled;
+        let len = unfilled.len().min(self.received_bytes - at);
+        memory::buffer(&mut self.memory, unfilled.start..unfilled.start + len)
+            .copy_from_slice(&self.inbox[at..at + len]);
+        unfilled.start += len;
+        if unfilled.start == unfilled.end {
+            self.filling = None;
+            complete(Completion { tag: self.pending.remove(cookie).tag, result: Ok(&[]) });
+        }
+        len
     }
 }
 
@@ -152,15 +228,36 @@ impl<S: Read + Write + AsFd + Send> Transport for Nbd<S> {
             Request::Zero { offset, len } => (CMD_WRITE_ZEROES, offset, len, &[][..], false),
         };
         let read_bytes = if command == CMD_READ { len as usize } else { 0 };
-        let cookie = self.pending.insert(Pending { tag, read_bytes });
-        self.unsent.put_u32(REQUEST_MAGIC);
-        self.unsent.put_u16(fua.into());
-        self.unsent.put_u16(command);
-        self.unsent.put_u64(cookie as u64);
-        self.unsent.put_u64(offset);
-        self.unsent.put_u32(len);
-        self.unsent.put_slice(data);
+        let cookie = self.pending.insert(Pending { tag, read_bytes, unfilled: 0..0 });
+        let header = Header { command, fua, cookie, offset, len };
+        if data.is_empty() {
+            self.queued.push_back((Some(header), 0..0));
+        } else {
+            self.dequeue(usize::MAX);
+            header.put(&mut self.unsent);
+            self.unsent.put_slice(data);
+        }
         // The next poll meets the same error, after it has delivered the answers before it.
+        let _ = self.send();
+        Ok(())
+    }
+
+    fn buffer(&mut self, range: Range<usize>) -> &mut [u8] {
+        memory::buffer(&mut self.memory, range)
+    }
+
+    fn transfer(&mut self, tag: u64, transfer: Transfer) -> Result<(), Error> {
+        if self.pending.len() >= MAX_IN_FLIGHT {
+            return Err(Error::Busy);
+        }
+        let (command, offset, fua, data, unfilled) = match transfer {
+            Transfer::Read { offset, buffer } => (CMD_READ, offset, false, 0..0, buffer),
+            Transfer::Write { offset, buffer, fua } => (CMD_WRITE, offset, fua, buffer, 0..0),
+        };
+        let len = data.len().max(unfilled.len()) as u32;
+        let cookie = self.pending.insert(Pending { tag, read_bytes: 0, unfilled });
+        self.queued.push_back((Some(Header { command, fua, cookie, offset, len }), data));
+        // As in `submit`, the next poll meets the same error.
         let _ = self.send();
         Ok(())
     }
@@ -172,7 +269,8 @@ impl<S: Read + Write + AsFd + Send> Transport for Nbd<S> {
     }
 
     fn prepare_to_sleep<'a>(&'a self, wakers: &mut Vec<PollFd<'a>>) -> bool {
-        let room = if self.unsent.is_empty() { PollFlags::empty() } else { PollFlags::OUT };
+        let all_sent = self.unsent.is_empty() && self.queued.is_empty();
+        let room = if all_sent { PollFlags::empty() } else { PollFlags::OUT };
         wakers.push(PollFd::new(&self.stream, PollFlags::IN | room));
         true
     }

@@ -7,6 +7,7 @@ mod ring;
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
@@ -25,7 +26,7 @@ use vmm_sys_util::eventfd::{EFD_CLOEXEC, EFD_NONBLOCK, EventFd};
 use self::ring::{MAX_DATA_BYTES, Payload, QUEUE_SIZE, Ring, SLOTS};
 use crate::client::Transport;
 use crate::error::violation;
-use crate::{Completion, Error, Refusal, Request, SECTOR_BYTES};
+use crate::{Completion, Error, Refusal, Request, SECTOR_BYTES, Transfer};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 /// A dead back end shows only on the socket, and looking there is a system call.
@@ -163,6 +164,25 @@ impl Transport for VhostUser {
         }
         let slot = self.pending.insert(Pending { tag, read_bytes, then_flush });
         self.offer(slot, kind, sector, payload);
+        Ok(())
+    }
+
+    fn buffer(&mut self, range: Range<usize>) -> &mut [u8] {
+        self.ring.buffer(range)
+    }
+
+    fn transfer(&mut self, tag: u64, transfer: Transfer) -> Result<(), Error> {
+        let (kind, offset, buffer, then_flush) = match transfer {
+            Transfer::Read { offset, buffer } => (VIRTIO_BLK_T_IN, offset, buffer, false),
+            Transfer::Write { offset, buffer, fua } => (VIRTIO_BLK_T_OUT, offset, buffer, fua),
+        };
+        let sector = sectors(offset)?;
+        if self.pending.len() == SLOTS {
+            return Err(Error::Busy);
+        }
+        let slot = self.pending.insert(Pending { tag, read_bytes: 0, then_flush });
+        let (at, len, from_device) = (buffer.start, buffer.len(), kind == VIRTIO_BLK_T_IN);
+        self.offer(slot, kind, sector, Payload::Buffer { at, len, from_device });
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! 0            4 KiB       8 KiB   12 KiB            64 KiB
-//! descriptors  available   used    header + status   data, MAX_DATA_BYTES for each slot
+//! descriptors  available   used    header + status   data, MAX_DATA_BYTES for each slot; buffers
 //! ```
 //!
 //! A slot is one request in flight, and owns three descriptors. The memory is sparse, so a slot
@@ -10,6 +10,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{Ordering, fence};
 
@@ -20,6 +21,8 @@ use virtio_bindings::virtio_ring::{
 };
 use vm_memory::{ByteValued, Bytes, FileOffset, MmapRegion, VolatileMemory, VolatileSlice};
 
+use crate::memory::{self, BUFFER_MEMORY_BYTES};
+
 pub(super) const QUEUE_SIZE: u16 = 256;
 pub(super) const SLOTS: usize = QUEUE_SIZE as usize / 3;
 pub(super) const MAX_DATA_BYTES: usize = 4 << 20;
@@ -28,6 +31,7 @@ const AVAILABLE: usize = 4 << 10;
 const USED: usize = 8 << 10;
 const HEADERS: usize = 12 << 10;
 const DATA: usize = 64 << 10;
+const BUFFERS: usize = DATA + SLOTS * MAX_DATA_BYTES;
 const HEADER_BYTES: usize = 16;
 /// A cache line each, so that the two sides don't contend over neighbours.
 const HEADER_STRIDE: usize = 64;
@@ -39,6 +43,12 @@ pub(super) enum Payload<'a> {
     None,
     ToDevice(&'a [u8]),
     FromDevice(usize),
+    /// Data that is in the buffer memory already, or is to be put there.
+    Buffer {
+        at: usize,
+        len: usize,
+        from_device: bool,
+    },
 }
 
 pub(super) struct Ring {
@@ -49,7 +59,7 @@ pub(super) struct Ring {
 
 impl Ring {
     pub(super) fn new() -> io::Result<Self> {
-        let bytes = DATA + SLOTS * MAX_DATA_BYTES;
+        let bytes = BUFFERS + BUFFER_MEMORY_BYTES;
         let file = File::from(rustix::fs::memfd_create("guest", MemfdFlags::CLOEXEC)?);
         file.set_len(bytes as u64)?;
         let memory = MmapRegion::from_file(FileOffset::new(file, 0), bytes);
@@ -82,7 +92,7 @@ impl Ring {
     /// Offers a request to the device. Returns whether the device wants a kick.
     pub(super) fn offer(&mut self, slot: usize, kind: u32, sector: u64, payload: Payload) -> bool {
         let header = HEADERS + slot * HEADER_STRIDE;
-        let data = DATA + slot * MAX_DATA_BYTES;
+        let mut data = DATA + slot * MAX_DATA_BYTES;
         self.put(header, [u64::from(kind).to_le(), sector.to_le()]);
         self.put(header + HEADER_BYTES, u8::MAX);
         let (data_bytes, direction) = match payload {
@@ -91,6 +101,10 @@ impl Ring {
             Payload::ToDevice(bytes) => {
                 self.slice().write_slice(bytes, data).expect(IN_BOUNDS);
                 (bytes.len(), 0)
+            }
+            Payload::Buffer { at, len, from_device } => {
+                data = BUFFERS + at;
+                (len, if from_device { VRING_DESC_F_WRITE } else { 0 })
             }
         };
         let head = slot * 3;
@@ -125,6 +139,10 @@ impl Ring {
 
     pub(super) fn read_data(&self, slot: usize, into: &mut [u8]) {
         self.slice().read_slice(into, DATA + slot * MAX_DATA_BYTES).expect(IN_BOUNDS);
+    }
+
+    pub(super) fn buffer(&mut self, range: Range<usize>) -> &mut [u8] {
+        memory::buffer(&mut self.memory, range)
     }
 
     pub(super) fn want_interrupts(&self, wanted: bool) {
