@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use clap::{ValueEnum, value_parser};
 use tandem_admin::units::{parse_duration, parse_size};
+use tandem_cluster::cores;
 
 use crate::scenario::Scenario;
 use crate::subject::Subject;
@@ -16,19 +17,23 @@ pub struct Args {
     /// What to measure
     #[arg(value_enum, default_value_t = Scenario::Latency)]
     pub(crate) scenario: Scenario,
-    /// Whom to measure, in turn: tandem, floor, qemu, nbdkit, ceph, or NAME=PATH for another build
-    /// [default: tandem,floor for `latency`; else tandem]
+    /// Whom to measure, in turn: tandem, floor, qemu, nbdkit, ceph, or a variant of tandem, as in
+    /// 'NAME=PATH' or 'NAME=[PATH] --cores 1 --set KEY=VALUE' [default: tandem, and the floor if
+    /// the scenario has one]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     subjects: Vec<Subject>,
-    /// Measure this build of tandem instead of the one beside this program
-    #[arg(long, value_name = "PATH")]
-    pub(crate) binary: Option<PathBuf>,
     /// Measure these NBD URIs or vhost-user sockets, one disk each. THEIR DATA IS OVERWRITTEN
     #[arg(long = "uri", value_name = "URI", conflicts_with_all = ["subjects", "binary", "disks"])]
     pub(crate) uris: Vec<String>,
     /// How many times to measure each subject
     #[arg(long, default_value_t = 1, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     pub(crate) runs: u32,
+    /// Print every figure of every run, as well as the comparison
+    #[arg(long)]
+    pub(crate) details: bool,
+    /// Leave out the final drain, which is slow, and so the check of the array. Reads are still checked
+    #[arg(long)]
+    pub(crate) no_drain: bool,
     /// Draw the small writes' latencies into this SVG file, and keep their figures beside it as CSV
     #[arg(long, value_name = "FILE")]
     pub(crate) plot: Option<PathBuf>,
@@ -39,14 +44,11 @@ pub struct Args {
     /// The shape of the requests [default: peak]
     #[arg(long, value_enum, help_heading = "The load")]
     pub(crate) workload: Option<Workload>,
-    /// How the guests connect
-    #[arg(long, value_enum, default_value_t = FrontEnd::Nbd, help_heading = "The load")]
-    pub(crate) front_end: FrontEnd,
     /// Writes a second for an average host [default: 8333]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "The load")]
     pub(crate) rate: Option<u32>,
-    /// How long to measure [default: 10s]
+    /// How long to measure [default: 5s for `latency`]
     #[arg(long, value_name = "TIME", value_parser = parse_duration, help_heading = "The load")]
     pub(crate) duration: Option<Duration>,
     /// Disks on each host [default: 21]
@@ -96,15 +98,67 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     #[arg(help_heading = "The cluster")]
     pub(crate) array_iops: Option<u32>,
+    /// The cores that the whole run may use, as in 0-15 [default: all that this command may]
+    #[arg(long, value_name = "LIST", value_parser = cores::parse_list)]
+    #[arg(help_heading = "The cluster")]
+    machine_cores: Option<CoreList>,
+
+    #[command(flatten)]
+    pub(crate) build: Build,
+}
+
+/// Spelled as a `Vec`, clap would take it for a flag that repeats.
+type CoreList = Vec<usize>;
+
+/// What each variant of Tandem in one benchmark can choose for itself.
+#[derive(clap::Args, Clone, Debug, Default)]
+#[command(next_help_heading = "For every subject, or for one variant")]
+pub struct Build {
+    /// Measure this build of tandem instead of the one beside this program
+    #[arg(long, value_name = "PATH")]
+    pub(crate) binary: Option<PathBuf>,
+    /// How the guests connect [default: vhost]
+    #[arg(long, value_enum)]
+    pub(crate) front_end: Option<FrontEnd>,
+    /// Each host's own cores, or 0 to share them all [default: 4, if the machine has enough]
+    #[arg(long, value_name = "N")]
+    pub(crate) cores: Option<usize>,
+    /// Keep every core busy that the hosts, the load and the array do not use
+    #[arg(long)]
+    pub(crate) busy: bool,
     /// How hosts wait for work: adaptive, always or never
-    #[arg(long, value_name = "MODE", help_heading = "The cluster")]
+    #[arg(long, value_name = "MODE")]
     pub(crate) polling: Option<String>,
     /// Turn off mutual TLS
-    #[arg(long, help_heading = "The cluster")]
+    #[arg(long)]
     pub(crate) no_tls: bool,
     /// Set a field of the hosts' tuning, as in standbys=0
-    #[arg(long = "set", value_name = "KEY=VALUE", help_heading = "The cluster")]
+    #[arg(long = "set", value_name = "KEY=VALUE")]
     pub(crate) tuning: Vec<String>,
+    /// Set a variable in the hosts' environment
+    #[arg(long = "env", value_name = "NAME=VALUE", value_parser = parse_variable)]
+    pub(crate) environment: Vec<(String, String)>,
+}
+
+fn parse_variable(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+impl Build {
+    /// These choices, with `common` ones wherever none was made.
+    fn or(self, common: Self) -> Self {
+        Self {
+            binary: self.binary.or(common.binary),
+            front_end: self.front_end.or(common.front_end),
+            cores: self.cores.or(common.cores),
+            busy: self.busy || common.busy,
+            polling: self.polling.or(common.polling),
+            no_tls: self.no_tls || common.no_tls,
+            tuning: [common.tuning, self.tuning].concat(),
+            environment: [common.environment, self.environment].concat(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -126,13 +180,33 @@ impl Args {
         self.flash_dir.as_ref().unwrap_or(&self.dir)
     }
 
+    pub(crate) fn front_end(&self) -> FrontEnd {
+        self.build.front_end.unwrap_or(FrontEnd::Vhost)
+    }
+
+    pub(crate) fn with_machine_cores(self) -> anyhow::Result<Self> {
+        let machine_cores = Some(self.machine_cores.map_or_else(cores::allowed, Ok)?);
+        Ok(Self { machine_cores, ..self })
+    }
+
+    /// Empty until [`Self::with_machine_cores`] has settled the default.
+    pub(crate) fn machine_cores(&self) -> &[usize] {
+        self.machine_cores.as_deref().unwrap_or_default()
+    }
+
+    /// The command line, with a variant's own choices.
+    pub(crate) fn for_subject(&self, subject: &Subject) -> Self {
+        let Subject::Tandem { variant, .. } = subject else { return self.clone() };
+        Self { build: variant.clone().or(self.build.clone()), ..self.clone() }
+    }
+
     pub(crate) fn subjects(&self) -> Vec<Subject> {
-        let tandem = Subject::Tandem { name: "tandem".into(), binary: None };
+        let tandem = Subject::tandem();
         if !self.uris.is_empty() {
             vec![Subject::Uris]
         } else if !self.subjects.is_empty() {
             self.subjects.clone()
-        } else if self.scenario == Scenario::Latency && self.workload != Some(Workload::Debt) {
+        } else if self.scenario.has_floor() && self.workload != Some(Workload::Debt) {
             vec![tandem, Subject::Floor]
         } else {
             vec![tandem]

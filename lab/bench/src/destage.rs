@@ -1,25 +1,40 @@
-//! What destage achieved during a run, from a reading at each end.
+//! What the cache and destage achieved during a run, from a reading at each end.
 
 use anyhow::Result;
+use serde_json::Value;
 use tandem_array::ArrayStats;
 use tandem_cluster::harness::Cluster;
 
 use crate::load::{Fate, Guest, Record};
 use crate::plan::{ARRAY_OPS_PER_SECOND, PEAK_WRITES_PER_SECOND, Plan};
 use crate::report::Figures;
-use crate::subject::{array, cluster};
+use crate::subject::array;
 
 pub struct Reading {
     written_bytes: u64,
     dirty_bytes: Option<u64>,
+    /// On the owner that has least.
+    least_dirty_bytes: Option<u64>,
+    read_hits: Option<u64>,
+    read_misses: Option<u64>,
     array: ArrayStats,
 }
 
 impl Reading {
     pub fn take(cluster: &Cluster, guests: &[Guest]) -> Result<Self> {
+        let status = cluster.status()?;
+        let disks = status["disks"].as_array().map_or(&[][..], Vec::as_slice);
+        let total = |name| disks.iter().map(|disk| disk[name].as_u64()).sum();
+        let dirty_with = |one: &Value| {
+            let same_owner = disks.iter().filter(|disk| disk["owner"] == one["owner"]);
+            same_owner.map(|disk| disk["dirty_bytes"].as_u64()).sum::<Option<u64>>()
+        };
         Ok(Self {
             written_bytes: guests.iter().map(|guest| guest.ledger.written_bytes()).sum(),
-            dirty_bytes: cluster::dirty_bytes(cluster)?,
+            dirty_bytes: total("dirty_bytes"),
+            least_dirty_bytes: disks.iter().map(dirty_with).min().flatten(),
+            read_hits: total("read_hits"),
+            read_misses: total("read_misses"),
             array: array::stats(cluster)?,
         })
     }
@@ -37,6 +52,15 @@ impl Reading {
 
         let mut figures = Figures::default();
         let busy_share = |budget| array::busy_share(&before.array, &self.array, budget);
+        let share_of_flash = |bytes| bytes as f64 / plan.flash_bytes() as f64;
+        figures.set("least_dirty_share_at_start", before.least_dirty_bytes.map(share_of_flash));
+        // A disk's counts start again when it moves.
+        let added = |count: fn(&Self) -> Option<u64>| count(self)?.checked_sub(count(before)?);
+        let reads = added(|it| it.read_hits).zip(added(|it| it.read_misses));
+        figures.set(
+            "read_hit_share",
+            reads.map(|(hits, misses)| hits as f64 / (hits + misses) as f64),
+        );
         figures.set("dirty_at_start_bytes", before.dirty_bytes);
         figures.set("dirty_at_end_bytes", self.dirty_bytes);
         figures.set("array_busy_share", busy_share(|it| it.writes));

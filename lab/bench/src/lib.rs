@@ -6,8 +6,8 @@
 
 mod args;
 mod destage;
-pub mod floor;
 mod interrupt;
+mod layout;
 mod load;
 mod parallel;
 mod plan;
@@ -17,7 +17,7 @@ mod subject;
 mod trial;
 mod workload;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
@@ -27,14 +27,19 @@ pub use report::{Outcome, redraw};
 /// Runs the scenario on each subject in turn, as many times as asked.
 pub fn run(args: &Args, timeout: Option<Duration>) -> Result<Outcome> {
     interrupt::install(timeout)?;
+    let args = &args.clone().with_machine_cores()?;
+    tandem_cluster::cores::confine_this_thread(args.machine_cores())?;
     let mut reports = Vec::new();
     for run in 1..=args.runs {
         for subject in args.subjects() {
-            eprintln!("{}, run {run} of {}", subject.name(), args.runs);
-            reports.push(args.scenario.run(args, &subject)?);
+            let started = Instant::now();
+            let report = args.scenario.run(&args.for_subject(&subject), &subject)?;
+            let seconds = started.elapsed().as_secs_f64();
+            eprintln!("run {run} of {}: {}, in {seconds:.0} s", args.runs, report.one_line());
+            reports.push(report);
         }
     }
-    let outcome = Outcome::new(reports);
+    let outcome = Outcome::new(reports, args.details);
     if let Some(path) = &args.plot {
         outcome.plot(path)?;
     }

@@ -5,8 +5,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use tandem_admin::units::format_size;
 
-use crate::args::Args;
-use crate::load::{Job, Pace, Seat, Threads};
+use crate::args::{Args, FrontEnd};
+use crate::layout::Layout;
+use crate::load::{Job, Pace, Seat};
 use crate::workload::{MIN_DISK_BYTES, Shape, Workload, skew};
 
 /// An average host at the fleet's peak.
@@ -19,9 +20,15 @@ const MIN_FLASH_BYTES: u64 = 512 * MIB;
 const DIRTY_SHARE: f64 = 0.13;
 /// A run should leave flash no fuller than this, well short of where writers are slowed.
 const FULLEST: f64 = 0.7;
-/// What the fullest host holds, its own and others', as a multiple of what an average one writes.
-const FULLEST_HOST: f64 = 2.3;
-/// Each host's disks add up to this many times its flash, which keeps overwrites few.
+/// Mirrors are chosen for each disk, and disks are uneven, so a host may get more than its part.
+const UNEVEN_MIRRORING: f64 = 1.05;
+/// What is written from end to end, as a multiple of the dirty data to start with. Destage cleans
+/// some of it meanwhile.
+const PREWRITTEN_PER_DIRTY: f64 = 1.2;
+/// The share of a disk that is kept for cold reads: of any disk, and of a small, prewritten one.
+const COLD_SHARE: f64 = 0.125;
+const PREWRITTEN_COLD_SHARE: f64 = 0.5;
+/// Unless they are prewritten, each host's disks add up to this many times its flash, which keeps overwrites few.
 const DISKS_PER_FLASH: f64 = 4.0;
 /// Array files and ledgers together, as a multiple of the flash.
 const REST_PER_FLASH: f64 = 0.4;
@@ -46,7 +53,7 @@ pub const DEFAULTS: Defaults = Defaults {
     owners: None,
     disks: 21,
     rate: PEAK_WRITES_PER_SECOND,
-    seconds: 10.0,
+    seconds: 5.0,
     dirty_bytes: None,
     flash_bytes: None,
 };
@@ -101,7 +108,7 @@ impl<'a> Plan<'a> {
     }
 
     pub fn warm_up_seconds(&self) -> f64 {
-        (self.seconds / 4.0).min(1.0)
+        (self.seconds / 4.0).min(0.5)
     }
 
     /// The flash that one write of average size takes on one host.
@@ -109,18 +116,36 @@ impl<'a> Plan<'a> {
         self.shape.mean_write_bytes() + self.args.flash_sector as f64
     }
 
+    /// Each owner's load as a multiple of the mean, the busiest first.
+    pub fn host_shares(&self) -> Vec<f64> {
+        if self.even_hosts { vec![1.0; self.owners] } else { skew::hosts(self.owners) }
+    }
+
+    /// What the fullest host holds, its own and others', as a multiple of what an average owner
+    /// writes.
+    fn fullest_host(&self) -> f64 {
+        let own = self.host_shares()[0];
+        let mirrored = (self.owners as f64 - own) / (self.hosts - 1).max(1) as f64;
+        (own + mirrored) * UNEVEN_MIRRORING
+    }
+
     pub fn flash_bytes(&self) -> u64 {
         self.flash_bytes.unwrap_or_else(|| {
             let writes = self.rate * (self.warm_up_seconds() + self.seconds);
-            let run = FULLEST_HOST * writes * self.record_bytes();
-            // A little more is written than stays dirty, because some of it is overwritten.
-            let log_per_dirty = 1.1 * self.record_bytes() / self.shape.mean_write_bytes();
+            let run = self.fullest_host() * writes * self.record_bytes();
+            let (log_per_dirty, least) = if self.shape.is_prewritten() {
+                // The smallest disks are larger than their share.
+                (1.05 * PREWRITTEN_PER_DIRTY, 2 * MIN_FLASH_BYTES)
+            } else {
+                // A little more is written than stays dirty, because some of it is overwritten.
+                (1.1 * self.record_bytes() / self.shape.mean_write_bytes(), MIN_FLASH_BYTES)
+            };
             let copies = if self.owners > 1 { 2.0 } else { 1.0 };
             let needed = match self.dirty_bytes {
                 Some(bytes) => (run + copies * log_per_dirty * bytes as f64) / FULLEST,
                 None => run / (FULLEST - copies * log_per_dirty * DIRTY_SHARE).max(0.1),
             };
-            (needed as u64).max(MIN_FLASH_BYTES).next_multiple_of(64 * MIB)
+            (needed as u64).max(least).next_multiple_of(64 * MIB)
         })
     }
 
@@ -132,6 +157,13 @@ impl<'a> Plan<'a> {
     /// Sizes the flash as if one host alone held the dirty data.
     pub fn with_one_dirty_host(mut self) -> Self {
         self.flash_bytes = Some(Self { owners: 1, ..self.clone() }.flash_bytes());
+        self
+    }
+
+    /// Changes the rate, and keeps the flash that the present one needs.
+    pub fn overloaded_by(mut self, factor: f64) -> Self {
+        self.flash_bytes = Some(self.flash_bytes());
+        self.rate *= factor;
         self
     }
 
@@ -169,18 +201,23 @@ impl<'a> Plan<'a> {
 
     /// Every disk, host by host. A disk's size follows its load, so all are equally dirty.
     pub fn seats(&self) -> Vec<Seat> {
-        let hosts = if self.even_hosts { vec![1.0; self.owners] } else { skew::hosts(self.owners) };
         let even = vec![1.0 / self.disks as f64; self.disks];
         let disks = if self.even_disks { even } else { skew::disks(self.disks) };
-        let host_bytes = self.flash_bytes() as f64 * DISKS_PER_FLASH;
+        let (host_bytes, cold_share) = if self.shape.is_prewritten() {
+            let written_bytes = self.dirty_bytes() as f64 * PREWRITTEN_PER_DIRTY;
+            (written_bytes / (1.0 - PREWRITTEN_COLD_SHARE), PREWRITTEN_COLD_SHARE)
+        } else {
+            (self.flash_bytes() as f64 * DISKS_PER_FLASH, COLD_SHARE)
+        };
         let mut seats = Vec::new();
-        for (host, host_share) in hosts.into_iter().enumerate() {
+        for (host, host_share) in self.host_shares().into_iter().enumerate() {
             seats.extend(disks.iter().enumerate().map(|(rank, disk_share)| Seat {
                 name: format!("{}-d{}", host_name(host), rank + 1),
                 host,
                 rank,
                 share: host_share * disk_share,
                 size_bytes: ((host_bytes * disk_share) as u64).max(MIN_DISK_BYTES) / MIB * MIB,
+                cold_share,
             }));
         }
         seats
@@ -191,11 +228,24 @@ impl<'a> Plan<'a> {
         Job { shape: self.shape, pace: Pace::Open { writes_per_second: self.rate * seat.share } }
     }
 
-    pub fn threads(&self) -> Threads {
+    pub fn layout(&self) -> Result<Layout> {
+        let threads = self.args.threads.unwrap_or_else(|| self.generator_threads()).max(1);
+        Layout::new(self.args.machine_cores(), self.hosts, self.args.build.cores, threads)
+    }
+
+    /// One for each owner, or as many as keep each mostly idle: a burst queues in a thread long
+    /// before it is busy on average.
+    fn generator_threads(&self) -> usize {
+        const SECONDS_PER_BYTE: f64 = 0.2e-9;
+        // A system call for each send and each poll holds up the thread's other guests.
+        let (seconds_per_request, most_busy) = match self.args.front_end() {
+            FrontEnd::Vhost => (0.7e-6, 0.25),
+            FrontEnd::Nbd => (6e-6, 0.04),
+        };
         let requests = self.rate * self.owners as f64 * self.shape.requests_per_write();
-        let threads =
-            Threads::choose(self.hosts, requests, requests * self.shape.mean_write_bytes());
-        Threads { count: self.args.threads.unwrap_or(threads.count), ..threads }
+        let work =
+            requests * (seconds_per_request + self.shape.mean_write_bytes() * SECONDS_PER_BYTE);
+        ((work / most_busy).ceil() as usize).clamp(self.owners.min(8), 4 * self.owners)
     }
 }
 

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
+use tandem_cluster::cores;
 use tandem_cluster::harness::{Cluster, PATIENCE};
 use tandem_guest::Client;
 
 use crate::destage::Reading;
+use crate::layout::{BusyCores, Layout};
 use crate::load::{Control, Expect, Guest, Job, Load, Pace, Record, Seat};
 use crate::parallel;
 use crate::plan::{Plan, host_name};
@@ -18,6 +20,7 @@ use crate::subject::{Subject, array, ceph, cluster};
 use crate::workload::{MIN_DISK_BYTES, WARM_SECTORS};
 
 const FILL_DEPTH: usize = 16;
+const END_TO_END_DEPTH: usize = 4;
 const FILL_ROUNDS: usize = 30;
 const PEER_FILL_WRITES: u64 = 500;
 
@@ -33,7 +36,9 @@ pub struct Trial<'a> {
     pub guests: Vec<Guest>,
     pub report: Report,
     servers: Servers,
-    expect: Expect,
+    layout: Layout,
+    hosts_confine_themselves: bool,
+    started: Instant,
     /// What the array had done before the guests' first write.
     earlier_array_ops: u64,
 }
@@ -43,16 +48,19 @@ impl<'a> Trial<'a> {
         if let Subject::Tandem { .. } = subject {
             plan.fit_in_dirs()?;
         }
+        let (started, layout) = (Instant::now(), plan.layout()?);
+        let can_be_busy = !plan.args.build.busy || !layout.hosts.is_empty();
+        ensure!(can_be_busy, "--busy needs hosts with cores of their own: pass --cores");
         let mut report = Report::new(subject, &plan);
+        report.conditions.set("cores_per_host", layout.cores_per_host());
+        let mut hosts_confine_themselves = false;
         let mut seats = plan.seats();
         let mut earlier_array_ops = 0;
         let (servers, clients, expect) = match subject {
-            Subject::Tandem { binary, .. } => {
-                let binary = binary.as_ref().or(plan.args.binary.as_ref());
-                let binary = binary.cloned().map_or_else(tandem_cluster::binaries::tandem, Ok)?;
-                let binary = std::path::absolute(binary)?;
-                let cluster = cluster::start(&plan, &binary)?;
-                report.add_bare_array(array::measure(&cluster)?);
+            Subject::Floor => bail!("this scenario has no floor: leave it out"),
+            Subject::Tandem { .. } => {
+                let (cluster, has_cores) = cluster::start(&plan, &layout)?;
+                hosts_confine_themselves = has_cores;
                 let clients =
                     attach(&cluster, &plan, &seats).inspect_err(|_| cluster.keep_logs())?;
                 earlier_array_ops = array::stats(&cluster)?.writes.ops;
@@ -65,19 +73,14 @@ impl<'a> Trial<'a> {
             peer => {
                 let mut peers = Peers::new(&plan)?;
                 seats.iter_mut().for_each(|seat| seat.size_bytes = IMAGE_BYTES);
-                let expect = match peer {
-                    Subject::Qemu => peers.start_qemu(&plan, &seats).map(|()| Expect::Everything),
-                    Subject::Nbdkit => {
-                        peers.start_nbdkit(&plan, &seats).map(|()| Expect::Everything)
-                    }
-                    Subject::Ceph => {
-                        ceph::start(&mut peers, &plan, &seats).map(|()| Expect::Everything)
-                    }
-                    _ => peers.start_floor(&plan).map(|()| Expect::Nothing),
+                match peer {
+                    Subject::Qemu => peers.start_qemu(&plan, &seats),
+                    Subject::Nbdkit => peers.start_nbdkit(&plan, &seats),
+                    _ => ceph::start(&mut peers, &plan, &seats),
                 }?;
                 let clients =
                     seats.iter().map(|seat| peers.connect(seat)).collect::<Result<_>>()?;
-                (Servers::Peers(peers), clients, expect)
+                (Servers::Peers(peers), clients, Expect::Everything)
             }
         };
         let run = fastrand::u64(..);
@@ -89,7 +92,40 @@ impl<'a> Trial<'a> {
                 Ok(Guest::new(seat, client, run, number, expect))
             },
         )?;
-        Ok(Self { plan, guests, report, servers, expect, earlier_array_ops })
+        report.figures.set("start_seconds", started.elapsed().as_secs_f64());
+        let trial = Self {
+            plan,
+            guests,
+            report,
+            servers,
+            layout,
+            hosts_confine_themselves,
+            started,
+            earlier_array_ops,
+        };
+        trial.confine_servers()?;
+        Ok(trial)
+    }
+
+    /// Puts each server on its cores. One that has been restarted needs this again.
+    pub fn confine_servers(&self) -> Result<()> {
+        for server in self.servers()? {
+            let cores = match server.host() {
+                Some(_) if self.hosts_confine_themselves => continue,
+                Some(host) => self.layout.hosts.get(host).unwrap_or(&self.layout.services),
+                None => &self.layout.services,
+            };
+            cores::confine_process(server.pid, cores)?;
+        }
+        Ok(())
+    }
+
+    /// Measures the array by itself. Nothing may have been written yet.
+    pub fn measure_bare_array(&mut self) -> Result<()> {
+        let cluster = self.cluster()?;
+        self.report.add_bare_array(array::measure(&cluster)?);
+        self.earlier_array_ops = array::stats(&cluster)?.writes.ops;
+        Ok(())
     }
 
     /// For the scenarios that only make sense on Tandem.
@@ -120,24 +156,31 @@ impl<'a> Trial<'a> {
         parallel::map(&mut self.guests, warm).map(drop)
     }
 
-    /// Writes as the workload does, but flat out, until the chosen disks of each host hold the
+    /// Writes the chosen disks from end to end, if the workload reads them so.
+    ///
+    /// Then writes as the workload does, but flat out, until the chosen disks of each host hold the
     /// planned dirty data between them. Other subjects have no cache to fill, but get some of
     /// the same, so that they too are measured with their buffers and threads in place.
     pub fn fill(&mut self, chosen: impl Fn(&Seat) -> bool) -> Result<()> {
         let (shape, wanted) = (self.plan.shape.only_writes(), self.plan.dirty_bytes());
+        let threads = self.layout.generator.clone();
+        let load = Load { threads, warm_up_seconds: 0.0, expected_seconds: 0.0 };
+        let flat_out = |requests| Job { shape, pace: Pace::Closed { depth: FILL_DEPTH, requests } };
+        let until_done = |control: &Control<'_>| control.wait(f64::INFINITY);
+        if self.plan.shape.is_prewritten() {
+            let job = Job { shape, pace: Pace::EndToEnd { depth: END_TO_END_DEPTH } };
+            load.run(&mut self.guests, |seat| chosen(seat).then_some(job), until_done)?;
+        }
         if wanted == 0 {
             return Ok(());
         }
-        let load =
-            Load { threads: self.plan.threads(), warm_up_seconds: 0.0, expected_seconds: 0.0 };
-        let flat_out = |requests| Job { shape, pace: Pace::Closed { depth: FILL_DEPTH, requests } };
-        let until_done = |control: &Control<'_>| control.wait(f64::INFINITY);
         let Servers::Cluster(cluster) = &self.servers else {
             return load
                 .run(&mut self.guests, |_| Some(flat_out(PEER_FILL_WRITES)), until_done)
                 .map(drop);
         };
-        for round in 0..FILL_ROUNDS {
+        let mut is_destaging = false;
+        for _ in 0..FILL_ROUNDS {
             let disks = cluster::disks(cluster)?;
             let mut hosts = vec![(0, 0.0); self.plan.hosts];
             for seat in self.guests.iter().map(|guest| &guest.seat).filter(|seat| chosen(seat)) {
@@ -146,7 +189,11 @@ impl<'a> Trial<'a> {
                 hosts[seat.host].1 += seat.share;
             }
             if hosts.iter().all(|&(dirty, share)| dirty >= wanted || share == 0.0) {
-                return Ok(());
+                if std::mem::replace(&mut is_destaging, true) {
+                    return Ok(());
+                }
+                array::await_busy(cluster)?;
+                continue;
             }
             let job = |seat: &Seat| {
                 let (dirty, share) = hosts[seat.host];
@@ -156,9 +203,6 @@ impl<'a> Trial<'a> {
                 chosen(seat).then_some(flat_out(requests))
             };
             load.run(&mut self.guests, job, until_done)?;
-            if round == 0 {
-                array::await_busy(cluster)?;
-            }
         }
         bail!("the cache will not stay dirty: pass a lower --array-iops, or --dirty 0")
     }
@@ -177,17 +221,26 @@ impl<'a> Trial<'a> {
     ) -> Result<(Record, T)> {
         let (cluster, servers) = (self.cluster().ok(), self.servers()?);
         let load = Load {
-            threads: self.plan.threads(),
+            threads: self.layout.generator.clone(),
             warm_up_seconds: self.plan.warm_up_seconds(),
             expected_seconds: self.plan.seconds,
         };
+        self.confine_servers()?;
+        self.report.figures.set("setup_seconds", self.started.elapsed().as_secs_f64());
         let before = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
         let mut costs = Default::default();
         let metered = |control: &Control<'_>| {
             let meter = Meter::start(servers);
             script(control).inspect(|_| meter.read(&mut costs))
         };
-        let (record, outcome) = load.run(&mut self.guests, |seat| Some(job(seat)), metered)?;
+        let args = self.plan.args;
+        let busy = BusyCores::start(self.layout.unused.iter().copied().filter(|_| args.build.busy));
+        // The commands that the script runs must not take a host's core, or the generator's.
+        cores::confine_this_thread(&self.layout.services)?;
+        let ran = load.run(&mut self.guests, |seat| Some(job(seat)), metered);
+        cores::confine_this_thread(args.machine_cores())?;
+        drop(busy);
+        let (record, outcome) = ran?;
         let after = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
 
         self.report.add_record(&record);
@@ -198,15 +251,25 @@ impl<'a> Trial<'a> {
         Ok((record, outcome))
     }
 
+    /// For a closed loop, whose rate was only a guess when the flash was sized.
+    pub fn warn_if_flash_was_small(&self, writes_per_second: f64) {
+        let per_owner = writes_per_second / self.plan.owners as f64;
+        if per_owner > self.plan.rate {
+            eprintln!(
+                "  the flash may have filled and slowed this run: pass a --rate above {per_owner:.0}"
+            );
+        }
+    }
+
     /// Checks every sector where it comes to rest, and stops the subject.
     pub fn finish(mut self, headline: &'static str) -> Result<Report> {
         let checked =
             |guests: &[Guest]| guests.iter().map(|it| it.ledger.checked_sectors()).sum::<u64>();
         let in_reads = checked(&self.guests);
-        if let Ok(cluster) = self.cluster() {
-            self.drain_and_check(&cluster)?;
-        } else if self.expect != Expect::Nothing {
-            parallel::map(&mut self.guests, Guest::read_all)?;
+        match self.cluster() {
+            _ if self.plan.args.no_drain => {}
+            Ok(cluster) => self.drain_and_check(&cluster)?,
+            Err(_) => drop(parallel::map(&mut self.guests, Guest::read_all)?),
         }
         self.report.figures.set("sectors_checked_in_reads", in_reads);
         self.report.figures.set("sectors_checked_at_end", checked(&self.guests) - in_reads);
@@ -219,6 +282,9 @@ impl<'a> Trial<'a> {
     fn drain_and_check(&mut self, cluster: &Cluster) -> Result<()> {
         let throttled_ops = array::stats(cluster)?.writes.ops - self.earlier_array_ops;
         array::unthrottle(cluster).context("restarting the array for the final drain")?;
+        let mut rest = self.plan.args.machine_cores().to_vec();
+        rest.retain(|core| !self.layout.hosts.iter().any(|own| own.contains(core)));
+        cores::confine_process(cluster.process("array")?.pid, &rest)?;
         let started = Instant::now();
         parallel::map(self.guests.iter().map(|it| &it.seat.name), |name| cluster.drain(name))?;
         let figures = &mut self.report.figures;
@@ -246,6 +312,6 @@ impl Drop for Trial<'_> {
 fn attach(cluster: &Cluster, plan: &Plan, seats: &[Seat]) -> Result<Vec<Client>> {
     parallel::map(seats, |seat| {
         cluster.create_disk(&seat.name, &seat.size_bytes.to_string())?;
-        cluster::connect(&cluster.attach(&seat.name, &host_name(seat.host))?, plan.args.front_end)
+        cluster::connect(&cluster.attach(&seat.name, &host_name(seat.host))?, plan.args.front_end())
     })
 }

@@ -30,9 +30,6 @@ enum Command {
         /// The CSV file that `bench --plot` left beside it
         figures: std::path::PathBuf,
     },
-    /// One host of the benchmark's floor
-    #[command(hide = true)]
-    BenchFloor(tandem_bench::floor::Args),
     /// Break real processes under load, and check every promise from what clients saw
     Chaos(tandem_chaos::Args),
     /// Run the protocol through seeded faults on virtual time, and check every promise
@@ -57,7 +54,6 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
             global.print(&tandem_bench::run(&args, global.timeout)?, ToString::to_string)
         }
         Command::BenchPlot { figures } => tandem_bench::redraw(&figures),
-        Command::BenchFloor(args) => tandem_bench::floor::run(&args),
         Command::Chaos(args) => {
             let output = tandem_chaos::run(&args, global.timeout)?;
             global.print(&output, ToString::to_string)?;

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use fastrand::Rng;
 use tandem_guest::{Client, SECTOR_BYTES};
 
+use super::buffers::Buffers;
 use super::ledger::{Expect, Ledger};
 use crate::workload::Picker;
 
@@ -25,6 +26,8 @@ pub struct Seat {
     /// Its share of the writes of an average host.
     pub share: f64,
     pub size_bytes: u64,
+    /// How much of its end is never written, and is kept for cold reads.
+    pub cold_share: f64,
 }
 
 pub struct Guest {
@@ -33,6 +36,7 @@ pub struct Guest {
     pub client: Option<Client>,
     pub ledger: Ledger,
     pub(super) picker: Picker,
+    pub(super) buffers: Buffers,
 }
 
 impl Guest {
@@ -40,7 +44,8 @@ impl Guest {
     pub fn new(seat: Seat, client: Client, run: u64, number: u64, expect: Expect) -> Self {
         Self {
             ledger: Ledger::new(run, number, seat.size_bytes / SECTOR, expect),
-            picker: Picker::new(Rng::new(), seat.size_bytes),
+            picker: Picker::new(Rng::new(), seat.size_bytes, seat.cold_share, seat.rank),
+            buffers: Buffers::default(),
             client: Some(client),
             seat,
         }

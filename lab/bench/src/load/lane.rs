@@ -1,49 +1,77 @@
-//! Drives one guest through one run, in steps short enough not to delay the guests beside it.
+//! Drives one guest through one run.
+//!
+//! ```text
+//! wanted ──plan──► planned ──make data──► ready ──send──► in flight ──collect──► unchecked ──check
+//! ```
+//!
+//! Sending and collecting are timed, so they touch no data: it stays in the guest's buffers. The
+//! rest is background work, done before a request is due or after it is answered, a page at a time.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 use slab::Slab;
-use tandem_guest::{Client, Completion, Error, Request};
+use tandem_guest::{Client, Completion, Error, Request, Transfer};
 
+use super::buffers::Buffer;
 use super::clock::Clock;
 use super::guest::{Guest, SECTOR};
 use super::sample::{Fate, Kind, Sample, Track};
+use super::source::{Source, Wanted};
 use super::{Job, Pace};
-use crate::workload::{Arrivals, Op, SMALL_WRITE_BYTES, Shape};
+use crate::workload::{Op, SMALL_BYTES, Shape};
 
-/// The most data made in one step: a few microseconds' work.
-const STEP_BYTES: usize = 16 << 10;
+/// The data made or checked in one step, which takes under a microsecond.
+const STEP_BYTES: usize = 4 << 10;
+/// Requests are planned this long before they are due: several times what 1 MiB takes to make.
+const LOOKAHEAD_SECONDS: f64 = 0.002;
+const MAX_PLANNED: usize = 128;
+const MAX_PLANNED_BYTES: usize = 2 << 20;
+/// A read keeps its sectors and its buffer until it is checked, so that cannot wait for long.
+const CHECK_WITHIN_SECONDS: f64 = 0.002;
+const PLACES_TRIED: usize = 8;
+const RETRY_SECONDS: f64 = 20e-6;
 /// How long after the end a request that fell due before it may still be sent.
 const GRACE_SECONDS: f64 = 1.0;
 
-/// A request, from when it is picked until it is answered.
+/// A request that has its sectors and a buffer to itself.
 struct Planned {
     op: Op,
-    version: u32,
-    /// `None` in a closed loop, where it is due whenever there is room for it.
     due: Option<f64>,
+    version: u32,
+    buffer: Buffer,
+    /// How much of the buffer has been made or, once a read is answered, checked.
+    done_bytes: usize,
     lateness: f64,
 }
 
 impl Planned {
-    fn sample(&self, now: f64, fate: Fate) -> Sample {
-        let due = self.due.unwrap_or(now);
-        let kind = match &self.op {
-            Op::Write(sectors) if bytes(sectors) <= SMALL_WRITE_BYTES => Kind::SmallWrite,
-            Op::Write(_) => Kind::LargeWrite,
-            Op::Read(_) => Kind::Read,
-            Op::ColdRead(_) => Kind::ColdRead,
-            Op::Flush => Kind::Flush,
-        };
-        let (latency_us, lateness_us) = (((now - due) * 1e6) as f32, (self.lateness * 1e6) as f32);
-        Sample { due_seconds: due as f32, latency_us, lateness_us, kind, fate }
+    /// The next piece of the buffer to make or check, and its first sector.
+    fn next_step(&mut self) -> (std::ops::Range<usize>, u64) {
+        let sector = self.op.sectors().start + self.done_bytes as u64 / SECTOR;
+        let start = self.buffer.range.start + self.done_bytes;
+        let piece = start..self.buffer.range.end.min(start + STEP_BYTES);
+        self.done_bytes += piece.len();
+        (piece, sector)
+    }
+
+    fn is_done(&self) -> bool {
+        self.done_bytes == self.buffer.range.len()
     }
 }
 
-enum Source {
-    Open(Arrivals),
-    Closed { depth: usize, left: u64 },
+/// A step of background work, and the time by which it should be done.
+#[derive(Clone, Copy)]
+pub(super) struct Task {
+    pub deadline: f64,
+    step: Step,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Plan,
+    MakeData,
+    Check,
 }
 
 pub(super) struct Lane<'a> {
@@ -52,10 +80,20 @@ pub(super) struct Lane<'a> {
     pub paused: bool,
     shape: Shape,
     source: Source,
-    /// The next request is picked and its data made ahead of its time.
-    next: Option<Planned>,
-    data: Vec<u8>,
+    /// In a closed loop, the requests to keep in flight.
+    depth: Option<usize>,
+    /// The request after the planned ones. `None` once there are no more.
+    wanted: Option<Wanted>,
+    /// When to try again for sectors and a buffer.
+    retry_at: f64,
+    planned: VecDeque<Planned>,
+    planned_bytes: usize,
+    /// How many of the planned requests have their data.
+    ready: usize,
     in_flight: Slab<Planned>,
+    /// Reads, each with the time of its answer.
+    unchecked: VecDeque<(f64, Planned)>,
+    last_worked: f64,
     /// When the server last kept a request from being sent. That is not the generator's lateness.
     held_back: f64,
     finished: bool,
@@ -64,50 +102,98 @@ pub(super) struct Lane<'a> {
 
 impl<'a> Lane<'a> {
     pub fn new(guest: &'a mut Guest, job: Job, expected_seconds: f64) -> Self {
-        let (source, expected_samples) = match job.pace {
+        let (depth, expected_samples) = match job.pace {
             Pace::Open { writes_per_second } => {
                 let per_second = writes_per_second * job.shape.requests_per_write();
-                let arrivals = Arrivals::new(fastrand::Rng::new(), per_second, job.shape.bursts);
-                (Source::Open(arrivals), (per_second * expected_seconds * 1.2) as usize + 256)
+                (None, (per_second * expected_seconds * 1.5) as usize + 256)
             }
-            Pace::Closed { depth, requests } => (Source::Closed { depth, left: requests }, 0),
+            Pace::Closed { depth, .. } | Pace::EndToEnd { depth } => (Some(depth), 0),
         };
         // Touch the memory now, so that no request waits for the kernel to provide it.
         let touched = Sample { due_seconds: 1.0, ..Sample::default() };
         let mut samples = std::hint::black_box(vec![touched; expected_samples]);
         samples.clear();
+        guest.buffers.reset();
+        let mut source = Source::new(&job, &mut guest.picker);
         Self {
+            wanted: source.next(&job.shape, &mut guest.picker),
             guest,
             paused: false,
             shape: job.shape,
             source,
-            next: None,
-            data: Vec::new(),
-            in_flight: Slab::new(),
+            depth,
+            retry_at: 0.0,
+            planned: VecDeque::with_capacity(MAX_PLANNED),
+            planned_bytes: 0,
+            ready: 0,
+            in_flight: Slab::with_capacity(MAX_PLANNED),
+            unchecked: VecDeque::with_capacity(MAX_PLANNED),
+            last_worked: 0.0,
             held_back: 0.0,
             finished: false,
             samples,
         }
     }
 
-    /// Collects answers and sends at most one request. Returns whether it did anything.
+    /// Collects answers, and sends what is due. Returns whether it did anything.
     pub fn step(&mut self, clock: &Clock, now: f64, end: f64) -> Result<bool> {
-        let answered = !self.in_flight.is_empty() && self.collect(clock)?;
-        if self.finished {
-            return Ok(answered);
+        let mut busy = !self.in_flight.is_empty() && self.collect(clock)?;
+        while !self.finished {
+            let next = self.planned.front().map(|it| it.due);
+            match next.or(self.wanted.as_ref().map(|it| it.due)) {
+                Some(due) if due.unwrap_or(now).min(now) < end && now < end + GRACE_SECONDS => {
+                    if !self.send(clock, now)? {
+                        break;
+                    }
+                }
+                _ => self.finish(now, end),
+            }
+            busy = true;
         }
-        let Some(next) = &self.next else {
-            return Ok(self.plan(now, end) || answered);
+        Ok(busy)
+    }
+
+    /// The most urgent background work, if there is any.
+    pub fn next_task(&self, now: f64) -> Option<Task> {
+        self.guest.client.as_ref()?;
+        // In a closed loop nothing has a time, and lanes take turns.
+        let task =
+            |step, due: Option<f64>| Task { deadline: due.unwrap_or(self.last_worked), step };
+        let prepare = match (self.planned.get(self.ready), &self.wanted) {
+            (Some(unmade), _) => Some(task(Step::MakeData, unmade.due)),
+            (None, Some(wanted)) if self.may_plan(wanted, now) => {
+                Some(task(Step::Plan, wanted.due))
+            }
+            _ => None,
         };
-        if next.due.unwrap_or(now) >= end && now >= end || now >= end + GRACE_SECONDS {
-            self.finish(now, end);
-            return Ok(true);
+        let Some((answered, _)) = self.unchecked.front() else { return prepare };
+        let check = task(Step::Check, Some(answered + CHECK_WITHIN_SECONDS));
+        let may_wait = self.unchecked.len() < self.depth.unwrap_or(MAX_PLANNED);
+        match prepare {
+            Some(prepare) if may_wait && prepare.deadline < check.deadline => Some(prepare),
+            Some(prepare) => Some(Task { deadline: prepare.deadline.min(check.deadline), ..check }),
+            None => Some(check),
         }
-        Ok(self.make_data() || self.send(clock, now)? || answered)
+    }
+
+    /// Does what [`Self::next_task`] has just returned. A wrong read is an error.
+    pub fn work(&mut self, task: Task, now: f64) -> Result<()> {
+        self.last_worked = now;
+        match task.step {
+            Step::Plan => self.plan(now),
+            Step::MakeData => self.make_data(),
+            Step::Check => self.check(),
+        }
+    }
+
+    /// Goes on over another connection, whose buffers are empty.
+    pub fn resume(&mut self, client: Client) {
+        self.planned.iter_mut().for_each(|planned| planned.done_bytes = 0);
+        (self.guest.client, self.ready, self.paused) = (Some(client), 0, false);
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.in_flight.is_empty()
+        self.in_flight.is_empty() && self.unchecked.is_empty()
     }
 
     pub fn is_done(&self) -> bool {
@@ -116,135 +202,177 @@ impl<'a> Lane<'a> {
 
     /// The connection, if an answer is awaited on it.
     pub fn awaited(&self) -> Option<&Client> {
-        self.guest.client.as_ref().filter(|_| !self.is_quiet())
+        self.guest.client.as_ref().filter(|_| !self.in_flight.is_empty())
     }
 
     /// When the next request falls due, unless it is waiting for the server.
     pub fn next_due(&self) -> Option<f64> {
-        self.next.as_ref()?.due.filter(|due| *due > self.held_back)
+        match self.planned.front() {
+            Some(next) => next.due.filter(|due| *due > self.held_back),
+            None => self.wanted.as_ref().filter(|_| !self.paused).map(|_| self.retry_at),
+        }
     }
 
     pub fn into_track(self) -> Track {
-        Track { seat: self.guest.seat.clone(), samples: self.samples }
+        Track {
+            seat: self.guest.seat.clone(),
+            is_open_loop: self.depth.is_none(),
+            samples: self.samples,
+        }
     }
 
-    fn plan(&mut self, now: f64, end: f64) -> bool {
-        if matches!(self.source, Source::Closed { left: 0, .. }) || now >= end + GRACE_SECONDS {
-            self.finish(now, end);
-            return true;
-        }
-        let op = self.guest.picker.pick(&self.shape);
-        if self.guest.ledger.claim(op.sectors()) {
-            let due = match &mut self.source {
-                Source::Open(arrivals) => Some(arrivals.next_due()),
-                Source::Closed { left, .. } => {
-                    *left -= 1;
-                    None
-                }
-            };
-            let version = self.guest.ledger.new_version();
-            self.next = Some(Planned { op, version, due, lateness: 0.0 });
-            self.data.clear();
-            self.make_data();
-        }
-        true
+    fn may_plan(&self, wanted: &Wanted, now: f64) -> bool {
+        let has_room = self.planned.len() < self.depth.unwrap_or(MAX_PLANNED)
+            && self.planned_bytes < MAX_PLANNED_BYTES;
+        let is_near = wanted.due.is_none_or(|due| due < now + LOOKAHEAD_SECONDS);
+        now >= self.retry_at && (self.planned.is_empty() || has_room && is_near)
     }
 
-    /// Makes some of the next write's data. Returns false if there was none left to make.
-    fn make_data(&mut self) -> bool {
-        let Some(Planned { op: Op::Write(sectors), version, .. }) = &self.next else {
-            return false;
+    fn plan(&mut self, now: f64) -> Result<()> {
+        let Some(buffer) = self.reserve() else {
+            self.retry_at = now + RETRY_SECONDS;
+            return Ok(());
         };
-        let made = self.data.len();
-        if made == bytes(sectors) as usize {
-            return false;
+        let following = self.source.next(&self.shape, &mut self.guest.picker);
+        let Wanted { op, due } =
+            std::mem::replace(&mut self.wanted, following).context("nothing to plan")?;
+        let version = self.guest.ledger.new_version();
+        self.planned_bytes += buffer.range.len();
+        self.planned.push_back(Planned { op, due, version, buffer, done_bytes: 0, lateness: 0.0 });
+        self.make_data()
+    }
+
+    /// Claims sectors and a buffer for the wanted request, which may have to move.
+    fn reserve(&mut self) -> Option<Buffer> {
+        let Guest { ledger, picker, buffers, .. } = &mut *self.guest;
+        let op = &mut self.wanted.as_mut()?.op;
+        for _ in 0..PLACES_TRIED {
+            if ledger.claim(op.sectors()) {
+                let buffer = buffers.take(op.bytes());
+                if buffer.is_none() {
+                    ledger.release(op.sectors());
+                }
+                return buffer;
+            }
+            *op = picker.relocate(&self.shape, op);
         }
-        self.data.resize((bytes(sectors) as usize).min(made + STEP_BYTES), 0);
-        let stamp = self.guest.ledger.stamp(sectors.start + made as u64 / SECTOR, *version);
-        stamp.fill(&mut self.data[made..]);
-        true
+        None
+    }
+
+    fn make_data(&mut self) -> Result<()> {
+        let planned = &mut self.planned[self.ready];
+        let client = self.guest.client.as_mut().context("the guest has no connection")?;
+        let (piece, sector) = planned.next_step();
+        if planned.op.is_write() {
+            self.guest.ledger.stamp(sector, planned.version).fill(client.buffer(piece));
+        } else if planned.buffer.is_new {
+            // Otherwise the server would wait for the kernel to provide the page.
+            client.buffer(piece).fill(0);
+        } else {
+            planned.done_bytes = planned.buffer.range.len();
+        }
+        self.ready += usize::from(planned.is_done());
+        Ok(())
     }
 
     fn send(&mut self, clock: &Clock, now: f64) -> Result<bool> {
-        let ready = |next: &mut Planned| match self.source {
-            Source::Open(_) => next.due.is_some_and(|due| due <= now),
-            Source::Closed { depth, .. } => self.in_flight.len() < depth,
-        };
-        let Some(mut next) = self.next.take_if(ready) else { return Ok(false) };
-        let offset = next.op.sectors().start * SECTOR;
-        let request = match &next.op {
-            Op::Write(_) => Request::Write { offset, data: &self.data, fua: false },
-            Op::Flush => Request::Flush,
-            read => Request::Read { offset, len: bytes(&read.sectors()) as u32 },
-        };
-        let sent_at = clock.now();
-        let tag = self.in_flight.vacant_key() as u64;
-        let client = self.guest.client.as_mut().filter(|_| !self.paused);
-        match client.map_or(Err(Error::Busy), |client| client.submit(tag, request)) {
-            Ok(()) => {
-                let due = *next.due.get_or_insert(sent_at);
-                next.lateness = sent_at - due.max(self.held_back);
-                self.in_flight.insert(next);
-                Ok(true)
+        let has_room = self.depth.is_none_or(|depth| self.in_flight.len() < depth);
+        let is_due = |next: &&mut Planned| has_room && next.due.is_none_or(|due| due <= now);
+        let Some(next) = self.planned.front_mut().filter(is_due) else { return Ok(false) };
+        let (tag, sent_at) = (self.in_flight.vacant_key() as u64, clock.now());
+        let (offset, buffer) = (next.op.sectors().start * SECTOR, next.buffer.range.clone());
+        let sent = match (self.guest.client.as_mut().filter(|_| !self.paused), &next.op) {
+            (None, _) => Err(Error::Busy),
+            _ if self.ready == 0 => return Ok(false),
+            (Some(client), Op::Flush) => client.submit(tag, Request::Flush),
+            (Some(client), Op::Read(_) | Op::ColdRead(_)) => {
+                client.transfer(tag, Transfer::Read { offset, buffer })
             }
-            Err(Error::Busy) => {
-                self.held_back = sent_at;
-                self.next = Some(next);
-                Ok(false)
+            (Some(client), write) => {
+                let fua = matches!(write, Op::Append(_));
+                client.transfer(tag, Transfer::Write { offset, buffer, fua })
             }
-            Err(error) => Err(error.into()),
+        };
+        if let Err(Error::Busy) = sent {
+            self.held_back = sent_at;
+            return Ok(false);
         }
+        sent?;
+        next.lateness = sent_at - next.due.get_or_insert(sent_at).max(self.held_back);
+        self.planned_bytes -= next.buffer.range.len();
+        self.ready -= 1;
+        self.in_flight.insert(self.planned.pop_front().context("nothing to send")?);
+        Ok(true)
     }
 
     fn collect(&mut self, clock: &Clock) -> Result<bool> {
-        let Guest { client, ledger, picker, .. } = &mut *self.guest;
-        let (waiting, mut verdict) = (self.in_flight.len(), Ok(()));
+        let Guest { client, ledger, picker, buffers, .. } = &mut *self.guest;
+        let waiting = self.in_flight.len();
         let complete = |answer: Completion<'_>| {
-            let planned = self.in_flight.remove(answer.tag as usize);
+            let (now, request) = (clock.now(), self.in_flight.remove(answer.tag as usize));
             let fate = if answer.result.is_ok() { Fate::Done } else { Fate::Failed };
-            self.samples.push(planned.sample(clock.now(), fate));
-            let sectors = planned.op.sectors();
-            match (planned.op, answer.result) {
-                (Op::Write(_), Ok(_)) => {
-                    ledger.record(sectors.clone(), Some(planned.version));
+            self.samples.push(sample(&request.op, request.due, request.lateness, now, fate));
+            let sectors = request.op.sectors();
+            match (request.op.is_write(), fate) {
+                (true, Fate::Done) => {
+                    ledger.record(sectors.clone(), Some(request.version));
                     picker.note_written(sectors);
                 }
-                (Op::Write(_), Err(_)) => ledger.record(sectors, None),
-                (_, data) => {
-                    if verdict.is_ok() {
-                        verdict = ledger.check(sectors.start, data.unwrap_or_default());
-                    }
-                    ledger.release(sectors);
+                (true, _) => ledger.record(sectors, None),
+                (false, Fate::Done) => {
+                    return self.unchecked.push_back((now, Planned { done_bytes: 0, ..request }));
                 }
+                (false, _) => ledger.release(sectors),
             }
+            buffers.free(request.buffer);
         };
         client.as_mut().context("the guest has no connection")?.poll(complete)?;
-        verdict.map(|()| self.in_flight.len() < waiting)
+        Ok(self.in_flight.len() < waiting)
+    }
+
+    fn check(&mut self) -> Result<()> {
+        let Guest { client, ledger, buffers, .. } = &mut *self.guest;
+        let (_, read) = self.unchecked.front_mut().context("nothing to check")?;
+        let (piece, sector) = read.next_step();
+        ledger
+            .check(sector, client.as_mut().context("the guest has no connection")?.buffer(piece))?;
+        if let Some((_, read)) = self.unchecked.pop_front_if(|(_, read)| read.is_done()) {
+            ledger.release(read.op.sectors());
+            buffers.free(read.buffer);
+        }
+        Ok(())
     }
 
     /// Stops sending, and accounts for every request that fell due and was never sent.
     fn finish(&mut self, now: f64, end: f64) {
-        self.finished = true;
-        let mut next = self.next.take();
-        if let Some(next) = &next {
-            self.guest.ledger.release(next.op.sectors());
-        }
-        let Source::Open(arrivals) = &mut self.source else { return };
-        loop {
-            let unsent = next.take().unwrap_or_else(|| Planned {
-                op: self.guest.picker.pick(&self.shape),
-                version: 0,
-                due: Some(arrivals.next_due()),
-                lateness: 0.0,
-            });
-            if unsent.due >= Some(end) {
-                return;
-            }
-            self.samples.push(unsent.sample(now, Fate::Unsent));
+        (self.finished, self.ready) = (true, 0);
+        let Guest { ledger, picker, .. } = &mut *self.guest;
+        self.planned.iter().for_each(|planned| ledger.release(planned.op.sectors()));
+        let planned = self.planned.drain(..).map(|it| Wanted { op: it.op, due: it.due });
+        let rest = std::iter::from_fn(|| self.source.next(&self.shape, picker));
+        let unsent = planned.chain(self.wanted.take()).chain(rest);
+        for Wanted { op, due } in unsent.take_while(|it| it.due.is_some_and(|due| due < end)) {
+            self.samples.push(sample(&op, due, 0.0, now, Fate::Unsent));
         }
     }
 }
 
-fn bytes(sectors: &Range<u64>) -> u64 {
-    (sectors.end - sectors.start) * SECTOR
+fn sample(op: &Op, due: Option<f64>, lateness: f64, now: f64, fate: Fate) -> Sample {
+    let kind = match (op, op.bytes() as u64 <= SMALL_BYTES) {
+        (Op::Write(_) | Op::Append(_), true) => Kind::SmallWrite,
+        (Op::Write(_) | Op::Append(_), false) => Kind::LargeWrite,
+        (Op::Read(_), true) => Kind::SmallRead,
+        (Op::Read(_), false) => Kind::LargeRead,
+        (Op::ColdRead(_), _) => Kind::ColdRead,
+        (Op::Flush, _) => Kind::Flush,
+    };
+    let due = due.unwrap_or(now);
+    Sample {
+        due_seconds: due as f32,
+        latency_us: ((now - due) * 1e6) as f32,
+        lateness_us: (lateness * 1e6) as f32,
+        sectors: (op.bytes() as u64 / SECTOR) as u16,
+        kind,
+        fate,
+    }
 }

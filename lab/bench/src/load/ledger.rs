@@ -20,14 +20,11 @@ pub enum Expect {
     Everything,
     /// It has a past, so only what this run wrote is known.
     OwnWrites,
-    /// It is the floor, which keeps no index.
-    Nothing,
 }
 
 pub struct Ledger {
     run: u64,
     disk: u64,
-    expect: Expect,
     /// For each sector, the version last acknowledged and the `CLAIMED` bit.
     sectors: Vec<u32>,
     last_version: u32,
@@ -42,7 +39,7 @@ impl Ledger {
         if expect == Expect::Everything {
             sectors.fill(0);
         }
-        Self { run, disk, expect, sectors, last_version: 0, written_sectors: 0, checked_sectors: 0 }
+        Self { run, disk, sectors, last_version: 0, written_sectors: 0, checked_sectors: 0 }
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -63,7 +60,7 @@ impl Ledger {
     /// Reserves the sectors for one request, unless another has any of them.
     pub fn claim(&mut self, range: Range<u64>) -> bool {
         let sectors = self.slice(range);
-        let free = sectors.iter().all(|entry| entry & CLAIMED == 0);
+        let free = sectors.iter().fold(0, |all, entry| all | entry) & CLAIMED == 0;
         if free {
             sectors.iter_mut().for_each(|entry| *entry |= CLAIMED);
         }
@@ -86,7 +83,6 @@ impl Ledger {
     /// Records a write and releases its sectors. One that failed, `None`, may have landed or not.
     pub fn record(&mut self, range: Range<u64>, version: Option<u32>) {
         self.written_sectors += range.end - range.start;
-        let version = version.filter(|_| self.expect != Expect::Nothing);
         self.slice(range).fill(version.unwrap_or(UNKNOWN));
     }
 

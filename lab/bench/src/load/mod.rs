@@ -3,11 +3,13 @@
 //! A few threads drive all the guests. Meanwhile the caller's script injects faults, moves disks
 //! and takes readings. The run ends when the script returns.
 
+mod buffers;
 mod clock;
 mod guest;
 mod lane;
 mod ledger;
 mod sample;
+mod source;
 mod worker;
 
 use std::collections::HashMap;
@@ -40,43 +42,17 @@ pub enum Pace {
     Open { writes_per_second: f64 },
     /// `depth` requests are kept in flight, until `requests` have been sent.
     Closed { depth: usize, requests: u64 },
+    /// The disk is written from end to end, in pieces of all sizes and in no order.
+    EndToEnd { depth: usize },
 }
 
 /// The generator's own threads.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Threads {
-    pub count: usize,
+    /// The cores that each may run on.
+    pub cores: Vec<Vec<usize>>,
     /// Whether they spin. Otherwise they sleep between requests, and waking makes them late.
     pub polling: bool,
-}
-
-impl Threads {
-    /// Enough to keep each thread mostly idle, but only on cores that the servers don't need.
-    pub fn choose(servers: usize, requests_per_second: f64, bytes_per_second: f64) -> Self {
-        const SECONDS_PER_REQUEST: f64 = 6e-6;
-        const SECONDS_PER_BYTE: f64 = 0.5e-9;
-        // Bursts queue in a thread long before it is busy on average.
-        const MOST_BUSY: f64 = 0.03;
-        let work = requests_per_second * SECONDS_PER_REQUEST + bytes_per_second * SECONDS_PER_BYTE;
-        let wanted = ((work / MOST_BUSY).ceil() as usize).clamp(servers.min(8), 4 * servers);
-        match spare_cores(servers) {
-            0 => Self { count: wanted.min(cores().div_ceil(4)), polling: false },
-            // A busy host takes a second core, but only while an eighth of them all are idle.
-            spare => {
-                let plenty = spare.saturating_sub(servers + cores() / 8);
-                Self { count: wanted.min(plenty.max(servers.min(spare))), polling: true }
-            }
-        }
-    }
-}
-
-pub fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-/// The cores left when each server has one to poll on, and the array and the rest have theirs.
-pub fn spare_cores(servers: usize) -> usize {
-    cores().saturating_sub(servers + servers.div_ceil(4) + 1)
 }
 
 /// A script's hold on the run.
@@ -117,7 +93,7 @@ impl Control<'_> {
 }
 
 /// The terms of a run.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Load {
     pub threads: Threads,
     /// The script starts after this, and earlier requests don't count.
@@ -130,25 +106,26 @@ impl Load {
     /// Gives each guest its job, if it has one, until `script` returns. A wrong read or a lost
     /// connection ends the run with an error.
     pub fn run<T>(
-        self,
+        &self,
         guests: &mut [Guest],
         job: impl Fn(&Seat) -> Option<Job>,
         script: impl FnOnce(&Control<'_>) -> Result<T>,
     ) -> Result<(Record, T)> {
         let clock = Clock::new();
         let groups = self.share_out(guests, job);
-        let threads = Threads { count: groups.len(), ..self.threads };
-        let (running, ready) = (AtomicUsize::new(threads.count), Barrier::new(threads.count + 1));
+        let cores = self.threads.cores[..groups.len()].to_vec();
+        let threads = Threads { cores, polling: self.threads.polling };
+        let (running, ready) = (AtomicUsize::new(groups.len()), Barrier::new(groups.len() + 1));
         let mut control = Control { clock: &clock, running: &running, lanes: HashMap::new() };
 
         std::thread::scope(|scope| {
             let mut handles = Vec::new();
-            for lanes in groups {
+            for (lanes, cores) in groups.into_iter().zip(threads.cores.clone()) {
                 let (sender, orders) = mpsc::sync_channel(lanes.len());
                 for (place, lane) in lanes.iter().enumerate() {
                     control.lanes.insert(lane.guest.seat.name.clone(), (sender.clone(), place));
                 }
-                let worker = Worker { lanes, orders, polling: threads.polling };
+                let worker = Worker { lanes, orders, polling: threads.polling, cores };
                 handles.push(scope.spawn(|| {
                     ready.wait();
                     let tracks = worker.run(&clock).inspect_err(|_| clock.stop());
@@ -171,16 +148,16 @@ impl Load {
     }
 
     /// Deals the guests out to threads, the busiest first, each to the thread with least to do.
-    fn share_out(
-        self,
-        guests: &mut [Guest],
+    fn share_out<'a>(
+        &self,
+        guests: &'a mut [Guest],
         job: impl Fn(&Seat) -> Option<Job>,
-    ) -> Vec<Vec<Lane<'_>>> {
+    ) -> Vec<Vec<Lane<'a>>> {
         let mut jobs: Vec<_> =
             guests.iter_mut().filter_map(|it| Some((job(&it.seat)?, it))).collect();
         jobs.sort_by(|(_, a), (_, b)| b.seat.share.total_cmp(&a.seat.share));
         let mut groups: Vec<(f64, Vec<Lane>)> = Vec::new();
-        groups.resize_with(self.threads.count.clamp(1, jobs.len().max(1)), Default::default);
+        groups.resize_with(self.threads.cores.len().min(jobs.len().max(1)), Default::default);
         for (job, guest) in jobs {
             if let Some((share, lanes)) = groups.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0)) {
                 *share += guest.seat.share;

@@ -6,7 +6,9 @@ pub enum Kind {
     #[default]
     SmallWrite,
     LargeWrite,
-    Read,
+    /// Of data that the cache has had every chance to keep, as is a large read.
+    SmallRead,
+    LargeRead,
     ColdRead,
     Flush,
 }
@@ -30,6 +32,7 @@ pub struct Sample {
     pub latency_us: f32,
     /// The part of that for which the generator could have sent it, and had not.
     pub lateness_us: f32,
+    pub sectors: u16,
     pub kind: Kind,
     pub fate: Fate,
 }
@@ -47,6 +50,8 @@ impl Sample {
 /// One disk's part in a run.
 pub struct Track {
     pub seat: super::Seat,
+    /// Otherwise nothing was offered, and it could not fall behind.
+    pub is_open_loop: bool,
     pub samples: Vec<Sample>,
 }
 
@@ -79,9 +84,17 @@ impl Record {
 
     /// Writes acknowledged each second, whenever they were due.
     pub fn achieved_writes_per_second(&self) -> f64 {
+        self.achieved().filter(|sample| sample.is_write()).count() as f64 / self.seconds()
+    }
+
+    /// The same for the bytes of all requests.
+    pub fn achieved_bytes_per_second(&self) -> f64 {
+        let sectors: u64 = self.achieved().map(|sample| u64::from(sample.sectors)).sum();
+        (sectors * super::guest::SECTOR) as f64 / self.seconds()
+    }
+
+    fn achieved(&self) -> impl Iterator<Item = &Sample> {
         let samples = self.tracks.iter().flat_map(|track| &track.samples);
-        let done = samples.filter(|sample| sample.is_write() && sample.fate == Fate::Done);
-        let in_time = done.filter(|sample| self.measured.contains(&sample.done_seconds()));
-        in_time.count() as f64 / self.seconds()
+        samples.filter(|it| it.fate == Fate::Done && self.measured.contains(&it.done_seconds()))
     }
 }

@@ -4,6 +4,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use tandem_cluster::cores;
 use tandem_cluster::harness::PATIENCE;
 use tandem_guest::{Client, wait_for_any};
 
@@ -14,6 +15,8 @@ use crate::interrupt;
 
 /// The longest that a sleeping thread leaves an order unread.
 const MAX_SLEEP_SECONDS: f64 = 0.002;
+/// How long making and checking data may go on before every lane is looked at again.
+const BACKGROUND_SECONDS: f64 = 1.5e-6;
 
 /// Lanes are named by their place in the thread.
 pub(super) enum Order {
@@ -26,12 +29,15 @@ pub(super) struct Worker<'a> {
     pub lanes: Vec<Lane<'a>>,
     pub orders: Receiver<Order>,
     pub polling: bool,
+    /// Where it may run.
+    pub cores: Vec<usize>,
 }
 
 impl Worker<'_> {
     pub fn run(mut self, clock: &Clock) -> Result<Vec<Track>> {
         // By default the kernel may wake a sleeper 50 µs late.
         rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
+        cores::confine_this_thread(&self.cores)?;
         let mut pausing = Vec::new();
         while !self.lanes.iter().all(Lane::is_done) {
             let (now, end) = (clock.now(), clock.end());
@@ -39,7 +45,8 @@ impl Worker<'_> {
             for lane in &mut self.lanes {
                 busy |= lane.step(clock, now, end).with_context(|| lane.guest.seat.name.clone())?;
             }
-            self.obey(&mut pausing);
+            busy |= self.work_in_background(clock)?;
+            self.take_orders(&mut pausing);
             if now > end {
                 interrupt::check()?;
                 let waited = now - end;
@@ -52,16 +59,29 @@ impl Worker<'_> {
         Ok(self.lanes.into_iter().map(Lane::into_track).collect())
     }
 
-    fn obey(&mut self, pausing: &mut Vec<(usize, SyncSender<Client>)>) {
+    /// Makes and checks data for a moment, the most urgent first. Returns whether there was any to do.
+    fn work_in_background(&mut self, clock: &Clock) -> Result<bool> {
+        let started = clock.now();
+        let (mut now, mut worked) = (started, false);
+        while now < started + BACKGROUND_SECONDS {
+            let tasks = self.lanes.iter_mut().filter_map(|lane| Some((lane.next_task(now)?, lane)));
+            let Some((task, lane)) = tasks.min_by(|a, b| a.0.deadline.total_cmp(&b.0.deadline))
+            else {
+                break;
+            };
+            lane.work(task, now).with_context(|| lane.guest.seat.name.clone())?;
+            (now, worked) = (clock.now(), true);
+        }
+        Ok(worked)
+    }
+
+    fn take_orders(&mut self, pausing: &mut Vec<(usize, SyncSender<Client>)>) {
         match self.orders.try_recv() {
             Ok(Order::Pause(lane, reply)) => {
                 self.lanes[lane].paused = true;
                 pausing.push((lane, reply));
             }
-            Ok(Order::Resume(lane, client)) => {
-                self.lanes[lane].paused = false;
-                self.lanes[lane].guest.client = Some(client);
-            }
+            Ok(Order::Resume(lane, client)) => self.lanes[lane].resume(client),
             Err(_) => {}
         }
         pausing.retain(|(lane, reply)| {

@@ -1,5 +1,6 @@
 //! What a benchmark found, for tables, JSON and plots alike.
 
+mod comparison;
 mod plot;
 mod summary;
 mod table;
@@ -10,14 +11,20 @@ use serde::Serialize;
 use serde_json::Value;
 pub use summary::Summary;
 
+use self::comparison::Comparison;
 use crate::args::spelling;
-use crate::load::{Fate, Kind, Record, Sample, cores};
+use crate::load::{Fate, Kind, Record, Sample};
 use crate::plan::{Plan, host_name, is_in_memory};
 use crate::subject::Subject;
 use crate::subject::array::Bare;
 
 /// The main number's name among the figures.
 pub const MAIN_NUMBER: &str = "worst_host_p99_us";
+/// Writes acknowledged each second, on all hosts and on an average owner.
+pub const TOTAL: &str = "achieved_writes_per_second";
+pub const PER_HOST: &str = "writes_per_second_per_host";
+/// A host has fallen behind if most requests in the last tenth of the run took longer than this.
+const BEHIND_US: f64 = 10_000.0;
 const WORST_HOST: &str = "worst_host";
 /// With more hosts than this, only the worst gets a row.
 const MAX_HOST_ROWS: usize = 8;
@@ -60,21 +67,21 @@ impl Report {
         conditions.set("disks", plan.owners * plan.disks);
         conditions.set("rate", plan.rate.round() as u64);
         conditions.set("seconds", plan.seconds);
-        conditions.set("machine_cores", cores());
-        if !matches!(subject, Subject::Uris) {
-            conditions.set("front_end", spelling(&args.front_end));
+        conditions.set("machine_cores", args.machine_cores().len());
+        conditions.set("other_cores_busy", args.build.busy);
+        if !matches!(subject, Subject::Uris | Subject::Floor) {
+            conditions.set("front_end", spelling(&args.front_end()));
             conditions
                 .set("flash_on", if is_in_memory(args.flash_dir()) { "memory" } else { "disk" });
         }
-        if matches!(subject, Subject::Tandem { .. } | Subject::Floor) {
-            conditions.set("flash_latency_us", args.flash_latency.as_secs_f64() * 1e6);
-        }
         if matches!(subject, Subject::Tandem { .. }) {
+            conditions.set("flash_latency_us", args.flash_latency.as_secs_f64() * 1e6);
             conditions.set("flash_bytes", plan.flash_bytes());
             conditions.set("array_iops_per_host", plan.array_iops_per_host);
-            conditions.set("tls", !args.no_tls);
-            conditions.set("polling", args.polling.as_deref().unwrap_or("default"));
-            conditions.set("tuning", args.tuning.clone());
+            conditions.set("tls", !args.build.no_tls);
+            conditions.set("polling", args.build.polling.as_deref().unwrap_or("default"));
+            conditions.set("tuning", args.build.tuning.clone());
+            conditions.set("array_checked", !args.no_drain);
             conditions.set("result", "real processes, scaled sizes");
         }
         Self { subject: subject.name().to_owned(), conditions, ..Self::default() }
@@ -98,33 +105,55 @@ impl Report {
         let earlier = (std::mem::take(&mut self.latency_us), std::mem::take(&mut self.figures));
         self.add_small_writes(record);
         for (name, kind) in [
-            ("large_writes", Kind::LargeWrite),
-            ("cached_reads", Kind::Read),
-            ("cold_reads", Kind::ColdRead),
-            ("flushes", Kind::Flush),
+            ("small_read", Kind::SmallRead),
+            ("large_write", Kind::LargeWrite),
+            ("large_read", Kind::LargeRead),
+            ("cold_read", Kind::ColdRead),
+            ("flush", Kind::Flush),
         ] {
-            self.add_latency(name, Summary::of_samples(record.all().filter(|it| it.kind == kind)));
+            let worst = Summary::worst(of_each_host(record, |sample| sample.kind == kind));
+            if worst.count > 0 {
+                self.figures.set(&format!("{name}_p50_us"), worst.p50);
+                self.figures.set(&format!("{name}_p99_us"), worst.p99);
+            }
+            self.add_latency(name, worst);
         }
-        self.add_latency("generator_lateness", Summary::of(record.all().map(|it| it.lateness_us)));
+        let sent = record.all().filter(|it| it.fate != Fate::Unsent);
+        let lateness = Summary::of(sent.map(|it| it.lateness_us));
+        self.figures.set("generator_lateness_p99_us", lateness.p99);
+        self.add_latency("generator_lateness", lateness);
 
         let count = |counted: fn(&Sample) -> bool| record.all().filter(|it| counted(it)).count();
+        if record.tracks.iter().all(|track| track.is_open_loop) {
+            self.add_backlog(record);
+            let offered = count(Sample::is_write) as f64 / record.seconds();
+            self.figures.set("offered_writes_per_second", offered);
+        }
         let figures = &mut self.figures;
-        figures.set("offered_writes_per_second", count(Sample::is_write) as f64 / record.seconds());
-        figures.set("achieved_writes_per_second", record.achieved_writes_per_second());
+        figures.set(TOTAL, record.achieved_writes_per_second());
         figures.set("errors", count(|sample| sample.fate == Fate::Failed));
         figures.set("unsent", count(|sample| sample.fate == Fate::Unsent));
         figures.extend(earlier.1);
         self.latency_us.extend(earlier.0);
-        self.conditions.set("generator_threads", record.threads.count);
+        self.conditions.set("generator_threads", record.threads.cores.len());
         self.conditions.set("generator_polls", record.threads.polling);
+    }
+
+    fn add_backlog(&mut self, record: &Record) {
+        let last_tenth = record.measured.end - record.seconds() / 10.0;
+        let at_end = of_each_host(record, |sample| f64::from(sample.due_seconds) >= last_tenth);
+        let backlogs = at_end.iter().filter_map(|host| host.p50);
+        self.figures.set("backlog_at_end_us", backlogs.clone().reduce(f64::max));
+        self.figures.set("hosts_that_fell_behind", backlogs.filter(|us| *us > BEHIND_US).count());
     }
 
     fn add_small_writes(&mut self, record: &Record) {
         let small = |sample: &&Sample| sample.kind == Kind::SmallWrite;
-        let owners = record.tracks.iter().map(|track| track.seat.host + 1).max().unwrap_or(0);
-        let of_host = |host| Summary::of_samples(record.of(|seat| seat.host == host).filter(small));
-        let hosts: Vec<_> = (0..owners).map(of_host).collect();
+        let hosts = of_each_host(record, |sample| small(&sample));
+        let owners = hosts.len();
         let worst = Summary::worst(hosts.clone());
+        self.figures
+            .set("worst_host_p50_us", hosts.iter().filter_map(|it| it.p50).reduce(f64::max));
         self.figures.set(MAIN_NUMBER, worst.p99);
         self.figures
             .set("worst_host_p99_9_us", hosts.iter().filter_map(|it| it.p99_9).reduce(f64::max));
@@ -147,45 +176,26 @@ impl Report {
     }
 }
 
-/// One subject's headline figure over all its runs.
-#[derive(Clone, Debug, Serialize)]
-struct Spread {
-    subject: String,
-    lowest: f64,
-    median: f64,
-    highest: f64,
-    /// The first subject's median over this one's.
-    first_over_this: f64,
+fn of_each_host(record: &Record, counted: impl Fn(&Sample) -> bool) -> Vec<Summary> {
+    let owners = record.tracks.iter().map(|track| track.seat.host + 1).max().unwrap_or(0);
+    let of_host = |host| record.of(move |seat| seat.host == host).filter(|it| counted(it));
+    (0..owners).map(|host| Summary::of_samples(of_host(host))).collect()
 }
 
 /// Everything that one `tandem-lab bench` measured. `Display` gives its tables.
 #[derive(Clone, Debug, Serialize)]
 pub struct Outcome {
     headline: &'static str,
-    subjects: Vec<Spread>,
+    subjects: Comparison,
     runs: Vec<Report>,
+    /// Whether the tables show each run.
+    #[serde(skip)]
+    details: bool,
 }
 
 impl Outcome {
-    pub(crate) fn new(runs: Vec<Report>) -> Self {
-        let mut values = IndexMap::<&str, Vec<f64>>::new();
-        for run in &runs {
-            // A run without the figure sorts last, and shows as unknown.
-            let value = run.figures.get(run.headline).unwrap_or(f64::NAN);
-            values.entry(&run.subject).or_default().push(value);
-        }
-        let mut subjects: Vec<Spread> = Vec::new();
-        for (subject, mut values) in values {
-            values.sort_by(f64::total_cmp);
-            let median = (values[(values.len() - 1) / 2] + values[values.len() / 2]) / 2.0;
-            subjects.push(Spread {
-                subject: subject.to_owned(),
-                lowest: values[0],
-                median,
-                highest: values[values.len() - 1],
-                first_over_this: subjects.first().map_or(median, |first| first.median) / median,
-            });
-        }
-        Self { headline: runs.first().map_or("", |run| run.headline), subjects, runs }
+    pub(crate) fn new(runs: Vec<Report>, details: bool) -> Self {
+        let headline = runs.first().map_or("", |run| run.headline);
+        Self { headline, subjects: Comparison::new(&runs), runs, details }
     }
 }

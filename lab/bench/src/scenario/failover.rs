@@ -42,6 +42,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
 
     cluster.start(FIRST_OWNER)?;
     let view = cluster.wait_for_disk(&disk, "repair", |it| it.underprotected_bytes == Some(0))?;
+    trial.confine_servers()?;
     trial.report.figures.set("dirty_at_restart_bytes", view.dirty_bytes);
     cluster.kill(SECOND_OWNER)?;
     let started = Instant::now();
@@ -60,7 +61,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
 fn first_io(trial: &mut Trial, attachment: &Attachment) -> Result<()> {
     let started = Instant::now();
     let client = loop {
-        match cluster::connect(attachment, trial.plan.args.front_end) {
+        match cluster::connect(attachment, trial.plan.args.front_end()) {
             Err(_) if started.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(2)),
             connected => break connected?,
         }

@@ -12,7 +12,13 @@ use crate::subject::{Subject, cluster};
 use crate::trial::Trial;
 
 pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
-    let defaults = Defaults { hosts: 24, rate: 100.0, flash_bytes: Some(128 << 20), ..DEFAULTS };
+    let defaults = Defaults {
+        hosts: 24,
+        seconds: 10.0,
+        rate: 100.0,
+        flash_bytes: Some(128 << 20),
+        ..DEFAULTS
+    };
     let mut plan = Plan::new(args, defaults)?;
     if args.array_iops.is_none() {
         plan.array_iops_per_host *= plan.rate / PEAK_WRITES_PER_SECOND;

@@ -35,14 +35,14 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
             let there =
                 cluster.migrate(&seat.name, &host_name(1 + seat.rank % (plan.hosts - 1)))?;
             // QEMU connects over NBD long before the switch, and starts a vhost ring only at it.
-            let early =
-                (args.front_end == FrontEnd::Nbd).then(|| cluster::connect(&there, FrontEnd::Nbd));
+            let early = (args.front_end() == FrontEnd::Nbd)
+                .then(|| cluster::connect(&there, FrontEnd::Nbd));
             Ok((seat, there, early.transpose()?))
         })?;
         let switched = control.now();
         parallel::map(prepared, |(seat, there, early)| {
             control.reconnect(&seat.name, || {
-                early.map_or_else(|| cluster::connect(&there, args.front_end), Ok)
+                early.map_or_else(|| cluster::connect(&there, args.front_end()), Ok)
             })
         })?;
         control.wait(switched + 1.0 - control.now())?;
@@ -61,7 +61,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
 
     let first_second =
         record.of(moves).filter(|it| (switched..switched + 1.0).contains(&it.due_seconds.into()));
-    let reads = first_second.filter(|it| it.kind == Kind::Read);
+    let reads = first_second.filter(|it| it.kind == Kind::SmallRead);
     let (moved, others) =
         (Summary::of_samples(record.of(moves)), Summary::of_samples(record.of(|it| !moves(it))));
 

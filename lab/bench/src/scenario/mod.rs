@@ -1,5 +1,6 @@
 //! The questions that the benchmark answers, each a short script over one trial.
 
+mod bandwidth;
 mod debt;
 mod failover;
 mod fleet;
@@ -26,6 +27,12 @@ pub enum Scenario {
     Search,
     /// The highest rate at any latency, in a closed loop
     MaxRate,
+    /// What is left of that rate when twice as much is offered
+    Overload,
+    /// The highest rate of as many hosts as the machine has cores for
+    Machine,
+    /// The throughput of large writes, and of large reads that hit flash
+    Bandwidth,
     /// Reads that hit flash, and misses beside the bare array's
     Reads,
     /// The cores that hosts use with nothing to do
@@ -43,12 +50,20 @@ pub enum Scenario {
 }
 
 impl Scenario {
+    /// Whether the floor is measured beside Tandem by default.
+    pub fn has_floor(self) -> bool {
+        matches!(self, Self::Latency | Self::MaxRate | Self::Machine)
+    }
+
     pub fn run(self, args: &Args, subject: &Subject) -> Result<Report> {
         let scenario = match self {
             Self::Latency if args.workload == Some(Workload::Debt) => debt::run,
             Self::Latency => steady::latency,
             Self::Search => rate::search,
             Self::MaxRate => rate::highest,
+            Self::Overload => rate::overload,
+            Self::Machine => rate::whole_machine,
+            Self::Bandwidth => bandwidth::run,
             Self::Reads => steady::reads,
             Self::Idle => steady::idle,
             Self::MirrorLoss => mirror_loss::run,

@@ -1,13 +1,14 @@
 //! How much a host can take: within the goal, and at all.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::{GOAL_US, steady};
 use crate::args::Args;
+use crate::layout::{DEFAULT_HOST_CORES, SERVICE_CORES};
 use crate::load::{Job, Pace};
 use crate::plan::{DEFAULTS, Defaults, Plan};
-use crate::report::{MAIN_NUMBER, Report};
-use crate::subject::Subject;
+use crate::report::{MAIN_NUMBER, PER_HOST, Report, TOTAL};
+use crate::subject::{Subject, floor};
 use crate::trial::Trial;
 use crate::workload::Workload;
 
@@ -15,6 +16,16 @@ const LOWEST_RATE: f64 = 500.0;
 /// The search ends when the rates that hold and that fail are within this factor.
 const PRECISION: f64 = 1.12;
 const CLOSED_LOOP_DEPTH: usize = 16;
+const OVERLOAD: f64 = 2.0;
+/// The rate is only a guess, from which the flash and the generator are sized. Such a load soon
+/// dirties more than the usual 13%, so it starts with just enough to keep destage busy.
+const FLAT_OUT: Defaults = Defaults {
+    workload: Workload::Plain,
+    rate: 250_000.0,
+    seconds: 2.0,
+    dirty_bytes: Some(128 << 20),
+    ..DEFAULTS
+};
 
 /// Tries each rate on a fresh subject. The report is that of the highest rate that held.
 pub fn search(args: &Args, subject: &Subject) -> Result<Report> {
@@ -24,8 +35,8 @@ pub fn search(args: &Args, subject: &Subject) -> Result<Report> {
     let (mut search, mut best, mut tried) = (Search::default(), None, Vec::new());
     loop {
         let report = steady::measure(plan.clone(), subject)?;
-        let figure = |name| report.figures.get(name).unwrap_or(f64::INFINITY);
-        let (p99_us, lost) = (figure(MAIN_NUMBER), figure("errors") + figure("unsent"));
+        let p99_us = report.figures.get(MAIN_NUMBER).unwrap_or(f64::INFINITY);
+        let lost: f64 = ["errors", "unsent"].iter().filter_map(|it| report.figures.get(it)).sum();
         eprintln!("  {:.0} writes/s a host: p99 {p99_us:.0} µs", plan.rate);
         tried.push(serde_json::json!([plan.rate, p99_us]));
         let held = p99_us < GOAL_US && lost == 0.0;
@@ -62,11 +73,44 @@ impl Search {
     }
 }
 
-/// Here the rate is only a guess, from which the flash and the generator are sized.
 pub fn highest(args: &Args, subject: &Subject) -> Result<Report> {
-    let defaults =
-        Defaults { workload: Workload::Plain, rate: 250_000.0, seconds: 2.0, ..DEFAULTS };
-    let mut plan = Plan::new(args, defaults)?;
+    flat_out(Plan::new(args, FLAT_OUT)?, subject, PER_HOST)
+}
+
+/// Each subject gets as many hosts as it has cores for, its load generator included.
+pub fn whole_machine(args: &Args, subject: &Subject) -> Result<Report> {
+    let cores = args.machine_cores().len().saturating_sub(SERVICE_CORES);
+    let hosts = match subject {
+        Subject::Floor => cores / floor::MOST_THREADS_PER_HOST,
+        // One thread of the generator is enough for two hosts.
+        _ => 2 * cores / (2 * args.build.cores.unwrap_or(DEFAULT_HOST_CORES).max(1) + 1),
+    };
+    let hosts = args.hosts.map_or(hosts.max(2), usize::from);
+    let rate = (1.5e6 / hosts as f64).min(FLAT_OUT.rate);
+    flat_out(Plan::new(args, Defaults { hosts, rate, seconds: 1.5, ..FLAT_OUT })?, subject, TOTAL)
+}
+
+/// Finds the limit in a closed loop, and offers a fresh subject twice as much in an open one.
+pub fn overload(args: &Args, subject: &Subject) -> Result<Report> {
+    let mut plan = Plan::new(args, Defaults { owners: Some(1), ..FLAT_OUT })?;
+    (plan.even_hosts, plan.even_disks) = (true, true);
+    let closed = flat_out(plan.clone(), subject, PER_HOST)?;
+    let limit = closed.figures.get(PER_HOST).context("the closed loop gave no rate")?;
+
+    // A host may do a little more with the longer queues of an open loop.
+    plan.rate = limit * 1.25;
+    let mut report = steady::measure(plan.clone().overloaded_by(OVERLOAD / 1.25), subject)?;
+    let limit = limit * plan.owners as f64;
+    report.headline = "share_of_limit_when_overloaded";
+    report.figures.set("limit_writes_per_second", limit);
+    report.figures.set(report.headline, report.figures.get(TOTAL).map(|rate| rate / limit));
+    Ok(report)
+}
+
+fn flat_out(mut plan: Plan, subject: &Subject, headline: &'static str) -> Result<Report> {
+    if let Subject::Floor = subject {
+        return floor::flat_out(&plan, headline);
+    }
     (plan.even_hosts, plan.even_disks) = (true, true);
     let mut trial = Trial::start(plan, subject)?;
     trial.fill(|_| true)?;
@@ -74,9 +118,10 @@ pub fn highest(args: &Args, subject: &Subject) -> Result<Report> {
     let (shape, seconds) = (trial.plan.shape, trial.plan.seconds);
     let job = Job { shape, pace: Pace::Closed { depth: CLOSED_LOOP_DEPTH, requests: u64::MAX } };
     let (record, ()) = trial.run(|_| job, |control| control.wait(seconds))?;
-    let per_host = record.achieved_writes_per_second() / trial.plan.owners as f64;
-    trial.report.figures.set("writes_per_second_per_host", per_host);
-    trial.finish("writes_per_second_per_host")
+    let total = record.achieved_writes_per_second();
+    trial.warn_if_flash_was_small(total);
+    trial.report.figures.set(PER_HOST, total / trial.plan.owners as f64);
+    trial.finish(headline)
 }
 
 #[cfg(test)]

@@ -7,8 +7,8 @@ use anyhow::Result;
 use crate::args::Args;
 use crate::plan::{DEFAULTS, Defaults, Plan};
 use crate::report::{MAIN_NUMBER, Report};
-use crate::subject::Subject;
 use crate::subject::usage::Meter;
+use crate::subject::{Subject, floor};
 use crate::trial::Trial;
 use crate::workload::READING;
 
@@ -20,6 +20,9 @@ pub fn latency(args: &Args, subject: &Subject) -> Result<Report> {
 }
 
 pub fn measure(plan: Plan, subject: &Subject) -> Result<Report> {
+    if let Subject::Floor = subject {
+        return floor::at_planned_rate(&plan);
+    }
     let mut trial = Trial::start(plan, subject)?;
     trial.fill(|_| true)?;
     trial.steady()?;
@@ -30,17 +33,17 @@ pub fn reads(args: &Args, subject: &Subject) -> Result<Report> {
     let mut plan = Plan::new(args, DEFAULTS)?;
     plan.shape = READING;
     let mut trial = Trial::start(plan, subject)?;
+    trial.measure_bare_array()?;
     trial.warm()?;
     trial.fill(|_| true)?;
     trial.steady()?;
 
     let Report { latency_us, figures, .. } = &mut trial.report;
     let row = |name| latency_us.get(name).cloned().unwrap_or_default();
-    let (hits, misses, bare) = (row("cached_reads"), row("cold_reads"), row("bare_array_reads"));
-    figures.set("hit_p99_us", hits.p99);
+    let (misses, bare) = (row("cold_read"), row("bare_array_reads"));
     figures.set("miss_over_bare_array_p50", misses.p50.zip(bare.p50).map(|(a, b)| a / b));
     figures.set("miss_over_bare_array_p99", misses.p99.zip(bare.p99).map(|(a, b)| a / b));
-    trial.finish("hit_p99_us")
+    trial.finish("small_read_p99_us")
 }
 
 /// The disks stay attached and connected, and have been used.

@@ -87,8 +87,8 @@ pub fn stats(cluster: &Cluster) -> Result<ArrayStats> {
 /// next sweep, and a run that began then would be measured without destage.
 pub fn await_busy(cluster: &Cluster) -> Result<()> {
     let mut before = stats(cluster)?;
-    for _ in 0..40 {
-        std::thread::sleep(Duration::from_millis(250));
+    for _ in 0..100 {
+        std::thread::sleep(Duration::from_millis(100));
         let after = stats(cluster)?;
         if busy_share(&before, &after, |it| it.writes) > 0.8 {
             break;
@@ -108,11 +108,13 @@ pub fn busy_share(
     busy.div_duration_f64(after.uptime.saturating_sub(before.uptime))
 }
 
-/// Restarts the array with a vast budget, so that the final drain takes seconds and not hours.
+/// Restarts the array with a vast budget and no wait, so that the final drain takes seconds and not hours.
 pub fn unthrottle(cluster: &Cluster) -> Result<()> {
     let mut config: toml::Table = std::fs::read_to_string(cluster.config_path())?.parse()?;
     let array = config.get_mut("array").and_then(toml::Value::as_table_mut).context("no array")?;
     array.insert("iops".into(), 10_000_000.into());
+    array.insert("latency".into(), "0s".into());
+    array.insert("write_early".into(), false.into());
     std::fs::write(cluster.config_path(), config.to_string())?;
     cluster.stop("array")?;
     cluster.start("array")?;

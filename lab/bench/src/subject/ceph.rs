@@ -26,7 +26,10 @@ struct Ceph {
 }
 
 pub fn start(peers: &mut Peers, plan: &Plan, seats: &[Seat]) -> Result<()> {
-    ensure!(plan.args.front_end == FrontEnd::Nbd, "Ceph is served over NBD only: leave it out");
+    ensure!(
+        plan.args.front_end() == FrontEnd::Nbd,
+        "Ceph is served over NBD only: pass --front-end nbd"
+    );
     ensure!(plan.hosts > 1, "Ceph keeps two copies, so it needs --hosts 2 or more");
     run_tool(Command::new("ceph-osd").arg("--version"))
         .context("Ceph is not on PATH: run `export PATH=$(scripts/fetch-ceph):$PATH`")?;

@@ -1,7 +1,6 @@
 //! A local cluster, set up and read from outside as an operator would.
 
 use std::collections::HashMap;
-use std::path::Path;
 
 use anyhow::{Context, Result};
 use tandem_admin::Config;
@@ -13,11 +12,14 @@ use tandem_tls::{Credentials, Role};
 
 use super::usage::Server;
 use crate::args::FrontEnd;
+use crate::layout::Layout;
 use crate::plan::Plan;
 
-pub fn start(plan: &Plan, binary: &Path) -> Result<Cluster> {
-    let args = plan.args;
-    let mut builder = Cluster::builder(binary)
+/// Also returns whether the hosts keep to their own cores. An older release has to be confined.
+pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
+    let (args, build) = (plan.args, &plan.args.build);
+    let binary = build.binary.clone().map_or_else(tandem_cluster::binaries::tandem, Ok)?;
+    let mut builder = Cluster::builder(std::path::absolute(binary)?)
         .under(&args.dir)
         .hosts(plan.hosts)
         .flash_size(&plan.flash_bytes().to_string())
@@ -25,13 +27,19 @@ pub fn start(plan: &Plan, binary: &Path) -> Result<Cluster> {
         .array_iops((plan.array_iops_per_host * plan.hosts as f64).ceil() as u64)
         .array_latency(&format!("{}ns", super::array::LATENCY.as_nanos()))
         .args([format!("--flash-sector={}", args.flash_sector)])
-        .args(args.no_tls.then_some("--no-tls"))
-        .args(args.polling.iter().map(|mode| format!("--polling={mode}")));
-    builder = builder.args(args.tuning.iter().map(|setting| format!("--set={setting}")));
+        .args(build.no_tls.then_some("--no-tls"))
+        .args(build.polling.iter().map(|mode| format!("--polling={mode}")));
+    builder = builder.args(build.tuning.iter().map(|setting| format!("--set={setting}")));
     if let Some(dir) = &args.flash_dir {
         builder = builder.flash_under(dir);
     }
-    builder.up()
+    for (name, value) in &build.environment {
+        builder = builder.env(name, value);
+    }
+    // `local up` allots cores just as the layout does.
+    let has_cores = layout.cores_per_host() > 0 && builder.knows_flag("--cores")?;
+    builder = builder.args(has_cores.then(|| format!("--cores={}", layout.cores_per_host())));
+    Ok((builder.up()?, has_cores))
 }
 
 pub fn connect(attachment: &Attachment, front_end: FrontEnd) -> Result<Client> {

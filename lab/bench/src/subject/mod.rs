@@ -3,16 +3,20 @@
 pub mod array;
 pub mod ceph;
 pub mod cluster;
+pub mod floor;
 pub mod peers;
 pub mod usage;
 
-use std::path::PathBuf;
 use std::str::FromStr;
+
+use clap::Parser;
+
+use crate::args::Build;
 
 #[derive(Clone, Debug)]
 pub enum Subject {
-    /// A local cluster, of this build unless `binary` names another.
-    Tandem { name: String, binary: Option<PathBuf> },
+    /// A local cluster. `variant` has what differs from the rest of the command line.
+    Tandem { name: String, variant: Build },
     /// The least that any program with Tandem's hops could do.
     Floor,
     /// QEMU's synchronous mirror: a `quorum` of a local file and an NBD server.
@@ -25,7 +29,19 @@ pub enum Subject {
     Uris,
 }
 
+#[derive(Parser)]
+#[command(name = "NAME=", no_binary_name = true)]
+struct Variant {
+    path: Option<std::path::PathBuf>,
+    #[command(flatten)]
+    build: Build,
+}
+
 impl Subject {
+    pub fn tandem() -> Self {
+        Self::Tandem { name: "tandem".into(), variant: Build::default() }
+    }
+
     pub fn name(&self) -> &str {
         match self {
             Self::Tandem { name, .. } => name,
@@ -39,21 +55,37 @@ impl Subject {
 }
 
 impl FromStr for Subject {
-    type Err = &'static str;
+    type Err = String;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        if let Some((name, binary)) = text.split_once('=') {
-            return Ok(Self::Tandem { name: name.into(), binary: Some(binary.into()) });
+        if let Some((name, words)) = text.split_once('=') {
+            let parsed = Variant::try_parse_from(words.split_whitespace());
+            let Variant { path, build } = parsed.map_err(|error| error.to_string())?;
+            let variant = Build { binary: path.or(build.binary), ..build };
+            return Ok(Self::Tandem { name: name.into(), variant });
         }
-        [
-            Self::Tandem { name: "tandem".into(), binary: None },
-            Self::Floor,
-            Self::Qemu,
-            Self::Nbdkit,
-            Self::Ceph,
-        ]
-        .into_iter()
-        .find(|subject| subject.name() == text)
-        .ok_or("write tandem, floor, qemu, nbdkit, ceph, or NAME=PATH for another build")
+        [Self::tandem(), Self::Floor, Self::Qemu, Self::Nbdkit, Self::Ceph]
+            .into_iter()
+            .find(|subject| subject.name() == text)
+            .ok_or("write tandem, floor, qemu, nbdkit, ceph, or 'NAME=[PATH] [FLAGS]'".into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_variant_has_a_binary_or_flags_or_both() {
+        let variant = |text: &str| match text.parse() {
+            Ok(Subject::Tandem { variant, .. }) => Some(variant),
+            _ => None,
+        };
+        let both = variant("old=/bin/old --cores 1 --set a=b --env C=d").unwrap();
+        assert_eq!((both.binary, both.cores), (Some("/bin/old".into()), Some(1)));
+        assert_eq!(both.tuning, ["a=b"]);
+        assert_eq!(both.environment, [("C".into(), "d".into())]);
+        assert!(variant("busy=--busy").is_some_and(|it| it.busy && it.binary.is_none()));
+        assert!(variant("wrong=--rate 5").is_none());
     }
 }

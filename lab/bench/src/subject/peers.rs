@@ -15,15 +15,14 @@ use tandem_guest::Client;
 use tempfile::TempDir;
 
 use super::usage::Server;
-use crate::args::{FrontEnd, spelling};
-use crate::floor;
-use crate::load::{Seat, spare_cores};
+use crate::args::FrontEnd;
+use crate::load::Seat;
 use crate::plan::{Plan, host_name, is_in_memory};
 
 /// Writing in place costs the same at any size, and these files are fully allocated.
 pub const IMAGE_BYTES: u64 = 32 << 20;
-/// The floor's log goes round in this much, which is far more than a processor's caches.
-const FLOOR_FLASH_BYTES: u64 = 512 << 20;
+/// Where a server that has one socket for all its disks listens.
+const SOCKET: &str = "socket";
 
 /// Running servers and their files. Dropping it ends and removes them.
 pub struct Peers {
@@ -36,7 +35,7 @@ impl Peers {
     pub fn new(plan: &Plan) -> Result<Self> {
         let dir =
             tempfile::Builder::new().prefix("tandem-peer-").tempdir_in(plan.args.flash_dir())?;
-        Ok(Self { children: Vec::new(), dir, front_end: plan.args.front_end })
+        Ok(Self { children: Vec::new(), dir, front_end: plan.args.front_end() })
     }
 
     pub fn servers(&self) -> Vec<Server> {
@@ -46,28 +45,12 @@ impl Peers {
             .collect()
     }
 
-    pub fn start_floor(&mut self, plan: &Plan) -> Result<()> {
-        ensure!(plan.hosts > 1, "the floor mirrors, so it needs --hosts 2 or more");
-        for host in 0..plan.hosts {
-            let dir = self.host_dir(host)?;
-            write_zeros(&dir.join(floor::FLASH), plan.flash_bytes().min(FLOOR_FLASH_BYTES))?;
-            let mut command = Command::new(std::env::current_exe()?);
-            command.args(["bench-floor", "--front-end", &spelling(&self.front_end)]);
-            command.arg("--mirror").arg(self.host_dir((host + 1) % plan.hosts)?);
-            command.arg(format!("--flash-latency={}ns", plan.args.flash_latency.as_nanos()));
-            command.arg(format!("--flash-sector={}", plan.args.flash_sector));
-            command.args((spare_cores(plan.hosts) > 0).then_some("--polling"));
-            self.spawn(&host_name(host), &mut command)?;
-        }
-        Ok(())
-    }
-
     pub fn start_nbdkit(&mut self, plan: &Plan, seats: &[Seat]) -> Result<()> {
-        ensure!(self.front_end == FrontEnd::Nbd, "nbdkit has no vhost-user: leave it out");
+        ensure!(self.front_end == FrontEnd::Nbd, "nbdkit has no vhost-user: pass --front-end nbd");
         for disks in seats.chunks(plan.disks) {
             let dir = self.host_dir(disks[0].host)?;
             disks.iter().try_for_each(|seat| write_zeros(&dir.join(&seat.name), IMAGE_BYTES))?;
-            let args = ["--foreground", "--unix", floor::SOCKET, "file", "dir=."];
+            let args = ["--foreground", "--unix", SOCKET, "file", "dir=."];
             self.spawn(&host_name(disks[0].host), Command::new("nbdkit").args(args))?;
         }
         Ok(())
@@ -86,7 +69,7 @@ impl Peers {
             let inet =
                 |key| format!("{key}.type=inet,{key}.host=127.0.0.1,{key}.port={}", address.port());
             let mut mirror = format!("--nbd-server {},max-connections=0", inet("addr"));
-            let mut owner = format!("--nbd-server addr.type=unix,addr.path={}", floor::SOCKET);
+            let mut owner = format!("--nbd-server addr.type=unix,addr.path={}", SOCKET);
             for Seat { name, .. } in disks {
                 write_zeros(&dir.join(name), IMAGE_BYTES)?;
                 write_zeros(&dir.join(format!("{name}.copy")), IMAGE_BYTES)?;
@@ -132,7 +115,7 @@ impl Peers {
     /// Waits until the disk is served.
     pub fn connect(&mut self, seat: &Seat) -> Result<Client> {
         let (dir, name, front_end) = (self.host_dir(seat.host)?, &seat.name, self.front_end);
-        let (shared, own) = (dir.join(floor::SOCKET), dir.join(format!("{name}.sock")));
+        let (shared, own) = (dir.join(SOCKET), dir.join(format!("{name}.sock")));
         self.wait_for(name, || {
             // Some servers have a socket for each disk, and some have one for all.
             let socket = if own.exists() { &own } else { &shared }.display();

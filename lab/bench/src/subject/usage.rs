@@ -14,6 +14,13 @@ pub struct Server {
     pub pid: u32,
 }
 
+impl Server {
+    /// Counted from 0, if it is a host.
+    pub fn host(&self) -> Option<usize> {
+        self.name.strip_prefix('h')?.parse::<usize>().ok()?.checked_sub(1)
+    }
+}
+
 /// Counts CPU time from when it is made.
 pub struct Meter {
     started: Instant,

@@ -1,6 +1,6 @@
 //! How unevenly the load falls on hosts and on disks.
 
-const BUSIEST_HOST: f64 = 1.5;
+pub const BUSIEST_HOST: f64 = 1.5;
 const BUSIEST_TENTH_OF_DISKS: f64 = 0.4;
 
 /// Each host's load as a multiple of the mean, falling evenly from the busiest.
