@@ -230,7 +230,9 @@ impl<'a> Plan<'a> {
 
     pub fn layout(&self) -> Result<Layout> {
         let threads = self.args.threads.unwrap_or_else(|| self.generator_threads()).max(1);
-        Layout::new(self.args.machine_cores(), self.hosts, self.args.build.cores, threads)
+        // Whatever serves URIs has not been told to keep off the generator's cores.
+        let cores = self.args.build.cores.or((!self.args.uris.is_empty()).then_some(0));
+        Layout::new(self.args.machine_cores(), self.hosts, cores, threads)
     }
 
     /// One for each owner, or as many as keep each mostly idle: a burst queues in a thread long

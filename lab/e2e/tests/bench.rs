@@ -48,7 +48,7 @@ fn traced_workloads_read_all_over_disks_that_were_written_beforehand() {
 }
 
 #[test]
-fn a_host_that_cannot_keep_up_is_said_to_have_fallen_behind() {
+fn a_host_whose_last_requests_wait_over_ten_milliseconds_counts_as_behind() {
     let args = format!("{SMALL} --subjects tandem --flash-latency 20ms --dirty 0 --owners 1");
     assert_eq!(runs(&args)[0]["figures"]["hosts_that_fell_behind"], 1);
 }
