@@ -29,6 +29,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
 - [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.
+- [volume-identity.md](volume-identity.md): knowing a volume by what it is, and what `disk add` may overwrite.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
 
 ## Checking it

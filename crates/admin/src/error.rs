@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use humantime::format_duration;
 use tandem_log::HostId;
+use tandem_protocol::VolumeId;
 
 use crate::config::ConfigError;
 
@@ -33,6 +34,14 @@ pub enum Error {
     Different { name: String, field: &'static str },
     #[error("that volume belongs to disk {0}: use that disk, or remove it first")]
     VolumeInUse(String),
+    #[error(
+        "disk {user} is on the same volume, {identity}, at another address: use that disk, or remove it first. If they are two volumes, give each an identity of its own on the array (tgt's `scsi_id`)"
+    )]
+    SameVolume { user: String, identity: VolumeId },
+    #[error(
+        "the journal would overwrite {} bytes of data past --size, the first at byte {} of the volume: check --size, or pass --force to lose them", .0.bytes, .0.first_offset
+    )]
+    JournalOverData(tandem_array::ForeignData),
     #[error("the volume has only {volume_bytes} bytes: lower --size, or grow the volume")]
     VolumeTooSmall { volume_bytes: u64 },
     #[error(transparent)]

@@ -3,10 +3,11 @@
 use std::io;
 
 use tandem_log::Epoch;
-use tandem_protocol::Volume;
+use tandem_protocol::{MAX_ARRAY_BYTES, Volume};
 
 use crate::client::dial::dial;
 use crate::iscsi::probe;
+use crate::journal_area::{ForeignData, foreign_sectors};
 use crate::wire::{self, Answer, Call, Request, Response};
 use crate::{ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo, VolumeUri};
 
@@ -82,7 +83,7 @@ impl ArrayAdmin {
         match volume.uri.parse()? {
             VolumeUri::Iscsi(lun) => {
                 let journal = disk_bytes..disk_bytes + volume.journal_bytes;
-                probe::adopt(lun, journal, allow_preempt_without_abort).await
+                probe::adopt(lun.expecting(volume), journal, allow_preempt_without_abort).await
             }
             uri => {
                 let fence_epoch = self.inspect(&uri).await?.fence_epoch;
@@ -91,10 +92,38 @@ impl ArrayAdmin {
         }
     }
 
+    /// Reads what a disk of `disk_bytes` on an adopted volume would overwrite, and returns what is
+    /// neither zeros nor left there by an earlier disk of that size.
+    pub async fn find_foreign_data(
+        &self,
+        volume: &Volume,
+        disk_bytes: u64,
+    ) -> Result<Option<ForeignData>, AdminError> {
+        let journal = disk_bytes..disk_bytes + volume.journal_bytes;
+        let (ring, foreign_mark) = match volume.uri.parse()? {
+            VolumeUri::Iscsi(lun) => probe::read_spare(lun.expecting(volume), journal).await?,
+            VolumeUri::Test { address, name } => {
+                let mut ring = Vec::new();
+                for offset in journal.clone().step_by(MAX_ARRAY_BYTES as usize) {
+                    let len = MAX_ARRAY_BYTES.min(journal.end - offset);
+                    let peek = Call::Peek { volume: name.clone(), offset, len };
+                    let data = self.call(&address, peek, |answer| match answer {
+                        Answer::Data(data) => Some(data),
+                        _ => None,
+                    });
+                    ring.extend_from_slice(&data.await?);
+                }
+                (ring, None)
+            }
+        };
+        let in_ring = foreign_sectors(&ring).map(|offset| disk_bytes + offset);
+        Ok(ForeignData::at(in_ring.chain(foreign_mark)))
+    }
+
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.
     pub async fn give_back(&self, volume: &Volume, epoch: Epoch) -> Result<(), AdminError> {
         match volume.uri.parse()? {
-            VolumeUri::Iscsi(lun) => probe::give_back(lun, epoch).await,
+            VolumeUri::Iscsi(lun) => probe::give_back(lun.expecting(volume), epoch).await,
             VolumeUri::Test { .. } => Ok(()),
         }
     }

@@ -7,6 +7,7 @@
 mod admin;
 mod client;
 mod iscsi;
+mod journal_area;
 pub mod liveness;
 mod uri;
 pub mod wire;
@@ -16,6 +17,7 @@ use std::net::IpAddr;
 pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
 pub use iscsi::Lun;
+pub use journal_area::ForeignData;
 pub use uri::{BadUri, VolumeUri, is_volume_name};
 pub use wire::{ArrayStats, BudgetStats, VolumeFault, VolumeInfo};
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tandem_log::{Epoch, SECTOR_BYTES};
-use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token};
+use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token, VolumeId};
 use tandem_tls::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
@@ -33,11 +33,31 @@ pub struct Request {
 #[derive(Debug, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub enum Call {
-    Io { volume: String, token: Token, op: ArrayOp },
-    Create { volume: String, size_bytes: u64 },
-    Inspect { volume: String },
+    /// A fence fails unless the volume has `identity`, if one is given.
+    Io {
+        volume: String,
+        identity: Option<VolumeId>,
+        token: Token,
+        op: ArrayOp,
+    },
+    Create {
+        volume: String,
+        size_bytes: u64,
+    },
+    Inspect {
+        volume: String,
+    },
+    /// Reads without a fence.
+    Peek {
+        volume: String,
+        offset: u64,
+        len: u64,
+    },
     Stats,
-    Inject { volume: String, fault: VolumeFault },
+    Inject {
+        volume: String,
+        fault: VolumeFault,
+    },
 }
 
 /// A way for one of the test array's volumes to misbehave, until it is healed or the array restarts.
@@ -73,8 +93,10 @@ pub enum Answer {
 }
 
 /// What there is to know about a volume before a disk is put on it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeInfo {
+    /// What it is, by whichever address it is reached.
+    pub identity: VolumeId,
     /// Its size.
     pub size_bytes: u64,
     /// The epoch of its fence, or zero. A fence never moves back, so **a new disk's entry must
@@ -155,7 +177,7 @@ impl Call {
     /// How much of its lane's window it takes. The floor bounds the number of small requests.
     pub fn window_bytes(&self) -> u32 {
         let bytes = match self {
-            Self::Io { op: ArrayOp::Read { len, .. }, .. } => *len,
+            Self::Io { op: ArrayOp::Read { len, .. }, .. } | Self::Peek { len, .. } => *len,
             Self::Io { op: ArrayOp::Write { data, .. }, .. } => data.len() as u64,
             _ => 0,
         };

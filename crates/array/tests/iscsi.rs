@@ -21,7 +21,11 @@ fn admin() -> ArrayAdmin {
 }
 
 fn adopt(uri: &str, journal_bytes: u64, allow_no_abort: bool) -> Result<Adopted, AdminError> {
-    block_on(admin().adopt(&Volume { uri: uri.into(), journal_bytes }, DISK_BYTES, allow_no_abort))
+    block_on(admin().adopt(
+        &Volume { uri: uri.into(), identity: None, journal_bytes },
+        DISK_BYTES,
+        allow_no_abort,
+    ))
 }
 
 fn refusal(result: Result<Adopted, AdminError>) -> String {

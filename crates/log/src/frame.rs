@@ -54,6 +54,12 @@ pub fn peek(disk: DiskId, position: u64, bytes: &[u8]) -> Option<u64> {
     Some(raw.bytes.get()).filter(|size| ours && (HEADER_BYTES + 1..=MAX_BYTES).contains(size))
 }
 
+/// The position that a frame's header states, whichever disk's it is.
+pub fn stated_position(bytes: &[u8]) -> Option<u64> {
+    let (raw, _) = RawHeader::ref_from_prefix(bytes).ok()?;
+    (raw.magic == MAGIC).then_some(raw.position.get())
+}
+
 /// The records of that frame, if it was written whole.
 pub fn decode(disk: DiskId, position: u64, bytes: &Bytes) -> Option<Vec<Record>> {
     let size = peek(disk, position, bytes).filter(|size| *size <= bytes.len() as u64)?;

@@ -178,7 +178,7 @@ fn entry(index: u64, owner: Identity) -> Entry {
         size_bytes: DISK_BLOCKS * BLOCK_BYTES,
         copies: 2,
         policy: Policy::WriteBack,
-        volume: Volume { uri: format!("d{index}"), journal_bytes: 0 },
+        volume: Volume { uri: format!("d{index}"), identity: None, journal_bytes: 0 },
         write_limit: None,
         weight: 1,
     });

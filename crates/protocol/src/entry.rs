@@ -45,11 +45,23 @@ pub enum Policy {
     WriteThrough,
 }
 
+/// What a volume itself says that it is, by whichever address it is reached: a LUN's WWID.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VolumeId(pub String);
+
+impl std::fmt::Display for VolumeId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 /// A disk's place on the array.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Volume {
     /// Where it is, in a form that only the array client reads.
     pub uri: String,
+    /// Checked at every login, before anything is written. Entries from 0.2.0 have none.
+    pub identity: Option<VolumeId>,
     /// The size of the journal, which starts where the disk ends. Zero if there is no room.
     pub journal_bytes: u64,
 }

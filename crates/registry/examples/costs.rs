@@ -23,7 +23,7 @@ async fn add_disk(registry: &Registry, id: u64) {
     let name = format!("vm-{id}");
     let entry = Entry::new(DiskSpec {
         id: DiskId(id),
-        volume: Volume { uri: name.clone(), journal_bytes: 0 },
+        volume: Volume { uri: name.clone(), identity: None, journal_bytes: 0 },
         name,
         size_bytes: 1 << 30,
         copies: 2,

@@ -29,6 +29,8 @@ pub enum Insertion {
     NameTaken,
     /// This other disk has the volume.
     VolumeTaken(String),
+    /// This other disk has a volume of the same identity, at another address.
+    IdentityTaken(String),
 }
 
 impl Disk {
@@ -149,36 +151,38 @@ impl Registry {
     /// Makes a disk, unless its name or its volume is taken.
     pub async fn insert(&self, entry: &Entry) -> Result<Insertion> {
         let spec = &entry.spec;
-        let [key, name, volume] = self.keys_of(spec);
+        let (key, unique) = (self.keys().disk(spec.id), self.unique_keys(spec));
+        let values = [encode(&spec.id), encode(&spec.name), encode(&spec.name)];
+        let puts = unique.iter().zip(values).map(|(key, value)| TxnOp::put(&**key, value, None));
         let insert = Txn::new()
-            .when([absent(&name), absent(&volume)])
-            .and_then([
-                TxnOp::put(key, encode(entry), None),
-                TxnOp::put(&*name, encode(&spec.id), None),
-                TxnOp::put(&*volume, encode(&spec.name), None),
-            ])
-            .or_else([TxnOp::get(name, None), TxnOp::get(volume, None)]);
+            .when(unique.iter().map(|key| absent(key)).collect::<Vec<_>>())
+            .and_then(puts.chain([TxnOp::put(key, encode(entry), None)]).collect::<Vec<_>>())
+            .or_else(unique.iter().map(|key| TxnOp::get(&**key, None)).collect::<Vec<_>>());
         let response = self.transact(insert).await?;
         let mut found = reads_of(&response);
-        Ok(match (found.next().flatten(), found.next().flatten()) {
-            (None, None) => Insertion::Made,
-            (Some(_), _) => Insertion::NameTaken,
-            (None, Some(user)) => Insertion::VolumeTaken(decode(&user)?),
+        Ok(match [(); 3].map(|()| found.next().flatten()) {
+            [None, None, None] => Insertion::Made,
+            [Some(_), ..] => Insertion::NameTaken,
+            [_, Some(user), _] => Insertion::VolumeTaken(decode(&user)?),
+            [.., Some(user)] => Insertion::IdentityTaken(decode(&user)?),
         })
     }
 
     /// Forgets a disk if its entry is still as given. Returns whether it was.
     pub async fn remove(&self, disk: &Disk) -> Result<bool> {
-        let keys = self.keys_of(&disk.entry.spec);
+        let key = self.keys().disk(disk.entry.spec.id);
+        let keys = self.unique_keys(&disk.entry.spec).into_iter().chain([key.clone()]);
         let remove = Txn::new()
-            .when([unchanged(&keys[0], disk.revision)])
-            .and_then(keys.map(|key| TxnOp::delete(key, None)));
+            .when([unchanged(&key, disk.revision)])
+            .and_then(keys.map(|key| TxnOp::delete(key, None)).collect::<Vec<_>>());
         Ok(self.transact(remove).await?.succeeded())
     }
 
-    fn keys_of(&self, spec: &DiskSpec) -> [String; 3] {
+    /// The keys of what no two disks may share: a name, a volume's address, and its identity.
+    fn unique_keys(&self, spec: &DiskSpec) -> Vec<String> {
         let keys = self.keys();
-        [keys.disk(spec.id), keys.name(&spec.name), keys.volume(&spec.volume.uri)]
+        let identity = spec.volume.identity.iter().map(|identity| keys.volume_id(identity));
+        [keys.name(&spec.name), keys.volume(&spec.volume.uri)].into_iter().chain(identity).collect()
     }
 
     pub(crate) async fn transact(&self, transaction: Txn) -> Result<TxnResponse> {

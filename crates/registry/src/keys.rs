@@ -4,6 +4,7 @@
 //! disks/ID              the entry
 //! names/NAME            ID; made and removed with the entry
 //! volumes/PLACE         NAME; likewise, so that no volume serves two disks
+//! volume-ids/IDENTITY   NAME; likewise, however the volume's address is spelled
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
 //! fleet/records/HOST    the host's record
 //! fleet/live/HOST       the host's present run; under its lease
@@ -14,6 +15,7 @@ use etcd_client::{KeyValue, ResponseHeader, TxnOpResponse, TxnResponse};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tandem_log::{DiskId, HostId};
+use tandem_protocol::VolumeId;
 
 use crate::{Error, Result};
 
@@ -40,6 +42,10 @@ impl Keys {
         let before_query = after_scheme.split('?').next().unwrap_or_default();
         let place = before_query.rsplit('@').next().unwrap_or_default();
         format!("{}/volumes/{place}", self.prefix)
+    }
+
+    pub fn volume_id(&self, identity: &VolumeId) -> String {
+        format!("{}/volume-ids/{identity}", self.prefix)
     }
 
     pub fn roles(&self, host: HostId) -> String {

@@ -27,7 +27,7 @@ fn entry(id: u64, name: &str, volume: &str) -> Entry {
         size_bytes: 1 << 20,
         copies: 2,
         policy: Policy::WriteBack,
-        volume: Volume { uri: volume.into(), journal_bytes: 0 },
+        volume: Volume { uri: volume.into(), identity: None, journal_bytes: 0 },
         write_limit: None,
         weight: 1,
     })

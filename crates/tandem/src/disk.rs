@@ -3,7 +3,7 @@
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use tandem_admin::api::{Overrides, Sockets};
-use tandem_admin::operations::{Limits, NewDisk};
+use tandem_admin::operations::{AddRisks, Limits, NewDisk};
 use tandem_admin::units::{format_size, parse_size};
 use tandem_log::HostId;
 use tandem_protocol::{DiskSpec, Policy};
@@ -29,12 +29,15 @@ pub enum Command {
         /// iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, or tandem://HOST:PORT/NAME or NAME.raw on the test array
         #[arg(long, value_name = "URI")]
         volume: String,
-        /// How much of the volume is the disk. If 64M remain, the journal overwrites them
+        /// How much of the volume is the disk. If 64M remain, they become the journal
         #[arg(long, value_parser = parse_size)]
         size: Option<u64>,
         /// Accept a target on which a fenced owner's writes in flight can still land
         #[arg(long)]
         allow_preempt_without_abort: bool,
+        /// Let the journal overwrite data that lies past --size
+        #[arg(long)]
+        force: bool,
     },
     /// Serve a disk from a host, and print its sockets
     Attach {
@@ -134,10 +137,14 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             let spec = act(global, CHANGE_LIMIT, async |it| it.create(&disk.into(), size).await)?;
             print_spec(global, &spec)
         }
-        Command::Add { disk, volume, size, allow_preempt_without_abort: allow } => {
+        Command::Add { disk, volume, size, allow_preempt_without_abort, force } => {
+            let risks = AddRisks {
+                preempt_without_abort: allow_preempt_without_abort,
+                overwrite_data: force,
+            };
             let disk = disk.into();
             let (spec, warnings) =
-                act(global, CHANGE_LIMIT, async |it| it.add(&disk, &volume, size, allow).await)?;
+                act(global, CHANGE_LIMIT, async |it| it.add(&disk, &volume, size, risks).await)?;
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             print_spec(global, &spec)
         }

@@ -146,3 +146,76 @@ fn a_removed_disks_lun_is_free_to_be_added_again() -> Result<()> {
     assert_eq!(guest.read(0, 4096)?, [7; 4096]);
     Ok(())
 }
+
+#[test]
+fn one_lun_cannot_be_two_disks_under_two_addresses() -> Result<()> {
+    let (san, other, cluster) = (San::tgt(LUN_BYTES)?, San::tgt(LUN_BYTES)?, cluster()?);
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    let second_portal = Valve::new(san.portal())?;
+    let alias = san.uri().replace(&san.portal().to_string(), &second_portal.address().to_string());
+    let twin = ["disk", "add", "twin", "--volume", &alias, WITHOUT_ABORT];
+    let refusal = cluster.refusal(&twin)?;
+    assert!(refusal.contains("disk vm is on the same volume, naa."), "{refusal}");
+
+    cluster.run(&["disk", "add", "other", "--volume", &other.uri(), WITHOUT_ABORT])?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    cluster.run(&twin).map(drop)
+}
+
+#[test]
+fn another_lun_at_a_disks_address_is_never_written() -> Result<()> {
+    let mut san = San::tgt(LUN_BYTES)?;
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("128M");
+    let cluster = builder.set("hold", "1h").up()?;
+    san.restart_as(1)?;
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    guest.write(0, &[7; 4096])?;
+    let before = fs::read(san.lun_path())?;
+
+    san.restart_as(2)?;
+    let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
+    let detail = || cluster.show("vm").ok().and_then(|disk| disk.detail).unwrap_or_default();
+    wait_until("status to say why", || detail().contains("address now leads to naa."))?;
+    assert!(fs::read(san.lun_path())? == before);
+
+    san.restart_as(1)?;
+    assert!(drain.wait()?.success());
+    assert!(fs::read(san.lun_path())?.starts_with(&[7; 4096]));
+    Ok(())
+}
+
+#[test]
+fn a_size_that_puts_the_journal_or_the_fence_over_data_needs_force() -> Result<()> {
+    let cluster = cluster()?;
+    for offset in [20 << 20, 80 << 20] {
+        let san = San::tgt(LUN_BYTES)?;
+        OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(b"data", offset)?;
+        let refusal = cluster.refusal(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+        let loss = format!("512 bytes of data past --size, the first at byte {offset}");
+        assert!(refusal.contains(&loss), "{refusal}");
+        cluster.run(&add(&san.uri(), &[WITHOUT_ABORT, "--force"]))?;
+        cluster.run(&["disk", "remove", "vm"])?;
+    }
+    Ok(())
+}
+
+/// A read past the end of the file behind a LUN is the one medium error that tgt gives on demand.
+#[test]
+fn a_medium_error_fails_one_read_and_stops_nothing_else() -> Result<()> {
+    let (san, cluster) = (San::tgt(DISK_BYTES as u64)?, cluster()?);
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let last = DISK_BYTES as u64 - 512;
+    OpenOptions::new().write(true).open(san.lun_path())?.set_len(last)?;
+    assert!(guest.read(last, 512).is_err());
+    assert_eq!(guest.read(last - 512, 512)?, [0; 512]);
+    assert!(cluster.log("h1")?.contains(&format!("512 bytes at {last}: medium error")));
+
+    write_image(&mut guest, 1)?;
+    cluster.drain("vm")?;
+    assert!(lun_holds(&san, 1)?);
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    assert!(reads_as(&mut guest, 1)?);
+    Ok(())
+}

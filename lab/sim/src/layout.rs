@@ -60,7 +60,7 @@ impl DiskLayout {
         let name = format!("d{number}");
         let spec = DiskSpec {
             id: DiskId(number),
-            volume: Volume { uri: name.clone(), journal_bytes: 1 << 20 },
+            volume: Volume { uri: name.clone(), identity: None, journal_bytes: 1 << 20 },
             name,
             size_bytes,
             copies: 2,

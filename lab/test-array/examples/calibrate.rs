@@ -45,7 +45,7 @@ fn measure(iops: u64, depth: usize, durable: bool) -> Result<f64, Box<dyn Error>
     for n in 0..VOLUMES {
         let uri = VolumeUri::test(&server.address().to_string(), &format!("v{n}"))?;
         runtime.block_on(ArrayAdmin::new(ClientOptions::default()).create(&uri, BLOCKS * 4096))?;
-        volumes.push(Arc::new(Volume { uri: uri.to_stored(), journal_bytes: 0 }));
+        volumes.push(Arc::new(Volume { uri: uri.to_stored(), identity: None, journal_bytes: 0 }));
         client.submit(OpId(0), volumes[n].clone(), Token::default(), ArrayOp::Fence);
         done.recv()??;
     }

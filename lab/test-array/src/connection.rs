@@ -107,7 +107,7 @@ async fn send(
 fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
     let lane = call.lane();
     match call {
-        Call::Io { volume, token, op } => {
+        Call::Io { volume, identity, token, op } => {
             let volume = match array.store.volume(&volume) {
                 Ok(volume) => volume,
                 Err(error) => return reply.done(Err(error)),
@@ -117,7 +117,7 @@ fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
                 return;
             }
             let reply = Reply { lost: loss == Some(Loss::Answer), ..reply };
-            let job = Job { volume, claim: Claim { token, connection }, op, reply };
+            let job = Job { volume, identity, claim: Claim { token, connection }, op, reply };
             match job.op {
                 ArrayOp::Read { .. } => array.reads.submit(job, lane),
                 ArrayOp::Write { .. } | ArrayOp::Zero { .. } => array.writes.submit(job, lane),
@@ -128,6 +128,12 @@ fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
             administer(array, reply, move |store| store.create(&volume, size_bytes));
         }
         Call::Inspect { volume } => administer(array, reply, move |store| store.inspect(&volume)),
+        Call::Peek { volume, offset, len } => {
+            let volume = array.store.volume(&volume);
+            tokio::task::spawn_blocking(move || {
+                reply.data(volume.and_then(|it| it.peek(offset, len)))
+            });
+        }
         Call::Inject { volume, fault } => {
             reply.done(array.store.volume(&volume).map(|it| it.faults.lock().inject(fault)));
         }

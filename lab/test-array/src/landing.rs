@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::thread::set_current_timer_slack;
-use tandem_protocol::ArrayOp;
+use tandem_protocol::{ArrayOp, VolumeId};
 use tokio::runtime::Handle;
 
 use crate::connection::{Claim, Reply};
@@ -16,6 +16,8 @@ use crate::volume::Volume;
 /// A request on its way through the array.
 pub(crate) struct Job {
     pub volume: Arc<Volume>,
+    /// What a fence must find the volume to be.
+    pub identity: Option<VolumeId>,
     pub claim: Claim,
     pub op: ArrayOp,
     pub reply: Reply,
@@ -64,9 +66,9 @@ fn land(job: Job, write_early: bool, pool: &Handle) {
     let slow = matches!(job.op, ArrayOp::Fence | ArrayOp::Zero { .. });
     let syncer = pool.clone();
     let work = move || {
-        let Job { volume, claim, op, reply } = job;
+        let Job { volume, identity, claim, op, reply } = job;
         let durable = match op {
-            ArrayOp::Fence => return reply.done(volume.fence(claim)),
+            ArrayOp::Fence => return reply.done(volume.fence(claim, identity)),
             ArrayOp::Flush => true,
             ArrayOp::Write { durable, .. } | ArrayOp::Zero { durable, .. } => durable,
             ArrayOp::Probe | ArrayOp::Read { .. } => false,

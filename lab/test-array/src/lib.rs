@@ -10,6 +10,7 @@ mod budget;
 mod connection;
 mod faults;
 mod fence_file;
+mod identity_file;
 mod landing;
 mod listener;
 mod store;

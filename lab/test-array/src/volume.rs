@@ -11,12 +11,12 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
-use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token};
+use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token, VolumeId};
 use tokio::runtime::Handle;
 
 use crate::connection::{Claim, Reply};
 use crate::faults::Faults;
-use crate::fence_file;
+use crate::{fence_file, identity_file};
 use tandem_array::{VolumeInfo, wire};
 
 pub(crate) struct Volume {
@@ -63,8 +63,14 @@ impl Volume {
     }
 
     /// Raises the fence: on disk first, so that no restart lowers one that anybody has seen.
-    pub(crate) fn fence(&self, claim: Claim) -> Result<(), ArrayError> {
+    pub(crate) fn fence(&self, claim: Claim, expected: Option<VolumeId>) -> Result<(), ArrayError> {
         let _fencing = self.fencing.lock();
+        if let Some(expected) = expected {
+            let found = self.identity()?;
+            if found != expected {
+                return Err(ArrayError::WrongVolume { expected, found });
+            }
+        }
         match self.stored_fence()? {
             Some(fence) if claim.token < fence => return Err(ArrayError::Fenced),
             Some(fence) if claim.token == fence => return self.tenure_of(claim).map(drop),
@@ -119,7 +125,7 @@ impl Volume {
     pub(crate) fn inspect(&self) -> Result<VolumeInfo, ArrayError> {
         let _fencing = self.fencing.lock();
         let fence_epoch = self.stored_fence()?.unwrap_or_default().epoch;
-        Ok(VolumeInfo { size_bytes: self.open()?.1, fence_epoch })
+        Ok(VolumeInfo { identity: self.identity()?, size_bytes: self.open()?.1, fence_epoch })
     }
 
     /// Gives the file its size, if it holds nothing and no disk can be using it.
@@ -137,10 +143,30 @@ impl Volume {
                 self.path.display()
             )));
         }
+        if is_new {
+            identity_file::remove(&self.path).map_err(|error| self.failed(error))?;
+        }
         // Never shrunk: of two racing calls, the one that asked for more may be the one that counts.
         let size_bytes = size_bytes.max(old_bytes);
         file.set_len(size_bytes).and_then(|()| file.sync_all()).map_err(|e| self.failed(e))?;
-        Ok(VolumeInfo { size_bytes, fence_epoch: fence.unwrap_or_default().epoch })
+        Ok(VolumeInfo {
+            identity: self.identity()?,
+            size_bytes,
+            fence_epoch: fence.unwrap_or_default().epoch,
+        })
+    }
+
+    /// Reads, whatever the fence is.
+    pub(crate) fn peek(&self, offset: u64, len: u64) -> Result<Bytes, ArrayError> {
+        let (file, size_bytes) = self.open()?;
+        wire::check_range(&ArrayOp::Read { offset, len }, size_bytes)?;
+        let mut read = vec![0; len as usize];
+        file.read_exact_at(&mut read, offset).map_err(|error| self.failed(error))?;
+        Ok(read.into())
+    }
+
+    fn identity(&self) -> Result<VolumeId, ArrayError> {
+        identity_file::load_or_create(&self.path).map_err(|error| self.failed(error))
     }
 
     fn stored_fence(&self) -> Result<Option<Token>, ArrayError> {

@@ -1,6 +1,7 @@
 //! Making, changing and removing disks.
 
 use std::path::Path;
+use std::time::Duration;
 
 use tandem_array::{AdminError, ArrayAdmin, ClientOptions, VolumeInfo, VolumeUri};
 use tandem_log::{DiskId, SECTOR_BYTES};
@@ -14,6 +15,7 @@ use crate::error::Result;
 
 const MAX_NAME_BYTES: usize = 64;
 const MAX_SIZE_BYTES: u64 = 64 << 40;
+const LONGEST_ARRAY_PAUSE: Duration = Duration::from_secs(1);
 
 /// What the operator chooses for every new disk.
 #[derive(Clone, Debug)]
@@ -24,6 +26,15 @@ pub struct NewDisk {
     pub copies: usize,
     /// When a write is acknowledged.
     pub policy: Policy,
+}
+
+/// The risks that the operator accepts in adding a volume.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct AddRisks {
+    /// A fenced owner's writes in flight may still land.
+    pub preempt_without_abort: bool,
+    /// The journal may overwrite data past the end of the disk.
+    pub overwrite_data: bool,
 }
 
 /// Changes to a disk's limits. `None` leaves one as it is.
@@ -79,7 +90,7 @@ impl NewDisk {
             size_bytes,
             copies: self.copies,
             policy: self.policy,
-            volume: Volume { uri: uri.to_stored(), journal_bytes },
+            volume: Volume { uri: uri.to_stored(), identity: Some(volume.identity), journal_bytes },
             write_limit: None,
             weight: 1,
         };
@@ -113,7 +124,7 @@ impl Operator {
         new: &NewDisk,
         volume: &str,
         size_bytes: Option<u64>,
-        allow_preempt_without_abort: bool,
+        accepted: AddRisks,
     ) -> Result<(DiskSpec, Vec<String>)> {
         new.check(size_bytes)?;
         let (uri, array, mut warnings) = (self.locate(volume)?, self.array(), Vec::new());
@@ -121,8 +132,15 @@ impl Operator {
             let entry =
                 new.entry(&uri, self.ask_array(|| array.inspect(&uri)).await?, size_bytes)?;
             let spec = entry.spec;
-            let adopt = || array.adopt(&spec.volume, spec.size_bytes, allow_preempt_without_abort);
+            let adopt =
+                || array.adopt(&spec.volume, spec.size_bytes, accepted.preempt_without_abort);
             let adopted = self.ask_array(adopt).await?;
+            let look = || array.find_foreign_data(&adopted.volume, spec.size_bytes);
+            if !accepted.overwrite_data
+                && let Some(data) = self.ask_array(look).await?
+            {
+                return Err(Error::JournalOverData(data));
+            }
             warnings = adopted.warnings;
             let spec = DiskSpec { volume: adopted.volume, ..spec };
             Ok(Entry { epoch: adopted.fence_epoch, ..Entry::new(spec) })
@@ -185,6 +203,10 @@ impl Operator {
                 Insertion::Made => return Ok(entry.spec),
                 Insertion::NameTaken => {}
                 Insertion::VolumeTaken(user) => return Err(Error::VolumeInUse(user)),
+                Insertion::IdentityTaken(user) => {
+                    let identity = entry.spec.volume.identity.expect("only an identity is taken");
+                    return Err(Error::SameVolume { user, identity });
+                }
             }
         }
     }
@@ -194,12 +216,14 @@ impl Operator {
     where
         F: Future<Output = std::result::Result<T, AdminError>>,
     {
+        let mut pause = POLL;
         loop {
             match call().await {
                 Err(error @ AdminError::Unreachable { .. }) => self.note(error),
                 result => return result.map_err(Error::Volume),
             }
-            sleep(POLL).await;
+            sleep(pause).await;
+            pause = (pause * 2).min(LONGEST_ARRAY_PAUSE);
         }
     }
 

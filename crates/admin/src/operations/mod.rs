@@ -11,7 +11,7 @@ mod survey;
 use std::cell::Cell;
 use std::time::Duration;
 
-pub use catalog::{Limits, NewDisk};
+pub use catalog::{AddRisks, Limits, NewDisk};
 use tandem_log::HostId;
 use tandem_registry::{Disk, Registry};
 use tandem_tls::{Credentials, Role};

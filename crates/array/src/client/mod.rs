@@ -120,11 +120,15 @@ impl Router {
                 let link = self.links.entry(address).or_insert_with_key(|address| {
                     Link::spawn(address.clone(), self.options.clone(), self.complete.clone())
                 });
-                link.submit(op, wire::Call::Io { volume: name, token, op: request });
+                let identity =
+                    volume.identity.as_ref().filter(|_| matches!(request, ArrayOp::Fence)).cloned();
+                link.submit(op, wire::Call::Io { volume: name, identity, token, op: request });
             }
             VolumeUri::Iscsi(lun) => {
-                let (outcome, complete) =
-                    (self.luns.submit(lun, token, request), self.complete.clone());
+                let (outcome, complete) = (
+                    self.luns.submit(lun.expecting(volume), token, request),
+                    self.complete.clone(),
+                );
                 tokio::task::spawn_local(async move { complete(op, outcome.await) });
             }
         }

@@ -3,6 +3,7 @@
 //! Each token has a session of its own, and ends with it. [`reservation`] has the fencing rules.
 
 mod context;
+mod identity;
 mod initiator;
 mod library;
 mod mark;
@@ -42,7 +43,9 @@ impl Slot {
     async fn run(&self, lun: &Lun, token: Token, op: ArrayOp) -> Result<Bytes, ArrayError> {
         let tenure = match self.tenure.get_or_init(|| begin(lun, token)).await {
             Ok(tenure) => tenure,
-            Err(Fault::Fenced) => return Err(ArrayError::Fenced),
+            Err(fault @ (Fault::Fenced | Fault::WrongLun { .. })) => {
+                return Err(fault.to_array_error(lun));
+            }
             Err(fault) => return Err(ArrayError::Broken(format!("cannot use {lun}: {fault}"))),
         };
         wire::check_range(&op, tenure.limits.size_bytes)?;

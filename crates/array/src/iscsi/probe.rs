@@ -9,11 +9,12 @@ use tandem_protocol::{Token, Volume};
 use tokio::task::{LocalSet, spawn_blocking};
 
 use super::initiator::{login, login_and_take};
-use super::mark;
 use super::reservation::{Key, Registrar, Reservations};
 use super::scsi::{Command, Fault};
 use super::tenure::{Limits, Tenure};
 use super::uri::Lun;
+use super::{identity, mark};
+use crate::journal_area::is_zeros;
 use crate::{AdminError, Adopted, VolumeInfo};
 
 /// Taken from the journal for the mark, when the LUN has not a sector to spare.
@@ -24,8 +25,10 @@ const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it 
 
 pub(crate) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
     on_own_thread(lun, async |lun| {
-        let size_bytes = Limits::read(&login(lun).await?).await?.size_bytes;
-        Ok(VolumeInfo { size_bytes, fence_epoch: Epoch(0) })
+        let session = login(lun).await?;
+        let identity = identity::read(&session).await?;
+        let size_bytes = Limits::read(&session).await?.size_bytes;
+        Ok(VolumeInfo { identity, size_bytes, fence_epoch: Epoch(0) })
     })
     .await
 }
@@ -36,6 +39,32 @@ pub(crate) async fn adopt(
     allow_no_abort: bool,
 ) -> Result<Adopted, AdminError> {
     on_own_thread(lun, async move |lun| examine(lun.clone(), journal, allow_no_abort).await).await
+}
+
+/// Reads the journal's place. It also returns the offset of the mark's, if that holds other data.
+pub(crate) async fn read_spare(
+    lun: Lun,
+    journal: Range<u64>,
+) -> Result<(Vec<u8>, Option<u64>), AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let session = login(lun).await?;
+        let most = Limits::read(&session).await?.transfer_bytes;
+        let mut ring = Vec::new();
+        for offset in journal.clone().step_by(most as usize) {
+            let len = most.min(journal.end - offset);
+            ring.extend_from_slice(&session.insist(&Command::read(offset, len)).await?);
+        }
+        if ring.len() as u64 != journal.end - journal.start {
+            return Err(Fault::Short);
+        }
+        let Some(offset) = lun.mark_sector.map(|sector| sector * SECTOR_BYTES) else {
+            return Ok((ring, None));
+        };
+        let is_free = is_zeros(&session.insist(&Command::read(offset, SECTOR_BYTES)).await?)
+            || mark::read(&session, offset).await?.is_some();
+        Ok((ring, (!is_free).then_some(offset)))
+    })
+    .await
 }
 
 pub(crate) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
@@ -92,7 +121,11 @@ async fn examine(
     {
         fence_epoch = key.token()?.epoch;
     }
-    let volume = Volume { uri: lun.to_stored(), journal_bytes: journal.end - journal.start };
+    let volume = Volume {
+        uri: lun.to_stored(),
+        identity: lun.identity.clone(),
+        journal_bytes: journal.end - journal.start,
+    };
     Ok(Adopted { volume, fence_epoch, warnings })
 }
 

@@ -4,7 +4,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
-use tandem_protocol::ArrayError;
+use tandem_protocol::{ArrayError, VolumeId};
 
 /// The type of reservation: only its one holder may write, while a backup may still read.
 pub(super) const WRITE_EXCLUSIVE: u8 = 1;
@@ -77,6 +77,8 @@ pub(super) enum Fault {
     Fenced,
     #[error("another session has used this token")]
     TokenUsed,
+    #[error("it is now the LUN {found}, and not {expected}")]
+    WrongLun { expected: VolumeId, found: VolumeId },
     /// It works, but not in a way that we can use.
     #[error("{0}")]
     Unusable(String),
@@ -106,6 +108,9 @@ impl Fault {
             Self::Fenced => ArrayError::Fenced,
             Self::Medium(_) => ArrayError::Medium,
             Self::NoSpace => ArrayError::NoSpace,
+            Self::WrongLun { expected, found } => {
+                ArrayError::WrongVolume { expected: expected.clone(), found: found.clone() }
+            }
             Self::Unsupported(_) => ArrayError::Rejected(self.to_string()),
             Self::Failed { status: 0x02, key, .. } if *key != ABORTED_COMMAND => {
                 ArrayError::Rejected(self.to_string())
@@ -172,6 +177,11 @@ impl Command {
     /// INQUIRY for the Block Limits page.
     pub(super) fn block_limits() -> Self {
         Self { cdb: vec![0x12, 1, 0xb0, 0, 64, 0], transfer: Transfer::In(64) }
+    }
+
+    /// INQUIRY for the Device Identification page.
+    pub(super) fn device_identification() -> Self {
+        Self { cdb: vec![0x12, 1, 0x83, 0x10, 0, 0], transfer: Transfer::In(0x1000) }
     }
 
     pub(super) fn query(query: Query) -> Self {

@@ -16,6 +16,7 @@ use tokio::task::{self, JoinHandle};
 use tokio::time::{interval, sleep, timeout};
 
 use super::context::{Completion, Context};
+use super::identity;
 use super::scsi::{Command, Fault};
 use super::uri::Lun;
 use crate::liveness;
@@ -41,6 +42,7 @@ struct Shared {
 }
 
 impl Session {
+    /// Logs in, and checks that the LUN is the one expected.
     pub(super) async fn open(initiator: &str, lun: &Lun) -> Result<Self, Fault> {
         let mut context = Context::new(initiator, lun)?;
         let portal = lookup_host(&lun.portal).await?.next();
@@ -67,7 +69,8 @@ impl Session {
                     "{reason}. Check the target's name and the CHAP password, and that it admits {initiator}"
                 )))
             }
-            result => result.map(|_| session),
+            Err(fault) => Err(fault),
+            Ok(_) => identity::check(&session, lun.identity.as_ref()).await.map(|()| session),
         }
     }
 

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
-use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES};
+use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES, VolumeId};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
@@ -12,7 +12,7 @@ use super::reservation::{self, Key, Registrar};
 use super::scsi::{Command, Fault, Query, field};
 use super::session::{LOOK_EVERY, MAX_ATTENTIONS, Session};
 use super::uri::Lun;
-use super::{initiator, mark};
+use super::{identity, initiator, mark};
 use crate::wire::Lane;
 
 /// Operations in the target from each lane. The rest wait here, where urgent ones can pass them.
@@ -20,10 +20,13 @@ const LANE_DEPTH: usize = 32;
 const MAX_WRITE_SAME_BYTES: u64 = 16 << 20;
 /// The family of events that say that the LUN was reset, and may have lost its cache.
 const RESET_EVENTS: u16 = 0x29;
+/// The family that says that the target's LUNs, or their identities, have changed.
+const CHANGE_EVENTS: u16 = 0x3f;
 
 pub(super) struct Tenure {
     pub session: Session,
     pub limits: Limits,
+    identity: Option<VolumeId>,
     key: Key,
     lanes: [Semaphore; Lane::COUNT],
     confirming: Cell<bool>,
@@ -34,7 +37,7 @@ pub(super) struct Tenure {
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     pub size_bytes: u64,
-    transfer_bytes: u64,
+    pub transfer_bytes: u64,
     write_same_bytes: u64,
 }
 
@@ -70,7 +73,8 @@ impl Tenure {
         let limits = Limits::read(&session).await?;
         let lanes = [(); Lane::COUNT].map(|()| Semaphore::new(LANE_DEPTH));
         let (confirming, has_write_same) = (Cell::new(false), Cell::new(true));
-        let tenure = Self { session, limits, key, lanes, confirming, has_write_same };
+        let identity = lun.identity.clone();
+        let tenure = Self { session, limits, identity, key, lanes, confirming, has_write_same };
         if let Some(sector) = lun.mark_sector {
             let offset = sector.saturating_mul(SECTOR_BYTES);
             let raised = tenure.watched(mark::raise(&tenure.session, offset, key)).await;
@@ -137,7 +141,7 @@ impl Tenure {
                 Ok(data) => return Ok(data),
                 Err(fault) => fault,
             };
-            self.end_if_reset(&fault)?;
+            self.end_if_reset_or_replaced(&fault).await?;
             self.confirm().await?;
             if !matches!(fault, Fault::Attention(_)) {
                 return Err(fault);
@@ -166,7 +170,7 @@ impl Tenure {
                 Ok(answer) if reservation::decode_holder(&answer) == Ok(Some(self.key)) => {
                     return Ok(());
                 }
-                Err(event @ Fault::Attention(_)) => self.end_if_reset(&event)?,
+                Err(event @ Fault::Attention(_)) => self.end_if_reset_or_replaced(&event).await?,
                 _ => break,
             }
         }
@@ -175,10 +179,14 @@ impl Tenure {
         Err(self.session.end(reason.unwrap_or(Fault::Lost("its reservation has gone".into()))))
     }
 
-    fn end_if_reset(&self, fault: &Fault) -> Result<(), Fault> {
+    async fn end_if_reset_or_replaced(&self, fault: &Fault) -> Result<(), Fault> {
         match fault {
             Fault::Attention(code) if code >> 8 == RESET_EVENTS => {
                 Err(self.session.end(Fault::Lost("it was reset".into())))
+            }
+            Fault::Attention(code) if code >> 8 == CHANGE_EVENTS => {
+                let same = identity::check(&self.session, self.identity.as_ref()).await;
+                same.map_err(|fault| self.session.end(fault))
             }
             _ => Ok(()),
         }

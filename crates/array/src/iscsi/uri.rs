@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use tandem_protocol::{Volume, VolumeId};
+
 use crate::uri::{BadUri, has_port};
 
 const DEFAULT_PORT: u16 = 3260;
@@ -19,6 +21,8 @@ pub struct Lun {
     pub(super) abort: bool,
     /// `mark=SECTOR`: where the fence is copied to, if there is room.
     pub(super) mark_sector: Option<u64>,
+    /// What every login must find there. It is kept beside the URI, and not in it.
+    pub(super) identity: Option<VolumeId>,
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -71,6 +75,7 @@ impl Lun {
             number: number.parse().map_err(|_| BadUri("needs a LUN from 0 to 255"))?,
             abort: true,
             mark_sector: None,
+            identity: None,
         };
         for option in options.split_terminator('&') {
             match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
@@ -80,6 +85,11 @@ impl Lun {
             }
         }
         Ok(lun)
+    }
+
+    /// Makes every login check that the LUN is still this volume.
+    pub(crate) fn expecting(self, volume: &Volume) -> Self {
+        Self { identity: volume.identity.clone(), ..self }
     }
 
     pub(crate) fn to_stored(&self) -> String {

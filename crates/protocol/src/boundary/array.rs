@@ -4,6 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::Epoch;
 
+use crate::VolumeId;
+
 /// The most data in one read or write.
 pub const MAX_ARRAY_BYTES: u64 = 1 << 20;
 
@@ -61,6 +63,10 @@ pub enum ArrayError {
     /// The array failed the command for another reason that it gave. The same terms apply.
     #[error("{0}")]
     Rejected(String),
+    /// The volume's address now leads to another volume, which has not been touched.
+    #[error("the volume's address now leads to {found}, and not to {expected}: map it back")]
+    #[allow(missing_docs)]
+    WrongVolume { expected: VolumeId, found: VolumeId },
     /// Anything else. The request may have landed, or may land until the next fence.
     #[error("{0}")]
     Broken(String),

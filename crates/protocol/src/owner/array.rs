@@ -222,7 +222,9 @@ impl Owner {
                 self.node.counters.borrow_mut().array_rejections += 1;
                 Failure::Rejected
             }
-            ArrayError::Fenced | ArrayError::Broken(_) => Failure::Disconnected,
+            ArrayError::Fenced | ArrayError::WrongVolume { .. } | ArrayError::Broken(_) => {
+                Failure::Disconnected
+            }
         };
         let is_current = token == self.token() && self.array.fenced.get();
         if *error != ArrayError::Fenced && (is_current || failure != Failure::Disconnected) {

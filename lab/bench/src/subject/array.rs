@@ -39,7 +39,7 @@ pub fn measure(cluster: &Cluster) -> Result<Bare> {
     let options = ClientOptions { credentials: as_host.transpose()?, source: None };
     let (sender, results) = mpsc::sync_channel(VOLUME_BLOCKS as usize);
     let client = ArrayClient::start(options, move |_, result| drop(sender.try_send(result)))?;
-    let volume = Arc::new(Volume { uri: uri.to_stored(), journal_bytes: 0 });
+    let volume = Arc::new(Volume { uri: uri.to_stored(), identity: None, journal_bytes: 0 });
     let token = Token { epoch: Epoch(1), connection: 1 };
     let submit = |id, op| client.submit(OpId(id), volume.clone(), token, op);
     let finish = || -> Result<()> { Ok(results.recv_timeout(PATIENCE)?.map(drop)?) };

@@ -19,7 +19,7 @@ pub(super) fn measure(cluster: &Cluster, duration: Duration) -> Result<Latency> 
     cluster.create_disk("bare", &DISK_BYTES.to_string())?;
     let view: Value = cluster.json(&["disk", "show", "bare"])?;
     let uri = view["volume"].as_str().context("the disk has no volume")?.to_owned();
-    let volume = Arc::new(Volume { uri, journal_bytes: 0 });
+    let volume = Arc::new(Volume { uri, identity: None, journal_bytes: 0 });
 
     let credentials =
         Config::load(&cluster.config_path())?.credentials(Role::Host("h1".parse()?))?;

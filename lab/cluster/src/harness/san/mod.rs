@@ -42,8 +42,14 @@ impl San {
         let portal = TcpListener::bind(SocketAddr::from((address, 0)))?.local_addr()?;
         let mut san = Self { dir: tempfile::tempdir()?, script, portal, process: None };
         File::create(san.lun_path())?.set_len(lun_bytes)?;
-        san.restart()?;
+        san.restart_as(fastrand::u64(..))?;
         Ok(san)
+    }
+
+    /// Restarts the target with a LUN that claims this identity, as if another had been mapped.
+    pub fn restart_as(&mut self, identity: u64) -> Result<()> {
+        fs::write(self.dir.path().join("identity"), format!("{identity:016x}"))?;
+        self.restart()
     }
 
     /// Kills the target and starts it again. It keeps its data, and forgets its reservations.

@@ -1,0 +1,95 @@
+//! Telling an old journal from data, in the part of a volume that a new disk's journal would take.
+//!
+//! A frame states its position, so a header in its right place shows that a journal of this size
+//! began at this very offset. It does not show that nothing else has been written since. So each
+//! sector that is not zeros must be close behind such a header.
+
+use tandem_log::{SECTOR_BYTES, frame};
+
+/// A frame, and what is left behind it of one from an earlier lap.
+const REACH_BYTES: u64 = 2 * frame::MAX_BYTES;
+
+/// Data that is not Tandem's, where Tandem would write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ForeignData {
+    /// Where its first sector is in the volume.
+    pub first_offset: u64,
+    /// The size of all its sectors.
+    pub bytes: u64,
+}
+
+impl ForeignData {
+    pub(crate) fn at(offsets: impl IntoIterator<Item = u64>) -> Option<Self> {
+        let mut offsets = offsets.into_iter();
+        let first_offset = offsets.next()?;
+        Some(Self { first_offset, bytes: (1 + offsets.count() as u64) * SECTOR_BYTES })
+    }
+}
+
+pub(crate) fn is_zeros(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0)
+}
+
+/// The offsets of the sectors in `ring` that neither are zeros nor belong to a journal.
+pub(crate) fn foreign_sectors(ring: &[u8]) -> impl Iterator<Item = u64> {
+    let size = ring.len() as u64;
+    let sectors = || (0..).step_by(SECTOR_BYTES as usize).zip(ring.chunks(SECTOR_BYTES as usize));
+    let is_header = move |&(offset, sector): &(u64, &[u8])| {
+        frame::stated_position(sector).is_some_and(|position| position % size == offset)
+    };
+    // The last frame may wrap around to the start.
+    let last_reach = sectors().filter(is_header).last().map_or(0, |(at, _)| at + REACH_BYTES);
+    let mut reach = last_reach.saturating_sub(size);
+    sectors().filter_map(move |(offset, sector)| {
+        if is_header(&(offset, sector)) {
+            reach = offset + REACH_BYTES;
+        }
+        (offset >= reach && !is_zeros(sector)).then_some(offset)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::record::{Header, Kind, Outline, Record};
+    use tandem_log::{DiskId, Epoch, Sector, Seq};
+
+    use super::*;
+
+    const RING_BYTES: usize = 4 << 20;
+
+    /// A ring through which this many bytes of frames have gone.
+    fn journal(used_bytes: usize) -> Vec<u8> {
+        let outline = Outline::new(Seq(0), Kind::Data, Sector(0)..Sector(61), SECTOR_BYTES);
+        let header = Header { disk: DiskId(7), epoch: Epoch(1), committed: Seq(0), outline };
+        let records = vec![Record::new(header, &[9; 61 * 512]); 7];
+        let (mut ring, mut position) = (vec![0; RING_BYTES], 0);
+        while position < used_bytes {
+            for byte in frame::encode(position as u64, &records) {
+                ring[position % RING_BYTES] = byte;
+                position += 1;
+            }
+        }
+        ring
+    }
+
+    #[test]
+    fn an_old_journal_is_not_data_however_often_it_has_wrapped() {
+        for used_bytes in [0, 1, RING_BYTES / 2, RING_BYTES, 5 * RING_BYTES / 2] {
+            assert_eq!(foreign_sectors(&journal(used_bytes)).next(), None, "{used_bytes}");
+        }
+    }
+
+    #[test]
+    fn data_beside_an_old_journal_is_found() {
+        let mut ring = journal(1 << 20);
+        (ring[3 << 20], ring[RING_BYTES - 1]) = (1, 1);
+        let found = ForeignData::at(foreign_sectors(&ring));
+        assert_eq!(found, Some(ForeignData { first_offset: 3 << 20, bytes: 1024 }));
+    }
+
+    #[test]
+    fn the_journal_of_a_larger_disk_excuses_nothing() {
+        let ring = [&[1; 512][..], &journal(RING_BYTES)[..RING_BYTES - 512]].concat();
+        assert_eq!(foreign_sectors(&ring).next(), Some(0));
+    }
+}

@@ -1,0 +1,76 @@
+//! `disk add` on the test array: which volume a name leads to, and what the journal would overwrite.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, symlink};
+
+use anyhow::Result;
+use tandem_cluster::harness::{Cluster, PATIENCE, wait_until};
+use tandem_guest::Client;
+
+fn cluster() -> Result<Cluster> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(2);
+    builder.flash_size("64M").set("hold", "1h").up()
+}
+
+#[test]
+fn a_link_to_a_disks_volume_cannot_be_a_second_disk() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8M")?;
+    symlink(cluster.array_path("vm"), cluster.array_path("soft"))?;
+    let refusal = cluster.refusal(&["disk", "add", "twin", "--volume", "soft.raw"])?;
+    assert!(refusal.contains("disk vm is on the same volume"), "{refusal}");
+
+    fs::hard_link(cluster.array_path("vm"), cluster.array_path("hard"))?;
+    let refusal = cluster.refusal(&["disk", "add", "twin", "--volume", "hard.raw"])?;
+    assert!(refusal.contains("another hard link"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+fn a_link_that_is_pointed_at_another_volume_is_never_written_through() -> Result<()> {
+    let cluster = cluster()?;
+    for name in ["ours", "theirs"] {
+        File::create(cluster.array_path(name))?.set_len(8 << 20)?;
+    }
+    let link = cluster.array_path("link");
+    symlink("ours.raw", &link)?;
+    cluster.run(&["disk", "add", "vm", "--volume", "link.raw"])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(0, &[7; 512])?;
+
+    cluster.kill("array")?;
+    fs::remove_file(&link).and_then(|()| symlink("theirs.raw", &link))?;
+    cluster.start("array")?;
+    let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
+    let detail = || cluster.show("vm").ok().and_then(|disk| disk.detail).unwrap_or_default();
+    wait_until("status to say why", || detail().contains("address now leads to"))?;
+
+    fs::remove_file(&link).and_then(|()| symlink("ours.raw", &link))?;
+    assert!(drain.wait()?.success());
+    assert!(fs::read(cluster.array_path("ours"))?.starts_with(&[7; 512]));
+    assert!(fs::read(cluster.array_path("theirs"))?.iter().all(|byte| *byte == 0));
+    Ok(())
+}
+
+#[test]
+fn a_volume_with_an_old_journal_is_added_again_at_its_size_and_no_smaller() -> Result<()> {
+    const DISK_BYTES: u64 = 8 << 20;
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    guest.write(DISK_BYTES - 4096, &[7; 4096])?;
+    // With its mirror gone, the next write commits through the journal.
+    cluster.pause("h2")?;
+    guest.write(DISK_BYTES - 4096, &[8; 4096])?;
+    cluster.resume("h2")?;
+    drop(guest);
+    wait_until("the disk to detach", || cluster.detach("vm").is_ok())?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    let mut journal = [0; 1 << 16];
+    File::open(cluster.array_path("vm"))?.read_exact_at(&mut journal, DISK_BYTES)?;
+    assert!(journal != [0; 1 << 16], "the journal was never used");
+
+    let add = |size| ["disk", "add", "vm", "--volume", "vm.raw", "--size", size];
+    let refusal = cluster.refusal(&add("7M"))?;
+    assert!(refusal.contains(&format!("the first at byte {}", DISK_BYTES - 4096)), "{refusal}");
+    cluster.run(&add("8M")).map(drop)
+}
