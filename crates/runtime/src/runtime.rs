@@ -4,6 +4,7 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
 use tandem_array::{ArrayClient, ClientOptions};
@@ -15,7 +16,8 @@ use crate::Settings;
 use crate::clock::{self, Alarm};
 use crate::doorbell::Doorbell;
 use crate::event_loop::{EventLoop, FIRST_GUEST, NETWORK, WAKE, Wiring};
-use crate::flash::{Flash, FlashError, Medium, device};
+use crate::flash::device::{self, Device};
+use crate::flash::{Flash, FlashError, Medium, Superblock, deadline};
 use crate::guests::Guests;
 use crate::handle::{Handle, Mail, RegistryCall};
 use crate::mailroom::Mailroom;
@@ -25,6 +27,9 @@ use crate::peers::{Addresses, Local, Peers};
 
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;
+/// How long one step of opening the flash may take. Guests wait meanwhile, but the first step can be
+/// a sync of all that a busy file system has cached, and giving up costs the whole run its flash.
+const OPEN_STEP_LIMIT: Duration = Duration::from_secs(15);
 
 /// Why the daemon could not start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -62,9 +67,8 @@ impl Runtime {
         let bell = Doorbell::new(poll.registry(), WAKE)?;
 
         let flash_error = |error| Error::Flash { path: settings.flash.path.clone(), error };
-        let medium = Medium::open(settings.name, &settings.flash).map_err(flash_error)?;
-        let (flash, geometry) = (medium.superblock.flash, medium.superblock.geometry);
-        let device = device::choose(medium, poll.registry(), WAKE, &bell).map_err(flash_error)?;
+        let (Superblock { flash, geometry, .. }, device) =
+            open_flash(&settings, &poll, &bell).map_err(flash_error)?;
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
 
@@ -127,6 +131,19 @@ impl Runtime {
         let host = Host::new(config, clock::now());
         Ok(EventLoop::new(host, wiring, mailroom, settings.polling).run()?)
     }
+}
+
+fn open_flash(
+    settings: &Settings,
+    poll: &mio::Poll,
+    bell: &Arc<Doorbell>,
+) -> Result<(Superblock, Box<dyn Device>), FlashError> {
+    let (host, flash) = (settings.name, settings.flash.clone());
+    let (registry, bell) = (poll.registry().try_clone()?, bell.clone());
+    deadline::run(OPEN_STEP_LIMIT, move |progress| {
+        let medium = Medium::open(host, &flash, progress)?;
+        Ok((medium.superblock, device::choose(medium, &registry, WAKE, &bell)?))
+    })
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -3,6 +3,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::ptr::null_mut;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use tandem_log::SECTOR_BYTES;
 use tandem_log::record::{MAX_RECORD_SECTORS, Record};
 
 use super::FlashError;
+use super::deadline::Progress;
 use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
 
 /// Partition tables, file systems and volume managers all leave a mark this near an end.
@@ -21,6 +23,8 @@ const SIGNATURE_BYTES: u64 = 1 << 20;
 const LABEL: &str = "user.tandem.flash";
 const PREWRITE_TIME: Duration = Duration::from_secs(60);
 const PREWRITE_STEP_BYTES: u64 = 8 << 20;
+/// How much is allocated or discarded by one system call, each of which has a deadline.
+const FALLOCATE_STEP_BYTES: u64 = 256 << 20;
 const TOUCH_THREADS: usize = 8;
 
 /// Whether nothing else seems to be using `file`.
@@ -47,36 +51,55 @@ pub fn was_flash(file: &File) -> bool {
     fgetxattr(file, LABEL, &mut [0u8; 0][..]).is_ok()
 }
 
-/// Whether any segment starts with an intact record.
-pub fn has_a_record(file: &File, superblock: &Superblock) -> bool {
-    let geometry = superblock.geometry;
-    (0..u64::from(geometry.segments)).any(|segment| {
+/// Whether any segment starts with an intact record. It is an error if only unreadable ones might.
+pub fn has_a_record(file: &File, superblock: &Superblock, progress: &Progress) -> io::Result<bool> {
+    let (geometry, mut verdict) = (superblock.geometry, Ok(false));
+    for segment in 0..u64::from(geometry.segments) {
+        progress.step()?;
         let mut start = vec![0; (MAX_RECORD_SECTORS * SECTOR_BYTES) as usize];
-        let offset = SEGMENTS_OFFSET + segment * geometry.segment_bytes;
-        file.read_exact_at(&mut start, offset).is_ok() && Record::parse(&start.into()).is_ok()
-    })
+        match file.read_exact_at(&mut start, SEGMENTS_OFFSET + segment * geometry.segment_bytes) {
+            Ok(()) if Record::parse(&start.into()).is_ok() => return Ok(true),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => verdict = Err(error),
+            _ => {}
+        }
+    }
+    verdict
 }
 
 /// Makes a regular file into `size_bytes` of zeros.
-pub fn clear_file(file: &File, size_bytes: u64) -> Result<(), FlashError> {
+pub fn clear_file(file: &File, size_bytes: u64, progress: &Progress) -> Result<(), FlashError> {
     file.set_len(0)?;
-    if let Err(error) = allocate(file, size_bytes) {
+    if let Err(error) = allocate(file, size_bytes, progress) {
         // What was allocated before the space ran out is of no use to anybody.
         file.set_len(0)?;
         return Err(FlashError::NoRoom { size_bytes, error });
     }
-    if is_in_memory(file) && touch(file, size_bytes).is_ok() {
+    if is_in_memory(file) && touch(file, size_bytes, progress).is_ok() {
         return Ok(());
     }
-    Ok(prewrite(file, size_bytes)?)
+    Ok(prewrite(file, size_bytes, progress)?)
 }
 
 /// Reserves the space of a regular file, so that a write never finds the file system full.
-pub fn allocate(file: &File, size_bytes: u64) -> io::Result<()> {
-    match fallocate(file, FallocateFlags::empty(), 0, size_bytes) {
-        Err(Errno::OPNOTSUPP) => file.set_len(size_bytes.max(length(file)?)),
-        result => Ok(result?),
+pub fn allocate(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()> {
+    match fallocate_in_steps(file, FallocateFlags::empty(), 0..size_bytes, progress) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
+            file.set_len(size_bytes.max(length(file)?))
+        }
+        result => result,
     }
+}
+
+fn fallocate_in_steps(
+    file: &File,
+    flags: FallocateFlags,
+    bytes: Range<u64>,
+    progress: &Progress,
+) -> io::Result<()> {
+    bytes.clone().step_by(FALLOCATE_STEP_BYTES as usize).try_for_each(|offset| {
+        progress.step()?;
+        Ok(fallocate(file, flags, offset, FALLOCATE_STEP_BYTES.min(bytes.end - offset))?)
+    })
 }
 
 /// Whether a regular file is on tmpfs.
@@ -87,8 +110,9 @@ pub fn is_in_memory(file: &File) -> bool {
 /// The first use of a page of memory is slow, above all in a virtual machine, whose host must find
 /// one too. So this uses them all. Writes would queue on the file's lock, where mappings do not.
 #[allow(unsafe_code)]
-fn touch(file: &File, size_bytes: u64) -> io::Result<()> {
+fn touch(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()> {
     let step = |offset: u64| {
+        progress.step().map_err(|_| Errno::TIMEDOUT)?;
         let len = PREWRITE_STEP_BYTES.min(size_bytes - offset) as usize;
         // SAFETY: the mapping is new, nothing else learns its address, and it is never dereferenced.
         unsafe {
@@ -112,10 +136,11 @@ fn touch(file: &File, size_bytes: u64) -> io::Result<()> {
 /// The first write to allocated space is slow: the file system must commit a change to its extents,
 /// and for part of a block it holds up all other I/O to the file. So this makes as many of them as
 /// it has time for.
-fn prewrite(file: &File, size_bytes: u64) -> io::Result<()> {
+fn prewrite(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()> {
     let started = Instant::now();
     let zeros = vec![0; PREWRITE_STEP_BYTES as usize];
     for offset in (0..size_bytes).step_by(zeros.len()) {
+        progress.step()?;
         if started.elapsed() > PREWRITE_TIME {
             tracing::warn!(
                 unwritten_bytes = size_bytes - offset,
@@ -132,17 +157,19 @@ fn prewrite(file: &File, size_bytes: u64) -> io::Result<()> {
 }
 
 /// Makes every segment of a block device look unused.
-pub fn clear_device(file: &File, superblock: &Superblock) -> io::Result<()> {
+pub fn clear_device(file: &File, superblock: &Superblock, progress: &Progress) -> io::Result<()> {
     let geometry = superblock.geometry;
     // This succeeds only where the drive can promise zeros without writing them.
     let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    if fallocate(file, punch, SEGMENTS_OFFSET, geometry.bytes()).is_ok() {
+    let segments = SEGMENTS_OFFSET..SEGMENTS_OFFSET + geometry.bytes();
+    if fallocate_in_steps(file, punch, segments, progress).is_ok() {
         return Ok(());
     }
     // Recovery reads a segment's first and last sector, which lie next to those of its neighbours.
     const PAGE_BYTES: u64 = 4096;
     let zeros = [0; 2 * PAGE_BYTES as usize];
     (0..=u64::from(geometry.segments)).try_for_each(|segment| {
+        progress.step()?;
         file.write_all_at(&zeros, SEGMENTS_OFFSET + segment * geometry.segment_bytes - PAGE_BYTES)
     })
 }

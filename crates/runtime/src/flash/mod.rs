@@ -1,5 +1,6 @@
 //! A host's flash: what is on it, and the order in which operations reach it.
 
+pub mod deadline;
 pub mod device;
 mod format;
 mod open;

@@ -2,19 +2,24 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
-use std::path::Path;
+use std::num::NonZero;
+use std::os::unix::fs::{FileExt, FileTypeExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use rustix::fs::{Advice, fadvise, ioctl_blksszget};
 use tandem_log::{FlashId, HostId};
 
+use super::deadline::Progress;
 use super::format;
 use super::superblock::{MIN_FLASH_BYTES, Superblock, length};
 use crate::FlashSettings;
 
 /// A daemon that was just killed keeps its claim until its last write has landed.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(3);
+/// No page of the page cache is larger.
+const PAGE_BYTES: u64 = 2 << 20;
 
 /// Why flash cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -22,6 +27,10 @@ const CLAIM_PATIENCE: Duration = Duration::from_secs(3);
 pub enum FlashError {
     #[error("{0}")]
     Io(#[from] io::Error),
+    #[error("there is no such device: check the path, and that the kernel sees the drive")]
+    Absent,
+    #[error("it has not answered for {0:?}")]
+    Hung(Duration),
     #[error("another process is using it, or it is mounted: stop that first")]
     InUse,
     #[error(
@@ -39,6 +48,16 @@ pub enum FlashError {
     OtherSectorSize(u64),
     #[error("sectors of {0} bytes will not do: use 512 or 4096, and no less than the device's")]
     BadSectorSize(u64),
+    #[error(
+        "the device has sectors of {0} bytes: set flash_sector_size to that on every host, or \
+         format the drive with smaller sectors; nothing was written to it"
+    )]
+    SectorsTooLarge(u64),
+    #[error(
+        "it holds records in sectors smaller than the device's: copy it to a device with sectors \
+         of 512 bytes; to discard the records, zero the device's first and last MiB"
+    )]
+    CopiedToLargerSectors,
     #[error("{0} bytes are too few to format: set a flash size of 4M or more")]
     TooSmall(u64),
     #[error("the device has {length} bytes, not {size_bytes}: check the path and the flash size")]
@@ -55,27 +74,27 @@ pub struct Medium {
 }
 
 impl Medium {
-    /// Opens `host`'s flash, and formats it if it is missing or blank.
-    pub fn open(host: HostId, settings: &FlashSettings) -> Result<Self, FlashError> {
+    /// Opens `host`'s flash, and formats it if it is a missing file or is blank.
+    pub fn open(
+        host: HostId,
+        settings: &FlashSettings,
+        progress: &Progress,
+    ) -> Result<Self, FlashError> {
         if !matches!(settings.sector_bytes, 512 | 4096) {
             return Err(FlashError::BadSectorSize(settings.sector_bytes));
         }
         let path = &settings.path;
-        let is_device = fs::metadata(path).is_ok_and(|meta| meta.file_type().is_block_device());
-        let file = claim(path, is_device)?;
-        let superblock = match Superblock::read_copies(&file)? {
-            [Some(superblock), _] | [_, Some(superblock)] => {
-                check(&superblock, host, settings)?;
-                restore_size(&file, is_device, superblock.size_bytes)?;
-                superblock
-            }
-            [None, None] if format::is_blank(&file)? => clear(&file, is_device, host, settings)?,
-            [None, None] if format::was_flash(&file) => salvage(&file, is_device, host, settings)?,
-            [None, None] => return Err(FlashError::Foreign),
+        let is_device = match fs::metadata(path) {
+            Ok(found) => found.file_type().is_block_device(),
+            Err(_) if leads_into_dev(path) => return Err(FlashError::Absent),
+            Err(_) => false,
         };
+        let file = claim(path, is_device, progress)?;
+        let superblock = Opening { file: &file, is_device, host, settings, progress }.prepare()?;
         format::label(&file);
         // A host reports what it reads as durable, and the last run may have died in mid-write.
         file.sync_all()?;
+        progress.step()?;
         superblock.write_copies(&file)?;
         if !is_device {
             File::open(directory(&fs::canonicalize(path)?))?.sync_all()?;
@@ -88,12 +107,26 @@ fn directory(path: &Path) -> &Path {
     path.parent().unwrap_or(Path::new("."))
 }
 
-fn claim(path: &Path, is_device: bool) -> Result<File, FlashError> {
-    fs::create_dir_all(directory(path))?;
+/// Whether creating `path` would make a file among the device nodes, where it would hide the
+/// device and be lost with the power.
+fn leads_into_dev(path: &Path) -> bool {
+    /// As many as the kernel follows.
+    const MAX_LINKS: usize = 40;
+    let follow = |link: &PathBuf| Some(directory(link).join(fs::read_link(link).ok()?));
+    let target = std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last();
+    let existing = target.and_then(|it| it.ancestors().find_map(|it| it.canonicalize().ok()));
+    existing.is_some_and(|it| it.starts_with("/dev") && !it.starts_with("/dev/shm"))
+}
+
+fn claim(path: &Path, is_device: bool, progress: &Progress) -> Result<File, FlashError> {
+    if !is_device {
+        fs::create_dir_all(directory(path))?;
+    }
     // On a block device, O_EXCL also keeps out mounts and volume managers.
     let flags = if is_device { libc::O_EXCL } else { libc::O_CREAT };
     let started = Instant::now();
     while started.elapsed() < CLAIM_PATIENCE {
+        progress.step()?;
         match File::options().read(true).write(true).mode(0o600).custom_flags(flags).open(path) {
             Ok(file) => match file.try_lock() {
                 Ok(()) => return Ok(file),
@@ -105,37 +138,133 @@ fn claim(path: &Path, is_device: bool) -> Result<File, FlashError> {
         }
         sleep(Duration::from_millis(10));
     }
+    // On a device that hangs, a killed daemon's last write never lands, and its claim never ends.
+    // A read from the device itself tells that apart from a device that is really in use.
+    let file = File::open(path)?;
+    fadvise(&file, 0, NonZero::new(PAGE_BYTES), Advice::DontNeed).map_err(io::Error::from)?;
+    file.read_at(&mut [0; 512], 0)?;
     Err(FlashError::InUse)
 }
 
-fn check(found: &Superblock, host: HostId, settings: &FlashSettings) -> Result<(), FlashError> {
-    if found.host != host {
-        return Err(FlashError::OtherHost(found.host));
-    }
-    if found.geometry.sector_bytes != settings.sector_bytes {
-        return Err(FlashError::OtherSectorSize(found.geometry.sector_bytes));
-    }
-    if settings.size_bytes.is_some_and(|size_bytes| size_bytes != found.size_bytes) {
-        tracing::warn!(found.size_bytes, "flash keeps the size that it was formatted with");
-    }
-    Ok(())
+/// Flash that is claimed, and not yet known to be usable.
+struct Opening<'a> {
+    file: &'a File,
+    is_device: bool,
+    host: HostId,
+    settings: &'a FlashSettings,
+    progress: &'a Progress,
 }
 
-/// A file that was copied back may be sparse, or cut short. To the protocol the missing part is
-/// like an older copy: it asks other hosts for the records that it does not find.
-fn restore_size(file: &File, is_device: bool, size_bytes: u64) -> Result<(), FlashError> {
-    let length = length(file)?;
-    if is_device {
-        return fit_device(length, size_bytes);
+impl Opening<'_> {
+    /// Recognises the flash or formats it. Returns the superblock that it should have.
+    fn prepare(&self) -> Result<Superblock, FlashError> {
+        let smallest_write_bytes = self.check_device()?;
+        match Superblock::read_copies(self.file)? {
+            [Some(found), _] | [_, Some(found)] if found.host != self.host => {
+                Err(FlashError::OtherHost(found.host))
+            }
+            [Some(found), _] | [_, Some(found)] => {
+                match found.geometry.sector_bytes < smallest_write_bytes {
+                    true => self.reformat(&found),
+                    false => self.reuse(found),
+                }
+            }
+            [None, None] if format::is_blank(self.file)? => self.clear(),
+            [None, None] if format::was_flash(self.file) => self.salvage(),
+            [None, None] => Err(FlashError::Foreign),
+        }
     }
-    if length < size_bytes {
-        tracing::warn!(length, size_bytes, "the flash file was cut short");
-        file.set_len(size_bytes)?;
+
+    /// Refuses a device that cannot work, before anything is written to it. Returns the size of
+    /// its logical sectors. A file takes writes of any size.
+    fn check_device(&self) -> Result<u64, FlashError> {
+        if !self.is_device {
+            return Ok(1);
+        }
+        // A drive whose controller has failed keeps its node, with no capacity.
+        if length(self.file)? == 0 {
+            return Err(FlashError::Absent);
+        }
+        let device_bytes = u64::from(ioctl_blksszget(self.file).map_err(io::Error::from)?);
+        if device_bytes > self.settings.sector_bytes {
+            return Err(FlashError::SectorsTooLarge(device_bytes));
+        }
+        Ok(device_bytes)
     }
-    if let Err(error) = format::allocate(file, size_bytes) {
-        tracing::warn!(%error, "cannot reserve the flash file's space, so writes to it may fail");
+
+    fn reuse(&self, found: Superblock) -> Result<Superblock, FlashError> {
+        if found.geometry.sector_bytes != self.settings.sector_bytes {
+            return Err(FlashError::OtherSectorSize(found.geometry.sector_bytes));
+        }
+        if self.settings.size_bytes.is_some_and(|size_bytes| size_bytes != found.size_bytes) {
+            tracing::warn!(found.size_bytes, "flash keeps the size that it was formatted with");
+        }
+        self.restore_size(found.size_bytes)?;
+        Ok(found)
     }
-    Ok(())
+
+    /// Version 0.2.0 formatted a device with sectors smaller than its own, and only then refused
+    /// it. No daemon can have run on it, but it may be a copy of a device that one has run on.
+    fn reformat(&self, found: &Superblock) -> Result<Superblock, FlashError> {
+        if format::has_a_record(self.file, found, self.progress)? {
+            return Err(FlashError::CopiedToLargerSectors);
+        }
+        tracing::warn!("the flash was formatted with too small sectors, and holds no record");
+        self.clear()
+    }
+
+    /// A file that was copied back may be sparse, or cut short. To the protocol the missing part is
+    /// like an older copy: it asks other hosts for the records that it does not find.
+    fn restore_size(&self, size_bytes: u64) -> Result<(), FlashError> {
+        let length = length(self.file)?;
+        if self.is_device {
+            return fit_device(length, size_bytes);
+        }
+        if length < size_bytes {
+            tracing::warn!(length, size_bytes, "the flash file was cut short");
+            self.file.set_len(size_bytes)?;
+        }
+        if let Err(error) = format::allocate(self.file, size_bytes, self.progress) {
+            tracing::warn!(%error, "cannot reserve the flash file's space, so writes to it may fail");
+        }
+        Ok(())
+    }
+
+    fn new_superblock(&self) -> Result<Superblock, FlashError> {
+        let size_bytes = self.settings.size_bytes.unwrap_or(length(self.file)?);
+        if size_bytes < MIN_FLASH_BYTES {
+            return Err(FlashError::TooSmall(size_bytes));
+        }
+        let flash = FlashId(crate::random()?);
+        Ok(Superblock::new(flash, self.host, size_bytes, self.settings.sector_bytes))
+    }
+
+    /// Flash that has lost both superblocks comes back as new flash, so no takeover counts on it.
+    /// Its records stay, because each proves itself, and one may be the last copy.
+    fn salvage(&self) -> Result<Superblock, FlashError> {
+        let superblock = self.new_superblock()?;
+        // The label outlives a file's being overwritten with something else.
+        if !format::has_a_record(self.file, &superblock, self.progress)? {
+            return Err(FlashError::Foreign);
+        }
+        tracing::warn!(flash = %superblock.flash, "both superblocks are damaged: joining as new flash");
+        self.restore_size(superblock.size_bytes)?;
+        Ok(superblock)
+    }
+
+    fn clear(&self) -> Result<Superblock, FlashError> {
+        let superblock = self.new_superblock()?;
+        let Superblock { flash, size_bytes, .. } = superblock;
+        self.progress.step()?;
+        tracing::info!(path = %self.settings.path.display(), size_bytes, %flash, "formatting flash");
+        if self.is_device {
+            fit_device(length(self.file)?, size_bytes)?;
+            format::clear_device(self.file, &superblock, self.progress)?;
+        } else {
+            format::clear_file(self.file, size_bytes, self.progress)?;
+        }
+        Ok(superblock)
+    }
 }
 
 fn fit_device(length: u64, size_bytes: u64) -> Result<(), FlashError> {
@@ -143,52 +272,4 @@ fn fit_device(length: u64, size_bytes: u64) -> Result<(), FlashError> {
         return Err(FlashError::DeviceTooSmall { length, size_bytes });
     }
     Ok(())
-}
-
-fn new_superblock(
-    file: &File,
-    host: HostId,
-    settings: &FlashSettings,
-) -> Result<Superblock, FlashError> {
-    let size_bytes = settings.size_bytes.unwrap_or(length(file)?);
-    if size_bytes < MIN_FLASH_BYTES {
-        return Err(FlashError::TooSmall(size_bytes));
-    }
-    Ok(Superblock::new(FlashId(crate::random()?), host, size_bytes, settings.sector_bytes))
-}
-
-/// Flash that has lost both superblocks comes back as new flash, so no takeover counts on it.
-/// Its records stay, because each proves itself, and one may be the last copy.
-fn salvage(
-    file: &File,
-    is_device: bool,
-    host: HostId,
-    settings: &FlashSettings,
-) -> Result<Superblock, FlashError> {
-    let superblock = new_superblock(file, host, settings)?;
-    // The label outlives a file's being overwritten with something else.
-    if !format::has_a_record(file, &superblock) {
-        return Err(FlashError::Foreign);
-    }
-    tracing::warn!(flash = %superblock.flash, "both superblocks are damaged: joining as new flash");
-    restore_size(file, is_device, superblock.size_bytes)?;
-    Ok(superblock)
-}
-
-fn clear(
-    file: &File,
-    is_device: bool,
-    host: HostId,
-    settings: &FlashSettings,
-) -> Result<Superblock, FlashError> {
-    let superblock = new_superblock(file, host, settings)?;
-    let Superblock { flash, size_bytes, .. } = superblock;
-    tracing::info!(path = %settings.path.display(), size_bytes, %flash, "formatting flash");
-    if is_device {
-        fit_device(length(file)?, size_bytes)?;
-        format::clear_device(file, &superblock)?;
-    } else {
-        format::clear_file(file, size_bytes)?;
-    }
-    Ok(superblock)
 }

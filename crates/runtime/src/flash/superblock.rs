@@ -73,16 +73,22 @@ impl Superblock {
         Self { flash, host, size_bytes, geometry: Geometry::for_size(room, sector_bytes) }
     }
 
-    /// The first and the last copy, where they are intact.
+    /// The first and the last copy, where they are intact. If neither is and one cannot be read,
+    /// that is an error: nothing shows then that the flash is blank or damaged.
     pub(crate) fn read_copies(file: &File) -> Result<[Option<Self>; 2], FlashError> {
         let read = |offset| {
             let mut raw = Raw::new_zeroed();
             match file.read_exact_at(raw.as_mut_bytes(), offset) {
                 Ok(()) => Self::decode(&raw),
-                Err(_) => Ok(None),
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+                Err(error) => Err(error.into()),
             }
         };
-        Ok([read(0)?, read(last_copy_offset(length(file)?))?])
+        match [read(0), read(last_copy_offset(length(file)?))] {
+            [Ok(Some(first)), Err(FlashError::Io(_))] => Ok([Some(first), None]),
+            [Err(FlashError::Io(_)), Ok(Some(last))] => Ok([None, Some(last)]),
+            [first, last] => Ok([first?, last?]),
+        }
     }
 
     /// Writes each copy that is not already this, one at a time.

@@ -1,5 +1,7 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::process::Command;
 use std::sync::Arc;
 
 use mio::{Events, Poll, Token};
@@ -7,6 +9,7 @@ use tandem_log::record::{Header, Kind, Outline, Record};
 use tandem_log::{DiskId, Epoch, Sector, Seq};
 use tempfile::TempDir;
 
+use super::deadline::Progress;
 use super::device::{Inline, Ring, Syncs, Threads, bypass_cache};
 use super::*;
 use crate::FlashSettings;
@@ -29,7 +32,7 @@ impl Scratch {
     }
 
     pub fn open(&self) -> Result<Medium, FlashError> {
-        Medium::open("h1".parse().unwrap(), &self.settings)
+        Medium::open("h1".parse().unwrap(), &self.settings, &Progress::UNWATCHED)
     }
 
     pub fn file(&self) -> File {
@@ -126,7 +129,7 @@ fn foreign_data_is_refused_and_left_alone() {
 fn flash_of_another_host_or_sector_size_is_refused() {
     let mut scratch = Scratch::new();
     scratch.open().unwrap();
-    let result = Medium::open("h2".parse().unwrap(), &scratch.settings);
+    let result = Medium::open("h2".parse().unwrap(), &scratch.settings, &Progress::UNWATCHED);
     assert!(matches!(result, Err(FlashError::OtherHost(host)) if host.as_str() == "h1"));
     scratch.settings.sector_bytes = 4096;
     assert!(matches!(scratch.open(), Err(FlashError::OtherSectorSize(512))));
@@ -139,6 +142,86 @@ fn two_daemons_cannot_open_one_flash() {
     assert!(matches!(scratch.open(), Err(FlashError::InUse)));
     drop(first);
     scratch.open().unwrap();
+}
+
+#[test]
+fn a_device_that_is_absent_is_never_created_as_a_file() {
+    let mut scratch = Scratch::new();
+    let absent = PathBuf::from(format!("/dev/tandem-test-{}", fastrand::u64(..)));
+    std::os::unix::fs::symlink(&absent, &scratch.settings.path).unwrap();
+    for path in [scratch.settings.path.clone(), absent.clone(), absent.join("by-id/drive")] {
+        scratch.settings.path = path;
+        let result = scratch.open();
+        let created = fs::remove_file(&absent).or_else(|_| fs::remove_dir_all(&absent)).is_ok();
+        assert!(matches!(result, Err(FlashError::Absent)) && !created);
+    }
+}
+
+/// A block device with sectors of 4,096 bytes, over a scratch file.
+struct LoopDevice(PathBuf);
+
+impl LoopDevice {
+    /// Points `scratch` at a new device over its file.
+    fn over(scratch: &mut Scratch) -> Option<Self> {
+        let mut losetup = Command::new("losetup");
+        losetup.args(["--find", "--show", "--sector-size", "4096"]).arg(&scratch.settings.path);
+        let Some(made) = losetup.output().ok().filter(|it| it.status.success()) else {
+            eprintln!("SKIPPED: this test needs root and a free loop device");
+            return None;
+        };
+        scratch.settings.path = String::from_utf8(made.stdout).unwrap().trim().into();
+        Some(Self(scratch.settings.path.clone()))
+    }
+}
+
+impl Drop for LoopDevice {
+    fn drop(&mut self) {
+        Command::new("losetup").arg("--detach").arg(&self.0).status().unwrap();
+    }
+}
+
+#[test]
+fn a_4kn_device_is_left_blank_until_the_sector_size_fits_it() {
+    let mut scratch = Scratch::new();
+    fs::write(&scratch.settings.path, vec![0; SIZE as usize]).unwrap();
+    let Some(device) = LoopDevice::over(&mut scratch) else { return };
+    assert!(matches!(scratch.open(), Err(FlashError::SectorsTooLarge(4096))));
+    assert!(is_blank(&File::open(&device.0).unwrap()).unwrap());
+    scratch.settings.sector_bytes = 4096;
+    scratch.open().unwrap();
+}
+
+#[test]
+fn a_4kn_device_with_a_format_of_small_sectors_is_formatted_again_unless_it_holds_records() {
+    for holds_a_record in [false, true] {
+        let mut scratch = Scratch::new();
+        let old = scratch.open().unwrap().superblock;
+        if holds_a_record {
+            let outline = Outline::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
+            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), outline };
+            scratch.overwrite(SEGMENTS_OFFSET, Record::new(header, &[]).bytes());
+        }
+        let Some(device) = LoopDevice::over(&mut scratch) else { return };
+        scratch.settings.sector_bytes = 4096;
+        let opened = scratch.open().map(|medium| medium.superblock);
+        let copies = Superblock::read_copies(&File::open(&device.0).unwrap()).unwrap();
+        if holds_a_record {
+            assert!(matches!(opened, Err(FlashError::CopiedToLargerSectors)));
+            assert_eq!(copies, [Some(old); 2]);
+        } else {
+            let new = opened.unwrap();
+            assert!(new.geometry.sector_bytes == 4096 && new.flash != old.flash);
+            assert_eq!(copies, [Some(new); 2]);
+        }
+    }
+}
+
+#[test]
+fn a_superblock_that_cannot_be_read_is_an_error_and_not_a_missing_one() {
+    let scratch = Scratch::new();
+    scratch.open().unwrap();
+    let write_only = scratch.file();
+    assert!(matches!(Superblock::read_copies(&write_only), Err(FlashError::Io(_))));
 }
 
 /// Flash with just enough of a loop to drive it.

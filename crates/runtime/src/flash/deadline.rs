@@ -1,0 +1,78 @@
+//! A deadline for opening flash, whose system calls cannot be given one.
+
+use std::io;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use super::FlashError;
+
+/// The deadline is counted in these, so that a pause of the whole process uses up only one.
+const TICK: Duration = Duration::from_millis(100);
+
+/// How long work shows that it is moving. Formatting may take minutes, but none of its steps does.
+pub struct Progress(Option<mpsc::SyncSender<()>>);
+
+impl Progress {
+    /// For work that has no deadline.
+    #[cfg(test)]
+    pub const UNWATCHED: Self = Self(None);
+
+    /// Starts the deadline anew. Fails if it has passed already, and the work must then stop.
+    pub fn step(&self) -> io::Result<()> {
+        match self.0.as_ref().map(|steps| steps.try_send(())) {
+            Some(Err(mpsc::TrySendError::Disconnected(()))) => Err(io::ErrorKind::TimedOut.into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Runs `work` on a thread of its own, and abandons that thread if one step takes over `limit`.
+pub fn run<T: Send + 'static>(
+    limit: Duration,
+    work: impl FnOnce(&Progress) -> Result<T, FlashError> + Send + 'static,
+) -> Result<T, FlashError> {
+    let (step, steps) = mpsc::sync_channel(1);
+    let worker = std::thread::Builder::new().name("open-flash".into());
+    let worker = worker.spawn(move || work(&Progress(Some(step))))?;
+    let mut waited = Duration::ZERO;
+    while waited < limit {
+        match steps.recv_timeout(TICK) {
+            Ok(()) => waited = Duration::ZERO,
+            Err(RecvTimeoutError::Timeout) => waited += TICK,
+            Err(RecvTimeoutError::Disconnected) => {
+                return worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+            }
+        }
+    }
+    Err(FlashError::Hung(limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_hangs_is_abandoned_and_cannot_go_on_when_it_wakes() {
+        let ((wake, woken), (tell, told)) = (mpsc::channel(), mpsc::channel());
+        let result = run(TICK, move |progress| {
+            woken.recv().unwrap();
+            tell.send(progress.step().is_ok()).unwrap();
+            Ok(())
+        });
+        assert!(matches!(result, Err(FlashError::Hung(_))));
+        wake.send(()).unwrap();
+        assert!(!told.recv().unwrap());
+    }
+
+    #[test]
+    fn work_that_keeps_moving_may_take_longer_than_the_limit() {
+        let slow = |progress: &Progress| {
+            for _ in 0..15 {
+                std::thread::sleep(2 * TICK);
+                progress.step()?;
+            }
+            Ok(())
+        };
+        run(20 * TICK, slow).unwrap();
+    }
+}
