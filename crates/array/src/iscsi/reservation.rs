@@ -15,33 +15,38 @@ use tandem_protocol::Token;
 use super::scsi::{Change, Command, Fault, Query, WRITE_EXCLUSIVE, field};
 use super::session::Session;
 
-/// A reservation key. Ours are a tag byte, 24 bits of epoch and 32 of connection, and so are
-/// ordered as their tokens are.
+/// A reservation key. Ours have the epoch plus a constant in their upper half and the connection in
+/// their lower, and so are ordered as their tokens are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Key(pub u64);
 
 impl Key {
     /// Registering this gives up a session's key, and its reservation.
     pub(super) const NONE: Self = Self(0);
-    const TAG: u64 = b'T' as u64;
+    /// The upper half of the keys of epoch 0, whose first byte is a `T`.
+    const FIRST: u64 = (b'T' as u64) << 24;
+    /// Version 0.2.0 stopped at 2^24, where the first byte changes. Every other value of the upper
+    /// half marks a key as another program's.
+    const EPOCHS: u64 = 1 << 28;
 
     pub(super) fn of(token: Token) -> Result<Self, Fault> {
-        if token.epoch.0 >> 24 != 0 || token.connection >> 32 != 0 {
+        if token.epoch.0 >= Self::EPOCHS || token.connection >> 32 != 0 {
             return Err(Fault::Unusable(format!("{token:?} does not fit in a reservation key")));
         }
-        Ok(Self(Self::TAG << 56 | token.epoch.0 << 32 | token.connection))
+        Ok(Self((Self::FIRST + token.epoch.0) << 32 | token.connection))
     }
 
     /// Fails if the key is another program's.
     pub(super) fn token(self) -> Result<Token, Fault> {
-        if self.0 >> 56 != Self::TAG {
+        let epoch = (self.0 >> 32).wrapping_sub(Self::FIRST);
+        if epoch >= Self::EPOCHS {
             return Err(Fault::Unusable(format!(
                 "another program has registered the key {:#x} on it: stop that program, then \
                  clear its reservations",
                 self.0
             )));
         }
-        Ok(Token { epoch: Epoch(self.0 >> 32 & 0xff_ffff), connection: self.0 & 0xffff_ffff })
+        Ok(Token { epoch: Epoch(epoch), connection: self.0 & 0xffff_ffff })
     }
 }
 

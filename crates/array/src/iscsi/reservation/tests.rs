@@ -138,3 +138,14 @@ fn a_loser_that_unregisters_is_caught() {
     };
     assert_ne!(failures(tidy_up), 0);
 }
+
+#[test]
+fn keys_go_on_in_order_past_the_24_bits_of_epochs_that_older_versions_had() {
+    let token = |epoch| Token { epoch: Epoch(epoch), connection: 7 };
+    let [last_old, first_new] = [(1 << 24) - 1, 1 << 24].map(|it| Key::of(token(it)).unwrap());
+    assert_eq!(last_old, Key(0x54ff_ffff_0000_0007));
+    assert!(last_old < first_new);
+    assert_eq!(first_new.token().unwrap(), token(1 << 24));
+    assert!(Key::of(token(Key::EPOCHS)).is_err());
+    assert!([Key(1), Key(0x53ff_ffff << 32), Key(0x64 << 56)].iter().all(|it| it.token().is_err()));
+}
