@@ -15,6 +15,7 @@ pub use self::caretaker::seek_orphans;
 pub use self::commands::obey;
 use crate::node::Node;
 use crate::owner::{InDoubt, Owner, Phase};
+use crate::takeover::ClaimRate;
 use crate::task::Signal;
 use crate::*;
 
@@ -32,6 +33,7 @@ pub struct Disk {
     /// Commands and peers' requests in progress.
     users: Cell<u32>,
     pub claim: RefCell<Option<Rc<Owner>>>,
+    pub claim_rate: RefCell<ClaimRate>,
 
     /// Since when it has needed a caretaker, and in which epoch.
     orphan_since: Cell<Option<(Option<Epoch>, Time)>>,
@@ -70,6 +72,7 @@ impl Disk {
             watched: Cell::default(),
             users: Cell::default(),
             claim: RefCell::default(),
+            claim_rate: RefCell::default(),
             orphan_since: Cell::default(),
             export: RefCell::default(),
             waiting: RefCell::default(),

@@ -1,6 +1,7 @@
 //! How an epoch begins without its predecessor's help. Fail-over, a restart and the caretaker all
 //! take this one path. It moves an index, and waits for the data only if it is `cramped`.
 
+mod claim_rate;
 mod cramped;
 mod verdict;
 
@@ -16,13 +17,14 @@ use tandem_log::index::{Index, Replay};
 use tandem_log::record::{MAX_RECORD_SECTORS, Outline, Record};
 use tandem_log::{HostId, Seq};
 
+pub use self::claim_rate::ClaimRate;
 use self::cramped::destage_instead;
 pub use self::verdict::Trouble;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
 use crate::owner::{LEASE_WAIT, Owner};
 use crate::rules::{Rule, holds};
-use crate::task::{breathe, unless};
+use crate::task::{breathe, either, unless};
 use crate::{Identity, Refusal, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -35,7 +37,17 @@ const PARTNER_GRACE: Duration = Duration::from_millis(300);
 const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
 
 /// Step 1: claim the log. Nothing else changes, so a takeover that dies can be run again.
+///
+/// If this host has made too many claims of late, this only waits, and the caller decides anew.
 pub async fn begin(disk: &Rc<Disk>) {
+    let Some(entry) = disk.entry() else { return };
+    let token = disk.claim_rate.borrow_mut().take(entry.generation, disk.node.now());
+    if let Err(allowed_at) = token {
+        tracing::warn!(disk = entry.spec.name, "its claims keep ending: waiting before the next");
+        let moved = || disk.entry().is_none_or(|now| now.generation != entry.generation);
+        either(disk.changed.until(moved), disk.node.clock.sleep_until(allowed_at)).await;
+        return;
+    }
     let seen = disk.entry().map(|entry| entry.epoch);
     let claimed = disk.update(|entry| {
         if Some(entry.epoch) != seen {
