@@ -40,7 +40,7 @@ pub enum Error {
     NameInUse { host: HostId, peer: String },
     #[error(
         "another daemon joined as {0} while this one was paused or cut off, so this one stops: \
-         `tandem status` shows where {0} runs now"
+         start it again only if the other is the wrong one, and has been stopped"
     )]
     Displaced(HostId),
 }

@@ -37,6 +37,7 @@ pub(crate) enum Mail {
     Command { id: CommandId, command: Command, reply: Reply },
     Abandon(CommandId),
     Latencies(oneshot::Sender<Latencies>),
+    Probe(oneshot::Sender<()>),
     Stop,
 }
 
@@ -79,6 +80,14 @@ impl Handle {
         let (reply, latencies) = oneshot::channel();
         self.mail.send(Mail::Latencies(reply));
         latencies.await.map_err(|_| Stopped)
+    }
+
+    /// Returns when every data thread has taken a turn, or has ended. No data thread ever waits for
+    /// flash, etcd or the array, so this stays pending only if one of them is stuck.
+    pub async fn probe(&self) {
+        let (reply, answered) = oneshot::channel();
+        self.mail.send(Mail::Probe(reply));
+        answered.await.ok();
     }
 
     /// Makes [`Runtime::run`](crate::Runtime::run) return. For a clean exit, run

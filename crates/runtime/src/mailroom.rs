@@ -85,6 +85,11 @@ impl Mailroom {
                 reply.send(guests.latencies()).ok();
                 None
             }
+            Mail::Probe(reply) => {
+                // The array client's thread answers, so that one probe covers both.
+                self.array.share_thread(async move { reply.send(()).unwrap_or_default() });
+                None
+            }
             Mail::Stop => {
                 self.stopped = true;
                 None

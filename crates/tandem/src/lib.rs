@@ -84,7 +84,7 @@ pub fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("tandem: {error:#}");
-            ExitCode::FAILURE
+            daemon::exit_code(&error)
         }
     }
 }

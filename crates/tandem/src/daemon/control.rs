@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::peers::AddressBook;
+use super::watchdog::{self, DataPath};
 
 /// How long a clean shutdown may take. Leaving without one costs the next start a takeover.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(5);
@@ -107,17 +108,21 @@ impl Control {
     async fn take_part(&self, told: &watch::Sender<Fleet>) -> Result<(), tandem_registry::Error> {
         let latest = watch::Sender::default();
         let addresses = AddressBook::new(&self.handle);
+        let data_path = watch::Sender::new(DataPath::Turning);
+        let liveness =
+            watchdog::while_turning(&data_path, async || self.registry.stay_live().await);
         let following = async {
             let deliver = |stored| self.handle.deliver(Event::Entry(stored));
             tokio::join!(
                 addresses.resolve_names(latest.subscribe()),
+                watchdog::supervise(async || self.handle.probe().await, &data_path, notify),
                 self.registry.follow_fleet(&latest),
                 self.registry.follow_disks(&self.watches, deliver),
             )
         };
         tokio::select! {
             _ = following => {}
-            displaced = self.registry.stay_live() => return Err(displaced),
+            displaced = liveness => return Err(displaced),
             () = self.tell_of_fleet(latest.subscribe(), &addresses, told) => {}
         }
         Err(tandem_registry::Error::Retired { host: self.host, flash: self.record.flash })

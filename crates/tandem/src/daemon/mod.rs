@@ -6,8 +6,10 @@ mod memory;
 mod peers;
 mod port;
 mod process;
+mod watchdog;
 
 use std::net::TcpListener;
+use std::process::ExitCode;
 use std::sync::mpsc;
 
 use anyhow::Context;
@@ -69,6 +71,16 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
         runtime.run(move |call| gateway.pass_on(call))?;
     }
     control.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// The status to exit with after `error`. The systemd unit does not restart a twin.
+pub fn exit_code(error: &anyhow::Error) -> ExitCode {
+    /// `EX_CONFIG` in sysexits.h.
+    const MISCONFIGURED: u8 = 78;
+    match error.downcast_ref() {
+        Some(tandem_registry::Error::NameInUse { .. }) => MISCONFIGURED.into(),
+        _ => ExitCode::FAILURE,
+    }
 }
 
 fn record(host: HostId, section: &HostSection, flash: FlashId) -> HostRecord {
