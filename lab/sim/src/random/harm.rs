@@ -42,7 +42,9 @@ impl Harms {
     /// go too, no takeover can see that something is missing.
     pub fn any_hidden(&mut self, world: &mut World) -> Verdict<bool> {
         self.forget_healed(world)?;
-        Ok(self.0.iter().any(|harm| matches!(harm.fault, Fault::RolledBack(_) | Fault::Rot(_))))
+        Ok(self.0.iter().any(|harm| {
+            matches!(harm.fault, Fault::RolledBack(_) | Fault::Rot(_) | Fault::Twin(_))
+        }))
     }
 
     fn forget_healed(&mut self, world: &mut World) -> Verdict {
@@ -57,7 +59,8 @@ impl Harms {
 
 impl Harm {
     fn has_healed(&mut self, world: &mut World) -> Verdict<bool> {
-        if matches!(self.fault, Fault::FlashFails(_)) && world.suffers(self.fault) {
+        if matches!(self.fault, Fault::FlashFails(_) | Fault::Twin(_)) && world.suffers(self.fault)
+        {
             self.ended = None;
             return Ok(false);
         }

@@ -71,6 +71,7 @@ const MOVES: &[Move] = &[
     Move::Harm(Fault::Destroyed),
     Move::Harm(Fault::Rot),
     Move::Harm(Fault::FlashFails),
+    Move::Harm(Fault::Twin),
     Move::Strand,
     Move::Blackout,
     Move::Force,

@@ -12,6 +12,7 @@ use super::array::Request;
 use super::flash::Flash;
 use super::network::Envelope;
 use super::registry::RegistryStep;
+use super::twin::Displaced;
 use super::{Fault, World};
 use crate::dice::{Dice, us};
 use crate::promises::{Promise, Verdict, ensure};
@@ -36,6 +37,8 @@ impl fmt::Debug for Process {
 pub(crate) struct Machine {
     pub flash: Flash,
     pub daemon: Option<Daemon>,
+    /// The daemon that ran under this name before a twin took it, while that one runs on.
+    pub displaced: Option<Box<Displaced>>,
     /// How often a daemon has started here.
     pub runs: u32,
 }
@@ -43,6 +46,7 @@ pub(crate) struct Machine {
 impl Machine {
     pub fn runs(&self, process: Process) -> bool {
         self.daemon.as_ref().is_some_and(|daemon| daemon.process == process)
+            || self.displaced_process() == Some(process)
     }
 }
 
@@ -108,10 +112,14 @@ impl World {
         let Some(daemon) = machine.daemon.take() else { return };
         machine.flash.lose_power(node, &mut self.agenda.rng, &mut self.promises);
         self.array.cut_off(node, &mut self.agenda);
-        self.registry.forget(daemon.process);
-        self.promises.process_ended(daemon.process);
-        self.forget_commands(daemon.process);
+        self.forget_process(daemon.process);
         self.agenda.end(Fault::Paused(node));
+    }
+
+    pub(super) fn forget_process(&mut self, process: Process) {
+        self.registry.forget(process);
+        self.promises.process_ended(process);
+        self.forget_commands(process);
     }
 
     pub(crate) fn daemon(&self, node: Node) -> Option<&Daemon> {
@@ -120,21 +128,19 @@ impl World {
 
     /// The daemon, if it is this process and is not paused.
     fn awake(&mut self, process: Process) -> Option<&mut Daemon> {
-        let daemon = self.machines[process.node.0].daemon.as_mut()?;
-        (daemon.process == process && !self.agenda.suffers(Fault::Paused(process.node)))
-            .then_some(daemon)
+        let (daemon, _) = self.machines[process.node.0].running(process)?;
+        (!self.agenda.suffers(Fault::Paused(process.node))).then_some(daemon)
     }
 
     pub(super) fn deliver(&mut self, to: Process, event: Event) -> Verdict {
-        let daemon = self.machines[to.node.0].daemon.as_mut();
-        let Some(daemon) = daemon.filter(|daemon| daemon.process == to) else { return Ok(()) };
+        let Some((daemon, _)) = self.machines[to.node.0].running(to) else { return Ok(()) };
         daemon.inbox.push_back(event);
         let work = !self.agenda.rng.one_in(self.agenda.weather.deferred_work);
         self.turn(to, work)
     }
 
     pub(super) fn wake(&mut self, process: Process) -> Verdict {
-        if let Some(daemon) = &mut self.machines[process.node.0].daemon {
+        if let Some((daemon, _)) = self.machines[process.node.0].running(process) {
             daemon.wake.take_if(|wake| *wake <= self.agenda.now);
         }
         self.turn(process, true)
@@ -176,8 +182,8 @@ impl World {
         let Some(trap) = self.trap.take_if(|trap| (trap.bait)(&action)) else {
             return self.carry_out(by, action);
         };
-        match self.machines[by.node.0].daemon.as_mut() {
-            Some(daemon) if trap.before => daemon.interrupted = Some(action),
+        match self.machines[by.node.0].running(by) {
+            Some((daemon, _)) if trap.before => daemon.interrupted = Some(action),
             _ => self.carry_out(by, action)?,
         }
         self.inject_for((trap.fault)(by.node), trap.lasts);
@@ -186,7 +192,7 @@ impl World {
 
     fn carry_out(&mut self, by: Process, action: Action) -> Verdict {
         let (machine, agenda) = (&mut self.machines[by.node.0], &mut self.agenda);
-        let daemon = machine.daemon.as_mut().expect("only a running host acts");
+        let (daemon, flash) = machine.running(by).expect("only a running host acts");
         match action {
             Action::Answer { id, result } => self.answered(id, result)?,
             Action::Send { to, lane, message } => {
@@ -200,7 +206,7 @@ impl World {
                 let envelope = Envelope { sender: by, from: daemon.identity, to, lane, message };
                 self.network.send(envelope, self.machines[to.0].daemon.is_some(), agenda)?;
             }
-            Action::Flash { op, request, .. } => machine.flash.submit(by, op, request, agenda)?,
+            Action::Flash { op, request, .. } => flash.submit(by, op, request, agenda)?,
             Action::Array { op, volume, token, request: what } => {
                 let disk = self.array.disk_at(&volume.uri);
                 let request = Request { by, op: Some(op), disk, token, what, sent: agenda.now };

@@ -24,6 +24,11 @@ pub enum Fault {
     RolledBack(Node),
     /// The host is down for good.
     Destroyed(Node),
+    /// A second machine takes the host's name, with new flash or a copy. The first daemon runs on
+    /// until this is lifted, and the registry refuses its swaps.
+    Twin(Node),
+    /// The same, but the registry serves both daemons, as it did in version 0.2.0.
+    UnguardedTwin(Node),
     /// The host's daemon is frozen. Its clock runs on.
     Paused(Node),
     /// A few sectors of the host's flash are damaged, once.
@@ -113,6 +118,7 @@ impl World {
             Fault::ShutDown(node) => drop(self.command(node, Command::Shutdown)),
             Fault::Wiped(node) => self.machines[node.0].flash.wipe(rng),
             Fault::RolledBack(node) => self.machines[node.0].flash.roll_back(),
+            Fault::Twin(node) | Fault::UnguardedTwin(node) => self.start_twin(node),
             Fault::Rot(node) => self.rot_somewhere(node),
             Fault::ArrayCut(node) => self.array.cut_off(node, &mut self.agenda),
             Fault::UnreadableSectors(disk)
@@ -138,13 +144,15 @@ impl World {
         info!("LIFTED {fault:?}");
         match fault {
             Fault::Paused(node) => {
-                if let Some(daemon) = self.daemon(node) {
-                    self.agenda.after(Duration::ZERO, Step::Wake(daemon.process));
+                let host = self.daemon(node).map(|daemon| daemon.process);
+                for process in host.into_iter().chain(self.machines[node.0].displaced_process()) {
+                    self.agenda.after(Duration::ZERO, Step::Wake(process));
                 }
             }
             Fault::UnreadableSectors(disk)
             | Fault::UnreadableJournal(disk)
             | Fault::UnwritableSectors(disk) => self.array.volume(disk).bad.lift(fault),
+            Fault::Twin(node) | Fault::UnguardedTwin(node) => self.stop_displaced(node),
             Fault::ShutDown(node) => {
                 self.stop(node);
                 self.restart(node);

@@ -123,6 +123,12 @@ impl Flash {
         (self.id, self.medium) = (FlashId(rng.u64(..)), Medium::default());
     }
 
+    /// Another device with the same identity and contents, and nothing in flight.
+    pub fn duplicate(&self) -> Self {
+        let medium = self.medium.clone();
+        Self { medium, in_flight: BTreeMap::new(), snapshot: None, ..*self }
+    }
+
     pub fn take_snapshot(&mut self) {
         self.snapshot = Some((self.id, self.medium.clone()));
     }

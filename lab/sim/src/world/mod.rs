@@ -12,6 +12,7 @@ mod medium;
 mod network;
 mod operator;
 mod registry;
+mod twin;
 mod volume;
 
 use std::time::Duration;
@@ -56,7 +57,9 @@ impl World {
         trace::set_time(agenda.now);
         let flashes = layout.hosts.iter().map(|host| Flash::new(host.geometry, &mut agenda.rng));
         let mut world = Self {
-            machines: flashes.map(|flash| Machine { flash, daemon: None, runs: 0 }).collect(),
+            machines: flashes
+                .map(|flash| Machine { flash, daemon: None, displaced: None, runs: 0 })
+                .collect(),
             array: array::Array::new(&layout.disks),
             promises: Promises::new(&layout),
             network: network::Network::default(),
@@ -150,6 +153,7 @@ impl World {
     }
 
     fn take(&mut self, step: Step) -> Verdict {
+        let refused = matches!(&step, Step::Registry(step) if self.is_refused(step));
         let agenda = &mut self.agenda;
         match step {
             Step::Deliver(to, event) => self.deliver(to, event)?,
@@ -157,7 +161,7 @@ impl World {
                 let delay = Fault::Delayed(Node::of(from.host), to);
                 if agenda.suffers(delay) {
                     agenda.park(delay, Step::Arrive { from, to, message });
-                } else if let Some(process) = self.daemon(to).map(|daemon| daemon.process) {
+                } else if let Some(process) = self.machines[to.0].receiver(Node::of(from.host)) {
                     let message = self.tamper.iter_mut().fold(message, |it, tamper| tamper(it));
                     self.deliver(process, Event::Message { from, message })?;
                 }
@@ -168,8 +172,8 @@ impl World {
                 agenda.park(Fault::FlashStalls(by.node), step);
             }
             Step::Flash(by, op) => {
-                let done =
-                    self.machines[by.node.0].flash.finish(by, op, agenda, &mut self.promises);
+                let (_, flash) = self.machines[by.node.0].running(by).expect("it was seen to run");
+                let done = flash.finish(by, op, agenda, &mut self.promises);
                 if agenda.rng.one_in(agenda.weather.late_flash) {
                     let delay = agenda.rng.span(ms(1) / 100..ms(100));
                     agenda.after(delay, Step::Deliver(by, done));
@@ -178,6 +182,7 @@ impl World {
                 }
             }
             Step::Array(request) => self.array.land(request, agenda, &mut self.promises)?,
+            Step::Registry(step) if refused => step.refuse(agenda),
             Step::Registry(step) => {
                 let runs = |process: Process| self.machines[process.node.0].runs(process);
                 if let Some((to, event)) =

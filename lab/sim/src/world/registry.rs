@@ -31,6 +31,15 @@ pub(crate) enum RegistryStep {
     Expire,
 }
 
+impl RegistryStep {
+    /// Drops this step. The sender of a request is told that its outcome is unknown.
+    pub fn refuse(self, agenda: &mut Agenda) {
+        if let Self::Request { by, op: Some(op), .. } = self {
+            report_unknown(by, op, agenda);
+        }
+    }
+}
+
 pub(crate) struct Registry {
     /// How many swaps have taken place.
     pub swaps: u64,
