@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tandem_cluster::harness::{FlashSnapshot, VolumeFault};
+use tandem_cluster::harness::{FlashSnapshot, TwinFlash, VolumeFault};
 
 use crate::check::Check::NothingAcknowledgedIsLost as NothingLost;
 use crate::scenarios::migration::{STEPS, Victim, disturb};
@@ -24,7 +24,7 @@ const KINDS: [&[&str]; 4] = [&[], &[], &["--copies", "3"], &["--policy", "write-
 type Episode = fn(&mut Storm<'_>) -> Result<()>;
 
 /// Each with its weight.
-const EPISODES: [(usize, Episode); 15] = [
+const EPISODES: [(usize, Episode); 16] = [
     (4, |storm| storm.outage()),
     (3, |storm| storm.overlapping_outages()),
     (1, |storm| storm.blackout()),
@@ -35,6 +35,7 @@ const EPISODES: [(usize, Episode); 15] = [
     (1, |storm| storm.rot()),
     (2, |storm| storm.bad_sectors()),
     (2, |storm| storm.lost_commands()),
+    (2, |storm| storm.twin()),
     (4, |storm| storm.fail_over()),
     (2, |storm| storm.migration()),
     (4, |storm| storm.disturbed_migration()),
@@ -240,6 +241,14 @@ impl Storm<'_> {
             self.linger();
         }
         Ok(())
+    }
+
+    fn twin(&mut self) -> Result<()> {
+        let (host, flash) = (self.host()?, self.pick(&[TwinFlash::Blank, TwinFlash::Cloned])?);
+        match self.trial.rng.bool() {
+            true => self.trial.refused_twin(&host, flash),
+            false => self.trial.displace(&host, flash),
+        }
     }
 
     fn fail_over(&mut self) -> Result<()> {

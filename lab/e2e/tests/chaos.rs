@@ -43,6 +43,7 @@ mod promises_hold_when {
         owner_returns_from_caretaker
         owner_forced_out_alive
         owner_never_replaced
+        owner_has_a_twin
         mirror_killed
         mirror_wiped
         mirror_rolled_back

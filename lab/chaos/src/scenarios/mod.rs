@@ -55,6 +55,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-returns-from-caretaker", THREE, owner::returns_from_caretaker),
     scenario("owner-forced-out-alive", THREE, owner::forced_out_alive),
     scenario("owner-never-replaced", THREE, owner::never_replaced),
+    scenario("owner-has-a-twin", THREE, owner::has_a_twin),
     scenario("mirror-killed", THREE, mirror::killed),
     scenario("mirror-wiped", THREE, mirror::wiped),
     scenario("mirror-rolled-back", THREE, mirror::rolled_back),

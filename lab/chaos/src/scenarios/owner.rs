@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tandem_cluster::harness::TwinFlash;
 
 use crate::check::Check::{
     NothingAcknowledgedIsLost as NothingLost, ReadsAreLatest, StaleOwnerNeverDestages,
@@ -141,4 +142,17 @@ pub fn never_replaced(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     trial.destroy(&["h1"])?;
     trial.drains_unasked(disk)
+}
+
+/// A second daemon starts under its name: first while it runs, and then while it is paused.
+pub fn has_a_twin(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    for flash in [TwinFlash::Cloned, TwinFlash::Blank] {
+        trial.refused_twin("h1", flash)?;
+        trial.dirty(disk)?;
+        trial.displace("h1", flash)?;
+        carries_on(trial, disk)?;
+        trial.protected(disk)?;
+    }
+    Ok(())
 }

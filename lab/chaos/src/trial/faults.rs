@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::{FlashSnapshot, VolumeFault};
+use tandem_cluster::harness::{FlashSnapshot, TwinFlash, TwinStart, VolumeFault, wait_until};
 use tandem_cluster::roster::Roster;
 
 use super::{DiskId, Trial};
@@ -15,6 +16,8 @@ use crate::history::{Attachment, Fact, RequestId, SECTOR_BYTES};
 const SPARED_BYTES: u64 = 1 << 20;
 /// Rot strikes about once in this many bytes.
 const ROT_SPACING_BYTES: u64 = 32 << 10;
+/// The longest that a twin has a host's name to itself.
+const TWIN_TENURE: Duration = Duration::from_secs(2);
 
 /// What [`Trial::mend`] has to undo.
 #[derive(Default)]
@@ -92,6 +95,29 @@ impl Trial {
         self.kill(&[host])?;
         self.inject("roll-back", host);
         self.cluster.roll_back_flash(host, snapshot)
+    }
+
+    /// Starts a second daemon under a running host's name, which must be refused.
+    pub fn refused_twin(&mut self, host: &str, flash: TwinFlash) -> Result<()> {
+        self.inject("twin", format_args!("{host} with {flash:?} flash"));
+        let mut twin = self.cluster.start_twin(host, flash)?;
+        let (outcome, log) = (twin.outcome()?, twin.log()?);
+        let is_refused = outcome != TwinStart::Joined && log.contains("another daemon is running");
+        ensure!(is_refused, "the twin of {host} was not refused:\n{log}");
+        Ok(())
+    }
+
+    /// Pauses a host until a twin has its name. It must stop when it wakes. Then the twin is
+    /// destroyed, so the host comes back with flash that lacks whatever the twin was sent.
+    pub fn displace(&mut self, host: &str, flash: TwinFlash) -> Result<()> {
+        self.pause(host)?;
+        self.inject("twin", format_args!("{host} with {flash:?} flash"));
+        let mut twin = self.cluster.start_twin(host, flash)?;
+        ensure!(twin.outcome()? == TwinStart::Joined, "the twin did not join:\n{}", twin.log()?);
+        self.dawdle(TWIN_TENURE);
+        self.expect_death("displacement", host)?;
+        self.cluster.resume(host)?;
+        wait_until("the displaced daemon to stop", || !self.cluster.is_alive(host))
     }
 
     /// Declares a dead host gone for good.

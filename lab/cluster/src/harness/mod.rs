@@ -17,9 +17,11 @@ mod builder;
 mod child;
 mod commands;
 mod faults;
+mod frozen;
 mod janitor;
 mod partition;
 mod san;
+mod twin;
 mod valve;
 mod wait;
 
@@ -32,8 +34,10 @@ pub use builder::Builder;
 pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use faults::FlashSnapshot;
+pub use frozen::FrozenThread;
 pub use san::San;
 pub use tandem_array::VolumeFault;
+pub use twin::{Twin, TwinFlash, TwinStart};
 pub use valve::Valve;
 pub use wait::{PATIENCE, wait_for, wait_guarded, wait_until};
 

@@ -1,0 +1,216 @@
+//! A daemon's hold on its host's name: twins, restarts, retirement, and threads that get stuck.
+
+use std::os::unix::net::UnixDatagram;
+use std::process::Stdio;
+use std::sync::mpsc;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use tandem_cluster::harness::{
+    Cluster, FrozenThread, KillOnDrop, PATIENCE, TwinFlash, TwinStart, wait_for, wait_until,
+};
+use tandem_guest::Client;
+
+const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
+const BLOCK: [u8; 4096] = [7; 4096];
+
+/// A cluster with a disk `vm` on h1, whose one write stays dirty, and that disk's guest.
+fn dirty_cluster() -> Result<(Cluster, Client)> {
+    let cluster = Cluster::builder(TANDEM).flash_size("32M").set("hold", "1h").up()?;
+    cluster.create_disk("vm", "16M")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    cluster.wait_for_disk("vm", "a mirror and a standby", |view| view.holders.len() == 3)?;
+    guest.write(0, &BLOCK)?;
+    Ok((cluster, guest))
+}
+
+fn reads_back(cluster: &Cluster) -> Result<()> {
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    ensure!(guest.read(0, 4096)? == BLOCK[..], "the write is gone");
+    Ok(())
+}
+
+fn wait_for_lease(cluster: &Cluster, host: &str, held: bool) -> Result<()> {
+    wait_for("the change in the host's lease", || {
+        let status = cluster.status()?;
+        let mut hosts = status["hosts"].as_array().into_iter().flatten();
+        ensure!(hosts.any(|it| it["name"] == host && it["registered"] == held), "{status}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_twin_of_a_running_host_is_refused_and_its_guest_notices_nothing() -> Result<()> {
+    let (cluster, mut guest) = dirty_cluster()?;
+    let epoch = cluster.show("vm")?.epoch;
+    for flash in [TwinFlash::Blank, TwinFlash::Cloned] {
+        let mut twin = cluster.start_twin("h1", flash)?;
+        assert_eq!(twin.outcome()?, TwinStart::Exited(Some(78)), "{}", twin.log()?);
+        assert!(twin.log()?.contains("another daemon is running as h1"));
+        guest.write(4096, &BLOCK)?;
+    }
+    assert_eq!(cluster.show("vm")?.epoch, epoch);
+    Ok(())
+}
+
+#[test]
+fn a_daemon_that_was_replaced_during_a_pause_stops_when_it_wakes() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    cluster.pause("h1")?;
+    let mut twin = cluster.start_twin("h1", TwinFlash::Cloned)?;
+    assert_eq!(twin.outcome()?, TwinStart::Joined, "{}", twin.log()?);
+    cluster.resume("h1")?;
+    wait_until("the first daemon to exit", || !cluster.is_alive("h1"))?;
+    assert!(cluster.log("h1")?.contains("another daemon joined as h1"));
+    drop(twin);
+    cluster.start("h1")?;
+    reads_back(&cluster)
+}
+
+#[test]
+fn a_restart_after_a_kill_does_not_wait_for_the_old_lease() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    for wiped in [false, true] {
+        cluster.kill("h1")?;
+        if wiped {
+            cluster.wipe_flash("h1")?;
+        }
+        cluster.start("h1")?;
+        reads_back(&cluster)?;
+    }
+    assert!(!cluster.log("h1")?.contains("waiting for an earlier run's lease"));
+    Ok(())
+}
+
+#[test]
+fn retiring_a_host_retires_the_flash_that_it_had_before_its_last() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    let holders = cluster.show("vm")?.holders;
+    let (mirror, standby) = (holders[1].as_str(), holders[2].as_str());
+    cluster.kill_together(&["h1", mirror, standby])?;
+    let first_flash = cluster.snapshot_flash(standby)?;
+    // Alone, it cannot take the disk over, so the entry goes on listing its first flash.
+    cluster.wipe_flash(standby)?;
+    cluster.start(standby)?;
+    wait_until("its second start", || {
+        cluster.log(standby).is_ok_and(|log| log.matches(" ready ").count() == 2)
+    })?;
+    cluster.kill(standby)?;
+    cluster.start(mirror)?;
+    cluster.start("h1")?;
+    cluster.run(&["host", "retire", standby])?;
+    reads_back(&cluster)?;
+
+    cluster.roll_back_flash(standby, &first_flash)?;
+    assert!(cluster.refusal(&["host", "run", standby])?.contains("was retired"));
+    Ok(())
+}
+
+/// h1's daemon, with this test in the place of systemd.
+struct Supervised {
+    daemon: KillOnDrop,
+    messages: mpsc::Receiver<String>,
+}
+
+impl Supervised {
+    fn restart_h1(cluster: &Cluster) -> Result<Self> {
+        let path = cluster.dir().join("notify");
+        let (socket, (sender, messages)) = (UnixDatagram::bind(&path)?, mpsc::channel());
+        std::thread::spawn(move || -> Option<()> {
+            let mut bytes = [0; 512];
+            loop {
+                let len = socket.recv(&mut bytes).ok()?;
+                sender.send(String::from_utf8_lossy(&bytes[..len]).trim().to_owned()).ok()?;
+            }
+        });
+        cluster.kill("h1")?;
+        let mut command = cluster.command(&["host", "run", "h1"]);
+        let daemon = KillOnDrop(command.env("NOTIFY_SOCKET", path).stdout(Stdio::null()).spawn()?);
+        let this = Self { daemon, messages };
+        this.wait_for("READY=1")?;
+        Ok(this)
+    }
+
+    /// Fails if the daemon first asks to be restarted.
+    fn wait_for(&self, wanted: &str) -> Result<()> {
+        let deadline = std::time::Instant::now() + PATIENCE;
+        loop {
+            let left = deadline.saturating_duration_since(std::time::Instant::now());
+            match self.messages.recv_timeout(left).with_context(|| format!("no {wanted}"))? {
+                message if message == wanted => return Ok(()),
+                message => ensure!(message != "WATCHDOG=trigger", "it asked to be restarted"),
+            }
+        }
+    }
+
+    /// Waits for more signs of life than the ticks after which a stuck daemon is restarted.
+    fn stays_healthy(&self) -> Result<()> {
+        (0..50).try_for_each(|_| self.wait_for("WATCHDOG=1"))
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.daemon), signal)?)
+    }
+}
+
+fn a_stuck_thread_costs_the_lease_and_brings_a_restart(thread: Option<&str>) -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    let h1 = Supervised::restart_h1(&cluster)?;
+    reads_back(&cluster)?;
+    let frozen = FrozenThread::freeze(h1.daemon.id(), thread)?;
+    h1.wait_for("WATCHDOG=trigger")?;
+    wait_for_lease(&cluster, "h1", false)?;
+    if thread.is_none() {
+        let is_cared_for = |owner: Option<&str>| owner.is_some_and(|host| host != "h1");
+        cluster.wait_for_disk("vm", "a caretaker", |view| is_cared_for(view.owner.as_deref()))?;
+    }
+
+    // With no systemd to restart it, it recovers if the thread does.
+    drop(frozen);
+    h1.wait_for("WATCHDOG=1")?;
+    wait_for_lease(&cluster, "h1", true)?;
+    reads_back(&cluster)
+}
+
+#[test]
+fn a_stuck_event_loop_costs_the_lease_and_brings_a_restart() -> Result<()> {
+    a_stuck_thread_costs_the_lease_and_brings_a_restart(None)
+}
+
+#[test]
+fn a_stuck_array_thread_costs_the_lease_and_brings_a_restart() -> Result<()> {
+    a_stuck_thread_costs_the_lease_and_brings_a_restart(Some("array-client"))
+}
+
+#[test]
+fn a_pause_of_the_whole_daemon_brings_no_restart() -> Result<()> {
+    const OUTLASTS_THE_WATCHDOG: std::time::Duration = std::time::Duration::from_secs(12);
+    let (cluster, _guest) = dirty_cluster()?;
+    let h1 = Supervised::restart_h1(&cluster)?;
+    // The pause comes while a probe is unanswered, and the watchdog wakes before the event loop.
+    let frozen = FrozenThread::freeze(h1.daemon.id(), None)?;
+    std::thread::sleep(OUTLASTS_THE_WATCHDOG / 24);
+    h1.signal(Signal::STOP)?;
+    std::thread::sleep(OUTLASTS_THE_WATCHDOG);
+    h1.messages.try_iter().for_each(drop);
+    h1.signal(Signal::CONT)?;
+    std::thread::sleep(OUTLASTS_THE_WATCHDOG / 24);
+    drop(frozen);
+    h1.wait_for("WATCHDOG=1")?;
+    reads_back(&cluster)
+}
+
+#[test]
+fn etcd_and_an_array_that_hang_bring_no_restart() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    let h1 = Supervised::restart_h1(&cluster)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    cluster.pause("etcd")?;
+    cluster.pause("array")?;
+    let miss = std::thread::spawn(move || guest.read(1 << 20, 4096).map(drop));
+    h1.stays_healthy()?;
+    assert!(!miss.is_finished(), "the read did not wait for the array");
+    cluster.resume("etcd")?;
+    cluster.resume("array")?;
+    Ok(miss.join().ok().context("the guest panicked")??)
+}
