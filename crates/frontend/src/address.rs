@@ -1,15 +1,23 @@
-//! Where a disk's sockets are. It follows from the directory and the name alone, so it is the
-//! same after a restart, and any process can work it out.
+//! Where a disk's sockets are.
+//!
+//! Each attachment has addresses of its own, which follow from the disk's identity and the
+//! generation. They are the same after a restart, and no other attachment ever has them. Each disk
+//! also has fixed addresses, which follow from its name alone, for libvirt's domain definitions.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use crc_fast::{CrcAlgorithm, checksum};
+use ring::digest::SHA256;
+use tandem_log::DiskId;
+use tandem_protocol::Generation;
 
 /// `sun_path` has 108 bytes, and clients want room for the terminator.
 const MAX_SOCKET_PATH_BYTES: usize = 107;
 /// The longest name that fits below a [`shortcut`].
 const MAX_STEM_BYTES: usize = 70;
+/// How much of a disk's name is in an attachment's address. It is there only for people to read.
+const LABEL_BYTES: usize = 32;
 
 /// What a guest connects to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,10 +31,24 @@ pub struct Addresses {
 }
 
 impl Addresses {
-    /// The addresses of the disk `name` on a host whose sockets are in `socket_dir`, which should
+    /// The addresses of one attachment, on a host whose sockets are in `socket_dir`, which should
     /// be absolute. A path too long for a socket goes through the directory's [`shortcut`].
-    pub fn of(socket_dir: &Path, name: &str) -> Self {
-        let stem = stem(name);
+    pub fn of_attachment(
+        socket_dir: &Path,
+        name: &str,
+        disk: DiskId,
+        generation: Generation,
+    ) -> Self {
+        Self::with_stem(socket_dir, name, &attachment_stem(name, disk, generation))
+    }
+
+    /// The addresses that the disk `name` has on that host under every attachment. They serve only
+    /// processes that started after the present one was first offered.
+    pub fn fixed(socket_dir: &Path, name: &str) -> Self {
+        Self::with_stem(socket_dir, name, &stem(name))
+    }
+
+    fn with_stem(socket_dir: &Path, name: &str, stem: &str) -> Self {
         let vhost_file = format!("{stem}.vhost");
         let fits = socket_dir.join(&vhost_file).as_os_str().len() <= MAX_SOCKET_PATH_BYTES;
         let dir = if fits { socket_dir.to_owned() } else { shortcut(socket_dir) };
@@ -45,6 +67,18 @@ impl Addresses {
 pub fn shortcut(socket_dir: &Path) -> PathBuf {
     let normal: PathBuf = socket_dir.components().collect();
     PathBuf::from(format!("/tmp/tandem-{}", digest(normal.as_os_str().as_bytes())))
+}
+
+/// `NAME@GENERATION-TAG`. No [`stem`] has an `@`, so this is never another disk's fixed address.
+///
+/// The tag tells a disk from an earlier one of the same name. It is a one-way hash, because the
+/// disk's id must stay secret from guests.
+pub(crate) fn attachment_stem(name: &str, disk: DiskId, generation: Generation) -> String {
+    let mut label = stem(name);
+    label.truncate(LABEL_BYTES);
+    let hash = ring::digest::digest(&SHA256, &disk.0.to_le_bytes());
+    let tag: String = hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+    format!("{label}@{}-{tag}", generation.0)
 }
 
 /// The name itself, if it makes a good file name.
@@ -66,7 +100,7 @@ fn is_unreserved(byte: u8) -> bool {
 }
 
 fn escape(bytes: &[u8]) -> String {
-    let escape_one = |&byte: &u8| match is_unreserved(byte) || byte == b'/' {
+    let escape_one = |&byte: &u8| match is_unreserved(byte) || b"/@".contains(&byte) {
         true => char::from(byte).to_string(),
         false => format!("%{byte:02X}"),
     };
@@ -79,7 +113,7 @@ mod tests {
 
     #[test]
     fn sockets_are_named_after_the_disk() {
-        let addresses = Addresses::of(Path::new("/run/my tandem"), "vm-1");
+        let addresses = Addresses::fixed(Path::new("/run/my tandem"), "vm-1");
         assert_eq!(addresses.nbd_uri, "nbd+unix:///vm-1?socket=/run/my%20tandem/vm-1.nbd");
         assert_eq!(addresses.vhost_user, Path::new("/run/my tandem/vm-1.vhost"));
     }
@@ -88,9 +122,30 @@ mod tests {
     fn any_directory_and_name_fit_in_a_socket_address() {
         let dir = PathBuf::from("/d".repeat(100));
         for name in ["a".repeat(MAX_STEM_BYTES), "a".repeat(300), "../../etc".to_owned()] {
-            let socket = Addresses::of(&dir, &name).vhost_user;
-            assert!(socket.as_os_str().len() <= MAX_SOCKET_PATH_BYTES);
-            assert_eq!(socket.parent(), Some(&*shortcut(&dir)));
+            let last = Addresses::of_attachment(&dir, &name, DiskId(1), Generation(u64::MAX));
+            for socket in [Addresses::fixed(&dir, &name).vhost_user, last.vhost_user] {
+                assert!(socket.as_os_str().len() <= MAX_SOCKET_PATH_BYTES);
+                assert_eq!(socket.parent(), Some(&*shortcut(&dir)));
+            }
         }
+    }
+
+    /// Running guests depend on this across an upgrade.
+    #[test]
+    fn an_attachments_address_never_changes() {
+        let addresses = Addresses::of_attachment(Path::new("/t"), "vm", DiskId(0), Generation(7));
+        assert_eq!(addresses.nbd_uri, "nbd+unix:///vm?socket=/t/vm@7-af5570f5a1810b7a.nbd");
+    }
+
+    #[test]
+    fn no_two_attachments_share_an_address_nor_does_a_fixed_one() {
+        let dir = Path::new("/t");
+        let of = |id, generation| {
+            Addresses::of_attachment(dir, "vm", DiskId(id), Generation(generation)).nbd_socket
+        };
+        assert_ne!(of(1, 1), of(1, 2));
+        assert_ne!(of(1, 1), of(2, 1));
+        let lookalike = attachment_stem("vm", DiskId(1), Generation(1));
+        assert_ne!(of(1, 1), Addresses::fixed(dir, &lookalike).nbd_socket);
     }
 }

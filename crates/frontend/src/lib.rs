@@ -1,4 +1,4 @@
-//! The servers that guests connect to: NBD and vhost-user-blk, one socket of each for every disk.
+//! The servers that guests connect to: NBD and vhost-user-blk, with sockets for each attachment.
 //!
 //! [`Frontends`] lives on the data-path thread, inside its `mio` loop, and never blocks. One turn
 //! of that loop is: `ready` for each event, `poll`, `answer` for whatever has finished, `flush`;
@@ -10,9 +10,12 @@ mod connection;
 mod frontends;
 mod listener;
 pub mod nbd;
+mod offer_log;
+mod process;
 mod store;
 mod vhost_user;
 
 pub use address::{Addresses, shortcut};
 pub use frontends::Frontends;
+pub use process::until_next_tick;
 pub use store::SocketStore;

@@ -6,6 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 
+use tandem_protocol::{Export, Generation};
+
 use crate::{Addresses, shortcut};
 
 /// The daemon's user and group, which is how QEMU is let in. Whoever can connect owns the disk.
@@ -18,18 +20,32 @@ pub enum Protocol {
     VhostUser,
 }
 
+/// Which of a disk's addresses a socket is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The one that is named after the disk alone.
+    Fixed,
+    /// The one that belongs to this attachment.
+    Attachment(Generation),
+}
+
 impl Protocol {
     pub const ALL: [Self; 2] = [Self::Nbd, Self::VhostUser];
 
-    pub fn path(self, socket_dir: &Path, name: &str) -> PathBuf {
-        let addresses = Addresses::of(socket_dir, name);
+    pub fn path(self, socket_dir: &Path, export: &Export, scope: Scope) -> PathBuf {
+        let addresses = match scope {
+            Scope::Fixed => Addresses::fixed(socket_dir, &export.name),
+            Scope::Attachment(generation) => {
+                Addresses::of_attachment(socket_dir, &export.name, export.disk, generation)
+            }
+        };
         match self {
             Self::Nbd => addresses.nbd_socket,
             Self::VhostUser => addresses.vhost_user,
         }
     }
 
-    /// The most connections to one socket.
+    /// The most connections to one disk. Stale guests may have as many again.
     pub fn connection_limit(self) -> usize {
         match self {
             Self::Nbd => 128,

@@ -10,9 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use sd_notify::NotifyState;
 use tandem_log::DiskId;
-use tandem_protocol::Export;
 
-use crate::listener::Protocol;
+use crate::listener::{Protocol, Scope};
 
 /// Listening sockets that systemd kept while the daemon restarted. The default has none.
 #[derive(Debug, Default)]
@@ -38,18 +37,13 @@ impl SocketStore {
         Self { inherited: passed.into_iter().flatten().map(own).collect(), supervised: true }
     }
 
-    /// The socket of this very attachment, if it is still the one at `path`.
-    pub(crate) fn take(
-        &mut self,
-        export: &Export,
-        protocol: Protocol,
-        path: &Path,
-    ) -> Option<UnixListener> {
-        let socket = UnixListener::from(self.inherited.remove(&label(export, protocol))?);
+    /// The socket with this label, if it is still the one at `path`.
+    pub(crate) fn take(&mut self, label: &str, path: &Path) -> Option<UnixListener> {
+        let socket = UnixListener::from(self.inherited.remove(label)?);
         if socket.local_addr().is_ok_and(|at| at.as_pathname() == Some(path)) && path.exists() {
             return Some(socket);
         }
-        self.forget(export, protocol);
+        self.forget(label);
         None
     }
 
@@ -58,20 +52,15 @@ impl SocketStore {
         let prefix = format!("{disk}.");
         let stale: Vec<_> =
             self.inherited.extract_if(|label, _| label.starts_with(&prefix)).collect();
-        stale.iter().for_each(|(label, _)| self.remove(label));
+        stale.iter().for_each(|(label, _)| self.forget(label));
     }
 
-    pub(crate) fn keep(&self, export: &Export, protocol: Protocol, socket: impl AsFd) {
-        let label = label(export, protocol);
-        let state = [NotifyState::FdStore, NotifyState::FdName(&label)];
+    pub(crate) fn keep(&self, label: &str, socket: impl AsFd) {
+        let state = [NotifyState::FdStore, NotifyState::FdName(label)];
         self.tell_systemd(|| sd_notify::notify_with_fds(&state, &[socket.as_fd()]));
     }
 
-    pub(crate) fn forget(&self, export: &Export, protocol: Protocol) {
-        self.remove(&label(export, protocol));
-    }
-
-    fn remove(&self, label: &str) {
+    pub(crate) fn forget(&self, label: &str) {
         let state = [NotifyState::FdStoreRemove, NotifyState::FdName(label)];
         self.tell_systemd(|| sd_notify::notify(&state));
     }
@@ -85,8 +74,13 @@ impl SocketStore {
     }
 }
 
-/// The generation is part of it because a backlog holds connections, and those must die with
-/// their attachment like any other.
-fn label(export: &Export, protocol: Protocol) -> String {
-    format!("{}.{}.{protocol:?}", export.disk, export.generation.0)
+/// The name under which systemd keeps a socket.
+///
+/// A fixed socket outlives attachments, backlog and all. That is safe because each connection to it
+/// is judged by the age of its process, however long it has waited.
+pub(crate) fn label(disk: DiskId, scope: Scope, protocol: Protocol) -> String {
+    match scope {
+        Scope::Fixed => format!("{disk}.fixed.{protocol:?}"),
+        Scope::Attachment(generation) => format!("{disk}.{}.{protocol:?}", generation.0),
+    }
 }

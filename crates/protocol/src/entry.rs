@@ -24,6 +24,11 @@ pub struct Incarnation(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(pub u64);
 
+impl Generation {
+    /// No attachment has it, so every read and write that is stamped with it fails.
+    pub const NONE: Self = Self(0);
+}
+
 /// One run of one host's daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {

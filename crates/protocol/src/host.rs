@@ -54,6 +54,15 @@ impl Host {
                 Some(disk) => disk.submit(request),
                 None => node.act(Action::Answer { id: request.id, result: Err(GuestError::Moved) }),
             },
+            Event::Clients(clients) => {
+                if let Some(disk) = node.known_disk(clients.disk) {
+                    disk.count_clients(clients);
+                }
+            }
+            Event::FormerExport { disk, generation } => {
+                let settled = disk::settle_former_export(node.clone(), disk, generation);
+                node.spawn(Urgency::Background, settled);
+            }
             Event::Message { from, message } => receive(node, from, message.0),
             Event::Unreachable(host) => node.lost_touch(host),
             Event::FlashDone { op, result } => match waiter(op) {

@@ -180,10 +180,10 @@ impl EventLoop {
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
-        let busy = self.guests.poll(|request| {
+        let busy = self.guests.poll(|event| {
             let now = clock::now();
             self.poller.guest_is_active(now);
-            self.host.handle(now, Event::Guest(request));
+            self.host.handle(now, event);
             self.work_left = true;
         });
         self.serve_reads();

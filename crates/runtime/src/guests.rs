@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tandem_frontend::Frontends;
 use tandem_log::DiskId;
-use tandem_protocol::{Export, GuestError, GuestId, GuestRequest, Time};
+use tandem_protocol::{Event, Export, GuestError, GuestId, GuestRequest, Time};
 
 use crate::latency::Stopwatch;
 use crate::{Latencies, clock};
@@ -42,16 +42,19 @@ impl Guests {
         self.frontends.withdraw(disk);
     }
 
-    /// Passes what guests ask for to `take`. Returns whether the front ends are busy.
-    pub fn poll(&mut self, mut take: impl FnMut(GuestRequest)) -> bool {
+    /// Tells `take` of guests' comings, goings and requests. Returns whether the front ends are busy.
+    pub fn poll(&mut self, mut take: impl FnMut(Event)) -> bool {
         let now = clock::now();
         if let Some((export, _)) = self.unexported.values().find(|(_, retry)| *retry <= now) {
             self.export(export.clone());
         }
         let busy = self.frontends.poll(&mut self.requests);
+        while let Some(clients) = self.frontends.next_client_count() {
+            take(Event::Clients(clients));
+        }
         for request in self.requests.drain(..) {
             self.stopwatch.start(&request, now);
-            take(request);
+            take(Event::Guest(request));
         }
         busy
     }

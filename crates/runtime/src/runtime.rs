@@ -123,12 +123,16 @@ impl Runtime {
         let tokens = poll.registry().try_clone()?;
         let frontends = Frontends::new(tokens, FIRST_GUEST, socket_dir.clone(), self.kept_sockets)
             .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
+        let former_exports = frontends.former_exports();
 
         let alarm = Alarm::new(poll.registry(), WAKE)?;
         let wiring = Wiring { poll, alarm, bell, flash, network, guests: Guests::new(frontends) };
         // Only now, because new threads would inherit it.
         scheduler::ask_for_short_slices();
-        let host = Host::new(config, clock::now());
+        let mut host = Host::new(config, clock::now());
+        for (disk, generation) in former_exports {
+            host.handle(clock::now(), Event::FormerExport { disk, generation });
+        }
         Ok(EventLoop::new(host, wiring, mailroom, settings.polling).run()?)
     }
 }

@@ -69,6 +69,9 @@ pub enum Command {
     Detach {
         /// The disk
         name: String,
+        /// Do so although a client is connected, whose reads and writes will then fail
+        #[arg(long)]
+        force: bool,
     },
     /// Show who has a disk, and how much of it is not on the array
     Show {
@@ -158,8 +161,8 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             act(global, MOVE_LIMIT, async |it| it.drain(&name).await)?;
             global.confirm(&name, "is drained")
         }
-        Command::Detach { name } => {
-            act(global, MOVE_LIMIT, async |it| it.detach(&name).await)?;
+        Command::Detach { name, force } => {
+            act(global, MOVE_LIMIT, async |it| it.detach(&name, force).await)?;
             global.confirm(&name, "is drained and detached")
         }
         Command::Show { name } => {

@@ -97,10 +97,10 @@ fn disk_sockets(domain_xml: &str) -> Result<Vec<String>, roxmltree::Error> {
     Ok(sockets.map(str::to_owned).collect())
 }
 
-/// The disk whose socket this is, if it is one of ours.
+/// The disk whose fixed socket this is. An attachment's own socket cannot follow a guest.
 fn disk_at<'a>(socket_dir: &Path, socket: &'a Path) -> Option<&'a str> {
     let name = socket.file_stem()?.to_str()?;
-    let ours = Addresses::of(socket_dir, name);
+    let ours = Addresses::fixed(socket_dir, name);
     (socket == ours.nbd_socket || socket == ours.vhost_user).then_some(name)
 }
 

@@ -117,6 +117,25 @@ fn a_drain_sent_to_a_paused_owner_is_finished_by_the_caretaker() -> Result<()> {
 }
 
 #[test]
+fn detach_under_a_client_is_refused_unless_forced() -> Result<()> {
+    let cluster = cluster().up()?;
+    let mut guest = dirty_disk(&cluster)?;
+    assert_refused(&cluster, "disk detach vm", "would fail from then on")?;
+    guest.write(0, &DATA)?;
+
+    cluster.force_detach("vm")?;
+    assert!(is_on_the_array(&cluster)?);
+    assert!(guest.write(0, &DATA).is_err());
+
+    // The stale connection is still open, and is no reason to refuse.
+    let socket = cluster.attach("vm", "h1")?.vhost_user.expect("there is a vhost-user socket");
+    let vhost_guest = Client::connect(&format!("vhost-user:{}", socket.display()), PATIENCE)?;
+    assert_refused(&cluster, "disk detach vm", "1 open connection")?;
+    drop(vhost_guest);
+    cluster.detach("vm")
+}
+
+#[test]
 fn a_disk_can_be_detached_after_its_host_has_shut_down() -> Result<()> {
     let cluster = cluster().up()?;
     dirty_disk(&cluster)?;

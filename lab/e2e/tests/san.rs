@@ -103,6 +103,7 @@ fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Re
     let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
     assert!(reads_as(&mut guest, 1)?);
     write_image(&mut guest, 2)?;
+    drop(guest);
     cluster.detach("vm")?;
     assert!(lun_holds(&san, 2)?);
     let before = fs::read(san.lun_path())?;

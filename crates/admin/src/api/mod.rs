@@ -57,12 +57,12 @@ pub enum Verb {
     Detach,
 }
 
-/// The query of an attach.
+/// The query of an attach or a detach.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Overrides {
-    /// Take the disk from another host.
+    /// Take the disk from another host, or detach it under a client.
     pub force: bool,
     /// Open it with whatever records can be found.
     pub accept_loss: bool,
@@ -76,7 +76,7 @@ impl Verb {
             Self::FinishMigration => Command::FinishMigration(disk),
             Self::AbortMigration => Command::AbortMigration(disk),
             Self::Drain => Command::Drain(disk),
-            Self::Detach => Command::Detach(disk),
+            Self::Detach => Command::Detach { disk, force },
         }
     }
 }

@@ -9,14 +9,14 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
-use tandem_frontend::Addresses;
+use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::HostId;
 use tandem_protocol::{Command, HostReport, Outcome, Refusal};
 use tandem_registry::{Fleet, Registry};
 use tandem_runtime::{Handle, Stopped};
 use tandem_tls::Role;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -121,8 +121,8 @@ async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
 /// up abandons the wait, not the work. Every command can be repeated.
 ///
 /// Send `attach`, `prepare-migration` and `finish-migration` to the host that is to have the disk;
-/// `abort-migration` to the destination or, if that is down, to any host; `drain` and `detach` to
-/// the owner.
+/// `abort-migration` to the destination or, if that is down, to any host; `drain` to the owner;
+/// `detach` to the attached host or, if that is down, to the owner.
 #[utoipa::path(
     post,
     path = "/v1/disks/{name}/{verb}",
@@ -150,11 +150,14 @@ async fn command(
     let disk = found.ok_or(Refusal::NoSuchDisk)?.entry.spec.id;
     let Overrides { force, accept_loss } = overrides;
     tracing::info!(disk = name, ?verb, force, accept_loss, "an operator asks");
-    daemon.handle.command(verb.command(disk, overrides)).await??;
-    if !matches!(verb, Verb::Attach | Verb::PrepareMigration) {
+    let outcome = daemon.handle.command(verb.command(disk, overrides)).await??;
+    let Outcome::Exported(generation) = outcome else {
         return Ok(Json(Done::Empty(Empty {})).into_response());
-    }
-    let Addresses { nbd_uri, vhost_user, .. } = Addresses::of(&daemon.socket_dir, &name);
+    };
+    // Whatever the caller starts next must count as younger than the offer, at the fixed addresses.
+    sleep(until_next_tick()).await;
+    let Addresses { nbd_uri, vhost_user, .. } =
+        Addresses::of_attachment(&daemon.socket_dir, &name, disk, generation);
     Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user: Some(vhost_user) })).into_response())
 }
 

@@ -25,12 +25,14 @@ impl Operator {
         let route = async |Disk { entry, .. }: &Disk| {
             Ok(if entry.is_at_rest() { Step::Done } else { ask_the_owner(entry) })
         };
-        self.pursue(name, Verb::Drain, route).await
+        self.pursue(name, Verb::Drain, Overrides::default(), route).await
     }
 
-    /// Drains a disk, and ends its attachment.
-    pub async fn detach(&self, name: &str) -> Result<()> {
+    /// Drains a disk, and ends its attachment. Unless `force`, it refuses if a client is connected.
+    pub async fn detach(&self, name: &str, force: bool) -> Result<()> {
         let route = async |disk: &Disk| match disk.entry.attachment {
+            // Only that host sees the clients, and it is about to take the disk back from any caretaker.
+            Some(right) if self.is_live(right.host).await? => Ok(Step::Ask(right.host)),
             _ if !disk.entry.is_at_rest() => Ok(ask_the_owner(&disk.entry)),
             None => Ok(Step::Done),
             // Its host closed it on the way down, so it has no owner, and any host can let it go.
@@ -39,7 +41,12 @@ impl Operator {
                 Ok(host.map_or(Step::Wait, Step::Ask))
             }
         };
-        self.pursue(name, Verb::Detach, route).await
+        self.pursue(name, Verb::Detach, Overrides { force, ..Overrides::default() }, route).await
+    }
+
+    async fn is_live(&self, host: HostId) -> Result<bool> {
+        let fleet = self.patiently(|| self.registry.fleet()).await?;
+        Ok(fleet.get(&host).is_some_and(|member| member.live))
     }
 
     /// Asks for something that only `host` can do, and that gives the disk sockets there.

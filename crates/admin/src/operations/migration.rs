@@ -34,7 +34,7 @@ impl Operator {
             }
             _ => Err(Error::NotMigrating(name.to_owned())),
         };
-        self.pursue(name, Verb::FinishMigration, route).await
+        self.pursue(name, Verb::FinishMigration, Overrides::default(), route).await
     }
 
     /// Forgets the intent, if there is one. Returns the host that the disk is attached to.

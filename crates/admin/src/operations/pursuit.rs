@@ -38,6 +38,7 @@ impl Operator {
         &self,
         name: &str,
         verb: Verb,
+        overrides: Overrides,
         route: impl AsyncFn(&Disk) -> Result<Step>,
     ) -> Result<()> {
         let next_step = async || route(&self.disk(name).await?).await;
@@ -45,7 +46,7 @@ impl Operator {
         while step != Step::Done {
             let asking = async {
                 let Step::Ask(host) = step else { match self.narrate(name, None).await {} };
-                self.insist::<IgnoredAny>(host, name, verb, Overrides::default()).await
+                self.insist::<IgnoredAny>(host, name, verb, overrides).await
             };
             let rerouted = async {
                 loop {

@@ -1,31 +1,35 @@
-//! Offering disks, withdrawing them, and letting clients in.
+//! Offering attachments, and closing the addresses of those that have ended.
+//!
+//! An ended attachment's addresses stay open for a while. They stamp connections with its dead
+//! generation, so a guest that reconnects gets errors, where a refusal would make it wait for ever.
 
-use std::io::{self, ErrorKind};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::rc::Rc;
-use std::{fs, mem};
+use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use mio::Interest;
-use mio::net::{UnixListener, UnixStream};
-use rustix::process::{Resource, getrlimit};
+use mio::net::UnixListener;
 use tandem_log::DiskId;
-use tandem_protocol::Export;
+use tandem_protocol::{Export, Generation};
 
-use super::{Client, Frontends, Role};
+use super::{Frontends, Role};
 use crate::budget::DiskBudget;
-use crate::connection::{Complaints, Connection, Hangup, Session};
-use crate::listener::{self, Protocol};
-use crate::{nbd, vhost_user};
+use crate::connection::Complaints;
+use crate::listener::{self, Protocol, Scope};
+use crate::process::Tick;
+use crate::store::label;
 
-/// Connections that a socket may have even when the process is short of descriptors.
-const RESERVED_CONNECTIONS: usize = 4;
-/// The most that the kernel lets wait on one socket, by default.
-const BACKLOG: usize = 4096;
+/// How long an ended attachment's addresses wait for its guests. QEMU tries every 16 s at least.
+const LINGER: Duration = Duration::from_secs(600);
 
-/// A disk on offer.
+/// A disk that has sockets.
 pub(super) struct Offer {
-    export: Export,
-    budget: DiskBudget,
+    /// Its latest attachment here.
+    pub export: Export,
+    /// The attachments that are known to be over, and since when.
+    ended: BTreeMap<Generation, Instant>,
+    pub budget: DiskBudget,
     listeners: Vec<usize>,
     /// Oldest first.
     pub clients: Vec<usize>,
@@ -33,146 +37,183 @@ pub(super) struct Offer {
 }
 
 pub(super) struct Listener {
-    socket: UnixListener,
+    pub socket: UnixListener,
     path: PathBuf,
-    disk: DiskId,
-    protocol: Protocol,
+    pub disk: DiskId,
+    pub scope: Scope,
+    pub protocol: Protocol,
 }
 
 impl Frontends {
-    /// Offers a disk, or changes its terms. Existing connections keep their generation.
+    /// The disks that earlier runs offered, each with its last generation. Their addresses stay
+    /// shut until the disk is exported or withdrawn. Call it before either.
+    pub fn former_exports(&self) -> BTreeMap<DiskId, Generation> {
+        self.log.exports().map(|export| (export.disk, export.generation)).collect()
+    }
+
+    /// Offers an attachment. The connections and addresses of earlier ones keep their generation.
+    /// After an error, call it again.
     pub fn export(&mut self, export: &Export) -> io::Result<()> {
-        if self.offers.contains_key(&export.disk) {
-            self.restamp(export);
-            return Ok(());
+        listener::create_directory(&self.socket_dir)?;
+        let noted = self.log.note(export, Tick::now());
+        // A removed disk of the same name has the fixed addresses, and a record to clear away.
+        let is_namesake = |it: &&Export| it.name == export.name && it.disk != export.disk;
+        let namesakes: Vec<_> = self.log.exports().filter(is_namesake).map(|it| it.disk).collect();
+        for disk in namesakes {
+            self.stop_listening(disk, Scope::Fixed);
+            self.end_last_attachment(disk);
         }
-        let namesake = self.offers.values().find(|offer| offer.export.name == export.name);
-        if let Some(removed) = namesake.map(|offer| offer.export.disk) {
-            self.withdraw(removed);
+        let listening = self.open(export).and_then(|()| self.listen(export.disk, Scope::Fixed));
+        self.store.discard_inherited(export.disk);
+        self.recount.insert(export.disk);
+        self.expire(Instant::now());
+        listening.and(noted)
+    }
+
+    /// Declares every attachment of a disk over. Its sockets go at once, unless a guest is
+    /// connected or may be trying to reconnect.
+    pub fn withdraw(&mut self, disk: DiskId) {
+        if self.offers.get(&disk).is_some_and(|offer| offer.clients.is_empty()) {
+            self.close(disk);
+        } else if let Some(last) = self.end_last_attachment(disk) {
+            let is_taken = |it: &Export| it.name == last.name && it.disk != disk;
+            if !self.log.exports().any(is_taken)
+                && let Err(error) = self.listen(disk, Scope::Fixed)
+            {
+                tracing::warn!(disk = last.name, %error, "a stale guest may wait for ever");
+            }
         }
-        let offer = Offer {
+        self.store.discard_inherited(disk);
+        self.expire(Instant::now());
+    }
+
+    /// Closes the addresses of attachments that ended long before `now` and have no client. It runs
+    /// whenever another attachment begins or ends, so that they cannot pile up.
+    pub fn expire(&mut self, now: Instant) {
+        let mut expired = Vec::new();
+        for (&disk, offer) in &self.offers {
+            let old = offer.ended.iter().filter(|(_, ended)| now > **ended + LINGER);
+            expired.extend(old.map(|(&generation, _)| (disk, generation)));
+        }
+        for (disk, generation) in expired {
+            let Some(offer) = self.offers.get(&disk) else { continue };
+            if generation == offer.export.generation {
+                if offer.clients.is_empty() {
+                    self.close(disk);
+                }
+            } else if self.clients(disk).all(|client| client.generation() != generation) {
+                self.stop_listening(disk, Scope::Attachment(generation));
+                self.log.forget(disk, generation);
+                self.offer(disk).ended.remove(&generation);
+            }
+        }
+    }
+
+    /// Makes `export` its disk's latest, and listens at its addresses and at the earlier ones'.
+    fn open(&mut self, export: &Export) -> io::Result<()> {
+        let offer = self.offers.entry(export.disk).or_insert_with(|| Offer {
             export: export.clone(),
+            ended: BTreeMap::new(),
             budget: self.budget.open_disk(),
             listeners: Vec::new(),
             clients: Vec::new(),
             complaints: Complaints::default(),
-        };
-        self.offers.insert(export.disk, offer);
-        let listening = Protocol::ALL.into_iter().try_for_each(|kind| self.listen(export, kind));
-        self.store.discard_inherited(export.disk);
-        listening.inspect_err(|_| self.withdraw(export.disk))
-    }
-
-    /// Stops offering a disk and closes its connections. Late answers are dropped.
-    pub fn withdraw(&mut self, disk: DiskId) {
-        self.store.discard_inherited(disk);
-        let Some(offer) = self.offers.remove(&disk) else { return };
-        for &key in offer.listeners.iter().chain(&offer.clients) {
-            match self.remove(key) {
-                Role::Listener(mut listener) => {
-                    // systemd's copy would keep the registration alive.
-                    let _ = self.registry.deregister(&mut listener.socket);
-                    self.store.forget(&offer.export, listener.protocol);
-                    // If it stays, it refuses connections, and the next export replaces it.
-                    let _ = fs::remove_file(&listener.path);
-                }
-                Role::Client(mut client) => while let Ok(true) = client.connection.flush() {},
-            }
-        }
-    }
-
-    fn listen(&mut self, export: &Export, protocol: Protocol) -> io::Result<()> {
-        let path = protocol.path(&self.socket_dir, &export.name);
-        let inherited = self.store.take(export, protocol, &path);
-        let socket = inherited.map_or_else(|| listener::bind(&self.socket_dir, &path), Ok)?;
-        socket.set_nonblocking(true)?;
-        let mut socket = UnixListener::from_std(socket);
-        let key = self.endpoints.vacant_key();
-        self.registry.register(&mut socket, self.token(key), Interest::READABLE)?;
-        self.store.keep(export, protocol, &socket);
-        self.offers.entry(export.disk).and_modify(|offer| offer.listeners.push(key));
-        self.insert(Role::Listener(Listener { socket, path, disk: export.disk, protocol }));
-        Ok(())
-    }
-
-    fn restamp(&mut self, export: &Export) {
-        // Whoever waits in a backlog came under the old terms.
-        for key in self.offers[&export.disk].listeners.clone() {
-            (0..BACKLOG).take_while(|_| self.accept(key)).for_each(drop);
-        }
-        let Some(offer) = self.offers.get_mut(&export.disk) else { return };
-        let old = mem::replace(&mut offer.export, export.clone());
-        for &key in offer.listeners.iter().filter(|_| old.generation != export.generation) {
-            if let Role::Listener(listener) = &self.endpoints[key].role {
-                self.store.forget(&old, listener.protocol);
-                self.store.keep(export, listener.protocol, &listener.socket);
-            }
-        }
-    }
-
-    /// Takes one connection from a listener's backlog. Returns whether there was one.
-    pub(super) fn accept(&mut self, key: usize) -> bool {
-        let Role::Listener(listener) = &self.endpoints[key].role else { return false };
-        let (disk, protocol) = (listener.disk, listener.protocol);
-        let accepted = listener.socket.accept();
-        if accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
-            self.deactivate(key);
-            return false;
-        }
-        // After an error the listener stays active, because its backlog causes no second event.
-        let progressed = accepted.is_ok();
-        if let Err(error) = accepted.and_then(|(socket, _)| self.admit(socket, disk, protocol))
-            && let Some(offer) = self.offers.get_mut(&disk)
-            && offer.complaints.worth_logging()
-        {
-            tracing::warn!(disk = offer.export.name, %error, "cannot accept a guest's connection");
-        }
-        progressed
-    }
-
-    fn admit(
-        &mut self,
-        mut socket: UnixStream,
-        disk: DiskId,
-        protocol: Protocol,
-    ) -> io::Result<()> {
-        self.make_room(disk, protocol)?;
-        let key = self.endpoints.vacant_key();
-        let token = self.token(key);
-        self.registry.register(&mut socket, token, Interest::READABLE)?;
-        let Some(offer) = self.offers.get_mut(&disk) else { return Ok(()) };
-        let registry = Rc::clone(&self.registry);
-        let connection: Box<dyn Connection> = match protocol {
-            Protocol::Nbd => Box::new(nbd::Server::new(socket, registry, token)),
-            Protocol::VhostUser => {
-                let kicks = vhost_user::Kicks { registry, token: self.wake_token };
-                Box::new(vhost_user::Server::new(socket.into(), &offer.export, kicks)?)
-            }
-        };
-        let budget = offer.budget.open_connection();
-        let session = Session { key, export: offer.export.clone(), budget };
-        offer.clients.push(key);
-        self.insert(Role::Client(Client { protocol, connection, session }));
-        Ok(())
-    }
-
-    /// At the limit, the oldest connection that never finished its handshake gives way.
-    fn make_room(&mut self, disk: DiskId, protocol: Protocol) -> io::Result<()> {
-        let rivals = self.offers[&disk].clients.iter().filter_map(|&key| {
-            let Role::Client(client) = &self.endpoints[key].role else { return None };
-            (client.protocol == protocol).then_some((key, client.connection.is_established()))
         });
-        // Half of the descriptors are left for peers, the array and the reserves.
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let plenty = (self.endpoints.len() as u64) < descriptors / 2;
-        let limit = if plenty { protocol.connection_limit() } else { RESERVED_CONNECTIONS };
-        if rivals.clone().count() < limit {
-            return Ok(());
+        offer.export.clone_from(export);
+        offer.ended.remove(&export.generation);
+        for earlier in self.generations(export.disk) {
+            if earlier < export.generation {
+                self.offer(export.disk).ended.entry(earlier).or_insert_with(Instant::now);
+                if let Err(error) = self.listen(export.disk, Scope::Attachment(earlier)) {
+                    tracing::warn!(disk = export.name, %error, "a stale guest may wait for ever");
+                }
+            }
         }
-        let crowded = || io::Error::other("the disk has too many connections; close some");
-        let (dawdler, _) =
-            rivals.clone().find(|(_, established)| !established).ok_or_else(crowded)?;
-        self.hang_up(dawdler, &Hangup::Io(crowded()));
+        self.listen(export.disk, Scope::Attachment(export.generation))
+    }
+
+    /// Marks the last attachment on record as ended, and returns it.
+    fn end_last_attachment(&mut self, disk: DiskId) -> Option<Export> {
+        let last = self.log.exports().filter(|export| export.disk == disk).last()?.clone();
+        if !self.offers.contains_key(&disk)
+            && let Err(error) = self.open(&last)
+        {
+            tracing::warn!(disk = last.name, %error, "a stale guest may wait for ever");
+        }
+        let offer = self.offer(disk);
+        offer.ended.entry(offer.export.generation).or_insert_with(Instant::now);
+        Some(last)
+    }
+
+    /// Removes all trace of a disk that has no clients.
+    fn close(&mut self, disk: DiskId) {
+        self.stop_listening(disk, Scope::Fixed);
+        for generation in self.generations(disk) {
+            self.stop_listening(disk, Scope::Attachment(generation));
+            self.log.forget(disk, generation);
+        }
+        let offer = self.offers.remove(&disk).expect("only a disk on offer is closed");
+        assert!(offer.clients.is_empty() && offer.listeners.is_empty());
+        self.store.discard_inherited(disk);
+    }
+
+    /// Listens for both protocols at one of a disk's addresses, unless it does already.
+    fn listen(&mut self, disk: DiskId, scope: Scope) -> io::Result<()> {
+        for protocol in Protocol::ALL {
+            let path = protocol.path(&self.socket_dir, &self.offers[&disk].export, scope);
+            // The file may have been deleted, or replaced by a link to an attachment's own socket.
+            let in_place = fs::symlink_metadata(&path).is_ok_and(|file| !file.is_symlink());
+            match self.listener(disk, scope, protocol) {
+                Some(_) if in_place => continue,
+                Some(key) => self.close_listener(key),
+                None => {}
+            }
+            let label = label(disk, scope, protocol);
+            let inherited = self.store.take(&label, &path);
+            let socket = inherited.map_or_else(|| listener::bind(&self.socket_dir, &path), Ok)?;
+            socket.set_nonblocking(true)?;
+            let mut socket = UnixListener::from_std(socket);
+            let key = self.endpoints.vacant_key();
+            self.registry.register(&mut socket, self.token(key), Interest::READABLE)?;
+            self.store.keep(&label, &socket);
+            self.offer(disk).listeners.push(key);
+            self.insert(Role::Listener(Listener { socket, path, disk, scope, protocol }));
+        }
         Ok(())
+    }
+
+    fn stop_listening(&mut self, disk: DiskId, scope: Scope) {
+        for protocol in Protocol::ALL {
+            if let Some(key) = self.listener(disk, scope, protocol) {
+                self.close_listener(key);
+            }
+        }
+    }
+
+    fn close_listener(&mut self, key: usize) {
+        let Role::Listener(mut listener) = self.remove(key) else {
+            unreachable!("an offer lists a client as a listener");
+        };
+        self.offer(listener.disk).listeners.retain(|&other| other != key);
+        // systemd's copy would keep the registration alive.
+        let _ = self.registry.deregister(&mut listener.socket);
+        self.store.forget(&label(listener.disk, listener.scope, listener.protocol));
+        // If it stays, it refuses connections, and the next listener there replaces it.
+        let _ = fs::remove_file(&listener.path);
+    }
+
+    fn listener(&self, disk: DiskId, scope: Scope, protocol: Protocol) -> Option<usize> {
+        self.offers.get(&disk)?.listeners.iter().copied().find(|&key| {
+            let role = &self.endpoints[key].role;
+            matches!(role, Role::Listener(it) if (it.scope, it.protocol) == (scope, protocol))
+        })
+    }
+
+    fn generations(&self, disk: DiskId) -> Vec<Generation> {
+        self.log.exports().filter(|it| it.disk == disk).map(|it| it.generation).collect()
+    }
+
+    fn offer(&mut self, disk: DiskId) -> &mut Offer {
+        self.offers.get_mut(&disk).expect("the disk is on offer")
     }
 }

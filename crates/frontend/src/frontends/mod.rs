@@ -1,8 +1,9 @@
 //! The table of sockets, and whose turn it is.
 
+mod admission;
 mod exports;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::{io, mem};
@@ -12,11 +13,12 @@ use exports::{Listener, Offer};
 use mio::{Registry, Token};
 use slab::Slab;
 use tandem_log::DiskId;
-use tandem_protocol::{GuestError, GuestId, GuestRequest};
+use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest};
 
 use crate::budget::HostBudget;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::listener::{self, Protocol};
+use crate::offer_log::OfferLog;
 use crate::store::SocketStore;
 
 /// Every export of one host, with its connections. It stays on the thread that made it.
@@ -26,8 +28,11 @@ pub struct Frontends {
     wake_token: Token,
     socket_dir: PathBuf,
     store: SocketStore,
+    log: OfferLog,
     budget: HostBudget,
     offers: BTreeMap<DiskId, Offer>,
+    /// The disks whose clients have come or gone since the host was last told.
+    recount: BTreeSet<DiskId>,
     endpoints: Slab<Endpoint>,
     /// The endpoints that get a turn. Idle ones cost nothing.
     active: Vec<usize>,
@@ -52,6 +57,12 @@ struct Client {
     session: Session,
 }
 
+impl Client {
+    fn generation(&self) -> Generation {
+        self.session.export.generation
+    }
+}
+
 impl Frontends {
     /// Creates `socket_dir` if need be. Every token from `first_token` upwards belongs to this.
     pub fn new(
@@ -64,10 +75,12 @@ impl Frontends {
         Ok(Self {
             registry: Rc::new(registry),
             wake_token: first_token,
+            log: OfferLog::open(&socket_dir)?,
             socket_dir,
             store,
             budget: HostBudget::default(),
             offers: BTreeMap::new(),
+            recount: BTreeSet::new(),
             endpoints: Slab::new(),
             active: Vec::new(),
             unanswered: Slab::new(),
@@ -98,6 +111,17 @@ impl Frontends {
             }
         });
         stirred_before || self.stirred
+    }
+
+    /// The next change in how many clients use a disk's attachment. Call it after [`Self::poll`].
+    pub fn next_client_count(&mut self) -> Option<Clients> {
+        loop {
+            let disk = self.recount.pop_first()?;
+            if let Some(generation) = self.offers.get(&disk).map(|offer| offer.export.generation) {
+                let count = self.clients(disk).filter(|it| it.generation() == generation).count();
+                return Some(Clients { disk, generation, count });
+            }
+        }
     }
 
     /// Queues the answer to a request from [`Self::poll`]. Every request must get exactly one.
@@ -154,6 +178,7 @@ impl Frontends {
         let (disk, protocol) = (&client.session.export.name, client.protocol);
         if let Some(offer) = self.offers.get_mut(&client.session.export.disk) {
             offer.clients.retain(|&other| other != key);
+            self.recount.insert(offer.export.disk);
             if !matches!(hangup, Hangup::Left) && offer.complaints.worth_logging() {
                 tracing::warn!(disk, ?protocol, reason = %hangup, "closed a guest's connection");
             }
@@ -191,6 +216,14 @@ impl Frontends {
             Role::Client(client) => Some(client),
             Role::Listener(_) => None,
         }
+    }
+
+    /// A disk's clients, oldest first.
+    fn clients(&self, disk: DiskId) -> impl Iterator<Item = &Client> + Clone {
+        self.offers[&disk].clients.iter().map(|&key| match &self.endpoints[key].role {
+            Role::Client(client) => client,
+            Role::Listener(_) => unreachable!("an offer lists a listener as a client"),
+        })
     }
 
     fn token(&self, key: usize) -> Token {

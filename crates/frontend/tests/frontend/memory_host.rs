@@ -21,6 +21,11 @@ pub fn export(name: &str, generation: u64) -> Export {
     Export { disk, name: name.into(), size_bytes: DISK_BYTES, generation: Generation(generation) }
 }
 
+pub fn addresses(socket_dir: &Path, name: &str, generation: u64) -> Addresses {
+    let Export { disk, generation, .. } = export(name, generation);
+    Addresses::of_attachment(socket_dir, name, disk, generation)
+}
+
 pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + PATIENCE;
     while !condition() {
@@ -49,7 +54,7 @@ impl State {
     }
 
     fn execute(&mut self, request: &GuestRequest) -> Result<Bytes, GuestError> {
-        let (generation, disk) = self.disks.get_mut(&request.disk).unwrap();
+        let (generation, disk) = self.disks.get_mut(&request.disk).ok_or(GuestError::Moved)?;
         let range = |offset, len| offset as usize..(offset + len) as usize;
         match &request.op {
             _ if request.generation != *generation => return Err(GuestError::Moved),
@@ -121,8 +126,18 @@ impl MemoryHost {
         self.with(|state| state.waiting.len())
     }
 
+    pub fn withdraw(&self, name: &str) {
+        let disk = export(name, 0).disk;
+        self.with(move |state| {
+            state.disks.remove(&disk);
+            state.frontends.withdraw(disk);
+        });
+    }
+
+    /// The addresses of a disk's latest attachment.
     pub fn addresses(&self, name: &str) -> Addresses {
-        Addresses::of(&self.socket_dir, name)
+        let disk = export(name, 0).disk;
+        addresses(&self.socket_dir, name, self.with(move |state| state.disks[&disk].0.0))
     }
 }
 

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
 use bytes::{Buf, BufMut};
+use tandem_frontend::Addresses;
 
 use crate::memory_host::{MemoryHost, PATIENCE};
 
@@ -32,7 +33,11 @@ pub struct RawNbd(pub UnixStream);
 impl RawNbd {
     /// Stops before the first option.
     pub fn greet(host: &MemoryHost, name: &str) -> Self {
-        let mut client = Self(UnixStream::connect(host.addresses(name).nbd_socket).unwrap());
+        Self::greet_on(UnixStream::connect(host.addresses(name).nbd_socket).unwrap())
+    }
+
+    fn greet_on(socket: UnixStream) -> Self {
+        let mut client = Self(socket);
         client.0.set_read_timeout(Some(PATIENCE)).unwrap();
         assert!(client.receive(18).starts_with(b"NBDMAGIC"));
         client.send(&3u32.to_be_bytes());
@@ -40,7 +45,20 @@ impl RawNbd {
     }
 
     pub fn open(host: &MemoryHost, name: &str) -> Self {
-        let mut client = Self::greet(host, name);
+        Self::greet(host, name).choose(name)
+    }
+
+    /// Opens the default export on a connection that the caller has made.
+    pub fn open_on(socket: UnixStream) -> Self {
+        Self::greet_on(socket).choose("")
+    }
+
+    pub fn open_at(addresses: &Addresses) -> Self {
+        Self::open_on(UnixStream::connect(&addresses.nbd_socket).unwrap())
+    }
+
+    fn choose(self, name: &str) -> Self {
+        let mut client = self;
         client.send(&option(1, name.as_bytes()));
         client.receive(10);
         client

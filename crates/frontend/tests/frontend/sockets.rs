@@ -3,13 +3,86 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
+use tandem_frontend::{Addresses, SocketStore, until_next_tick};
 use tempfile::tempdir;
 
-use crate::memory_host::{MemoryHost, export, wait_until};
+use crate::memory_host::{MemoryHost, addresses, wait_until};
 use crate::raw_nbd::RawNbd;
 
 const EIO: u32 = 5;
+
+/// The number of clients, if it has changed since the last call.
+fn client_count(host: &MemoryHost) -> Option<usize> {
+    host.with(|state| state.frontends.next_client_count()).map(|clients| clients.count)
+}
+
+/// Whether a process that starts now can write at the fixed address of `a`.
+fn a_new_process_can_write(dir: &Path) -> bool {
+    std::thread::sleep(until_next_tick());
+    let mut qemu = Command::new("qemu-io");
+    qemu.args(["-f", "raw", "-c", "write 0 512", &Addresses::fixed(dir, "a").nbd_uri]);
+    qemu.output().unwrap().status.success()
+}
+
+fn restart(host: MemoryHost, dir: &Path) -> MemoryHost {
+    drop(host);
+    MemoryHost::start_empty(dir, SocketStore::default())
+}
+
+#[test]
+fn an_attachments_address_gives_only_errors_under_a_later_one_even_after_a_restart() {
+    let dir = tempdir().unwrap();
+    let host = restart(MemoryHost::start(dir.path()), dir.path());
+    host.export("a", 3);
+    assert_eq!(RawNbd::open_at(&addresses(dir.path(), "a", 1)).write(0, &[1; 512]), EIO);
+    assert_eq!(RawNbd::open(&host, "a").read(0, 512), [0; 512]);
+}
+
+#[test]
+fn the_fixed_address_serves_only_processes_younger_than_the_attachment() {
+    let dir = tempdir().unwrap();
+    let (host, fixed) = (MemoryHost::start(dir.path()), Addresses::fixed(dir.path(), "a"));
+    assert!(a_new_process_can_write(dir.path()));
+    // With no earlier attachment on record, this process might be a guest whose record was lost.
+    assert!(RawNbd(UnixStream::connect(&fixed.nbd_socket).unwrap()).is_closed());
+
+    host.export("a", 2);
+    assert_eq!(RawNbd::open_at(&fixed).write(0, &[1; 512]), EIO);
+    assert!(a_new_process_can_write(dir.path()));
+}
+
+#[test]
+fn a_withdrawn_disk_gives_errors_until_its_guests_have_long_gone() {
+    let dir = tempdir().unwrap();
+    let host = restart(MemoryHost::start(dir.path()), dir.path());
+    let expire = |after| host.with(move |state| state.frontends.expire(Instant::now() + after));
+    host.withdraw("a");
+    expire(Duration::from_secs(60));
+    let mut stale = RawNbd::open_at(&addresses(dir.path(), "a", 1));
+    expire(Duration::from_secs(3600));
+    assert_eq!(stale.write(0, &[1; 512]), EIO);
+
+    drop(stale);
+    wait_until("nothing is left", || {
+        expire(Duration::from_secs(3600));
+        fs::read_dir(dir.path()).unwrap().count() == 0
+    });
+}
+
+#[test]
+fn stale_guests_are_not_counted_as_clients_and_cannot_keep_one_out() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let _stale: Vec<_> = (0..128).map(|_| RawNbd::open(&host, "a")).collect();
+    assert_eq!(client_count(&host), Some(128));
+    host.export("a", 2);
+    assert_eq!(client_count(&host), Some(0));
+    assert_eq!(RawNbd::open(&host, "a").write(0, &[1; 512]), 0);
+}
 
 #[test]
 fn a_connection_keeps_the_generation_that_it_came_under() {
@@ -29,9 +102,10 @@ fn a_late_answer_does_not_reach_the_next_connection() {
     let mut old = RawNbd::open(&host, "a");
     old.send_write(0, &[1; 512]);
     wait_until("the write is in", || host.waiting() == 1);
-    host.with(|state| state.frontends.withdraw(export("a", 1).disk));
-    assert!(old.is_closed());
-    assert!(UnixStream::connect(host.addresses("a").nbd_socket).is_err());
+    drop(old);
+    wait_until("the hang-up is seen", || client_count(&host) == Some(0));
+    host.withdraw("a");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 
     host.export("a", 2);
     let mut new = RawNbd::open(&host, "a");

@@ -1,7 +1,7 @@
 //! Sockets that outlive the daemon. The test plays systemd, and runs itself again as the daemon.
 
 use std::env;
-use std::io::{IoSliceMut, Read};
+use std::io::IoSliceMut;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::{UnixDatagram, UnixStream};
@@ -9,10 +9,11 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
-use tandem_frontend::{Addresses, SocketStore};
+use tandem_frontend::SocketStore;
 use tempfile::tempdir;
 
-use crate::memory_host::{MemoryHost, PATIENCE};
+use crate::memory_host::{MemoryHost, PATIENCE, addresses};
+use crate::raw_nbd::RawNbd;
 
 const TEST: &str =
     "systemd::a_client_that_waits_through_a_restart_is_served_only_by_its_attachment";
@@ -25,7 +26,7 @@ fn a_client_that_waits_through_a_restart_is_served_only_by_its_attachment() {
         host.export("a", generation.parse().unwrap());
         return std::thread::sleep(PATIENCE);
     }
-    for (generation, served) in [(1, true), (2, false)] {
+    for (generation, errno) in [(1, 0), (2, libc::EIO as u32)] {
         let dir = tempdir().unwrap();
         let systemd = UnixDatagram::bind(dir.path().join("notify")).unwrap();
         systemd.set_read_timeout(Some(PATIENCE)).unwrap();
@@ -33,14 +34,9 @@ fn a_client_that_waits_through_a_restart_is_served_only_by_its_attachment() {
         let stored = receive_socket(&systemd);
         drop(first);
 
-        let mut client = UnixStream::connect(Addresses::of(dir.path(), "a").nbd_socket).unwrap();
-        client.set_read_timeout(Some(PATIENCE)).unwrap();
+        let client = UnixStream::connect(addresses(dir.path(), "a", 1).nbd_socket).unwrap();
         let _second = Daemon::start(dir.path(), generation, Some(stored));
-        let greeting = client.read_exact(&mut [0; 18]).map_err(|error| error.kind());
-        assert_eq!(
-            greeting,
-            if served { Ok(()) } else { Err(std::io::ErrorKind::ConnectionReset) }
-        );
+        assert_eq!(RawNbd::open_on(client).write(0, &[1; 512]), errno);
     }
 }
 

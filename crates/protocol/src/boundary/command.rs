@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
-use crate::Policy;
+use crate::{Generation, Policy};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -26,8 +26,8 @@ pub enum Command {
     AbortMigration(DiskId),
     /// For the owner: done when all that was written before is in place on the array.
     Drain(DiskId),
-    /// For the owner: drain, then end the attachment.
-    Detach(DiskId),
+    /// For the owner: drain, then end the attachment. Only `force` does so under a client.
+    Detach { disk: DiskId, force: bool },
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
     /// that follows does not vouch for a peer that fell silent a moment ago.
     RollCall,
@@ -43,6 +43,8 @@ pub enum Command {
 pub enum Outcome {
     /// It is done and durable.
     Done,
+    /// The same, for an attach or a prepared migration, whose addresses follow from this.
+    Exported(Generation),
     /// The answer to [`Command::Report`].
     Report(HostReport),
 }
@@ -68,6 +70,11 @@ pub enum Refusal {
     /// Another host owns it, or none does yet. Look at the entry and ask again.
     #[error("this host does not own the disk")]
     NotOwner,
+    /// A guest or a tool is using it.
+    #[error(
+        "the disk has {0} open connection(s), on which every read and write would fail from then on: stop its guest, or pass --force"
+    )]
+    ClientsConnected(usize),
     /// Waiting will not bring the data back.
     #[error("acknowledged data is lost ({0}): attach with --accept-loss to open what is left")]
     DataLost(String),

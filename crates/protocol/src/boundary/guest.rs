@@ -13,7 +13,7 @@ pub const MAX_REQUEST_BYTES: u64 = 32 << 20;
 pub struct GuestId(pub u64);
 
 /// A disk as guests on this host see it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Export {
     /// The disk.
     pub disk: DiskId,
@@ -21,9 +21,21 @@ pub struct Export {
     pub name: String,
     /// Its size.
     pub size_bytes: u64,
-    /// What new connections are stamped with. A connection keeps its stamp for life, so it dies
-    /// with its attachment even if the disk later returns to this host.
+    /// The attachment. It has addresses of its own, and every connection to those is stamped with
+    /// it for life. So a guest dies with its attachment, however often it reconnects, even if the
+    /// disk later returns to this host.
     pub generation: Generation,
+}
+
+/// How many connections a disk's export has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Clients {
+    /// The disk.
+    pub disk: DiskId,
+    /// The generation of its latest export.
+    pub generation: Generation,
+    /// The connections that are stamped with it.
+    pub count: usize,
 }
 
 /// One request. Each gets exactly one answer. Requests in flight together are not ordered.

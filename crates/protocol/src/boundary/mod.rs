@@ -17,7 +17,7 @@ pub use registry::*;
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, HostId};
 
-use crate::{Identity, Lane, Message, Volume};
+use crate::{Generation, Identity, Lane, Message, Volume};
 
 /// Nanoseconds on a clock that never goes back, runs through a pause, and drifts by at most a
 /// tenth against other hosts' clocks.
@@ -73,6 +73,11 @@ pub struct FlashFailed;
 pub enum Event {
     /// A guest asks for something.
     Guest(GuestRequest),
+    /// A client has connected or gone.
+    Clients(Clients),
+    /// An earlier run exported this disk, last under this generation, and its guests may still be
+    /// reconnecting. The host exports the disk again, or withdraws it once it knows that it is over.
+    FormerExport { disk: DiskId, generation: Generation },
     /// A peer's message. The driver vouches for `from.host`; the rest is the peer's own word.
     Message { from: Identity, message: Message },
     /// A hint that a connection to this peer broke or was refused, so messages may have been lost.
@@ -115,9 +120,9 @@ pub enum Action {
     Watch(DiskId),
     /// Stop reporting it.
     Unwatch(DiskId),
-    /// Offer a disk to guests, or change the terms on which it is offered.
+    /// Offer an attachment to guests. The addresses of earlier ones keep their own generation.
     Export(Export),
-    /// Stop offering it, and close its connections.
+    /// No attachment of this disk is here any more. Guests that remain may be kept, to get errors.
     Withdraw(DiskId),
     /// Completes [`Event::Command`].
     CommandDone { id: CommandId, result: Result<Outcome, Refusal> },

@@ -24,24 +24,35 @@ pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal>
         | Command::FinishMigration(disk)
         | Command::AbortMigration(disk)
         | Command::Drain(disk)
-        | Command::Detach(disk) => disk,
+        | Command::Detach { disk, .. } => disk,
     };
     node.reached(Stage::Running).await;
     let disk = Disk::follow(node, id);
     let _watched = disk.in_use();
     disk.refresh().await?;
     match command {
-        Command::Attach { force, accept_loss, .. } => attach(&disk, force, accept_loss).await,
-        Command::PrepareMigration(_) => prepare_migration(&disk).await,
+        Command::Attach { force, accept_loss, .. } => {
+            attach(&disk, force, accept_loss).await?;
+            return exported(&disk);
+        }
+        Command::PrepareMigration(_) => {
+            prepare_migration(&disk).await?;
+            return exported(&disk);
+        }
         Command::FinishMigration(_) => finish_migration(&disk).await,
         Command::AbortMigration(_) => {
             disk.update(|entry| Ok(entry.migration.take())).await.map(drop)
         }
         Command::Drain(_) => drain(&disk).await,
-        Command::Detach(_) => detach(&disk).await,
+        Command::Detach { force, .. } => detach(&disk, force).await,
         Command::RollCall | Command::Report | Command::Shutdown => Ok(()),
     }
     .map(|()| Outcome::Done)
+}
+
+fn exported(disk: &Disk) -> Result<Outcome, Refusal> {
+    let right = disk.attached().or(disk.incoming()).ok_or(Refusal::NotAttached)?;
+    Ok(Outcome::Exported(right.generation))
 }
 
 /// Waits until this host serves the disk, for as long as it has a reason to.
@@ -136,11 +147,17 @@ async fn drain(disk: &Disk) -> Result<(), Refusal> {
     Ok(())
 }
 
-async fn detach(disk: &Rc<Disk>) -> Result<(), Refusal> {
+/// A client can connect at any point of a long drain, so each step looks for one again.
+async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
+    let unused = || match disk.connected_clients() {
+        count @ 1.. if !force => Err(Refusal::ClientsConnected(count)),
+        _ => Ok(()),
+    };
     let release = |entry: &mut Entry| {
         if let Some(intent) = entry.migration {
             return Err(Refusal::Migrating(intent.host));
         }
+        unused()?;
         if entry.is_at_rest() && entry.attachment.take().is_some() {
             entry.claim(disk.node.me.host);
             (entry.taker, entry.holders) = (None, Vec::new());
@@ -151,6 +168,7 @@ async fn detach(disk: &Rc<Disk>) -> Result<(), Refusal> {
         let owner = owner(disk).await?;
         // The guest runs on through the long first drain, and waits only for the second.
         unless(owner.ended(), owner.drain()).await;
+        unused()?;
         owner.close(true, |entry| release(entry).map(drop)).await;
     }
     Ok(())

@@ -1,6 +1,7 @@
 //! A disk as one host knows it: its entry, and whatever role that gives this host.
 
 mod caretaker;
+mod clients;
 mod commands;
 mod duty;
 mod guests;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use tandem_log::{DiskId, Epoch, Seq};
 
 pub use self::caretaker::seek_orphans;
+pub use self::clients::settle_former_export;
 pub use self::commands::obey;
 use crate::node::Node;
 use crate::owner::{InDoubt, Owner, Phase};
@@ -39,6 +41,7 @@ pub struct Disk {
     orphan_since: Cell<Option<(Option<Epoch>, Time)>>,
 
     export: RefCell<Option<Export>>,
+    clients: Cell<Option<Clients>>,
     /// Guests' requests that wait for this host to own the disk.
     waiting: RefCell<Vec<(GuestRequest, Option<InDoubt>)>>,
 
@@ -75,6 +78,7 @@ impl Disk {
             claim_rate: RefCell::default(),
             orphan_since: Cell::default(),
             export: RefCell::default(),
+            clients: Cell::default(),
             waiting: RefCell::default(),
             arrived: Cell::default(),
             caught_up: Cell::default(),

@@ -130,7 +130,7 @@ impl Trial {
         let name = self.name(disk);
         self.inject("detach", &name);
         self.expect_move(disk)?;
-        self.cluster.detach(&name)?;
+        self.cluster.force_detach(&name)?;
         self.recorder.note(Fact::Ended(self.disks[disk.0].vm.via.clone()))?;
         self.cluster.detach(&name).context("detach cannot be repeated")?;
         self.check_array(disk, Check::DrainIsABarrier)?;

@@ -126,6 +126,11 @@ impl Cluster {
         self.run(&["disk", "drain", disk]).map(drop)
     }
 
+    /// `disk detach --force`.
+    pub fn force_detach(&self, disk: &str) -> Result<()> {
+        self.run(&["disk", "detach", disk, "--force"]).map(drop)
+    }
+
     /// `disk detach`.
     pub fn detach(&self, disk: &str) -> Result<()> {
         self.run(&["disk", "detach", disk]).map(drop)

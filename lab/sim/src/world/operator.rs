@@ -37,7 +37,7 @@ impl Pending {
     /// The disk whose volume must be a usable image when this is done.
     fn barrier(&self) -> Option<DiskId> {
         match self.command {
-            Command::Drain(disk) | Command::Detach(disk) => Some(disk),
+            Command::Drain(disk) | Command::Detach { disk, .. } => Some(disk),
             _ => None,
         }
     }

@@ -1,0 +1,128 @@
+//! Letting clients in, each under the attachment that it has a right to.
+
+use std::io::{self, ErrorKind};
+use std::rc::Rc;
+
+use mio::Interest;
+use mio::net::UnixStream;
+use rustix::process::{Resource, getrlimit};
+use tandem_log::DiskId;
+use tandem_protocol::{Export, Generation};
+
+use super::{Client, Frontends, Role};
+use crate::connection::{Connection, Hangup, Session};
+use crate::listener::{Protocol, Scope};
+use crate::offer_log::Standing;
+use crate::{nbd, process, vhost_user};
+
+/// Connections that a disk may have even when the process is short of descriptors.
+const RESERVED_CONNECTIONS: usize = 4;
+
+impl Frontends {
+    /// Takes one connection from a listener's backlog. Returns whether there was one.
+    pub(super) fn accept(&mut self, key: usize) -> bool {
+        let Role::Listener(listener) = &self.endpoints[key].role else { return false };
+        let (disk, scope, protocol) = (listener.disk, listener.scope, listener.protocol);
+        let accepted = listener.socket.accept();
+        if accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+            self.deactivate(key);
+            return false;
+        }
+        // After an error the listener stays active, because its backlog causes no second event.
+        let progressed = accepted.is_ok();
+        if let Err(error) =
+            accepted.and_then(|(socket, _)| self.admit(socket, disk, scope, protocol))
+            && let Some(offer) = self.offers.get_mut(&disk)
+            && offer.complaints.worth_logging()
+        {
+            tracing::warn!(disk = offer.export.name, %error, "cannot accept a guest's connection");
+        }
+        progressed
+    }
+
+    /// The generation that a new connection is stamped with.
+    fn stamp(&mut self, socket: &UnixStream, disk: DiskId, scope: Scope) -> io::Result<Generation> {
+        if let Scope::Attachment(generation) = scope {
+            return Ok(generation);
+        }
+        let process = process::behind(socket)?;
+        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
+        let (name, pid) = (&offer.export.name, process.pid);
+        match self.log.standing(&offer.export, process.started) {
+            Standing::Younger => Ok(offer.export.generation),
+            Standing::Stale => {
+                if offer.complaints.worth_logging() {
+                    tracing::warn!(
+                        disk = name,
+                        pid,
+                        "a process that is older than the attachment gets only errors at the fixed address; stop it"
+                    );
+                }
+                Ok(Generation::NONE)
+            }
+            // It may be the rightful guest, who must get no error. Turned away, it only waits.
+            Standing::Unproven => Err(io::Error::other(format!(
+                "process {pid} started before the attachment is known to have been offered here, so it may not use the fixed address; \
+                 restart it, or give it the address that `disk attach` prints"
+            ))),
+        }
+    }
+
+    fn admit(
+        &mut self,
+        mut socket: UnixStream,
+        disk: DiskId,
+        scope: Scope,
+        protocol: Protocol,
+    ) -> io::Result<()> {
+        let generation = self.stamp(&socket, disk, scope)?;
+        self.make_room(disk, generation, protocol)?;
+        let key = self.endpoints.vacant_key();
+        let token = self.token(key);
+        self.registry.register(&mut socket, token, Interest::READABLE)?;
+        let Some(offer) = self.offers.get_mut(&disk) else { return Ok(()) };
+        let export = Export { generation, ..offer.export.clone() };
+        let registry = Rc::clone(&self.registry);
+        let connection: Box<dyn Connection> = match protocol {
+            Protocol::Nbd => Box::new(nbd::Server::new(socket, registry, token)),
+            Protocol::VhostUser => {
+                let kicks = vhost_user::Kicks { registry, token: self.wake_token };
+                Box::new(vhost_user::Server::new(socket.into(), &export, kicks)?)
+            }
+        };
+        let budget = offer.budget.open_connection();
+        let session = Session { key, export, budget };
+        offer.clients.push(key);
+        self.recount.insert(disk);
+        self.insert(Role::Client(Client { protocol, connection, session }));
+        Ok(())
+    }
+
+    /// At the limit, the oldest connection that never finished its handshake gives way. Stale
+    /// guests are counted apart, so that they cannot keep the rightful one out.
+    fn make_room(
+        &mut self,
+        disk: DiskId,
+        generation: Generation,
+        protocol: Protocol,
+    ) -> io::Result<()> {
+        let is_latest = |generation| generation == self.offers[&disk].export.generation;
+        let rivals = self
+            .clients(disk)
+            .filter(|it| {
+                it.protocol == protocol && is_latest(it.generation()) == is_latest(generation)
+            })
+            .map(|it| (it.session.key, it.connection.is_established()));
+        // Half of the descriptors are left for peers, the array and the reserves.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let plenty = (self.endpoints.len() as u64) < descriptors / 2;
+        let limit = if plenty { protocol.connection_limit() } else { RESERVED_CONNECTIONS };
+        if rivals.clone().count() < limit {
+            return Ok(());
+        }
+        let crowded = || io::Error::other("the disk has too many connections; close some");
+        let (dawdler, _) = { rivals }.find(|(_, established)| !established).ok_or_else(crowded)?;
+        self.hang_up(dawdler, &Hangup::Io(crowded()));
+        Ok(())
+    }
+}

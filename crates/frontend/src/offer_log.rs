@@ -1,0 +1,205 @@
+//! Which attachments this host has offered, and when it first did: a small file for each, beside
+//! its sockets.
+//!
+//! The files must last as long as the guests' processes do, and no longer. So they are not on
+//! flash, which can be lost under running guests, and they are never synced. A lost file makes an
+//! offer look later than it was, which can only keep a process out.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tandem_log::DiskId;
+use tandem_protocol::{Export, Generation};
+
+use crate::address::attachment_stem;
+use crate::process::{Origin, Tick};
+
+const EXTENSION: &str = "offer";
+/// A file has the disk's id, which QEMU's user must not read.
+const FILE_MODE: u32 = 0o600;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Record {
+    export: Export,
+    origin: Origin,
+    first_offered: Tick,
+    /// Whether an earlier attachment's record was still here then. That proves the directory had
+    /// not been wiped, so `first_offered` is exact and not merely an upper bound.
+    exact: bool,
+}
+
+/// How a process's start relates to an attachment's first offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It started afterwards, so no earlier attachment can have served it.
+    Younger,
+    /// It started before.
+    Stale,
+    /// It started before the first offer on record, but an earlier record may have been lost.
+    Unproven,
+}
+
+pub struct OfferLog {
+    dir: PathBuf,
+    origin: Origin,
+    records: BTreeMap<(DiskId, Generation), Record>,
+}
+
+impl OfferLog {
+    /// Reads what earlier runs left in `dir`.
+    pub fn open(dir: &Path) -> io::Result<Self> {
+        Self::open_with(dir, Origin::current()?, Tick::now())
+    }
+
+    fn open_with(dir: &Path, origin: Origin, now: Tick) -> io::Result<Self> {
+        let mut records = BTreeMap::new();
+        for file in fs::read_dir(dir)? {
+            let path = file?.path();
+            if path.extension().is_none_or(|it| it != EXTENSION) {
+                continue;
+            }
+            let read = || io::Result::Ok(serde_json::from_slice::<Record>(&fs::read(&path)?)?);
+            match read() {
+                Ok(mut record) => {
+                    record.rebase(&origin, now);
+                    records.insert((record.export.disk, record.export.generation), record);
+                }
+                Err(error) => tracing::warn!(?path, %error, "ignoring an unreadable offer"),
+            }
+        }
+        Ok(Self { dir: dir.to_owned(), origin, records })
+    }
+
+    /// Notes that an attachment is on offer, unless it was before. After an error the note holds
+    /// for this run only.
+    pub fn note(&mut self, export: &Export, now: Tick) -> io::Result<()> {
+        let earlier = |other: &Export| match other.disk == export.disk {
+            true => other.generation < export.generation,
+            false => other.name == export.name,
+        };
+        let path = self.path(export);
+        // A file that is there and yet not on record was unreadable.
+        let exact = self.exports().any(earlier) && !path.exists();
+        let record =
+            self.records.entry((export.disk, export.generation)).or_insert_with(|| Record {
+                export: export.clone(),
+                origin: self.origin.clone(),
+                first_offered: now,
+                exact,
+            });
+        record.export.clone_from(export);
+
+        let draft = path.with_extension("new");
+        let mut options = File::options();
+        options.write(true).create(true).truncate(true).mode(FILE_MODE);
+        options.open(&draft)?.write_all(&serde_json::to_vec(record)?)?;
+        fs::rename(draft, path)
+    }
+
+    /// Forgets an attachment that has ended.
+    pub fn forget(&mut self, disk: DiskId, generation: Generation) {
+        if let Some(record) = self.records.remove(&(disk, generation)) {
+            // If it stays, the next run finds out again that the attachment has ended.
+            let _ = fs::remove_file(self.path(&record.export));
+        }
+    }
+
+    /// Judges a process that started at `started`, for an attachment that has been noted.
+    pub fn standing(&self, export: &Export, started: Tick) -> Standing {
+        let record = &self.records[&(export.disk, export.generation)];
+        if started > record.first_offered {
+            Standing::Younger
+        } else if record.exact {
+            Standing::Stale
+        } else {
+            Standing::Unproven
+        }
+    }
+
+    /// Every attachment on record, by disk and then oldest first.
+    pub fn exports(&self) -> impl Iterator<Item = &Export> {
+        self.records.values().map(|record| &record.export)
+    }
+
+    fn path(&self, export: &Export) -> PathBuf {
+        let stem = attachment_stem(&export.name, export.disk, export.generation);
+        self.dir.join(format!("{stem}.{EXTENSION}"))
+    }
+}
+
+impl Record {
+    /// Restates the time of the first offer on this run's clock.
+    fn rebase(&mut self, origin: &Origin, now: Tick) {
+        if self.origin.boot_id != origin.boot_id {
+            // Every process has started since.
+            self.first_offered = Tick(0);
+        } else if self.origin != *origin {
+            (self.first_offered, self.exact) = (now, false);
+        }
+        self.origin = origin.clone();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::tempdir;
+
+    use super::*;
+
+    fn export(disk: u64, generation: u64) -> Export {
+        let (disk, generation) = (DiskId(disk), Generation(generation));
+        Export { disk, name: "vm.1".into(), size_bytes: 512, generation }
+    }
+
+    /// A run that starts at `now`, and offers `export` at once.
+    fn run(dir: &Path, (boot, offsets): (&str, &str), now: u64, export: &Export) -> OfferLog {
+        let origin = Origin { boot_id: boot.into(), time_offsets: offsets.into() };
+        let mut log = OfferLog::open_with(dir, origin, Tick(now)).unwrap();
+        log.note(export, Tick(now)).unwrap();
+        log
+    }
+
+    const BOOT: (&str, &str) = ("first", "");
+
+    #[test]
+    fn the_first_offer_counts_through_restarts_and_its_own_tick_is_too_early() {
+        let dir = tempdir().unwrap();
+        run(dir.path(), BOOT, 100, &export(1, 1));
+        for now in [200, 300] {
+            let log = run(dir.path(), BOOT, now, &export(1, 3));
+            assert_eq!(log.standing(&export(1, 3), Tick(200)), Standing::Stale);
+            assert_eq!(log.standing(&export(1, 3), Tick(201)), Standing::Younger);
+        }
+    }
+
+    #[test]
+    fn a_new_disk_does_not_inherit_the_guests_of_its_namesake() {
+        let dir = tempdir().unwrap();
+        run(dir.path(), BOOT, 100, &export(1, 1));
+        let log = run(dir.path(), BOOT, 200, &export(2, 1));
+        assert_eq!(log.standing(&export(2, 1), Tick(150)), Standing::Stale);
+    }
+
+    #[test]
+    fn after_a_reboot_every_process_is_younger() {
+        let dir = tempdir().unwrap();
+        run(dir.path(), BOOT, 900, &export(1, 1));
+        let log = run(dir.path(), ("second", ""), 50, &export(1, 1));
+        assert_eq!(log.standing(&export(1, 1), Tick(10)), Standing::Younger);
+    }
+
+    #[test]
+    fn a_garbled_record_or_a_shifted_clock_proves_nothing() {
+        let (dir, export) = (tempdir().unwrap(), export(1, 1));
+        run(dir.path(), BOOT, 50, &self::export(2, 1));
+        fs::write(run(dir.path(), BOOT, 100, &export).path(&export), "{").unwrap();
+        let log = run(dir.path(), BOOT, 200, &export);
+        assert_eq!(log.standing(&export, Tick(150)), Standing::Unproven);
+        let log = run(dir.path(), ("first", "boottime 5 0"), 800, &export);
+        assert_eq!(log.standing(&export, Tick(650)), Standing::Unproven);
+    }
+}

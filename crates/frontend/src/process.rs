@@ -1,0 +1,165 @@
+//! When the process behind a connection started, on the clock that the kernel uses for that.
+
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::time::Duration;
+use std::{fs, io};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+/// Time since boot, rounded down to the kernel's clock ticks of 10 ms. Setting the date does not
+/// move it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tick(pub u64);
+
+impl Tick {
+    pub fn now() -> Self {
+        Self(nanos_since_boot() / tick_nanos())
+    }
+}
+
+/// How long to wait, so that any process started afterwards is provably younger than this call.
+pub fn until_next_tick() -> Duration {
+    Duration::from_nanos(tick_nanos() - nanos_since_boot() % tick_nanos())
+}
+
+fn nanos_since_boot() -> u64 {
+    let now = clock_gettime(ClockId::Boottime);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+}
+
+fn tick_nanos() -> u64 {
+    1_000_000_000 / rustix::param::clock_ticks_per_second()
+}
+
+/// What ticks are counted from. Only ticks with the same origin can be compared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub boot_id: String,
+    /// A time namespace shifts both the clock and the start times that its members read.
+    pub time_offsets: String,
+}
+
+impl Origin {
+    pub fn current() -> io::Result<Self> {
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        // A kernel without time namespaces has no such file.
+        let time_offsets = fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+        Ok(Self { boot_id, time_offsets })
+    }
+}
+
+/// The process that made a connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Process {
+    pub pid: i32,
+    pub started: Tick,
+}
+
+/// Why a connection's process cannot be identified.
+#[derive(Debug, thiserror::Error)]
+enum Unidentified {
+    #[error("its process is outside the daemon's PID namespace")]
+    OtherNamespace,
+    #[error("/proc does not belong to the daemon's PID namespace")]
+    ForeignProc,
+    #[error("/proc/{0}/stat cannot be read: the process has gone, or /proc has hidepid")]
+    Hidden(i32),
+    #[error("its process has gone")]
+    Gone,
+}
+
+impl From<Unidentified> for io::Error {
+    fn from(reason: Unidentified) -> Self {
+        Self::other(format!("the fixed address needs to know a client's age, but {reason}"))
+    }
+}
+
+/// The process that connected `socket`, which must be a Unix socket that was just accepted.
+pub fn behind(socket: &impl AsFd) -> io::Result<Process> {
+    let [pid, _uid, _gid] = socket_option(socket, libc::SO_PEERCRED)?;
+    if pid == 0 {
+        return Err(Unidentified::OtherNamespace.into());
+    }
+    if fs::read_link("/proc/self")?.to_str() != Some(&std::process::id().to_string()) {
+        return Err(Unidentified::ForeignProc.into());
+    }
+    let stat = fs::read(format!("/proc/{pid}/stat")).unwrap_or_default();
+    let started = start_time(&stat).ok_or(Unidentified::Hidden(pid))?;
+    // A connection can outlast its process in a backlog, and the pid may be a younger one's by now.
+    if has_gone(socket)? {
+        return Err(Unidentified::Gone.into());
+    }
+    Ok(Process { pid, started })
+}
+
+/// Whether the process that connected has exited. Before Linux 6.5 the only sign is that its end
+/// of the connection is closed.
+#[allow(unsafe_code)]
+fn has_gone(socket: &impl AsFd) -> io::Result<bool> {
+    let is = |fd: &dyn AsFd, state: PollFlags| {
+        let mut fds = [PollFd::from_borrowed_fd(fd.as_fd(), state)];
+        rustix::io::retry_on_intr(|| poll(&mut fds, Some(&Timespec::default())))?;
+        Ok(fds[0].revents().intersects(state))
+    };
+    match socket_option(socket, libc::SO_PEERPIDFD) {
+        // SAFETY: the kernel has just made this descriptor for the caller.
+        Ok([pidfd]) => is(&unsafe { OwnedFd::from_raw_fd(pidfd) }, PollFlags::IN),
+        Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => is(socket, PollFlags::HUP),
+        Err(error) => Err(error),
+    }
+}
+
+/// Reads an option that consists of `N` integers. `rustix` lacks `SO_PEERPIDFD`, and its
+/// credentials cannot hold the pid 0 that stands for a process in another namespace.
+#[allow(unsafe_code)]
+fn socket_option<const N: usize>(socket: &impl AsFd, option: i32) -> io::Result<[i32; N]> {
+    let mut value = [0; N];
+    let (fd, mut len) = (socket.as_fd().as_raw_fd(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes to `value`, and any bits are valid integers.
+    let result = unsafe {
+        libc::getsockopt(fd, libc::SOL_SOCKET, option, value.as_mut_ptr().cast(), &raw mut len)
+    };
+    if result == 0 { Ok(value) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Field 22 of `/proc/PID/stat`. Field 2 is a name in brackets, which may contain anything.
+fn start_time(stat: &[u8]) -> Option<Tick> {
+    let after_name = &stat[stat.iter().rposition(|&byte| byte == b')')? + 1..];
+    str::from_utf8(after_name).ok()?.split_whitespace().nth(22 - 3)?.parse().ok().map(Tick)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixStream;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_process_cannot_fake_its_age_with_its_name() {
+        let fields = |start| format!("S {}{start} 0 0", "0 ".repeat(18));
+        let stat = format!("7 (a) {}) {}", fields(999), fields(5));
+        assert_eq!(start_time(stat.as_bytes()), Some(Tick(5)));
+    }
+
+    #[test]
+    fn a_process_started_after_the_wait_is_younger_and_one_started_before_is_not() {
+        let start = || {
+            let stat = Command::new("cat").arg("/proc/self/stat").output().unwrap().stdout;
+            start_time(&stat).unwrap()
+        };
+        for _ in 0..30 {
+            let (before, offered) = (start(), Tick::now());
+            std::thread::sleep(until_next_tick());
+            assert!(before <= offered && offered < start());
+        }
+    }
+
+    #[test]
+    fn a_connection_names_its_process() {
+        let (ours, _theirs) = UnixStream::pair().unwrap();
+        assert_eq!(behind(&ours).unwrap().pid as u32, std::process::id());
+    }
+}

@@ -1,0 +1,38 @@
+//! What a host knows of the clients of a disk's export, in this run and from earlier ones.
+
+use std::rc::Rc;
+
+use tandem_log::DiskId;
+
+use super::Disk;
+use crate::node::{Node, Stage};
+use crate::{Action, Clients, Generation};
+
+impl Disk {
+    pub fn count_clients(&self, clients: Clients) {
+        self.clients.set(Some(clients));
+    }
+
+    /// The connections that use the attachment, if it is to this host.
+    pub(super) fn connected_clients(&self) -> usize {
+        match (self.clients.get(), self.attached()) {
+            (Some(clients), Some(right)) if clients.generation == right.generation => clients.count,
+            _ => 0,
+        }
+    }
+}
+
+/// Withdraws an earlier run's export if its attachment has ended, so that its guests get errors
+/// and do not wait for ever.
+///
+/// Only an entry that has reached the export's generation proves that. If the entry is missing or
+/// older, the registry may have lost it, and the guests go on waiting.
+pub async fn settle_former_export(node: Rc<Node>, id: DiskId, generation: Generation) {
+    node.reached(Stage::Running).await;
+    let disk = Disk::follow(&node, id);
+    let _watched = disk.in_use();
+    let Ok(entry) = disk.refresh().await else { return };
+    if entry.generation >= generation && disk.export.borrow().is_none() {
+        node.act(Action::Withdraw(id));
+    }
+}
