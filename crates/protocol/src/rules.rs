@@ -19,6 +19,8 @@ pub enum Rule {
     ListOnlyTheLiving,
     /// Connections die with their attachment's generation.
     Generations,
+    /// An attachment's address never serves a later attachment.
+    OwnAddresses,
     /// A record commits only with all its copies, or in the journal.
     CommitWithCopies,
     /// Only committed records are shown to reads or destaged.

@@ -42,11 +42,11 @@ impl Frontends {
 
     /// The generation that a new connection is stamped with.
     fn stamp(&mut self, socket: &UnixStream, disk: DiskId, scope: Scope) -> io::Result<Generation> {
+        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
         if let Scope::Attachment(generation) = scope {
-            return Ok(generation);
+            return Ok(offer.export.stamp_at(generation));
         }
         let process = process::behind(socket)?;
-        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
         let (name, pid) = (&offer.export.name, process.pid);
         match self.log.standing(&offer.export, process.started) {
             Standing::Younger => Ok(offer.export.generation),

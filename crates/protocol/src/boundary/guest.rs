@@ -4,6 +4,7 @@ use bytes::Bytes;
 use tandem_log::DiskId;
 
 use crate::Generation;
+use crate::rules::{Rule, holds};
 
 /// The most data in one read or write.
 pub const MAX_REQUEST_BYTES: u64 = 32 << 20;
@@ -25,6 +26,14 @@ pub struct Export {
     /// it for life. So a guest dies with its attachment, however often it reconnects, even if the
     /// disk later returns to this host.
     pub generation: Generation,
+}
+
+impl Export {
+    /// What a connection is stamped with if it comes to the address of the attachment `address`,
+    /// while this is the disk's latest export.
+    pub fn stamp_at(&self, address: Generation) -> Generation {
+        if holds(Rule::OwnAddresses) { address } else { self.generation }
+    }
 }
 
 /// How many connections a disk's export has.

@@ -59,7 +59,7 @@ impl Ownership {
         request: &Request,
         error: Option<&GuestError>,
     ) -> Verdict {
-        let Connection { disk, generation, process } = request.connection;
+        let Connection { disk, generation, process, .. } = request.connection;
         let rights = self.disks.entry(disk).or_default();
         let right = match (error, &request.ask) {
             (Some(GuestError::Invalid), _) => false,

@@ -1,10 +1,12 @@
 //! The simulated daemon: it feeds a host its events and carries out its actions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
 use tandem_log::DiskId;
-use tandem_protocol::{Action, Event, Generation, Host, HostConfig, Identity, Incarnation, Time};
+use tandem_protocol::{
+    Action, Event, Export, Generation, Host, HostConfig, Identity, Incarnation, Time,
+};
 use tracing::info;
 
 use super::agenda::Step;
@@ -41,9 +43,15 @@ pub(crate) struct Machine {
     pub displaced: Option<Box<Displaced>>,
     /// How often a daemon has started here.
     pub runs: u32,
+    /// Every attachment that has been offered here. Like the guests, this outlives daemons and flash.
+    pub offered: BTreeMap<(DiskId, Generation), Export>,
 }
 
 impl Machine {
+    pub fn new(flash: Flash) -> Self {
+        Self { flash, daemon: None, displaced: None, runs: 0, offered: BTreeMap::new() }
+    }
+
     pub fn runs(&self, process: Process) -> bool {
         self.daemon.as_ref().is_some_and(|daemon| daemon.process == process)
             || self.displaced_process() == Some(process)
@@ -54,6 +62,8 @@ pub(crate) struct Daemon {
     pub process: Process,
     pub identity: Identity,
     pub exports: BTreeMap<DiskId, Generation>,
+    /// The disks whose addresses are open: those that this run has exported or withdrawn.
+    pub listening: BTreeSet<DiskId>,
     host: Host,
     clock: Clock,
     /// Events that came during a pause.
@@ -92,13 +102,18 @@ impl World {
         let clock = Clock { offset: self.agenda.rng.scaled(1..1 << 56), rate: layout.clock_rate };
         let config =
             HostConfig { identity, geometry: layout.geometry, tuning: layout.tuning.clone() };
+        let former: BTreeMap<_, _> = machine.offered.keys().copied().collect();
         machine.daemon = Some(Daemon {
             process,
             identity,
             exports: BTreeMap::new(),
+            listening: BTreeSet::new(),
             host: Host::new(config, clock.read(self.agenda.now)),
             clock,
-            inbox: VecDeque::new(),
+            inbox: former
+                .into_iter()
+                .map(|(disk, generation)| Event::FormerExport { disk, generation })
+                .collect(),
             interrupted: None,
             wake: None,
         });
@@ -220,15 +235,20 @@ impl World {
             Action::Unwatch(disk) => self.registry.unwatch(by, disk),
             Action::Export(export) => {
                 info!("{by:?} exports {} as g{}", export.name, export.generation.0);
-                if daemon.exports.insert(export.disk, export.generation) != Some(export.generation)
-                {
-                    self.boot_vm(by.node, export.disk);
+                let Export { disk, generation, .. } = export;
+                daemon.listening.insert(disk);
+                if daemon.exports.insert(disk, generation) != Some(generation) {
+                    machine.offered.insert((disk, generation), export);
+                    self.boot_vm(by.node, disk);
+                    self.reconnect_stale_vm(by, disk);
                 }
             }
             Action::Withdraw(disk) => {
                 info!("{by:?} withdraws d{}", disk.0);
                 daemon.exports.remove(&disk);
+                daemon.listening.insert(disk);
                 self.guests.disconnect(by, disk);
+                self.reconnect_stale_vm(by, disk);
             }
             Action::CommandDone { id, result } => self.command_done(id, result)?,
         }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES};
-use tandem_protocol::{Event, Generation, GuestError, GuestId, GuestOp, GuestRequest, Time};
+use tandem_protocol::{
+    Clients, Event, Generation, GuestError, GuestId, GuestOp, GuestRequest, Time,
+};
 use tracing::debug;
 
 use super::agenda::Step;
@@ -25,7 +27,10 @@ const ERRORS_BORNE: u32 = 12;
 pub struct Connection {
     pub(crate) process: Process,
     pub(crate) disk: DiskId,
+    /// The attachment whose address the guest was given. The checkers judge it by this.
     pub(crate) generation: Generation,
+    /// The attachment that the host takes it for.
+    stamp: Generation,
 }
 
 /// What a guest asks for, in sectors.
@@ -91,12 +96,30 @@ impl World {
     /// Connects to a disk, if the host exports it.
     pub fn connect(&self, node: Node, disk: DiskId) -> Option<Connection> {
         let daemon = self.daemon(node)?;
-        Some(Connection { process: daemon.process, disk, generation: *daemon.exports.get(&disk)? })
+        self.connect_at(node, disk, *daemon.exports.get(&disk)?)
+    }
+
+    /// Connects to the address that an earlier connection used, if that is open.
+    pub fn reconnect(&self, old: Connection) -> Option<Connection> {
+        self.connect_at(old.process.node, old.disk, old.generation)
+    }
+
+    fn connect_at(&self, node: Node, disk: DiskId, generation: Generation) -> Option<Connection> {
+        let daemon = self.daemon(node).filter(|daemon| daemon.listening.contains(&disk))?;
+        let mut offered = self.machines[node.0].offered.values();
+        let stamp = offered.rfind(|export| export.disk == disk)?.stamp_at(generation);
+        Some(Connection { process: daemon.process, disk, generation, stamp })
+    }
+
+    /// Tells a host how many connections like this one it has.
+    pub fn count_clients(&mut self, like: Connection, count: usize) {
+        let clients = Clients { disk: like.disk, generation: like.stamp, count };
+        self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
     }
 
     /// Sends a request.
     pub fn ask(&mut self, connection: Connection, ask: Ask) -> GuestId {
-        let Connection { process, disk, generation } = connection;
+        let Connection { process, disk, generation, stamp } = connection;
         let id = self.promises.asked(connection, ask.clone(), self.agenda.now);
         debug!("guest: #{} on d{} at {process:?}/g{}: {ask:?}", id.0, disk.0, generation.0);
         let offset = |sectors: &Range<u64>| sectors.start * SECTOR_BYTES;
@@ -110,7 +133,7 @@ impl World {
             Ask::Flush => GuestOp::Flush,
             Ask::Arrive => GuestOp::Arrive,
         };
-        let event = Event::Guest(GuestRequest { id, disk, generation, op });
+        let event = Event::Guest(GuestRequest { id, disk, generation: stamp, op });
         self.agenda.after(Duration::ZERO, Step::Deliver(process, event));
         id
     }
@@ -131,8 +154,29 @@ impl World {
 
     /// Starts one more VM on a disk, if the host exports it.
     pub fn boot_vm(&mut self, node: Node, disk: DiskId) {
-        let Some(connection) = self.connect(node, disk) else { return };
-        let intent = self.entry(disk).migration.map(|intent| intent.generation);
+        if let Some(connection) = self.connect(node, disk) {
+            self.start_vm(connection);
+        }
+    }
+
+    /// No VM whose attachment has ended is ever stopped. Whenever the terms of its disk change on
+    /// its host, in any later run too, one of them comes back to its old address.
+    pub(super) fn reconnect_stale_vm(&mut self, by: Process, disk: DiskId) {
+        let exported = self.connect(by.node, disk).map(|connection| connection.generation);
+        let offered = self.machines[by.node.0].offered.keys();
+        let ended = offered.filter(|&&(it, generation)| it == disk && Some(generation) != exported);
+        let ended: Vec<_> = ended.map(|&(_, generation)| generation).collect();
+        if self.guests.workload.is_some() && !ended.is_empty() {
+            let generation = self.agenda.rng.pick(&ended);
+            // If `by` has been displaced by a twin, that one may not be listening yet.
+            if let Some(connection) = self.connect_at(by.node, disk, generation) {
+                self.start_vm(connection);
+            }
+        }
+    }
+
+    fn start_vm(&mut self, connection: Connection) {
+        let intent = self.entry(connection.disk).migration.map(|intent| intent.generation);
         let mut writes_from = self.agenda.now;
         if intent == Some(connection.generation) {
             writes_from = writes_from + self.agenda.rng.span(ms(10)..secs(20));

@@ -57,9 +57,7 @@ impl World {
         trace::set_time(agenda.now);
         let flashes = layout.hosts.iter().map(|host| Flash::new(host.geometry, &mut agenda.rng));
         let mut world = Self {
-            machines: flashes
-                .map(|flash| Machine { flash, daemon: None, displaced: None, runs: 0 })
-                .collect(),
+            machines: flashes.map(Machine::new).collect(),
             array: array::Array::new(&layout.disks),
             promises: Promises::new(&layout),
             network: network::Network::default(),

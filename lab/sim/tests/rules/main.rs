@@ -51,6 +51,7 @@ needed! {
     a_dead_host_that_is_listed_makes_one_failure_two:
         ListOnlyTheLiving, a_dead_hosts_answer_arrives_late => Protection;
     a_stale_guest_writes_when_its_disk_returns: Generations, random_run => OneOwner;
+    a_stale_guest_reconnects_and_is_served: OwnAddresses, random_run => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     rewritten_flash_loses_writes: KeepNeededRecords, random_run => Protection;

@@ -1,0 +1,66 @@
+//! Guests that outlive their attachment, and `detach` under those that have not.
+
+use tandem_protocol::{Command, GuestError, Refusal};
+use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+
+const OLD: Node = Node(0);
+const NEW: Node = Node(1);
+
+#[test]
+fn a_guest_that_was_forced_out_while_its_daemon_was_down_gets_errors_from_the_next() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    let disk = world.disks()[0];
+    world.attach(OLD, disk)?;
+    let guest = world.connect(OLD, disk).expect("the disk is exported");
+    world.inject(Fault::Down(OLD));
+    world.attach(NEW, disk)?;
+
+    // Until the registry says that the attachment has ended, the guest must only wait.
+    world.inject(Fault::RegistryCut(OLD));
+    world.lift(Fault::Down(OLD));
+    world.run_for(secs(10))?;
+    assert_eq!(world.reconnect(guest), None);
+
+    world.heal();
+    world.run_for(secs(10))?;
+    let write = world.ask(world.reconnect(guest).expect("its address is open"), Ask::Write(0..8));
+    world.succeeds(write, PATIENCE)?;
+    assert!(matches!(world.answer(write), Some((Err(GuestError::Moved), _))));
+    Ok(())
+}
+
+/// The client comes during the first drain, or during the second, for which requests are held back.
+#[test]
+fn a_client_that_connects_during_the_drain_keeps_its_disk() -> Verdict {
+    for comes_in_second_drain in [false, true] {
+        let mut layout = Layout::plain(3);
+        layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+        let mut world = World::new(layout, 1);
+        let disk = world.disks()[0];
+        world.attach(OLD, disk)?;
+        world.write(OLD, disk, 0..8)?;
+        let guest = world.connect(OLD, disk).expect("the disk is exported");
+        let before = world.entry(disk).clone();
+
+        world.inject(Fault::ArrayStalls(OLD));
+        let detach = world.command(OLD, Command::Detach { disk, force: false }).expect("it is up");
+        world.run_for(secs(1))?;
+        // This is left over for the second drain.
+        world.write(OLD, disk, 8..16)?;
+        if comes_in_second_drain {
+            world.lift(Fault::ArrayStalls(OLD));
+            world.run_until(PATIENCE, |it| Ok(it.entry(disk).watermark > before.watermark))?;
+            world.inject(Fault::ArrayStalls(OLD));
+            world.run_for(secs(1))?;
+        }
+        world.count_clients(guest, 1);
+        world.heal();
+        world.run_until(PATIENCE, |world| Ok(world.result(detach).is_some()))?;
+
+        assert_eq!(world.result(detach), Some(&Err(Refusal::ClientsConnected(1))));
+        let read = world.ask(guest, Ask::Read(0..16));
+        assert!(world.succeeds(read, PATIENCE)?);
+        assert_eq!(world.entry(disk).epoch > before.epoch, comes_in_second_drain);
+    }
+    Ok(())
+}
