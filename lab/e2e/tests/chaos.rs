@@ -42,6 +42,7 @@ mod promises_hold_when {
         owner_paused_through_takeover
         owner_returns_from_caretaker
         owner_forced_out_alive
+        owner_forced_out_while_down
         owner_never_replaced
         owner_has_a_twin
         mirror_killed

@@ -40,7 +40,6 @@ pub struct Plan {
 
 struct State {
     may_write: bool,
-    may_connect: bool,
     depth: usize,
     stopping: bool,
     /// Whether a write is in flight or about to be.
@@ -66,9 +65,23 @@ pub struct Guest {
 impl Guest {
     /// Starts a guest on a thread of its own.
     pub fn start(plan: Plan, recorder: Recorder) -> Self {
+        let bursts = plan.restless.then_some(BURSTS_PER_CONNECTION);
+        Self::spawn(vec![plan.uri.clone()], bursts, plan, recorder)
+    }
+
+    /// Starts a guest that hangs up after a burst or two, and then tries the next of `uris`.
+    pub fn start_reconnecting(uris: Vec<String>, plan: Plan, recorder: Recorder) -> Self {
+        Self::spawn(uris, Some(2), plan, recorder)
+    }
+
+    fn spawn(
+        uris: Vec<String>,
+        bursts_per_connection: Option<u32>,
+        plan: Plan,
+        recorder: Recorder,
+    ) -> Self {
         let state = Shared(Arc::new(Mutex::new(State {
             may_write: plan.writes,
-            may_connect: true,
             depth: QUEUE_DEPTH,
             stopping: false,
             writing: false,
@@ -76,7 +89,15 @@ impl Guest {
         })));
         let (workload, rng) =
             (Workload::new(plan.seed, plan.sectors), fastrand::Rng::with_seed(!plan.seed));
-        let life = Life { plan, recorder, state: state.clone(), workload, rng };
+        let life = Life {
+            uris,
+            bursts_per_connection,
+            via: plan.via,
+            recorder,
+            state: state.clone(),
+            workload,
+            rng,
+        };
         Self { state, thread: Some(thread::spawn(|| life.run())) }
     }
 
@@ -93,11 +114,6 @@ impl Guest {
     /// Whether a write of its own may be in flight.
     pub fn is_writing(&self) -> bool {
         self.state.lock().writing
-    }
-
-    /// From now on it uses only the connection that it has, if any.
-    pub fn forbid_connecting(&self) {
-        self.state.lock().may_connect = false;
     }
 
     /// Makes it send new requests even if its queue is full of old ones.
@@ -126,7 +142,11 @@ impl Drop for Guest {
 
 /// What a guest's thread owns.
 struct Life {
-    plan: Plan,
+    /// It tries these in turn.
+    uris: Vec<String>,
+    /// On average. `None` if it keeps its connection.
+    bursts_per_connection: Option<u32>,
+    via: Attachment,
     recorder: Recorder,
     state: Shared,
     workload: Workload,
@@ -141,16 +161,16 @@ impl Life {
                 None => thread::sleep(BACK_OFF),
             }
             self.state.lock().writing = false;
+            if self.uris.len() > 1 {
+                thread::sleep(BACK_OFF);
+            }
         }
         Ok(())
     }
 
-    fn connect(&self) -> Option<Connection> {
-        let allowed = || self.state.lock().may_connect;
-        let Plan { uri, via, .. } = &self.plan;
-        let connection = allowed().then(|| Connection::open(uri, via, &self.recorder))?.ok()?;
-        // If the disk came back to this host meanwhile, the connection is not a stale one.
-        allowed().then_some(connection)
+    fn connect(&mut self) -> Option<Connection> {
+        self.uris.rotate_left(1);
+        Connection::open(&self.uris[0], &self.via, &self.recorder).ok()
     }
 
     fn work(&mut self, mut connection: Connection) -> Result<()> {
@@ -174,7 +194,7 @@ impl Life {
                 let may_write = may_write && !leaving;
                 let burst: Vec<_> = (0..count).map(|_| self.workload.next(may_write)).collect();
                 connection.send(&burst)?;
-                let bored = self.plan.restless && self.rng.u32(..BURSTS_PER_CONNECTION) == 0;
+                let bored = self.bursts_per_connection.is_some_and(|n| self.rng.u32(..n) == 0);
                 leaving |= bored && may_write && count > 0;
             }
             let ended = connection.receive(next_burst.saturating_duration_since(Instant::now()))?;

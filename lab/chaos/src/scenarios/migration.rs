@@ -118,7 +118,6 @@ pub fn disturb(
     let trigger = trial.any_trigger();
     let mut racing = None;
     if step == Step::Preparing {
-        trial.expect_at(disk, &destination);
         racing = Some(race(trial, &["disk", "migrate", &name, "--to", &destination])?);
     } else {
         trial.prepare(disk, &destination)?;

@@ -54,6 +54,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-paused-through-takeover", THREE.netns(), owner::paused_through_takeover),
     scenario("owner-returns-from-caretaker", THREE, owner::returns_from_caretaker),
     scenario("owner-forced-out-alive", THREE, owner::forced_out_alive),
+    scenario("owner-forced-out-while-down", THREE, owner::forced_out_while_down),
     scenario("owner-never-replaced", THREE, owner::never_replaced),
     scenario("owner-has-a-twin", THREE, owner::has_a_twin),
     scenario("mirror-killed", THREE, mirror::killed),

@@ -137,6 +137,21 @@ pub fn forced_out_alive(trial: &mut Trial) -> Result<()> {
     Ok(())
 }
 
+/// The first VM loses its connections with its daemon, and reconnects for ever: once the disk is
+/// back on its host, and after that host has lost its flash.
+pub fn forced_out_while_down(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.kill(&["h1"])?;
+    trial.take_over(disk, "h2", NothingLost)?;
+    trial.restart("h1")?;
+    trial.migrate(disk, "h1")?;
+    trial.stale_vm_reconnects(disk)?;
+    trial.protected(disk)?;
+    trial.destroy(&["h1"])?;
+    carries_on(trial, disk)?;
+    trial.stale_vm_reconnects(disk)
+}
+
 /// Nobody attaches the disk or asks for anything, and its data reaches the array.
 pub fn never_replaced(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;

@@ -69,12 +69,6 @@ impl Trial {
         Ok(Vm::start(host, addresses, plan, &self.recorder))
     }
 
-    /// Call before any command that offers the disk at `host`.
-    pub fn expect_at(&self, disk: DiskId, host: &str) {
-        let stale = self.disks[disk.0].stale.iter();
-        stale.filter(|vm| vm.host == host).for_each(Vm::forbid_connecting);
-    }
-
     /// Call before anything that may end the present attachment.
     pub fn expect_move(&self, disk: DiskId) -> Result<()> {
         Ok(self.recorder.note(Fact::Ending(self.disks[disk.0].vm.via.clone()))?)
@@ -88,7 +82,7 @@ impl Trial {
 
     fn make_stale(&mut self, disk: DiskId, mut vm: Vm) -> Result<()> {
         self.recorder.note(Fact::Ended(vm.via.clone()))?;
-        vm.run_stale();
+        vm.run_stale()?;
         self.disks[disk.0].stale.push(vm);
         Ok(())
     }
@@ -134,14 +128,12 @@ impl Trial {
         self.recorder.note(Fact::Ended(self.disks[disk.0].vm.via.clone()))?;
         self.cluster.detach(&name).context("detach cannot be repeated")?;
         self.check_array(disk, Check::DrainIsABarrier)?;
-        self.vm(disk).forbid_connecting();
         self.attach(disk, host, &[])?;
         self.boot(disk, Check::NothingAcknowledgedIsLost)
     }
 
     fn attach(&mut self, disk: DiskId, host: &str, flags: &[&str]) -> Result<()> {
         let name = self.name(disk);
-        self.expect_at(disk, host);
         self.expect_move(disk)?;
         self.expect_abort(disk)?;
         let command = [&["disk", "attach", &name, "--host", host], flags].concat();
@@ -158,7 +150,6 @@ impl Trial {
     pub fn prepare(&mut self, disk: DiskId, host: &str) -> Result<()> {
         let name = self.name(disk);
         self.inject("migration", format_args!("{name} to {host}"));
-        self.expect_at(disk, host);
         let addresses = self.cluster.migrate(&name, host)?;
         self.disks[disk.0].incoming = Some(self.start_vm(&name, host, addresses)?);
         self.progress_at_destination(disk)
@@ -211,6 +202,19 @@ impl Trial {
     /// Stops the stale VMs of a disk, once all their requests have ended.
     pub fn stop_stale_vms(&mut self, disk: DiskId) -> Result<()> {
         std::mem::take(&mut self.disks[disk.0].stale).iter_mut().try_for_each(Vm::stop)
+    }
+
+    /// Waits until the first stale VM has had many more answers on new connections, which shows
+    /// that it has been to each of its addresses. The history says whether they were errors.
+    pub fn stale_vm_reconnects(&self, disk: DiskId) -> Result<()> {
+        const ANSWERS: u64 = 200;
+        let vm = self.disks[disk.0].stale.first().context("there is no stale VM")?;
+        let answers = || {
+            let counts = vm.reconnecting_counts();
+            counts.rejected + counts.reads + counts.writes
+        };
+        let target = answers() + ANSWERS;
+        self.wait_until("the stale VM to reconnect", || answers() >= target)
     }
 
     /// Waits until the latest stale VM has met an error, which shows that it kept trying.

@@ -15,6 +15,9 @@ pub struct Vm {
     /// The steady guest's plan, until it starts.
     waiting: Option<Plan>,
     guests: Vec<Guest>,
+    /// What a further guest is started with once the attachment has ended, and that guest.
+    stale_plan: Plan,
+    reconnecting: Option<Guest>,
 }
 
 impl Vm {
@@ -28,6 +31,8 @@ impl Vm {
             addresses,
             recorder: recorder.clone(),
             guests: vec![Guest::start(restless, recorder.clone())],
+            stale_plan: Plan { seed: steady.seed ^ 2, writes: true, ..steady.clone() },
+            reconnecting: None,
             waiting: Some(steady),
         };
         // Starting a vhost ring would move ownership.
@@ -57,14 +62,27 @@ impl Vm {
     }
 
     /// Its attachment is over, and it goes on as if it had not heard.
-    pub fn run_stale(&mut self) {
+    ///
+    /// One more guest keeps reconnecting, over both front ends, to the addresses that were printed
+    /// and to the fixed ones. This process is older than any attachment, so none may serve it.
+    pub fn run_stale(&mut self) -> Result<()> {
         self.run();
         self.guests.iter().for_each(Guest::deepen_queue);
+        let mut uris = Vec::new();
+        for Addresses { nbd, vhost_user } in
+            [self.addresses.fixed(&self.via.disk)?, self.addresses.clone()]
+        {
+            uris.push(nbd);
+            uris.extend(vhost_user.map(|socket| format!("vhost-user:{}", socket.display())));
+        }
+        let (plan, recorder) = (self.stale_plan.clone(), self.recorder.clone());
+        self.reconnecting = Some(Guest::start_reconnecting(uris, plan, recorder));
+        Ok(())
     }
 
-    /// The disk is coming back to this host, where a new connection would rightly be served.
-    pub fn forbid_connecting(&self) {
-        self.guests.iter().for_each(Guest::forbid_connecting);
+    /// How the reconnecting guest's reads and writes have ended.
+    pub fn reconnecting_counts(&self) -> Counts {
+        self.reconnecting.as_ref().map(Guest::counts).unwrap_or_default()
     }
 
     /// What each guest has got done.
@@ -80,6 +98,6 @@ impl Vm {
 
     /// Waits for every guest's last requests to end.
     pub fn stop(&mut self) -> Result<()> {
-        self.guests.drain(..).try_for_each(Guest::stop)
+        self.guests.drain(..).chain(self.reconnecting.take()).try_for_each(Guest::stop)
     }
 }

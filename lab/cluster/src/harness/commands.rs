@@ -20,6 +20,16 @@ pub struct Attachment {
     pub vhost_user: Option<PathBuf>,
 }
 
+impl Attachment {
+    /// The addresses that libvirt would use for `disk` on the same host.
+    pub fn fixed(&self, disk: &str) -> Result<Self> {
+        let printed = self.vhost_user.as_ref().context("the host offers no vhost socket")?;
+        let socket = |extension| printed.with_file_name(format!("{disk}.{extension}"));
+        let nbd = format!("nbd+unix:///{disk}?socket={}", socket("nbd").display());
+        Ok(Self { nbd, vhost_user: Some(socket("vhost")) })
+    }
+}
+
 /// The stable fields of `tandem disk show`. A figure that can't be known now is `None`.
 #[derive(Clone, Debug, Deserialize)]
 #[allow(missing_docs)]
