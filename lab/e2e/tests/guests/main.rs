@@ -3,10 +3,12 @@
 mod image;
 mod libvirt;
 mod qmp;
+mod stale;
 mod vm;
 
 use anyhow::{Context, Result};
 use image::Image;
+use stale::*;
 use tandem_cluster::harness::{Attachment, Cluster};
 use vm::{FrontEnd, Machine, Vm};
 
@@ -36,6 +38,8 @@ over_each_front_end! {
     a_guest_sees_no_error_when_its_daemon_is_killed_and_restarted,
     a_guest_sees_no_error_when_every_daemon_is_restarted_in_turn,
     a_database_that_loses_its_host_has_every_commit_on_another,
+    a_forced_out_guest_gets_errors_at_its_printed_address_when_the_disk_returns,
+    a_forced_out_guest_gets_errors_at_the_fixed_address_when_the_disk_returns,
 }
 
 fn a_guest_migrates_around_the_cluster_with_dirty_data(site: &Site) -> Result<()> {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tandem_cluster::harness::{Attachment, KillOnDrop, run_tool, wait_for};
 use tempfile::TempDir;
@@ -137,6 +138,20 @@ impl Vm {
     pub fn expect_work(&self) -> Result<()> {
         let now = self.wait_for_progress(0)?;
         self.wait_for_progress(now + 4).map(drop)
+    }
+
+    /// Waits until the guest has had an error from its disk.
+    pub fn expect_io_error(&self) -> Result<()> {
+        wait_for("an I/O error", || {
+            let output = self.process.output();
+            ensure!(output.contains("I/O error"), "{output}");
+            Ok(())
+        })
+    }
+
+    /// Sends QEMU a signal.
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_child(&self.process.child), signal)?)
     }
 
     /// Cuts the power, and returns the last progress.

@@ -1,0 +1,128 @@
+//! Whom a disk's addresses serve. The clients are QEMU's own, or this process, which is older than
+//! every attachment. `guests/stale.rs` does the same with whole VMs.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::{
+    Attachment, Cluster, KillOnDrop, PATIENCE, run_tool, wait_for, wait_until,
+};
+use tandem_guest::Client;
+
+fn disk_at_h1() -> Result<(Cluster, Attachment)> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("64M").up()?;
+    cluster.create_disk("vm", "16M")?;
+    let printed = cluster.attach("vm", "h1")?;
+    Ok((cluster, printed))
+}
+
+fn nbd_socket(addresses: &Attachment) -> Result<PathBuf> {
+    Ok(addresses.vhost_user.as_ref().context("there is no socket")?.with_extension("nbd"))
+}
+
+/// A `qemu-io` that keeps running, and reconnects as a VM's QEMU would.
+struct QemuIo(KillOnDrop);
+
+impl QemuIo {
+    fn start(addresses: &Attachment) -> Result<Self> {
+        let socket = nbd_socket(addresses)?;
+        let options = format!(
+            "driver=nbd,server.type=unix,server.path={},reconnect-delay={}",
+            socket.display(),
+            PATIENCE.as_secs()
+        );
+        let mut command = Command::new("qemu-io");
+        command.args(["--image-opts", &options]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        Ok(Self(KillOnDrop(command.spawn()?)))
+    }
+
+    /// Writes one block. Returns false for an error from the daemon, and fails if there is no answer.
+    fn writes(&mut self) -> Result<bool> {
+        let asked = std::time::Instant::now();
+        self.0.stdin.as_mut().context("it is piped")?.write_all(b"write 0 4k\n")?;
+        let (mut output, mut byte) = (String::new(), [0]);
+        while !output.contains("wrote") && !output.contains("failed") {
+            self.0.stdout.as_mut().context("it is piped")?.read_exact(&mut byte)?;
+            output.push(byte[0].into());
+        }
+        ensure!(asked.elapsed() < PATIENCE, "QEMU gave up reconnecting");
+        Ok(output.contains("wrote"))
+    }
+}
+
+#[test]
+fn forced_out_clients_get_errors_from_a_restarted_daemon_while_the_disk_is_away() -> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let mut clients = [QemuIo::start(&printed)?, QemuIo::start(&printed.fixed("vm")?)?];
+    for client in &mut clients {
+        assert!(client.writes()?);
+    }
+    cluster.kill("h1")?;
+    cluster.force_attach("vm", "h2")?;
+    cluster.start("h1")?;
+    for client in &mut clients {
+        assert!(!client.writes()?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_that_starts_as_soon_as_attach_returns_is_served_at_the_fixed_address() -> Result<()> {
+    let (cluster, _) = disk_at_h1()?;
+    for host in ["h2", "h1"].repeat(10) {
+        let fixed = cluster.migrate("vm", host)?.fixed("vm")?;
+        assert!(QemuIo::start(&fixed)?.writes()?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_new_disk_with_an_old_name_serves_none_of_the_old_disks_clients() -> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let mut at_fixed = QemuIo::start(&printed.fixed("vm")?)?;
+    assert!(at_fixed.writes()?);
+    cluster.force_detach("vm")?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    cluster.run(&["disk", "add", "vm", "--volume", "vm.raw", "--size", "16M"])?;
+    assert_ne!(cluster.attach("vm", "h1")?, printed);
+
+    cluster.kill("h1")?;
+    cluster.start("h1")?;
+    assert!(!at_fixed.writes()?);
+    assert!(Client::connect(&printed.nbd, PATIENCE)?.write(0, &[1; 512]).is_err());
+    assert!(QemuIo::start(&printed.fixed("vm")?)?.writes()?);
+    Ok(())
+}
+
+#[test]
+fn with_the_socket_directory_wiped_an_older_process_needs_the_printed_address() -> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let fixed = printed.fixed("vm")?;
+    let mut guest = QemuIo::start(&fixed)?;
+    assert!(guest.writes()?);
+    cluster.kill("h1")?;
+    fs::remove_dir_all(cluster.dir().join("sockets/h1"))?;
+    cluster.start("h1")?;
+    wait_for("the printed address", || Ok(Client::connect(&printed.nbd, PATIENCE)?))?;
+    assert!(Client::connect(&fixed.nbd, PATIENCE).is_err());
+
+    // The guest is turned away, which is no error, until the operator vouches for it.
+    let turned_away = format!("process {} started before", guest.0.id());
+    std::thread::scope(|scope| {
+        let write = scope.spawn(|| guest.writes());
+        wait_until("a refusal", || cluster.log("h1").is_ok_and(|it| it.contains(&turned_away)))?;
+        fs::remove_file(nbd_socket(&fixed)?)?;
+        symlink(nbd_socket(&printed)?, nbd_socket(&fixed)?)?;
+        ensure!(write.join().is_ok_and(|written| matches!(written, Ok(true))), "it had an error");
+        Ok(())
+    })?;
+
+    // The link does not lead the next attachment's guest astray.
+    cluster.force_detach("vm")?;
+    cluster.attach("vm", "h1")?;
+    run_tool(Command::new("qemu-io").args(["-f", "raw", "-c", "write 0 4k", &fixed.nbd])).map(drop)
+}
