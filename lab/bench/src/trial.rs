@@ -123,6 +123,10 @@ impl<'a> Trial<'a> {
     /// Measures the array by itself. Nothing may have been written yet.
     pub fn measure_bare_array(&mut self) -> Result<()> {
         let cluster = self.cluster()?;
+        if !array::is_current(&cluster)? {
+            eprintln!("  the bare array is not measured: it is of an older release");
+            return Ok(());
+        }
         self.report.add_bare_array(array::measure(&cluster)?);
         self.earlier_array_ops = array::stats(&cluster)?.writes.ops;
         Ok(())

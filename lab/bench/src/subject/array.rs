@@ -12,6 +12,7 @@ use tandem_protocol::{ArrayOp, OpId, Token, Volume};
 use tandem_tls::{Credentials, Role};
 
 use super::cluster::{block_on, credentials};
+use super::old_array;
 use crate::report::Summary;
 
 pub const LATENCY: Duration = Duration::from_millis(4);
@@ -80,7 +81,18 @@ pub fn measure(cluster: &Cluster) -> Result<Bare> {
 /// Counters since the array last started.
 pub fn stats(cluster: &Cluster) -> Result<ArrayStats> {
     let config = Config::load(&cluster.config_path())?;
-    Ok(block_on(admin(&config)?.stats(&config.array()?.address))??)
+    let (address, credentials) = (&config.array()?.address, credentials(&config)?);
+    present_stats(&config)
+        .or_else(|error| block_on(old_array::stats(address, credentials))?.map_err(|_| error))
+}
+
+/// Whether this program's client can talk to it. It cannot if the array is of an older release.
+pub fn is_current(cluster: &Cluster) -> Result<bool> {
+    Ok(present_stats(&Config::load(&cluster.config_path())?).is_ok())
+}
+
+fn present_stats(config: &Config) -> Result<ArrayStats> {
+    Ok(block_on(admin(config)?.stats(&config.array()?.address))??)
 }
 
 /// Waits a while for destage to use the array. A disk that has just been swept rests before its
@@ -108,7 +120,7 @@ pub fn busy_share(
     busy.div_duration_f64(after.uptime.saturating_sub(before.uptime))
 }
 
-/// Restarts the array with a vast budget and no wait, so that the final drain takes seconds and not hours.
+/// Restarts the array with a vast budget and no wait, so that the final drain takes only seconds.
 pub fn unthrottle(cluster: &Cluster) -> Result<()> {
     let mut config: toml::Table = std::fs::read_to_string(cluster.config_path())?.parse()?;
     let array = config.get_mut("array").and_then(toml::Value::as_table_mut).context("no array")?;
