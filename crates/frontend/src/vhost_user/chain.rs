@@ -1,7 +1,7 @@
 //! A descriptor chain, copied out of the guest's reach and checked.
 //!
-//! `virtio-queue`'s iterator would not do: it cannot start from a recovered head, and it ends
-//! quietly on a bad descriptor, which would turn a broken request into a shorter one.
+//! `virtio-queue`'s iterator would not do: it ends quietly on a bad descriptor, which would turn a
+//! broken request into a shorter one.
 
 use std::collections::VecDeque;
 
@@ -97,7 +97,7 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn check(self, index: u16) -> Result<(), Fault> {
+    fn check(self, index: u16) -> Result<(), Fault> {
         let inside = u32::from(index) < self.len;
         inside.then_some(()).ok_or(Fault::Index { index, table_len: self.len })
     }

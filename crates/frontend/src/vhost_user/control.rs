@@ -55,14 +55,14 @@ impl Control {
     }
 
     /// Handles at most one message. Returns whether it did.
-    pub fn poll(&mut self, is_drained: impl FnOnce() -> bool) -> Result<bool, Hangup> {
+    pub fn poll(&mut self, is_drained: bool) -> Result<bool, Hangup> {
         if self.closed {
             return Err(Hangup::Left);
         }
         if self.front == Front::Unknown {
             self.front = self.peek()?;
         }
-        if self.front == Front::Incomplete || (self.is_stopping() && !is_drained()) {
+        if self.front == Front::Incomplete || (self.is_stopping() && !is_drained) {
             return Ok(false);
         }
         let mut room = [PollFd::new(&self.socket, PollFlags::OUT)];

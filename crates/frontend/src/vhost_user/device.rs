@@ -1,7 +1,6 @@
 //! A device's queues, from being set up to being stopped.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 
 use tandem_protocol::Export;
 use vhost::vhost_user::VhostUserVirtioFeatures;
@@ -11,6 +10,7 @@ use virtio_queue::{Queue, QueueState, QueueT};
 use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::inflight::InflightRegion;
+use super::interrupt::Interrupt;
 use super::memory::Memory;
 use super::ring::{Kick, Kicks, Ring};
 use crate::connection::Complaints;
@@ -31,15 +31,14 @@ pub struct Slot {
     pub addresses: Option<RingAddresses>,
     pub enabled: bool,
     pub kick: Option<Kick>,
-    pub call: Option<File>,
+    pub call: Option<Interrupt>,
     pub ring: Option<Ring>,
 }
 
 impl Slot {
-    pub fn interrupt(&self) {
-        if let Some(mut call) = self.call.as_ref() {
-            // If the counter is full, an interrupt is pending anyway.
-            let _ = call.write(&1u64.to_ne_bytes());
+    pub fn interrupt(&mut self) {
+        if let Some(call) = &mut self.call {
+            call.signal();
         }
     }
 }
@@ -109,8 +108,9 @@ impl Device {
         let state = QueueState {
             max_size: MAX_QUEUE_SIZE,
             size: slot.size,
-            next_avail: slot.base,
-            next_used: slot.base,
+            // The ring itself says where to start. After a crash the VMM's base is only a guess.
+            next_avail: 0,
+            next_used: 0,
             event_idx_enabled: self.features & 1 << VIRTIO_RING_F_EVENT_IDX != 0,
             ready: true,
             desc_table: self.memory.translate(addresses.descriptors)?.0,
@@ -131,21 +131,19 @@ impl Device {
         self.broken &= self.is_running();
     }
 
-    /// The next request from any ring. New ones are left where they are unless `open`.
-    pub fn take(&mut self, open: bool) -> Result<Option<Request>, Fault> {
+    /// The next request from any ring.
+    pub fn take(&mut self) -> Result<Option<Request>, Fault> {
         let count = if self.broken { 0 } else { self.slots.len() };
         for index in (self.next_slot..count).chain(0..self.next_slot.min(count)) {
-            let Slot { ring: Some(ring), enabled, .. } = &mut self.slots[index] else { continue };
-            if let Some((head, chain)) = ring.take(&self.memory, open && *enabled)? {
+            let Slot { ring: Some(ring), enabled: true, .. } = &mut self.slots[index] else {
+                continue;
+            };
+            if let Some((head, chain)) = ring.take(&self.memory)? {
                 self.next_slot = index + 1;
                 return Request::parse((index, head), chain, &self.memory, &self.export).map(Some);
             }
         }
         Ok(None)
-    }
-
-    pub fn has_recovered_requests(&self) -> bool {
-        !self.broken && self.slots.iter().flat_map(|it| &it.ring).any(Ring::has_recovered_requests)
     }
 
     pub fn complete(&mut self, request: &Request, status: Status) -> Result<(), Fault> {

@@ -1,5 +1,7 @@
-//! Which requests have been taken from a ring and not yet completed, kept in memory that the VMM
-//! holds on to. Requests complete out of order, so after a crash the ring alone cannot tell.
+//! The in-flight region: memory that the VMM keeps for its back end through a restart.
+//!
+//! Release 0.2 recorded unfinished requests here. They are now [in the ring](super::outstanding),
+//! and the region is only read, for a guest that runs on through the upgrade.
 //!
 //! Each queue has the layout that the vhost-user specification gives for split rings:
 //!
@@ -10,7 +12,6 @@
 
 use std::fs::File;
 use std::io;
-use std::rc::Rc;
 use std::sync::atomic::Ordering;
 
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -24,7 +25,6 @@ use super::mapping::{Fuse, Mapping};
 const VERSION: u16 = 1;
 const HEADER_BYTES: usize = 16;
 const VERSION_AT: usize = 8;
-const SLOTS_AT: usize = 10;
 const LAST_COMPLETED_AT: usize = 12;
 const USED_INDEX_AT: usize = 14;
 const SLOT_BYTES: usize = 16;
@@ -48,7 +48,7 @@ fn region_bytes(shape: &VhostUserInflight) -> io::Result<u64> {
 /// The records of all of a device's queues.
 #[derive(Debug)]
 pub struct InflightRegion {
-    mapping: Rc<Mapping>,
+    mapping: Mapping,
     slots: u16,
 }
 
@@ -63,67 +63,49 @@ impl InflightRegion {
 
     pub fn open(shape: &VhostUserInflight, file: File, fuse: &Fuse) -> io::Result<Self> {
         let mapping = Mapping::new(file, shape.mmap_offset, region_bytes(shape)?, fuse)?;
-        Ok(Self { mapping: Rc::new(mapping), slots: shape.queue_size })
+        Ok(Self { mapping, slots: shape.queue_size })
     }
 
-    pub fn queue(&self, index: usize, ring_size: u16) -> Result<Inflight, Fault> {
+    pub fn queue(&self, index: usize, ring_size: u16) -> Result<Inflight<'_>, Fault> {
         if ring_size > self.slots {
             return Err(Fault::InflightTooSmall);
         }
-        let (mapping, start) = (Rc::clone(&self.mapping), index * queue_bytes(self.slots));
-        Ok(Inflight { mapping, start, slots: ring_size, next_order: 0 })
+        let start = index * queue_bytes(self.slots);
+        Ok(Inflight { mapping: &self.mapping, start, slots: ring_size })
     }
 }
 
-/// One queue's record. The daemon may die between any two of its stores.
+/// One queue's record. Its writer may have died between any two of its stores.
 #[derive(Debug)]
-pub struct Inflight {
-    mapping: Rc<Mapping>,
+pub struct Inflight<'a> {
+    mapping: &'a Mapping,
     start: usize,
     slots: u16,
-    next_order: u64,
 }
 
-impl Inflight {
-    /// The heads that an earlier run took and never completed, oldest first, or `None` if the
-    /// record is new. `used_index` comes from the ring: after a migration it is not zero.
-    pub fn recover(&mut self, used_index: u16) -> Result<Option<Vec<u16>>, Fault> {
+impl Inflight<'_> {
+    /// The heads that were taken and never completed, oldest first. `used_index` is the ring's.
+    pub fn unfinished(&self, used_index: u16) -> Result<Vec<u16>, Fault> {
         if self.load::<u16>(VERSION_AT)? != VERSION {
-            self.store(SLOTS_AT, self.slots)?;
-            self.store(USED_INDEX_AT, used_index)?;
-            self.store(VERSION_AT, VERSION)?;
-            return Ok(None);
+            return Ok(Vec::new());
         }
-        if self.load::<u16>(USED_INDEX_AT)? != used_index {
-            // The guest has seen the last completion, which was cut short.
-            self.completed(self.load(LAST_COMPLETED_AT)?, used_index)?;
-        }
+        // If the indexes differ, the last completion was cut short after the guest had seen it.
+        let cut_short = self.load::<u16>(USED_INDEX_AT)? != used_index;
+        let finished = Some(self.load::<u16>(LAST_COMPLETED_AT)?).filter(|_| cut_short);
         let mut taken: Vec<(u64, u16)> = Vec::new();
-        for head in 0..self.slots {
+        for head in (0..self.slots).filter(|&head| Some(head) != finished) {
             if self.load::<u8>(slot_at(head))? != 0 {
                 taken.push((self.load(slot_at(head) + ORDER_AT)?, head));
             }
         }
         taken.sort_unstable();
-        self.next_order = taken.last().map_or(0, |(order, _)| order.wrapping_add(1));
-        Ok(Some(taken.into_iter().map(|(_, head)| head).collect()))
+        Ok(taken.into_iter().map(|(_, head)| head).collect())
     }
 
-    pub fn taken(&mut self, head: u16) -> Result<(), Fault> {
-        self.store(slot_at(head) + ORDER_AT, self.next_order)?;
-        self.next_order = self.next_order.wrapping_add(1);
-        self.store(slot_at(head), 1u8)
-    }
-
-    /// Comes before the head goes on the used ring.
-    pub fn completing(&self, head: u16) -> Result<(), Fault> {
-        self.store(LAST_COMPLETED_AT, head)
-    }
-
-    /// Comes after.
-    pub fn completed(&self, head: u16, used_index: u16) -> Result<(), Fault> {
-        self.store(slot_at(head), 0u8)?;
-        self.store(USED_INDEX_AT, used_index)
+    /// Makes the record blank. After a downgrade, release 0.2 then starts from the ring too.
+    pub fn erase(&self) -> Result<(), Fault> {
+        self.store(VERSION_AT, 0u16)?;
+        (0..self.slots).try_for_each(|head| self.store(slot_at(head), 0u8))
     }
 
     fn load<T: AtomicAccess>(&self, at: usize) -> Result<T, Fault> {
@@ -147,14 +129,20 @@ mod tests {
 
     #[test]
     fn a_completion_that_was_cut_short_counts_only_if_the_guest_saw_it() {
-        for (used_index, expected) in [(700, vec![5, 2, 3]), (701, vec![5, 3])] {
-            let region = region();
-            let mut before = region.queue(1, 8).unwrap();
-            assert_eq!(before.recover(700).unwrap(), None);
-            [5, 2, 3].into_iter().for_each(|head| before.taken(head).unwrap());
-            before.completing(2).unwrap();
-
-            assert_eq!(region.queue(1, 8).unwrap().recover(used_index).unwrap(), Some(expected));
+        let region = region();
+        let record = region.queue(1, 8).unwrap();
+        assert_eq!(record.unfinished(700).unwrap(), [0u16; 0]);
+        for (at, value) in [(VERSION_AT, VERSION), (USED_INDEX_AT, 700), (LAST_COMPLETED_AT, 2)] {
+            record.store(at, value).unwrap();
         }
+        for (order, head) in (0u64..).zip([5, 2, 3]) {
+            record.store(slot_at(head) + ORDER_AT, order).unwrap();
+            record.store(slot_at(head), 1u8).unwrap();
+        }
+        assert_eq!(record.unfinished(700).unwrap(), [5, 2, 3]);
+        assert_eq!(record.unfinished(701).unwrap(), [5, 3]);
+
+        record.erase().unwrap();
+        assert_eq!(record.unfinished(700).unwrap(), [0u16; 0]);
     }
 }

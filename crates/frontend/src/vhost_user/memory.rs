@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{Bytes, GuestAddress, GuestMemoryMmap, GuestRegionMmap, VolatileMemory};
@@ -83,6 +83,22 @@ impl Memory {
         Ok(())
     }
 
+    pub fn forget_log(&mut self) {
+        self.log = None;
+    }
+
+    /// 64 pages' worth of the log, or `None` past its end.
+    pub fn log_word(&self, index: usize) -> Option<u64> {
+        let word: &AtomicU64 = self.log.as_ref()?.region().get_atomic_ref(index * 8).ok()?;
+        Some(word.load(Ordering::SeqCst))
+    }
+
+    /// Has the migration send all of the guest's memory again.
+    pub fn mark_all_dirty(&self) -> Result<(), Fault> {
+        let mut regions = self.regions.iter();
+        regions.try_for_each(|it| self.mark_dirty(GuestAddress(it.guest_address), it.len))
+    }
+
     pub fn write(&self, data: &[u8], address: GuestAddress) -> Result<(), Fault> {
         self.guest.write_slice(data, address)?;
         self.mark_dirty(address, data.len() as u64)
@@ -91,10 +107,26 @@ impl Memory {
     /// Comes after the write: the VMM clears a page's bit before it sends the page.
     pub fn mark_dirty(&self, GuestAddress(address): GuestAddress, len: u64) -> Result<(), Fault> {
         let Some(log) = self.log.as_ref().filter(|_| self.logging) else { return Ok(()) };
-        for page in address / LOG_PAGE_BYTES..address.saturating_add(len).div_ceil(LOG_PAGE_BYTES) {
+        let (mut page, end) =
+            (address / LOG_PAGE_BYTES, address.saturating_add(len).div_ceil(LOG_PAGE_BYTES));
+        while page < end {
+            let pages = (8 - page % 8).min(end - page);
             let byte: &AtomicU8 = log.region().get_atomic_ref((page / 8) as usize)?;
-            byte.fetch_or(1 << (page % 8), Ordering::SeqCst);
+            byte.fetch_or((u8::MAX >> (8 - pages)) << (page % 8), Ordering::SeqCst);
+            page += pages;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+impl Memory {
+    /// `len` bytes of zeros, at address zero for both the guest and the VMM.
+    pub fn blank(len: u64) -> Self {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(len).unwrap();
+        let mut memory = Self::default();
+        memory.add(&VhostUserMemoryRegion::new(0, len, 0, 0), file).unwrap();
+        memory
     }
 }

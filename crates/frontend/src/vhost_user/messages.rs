@@ -10,10 +10,12 @@ use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut
 use super::block::{self, FEATURES, MAX_QUEUES};
 use super::device::{Device, RingAddresses, Slot};
 use super::inflight::InflightRegion;
+use super::interrupt::Interrupt;
 use super::memory::MAX_REGIONS;
 use super::ring::Kick;
 
-const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::MQ
+pub const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatures::MQ
+    .union(VhostUserProtocolFeatures::REPLY_ACK)
     .union(VhostUserProtocolFeatures::CONFIG)
     .union(VhostUserProtocolFeatures::LOG_SHMFD)
     .union(VhostUserProtocolFeatures::INFLIGHT_SHMFD)
@@ -159,11 +161,8 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn set_vring_call(&mut self, index: u8, file: Option<File>) -> Result<()> {
-        if let Some(file) = &file {
-            handled(rustix::io::ioctl_fionbio(file, true).map_err(io::Error::from))?;
-        }
         let slot = self.slot(index)?;
-        slot.call = file;
+        slot.call = handled(file.map(Interrupt::new).transpose())?;
         if slot.ring.is_some() {
             // The last interrupt may have gone where nobody listens any more.
             slot.interrupt();

@@ -9,9 +9,11 @@ mod chain;
 mod control;
 mod device;
 mod inflight;
+mod interrupt;
 mod mapping;
 mod memory;
 mod messages;
+mod outstanding;
 mod ring;
 mod server;
 
@@ -44,6 +46,8 @@ enum Fault {
     OutsideMemory { address: u64, len: u32 },
     #[error("a request has no room for its header or its status")]
     ShortRequest,
+    #[error("more requests are unfinished than the ring has entries")]
+    RingOverrun,
     #[error("a ring is larger than the in-flight region allows")]
     InflightTooSmall,
     #[error(transparent)]

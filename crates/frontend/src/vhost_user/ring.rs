@@ -1,6 +1,5 @@
 //! One running virtqueue: taking requests, returning them, and who wakes whom.
 
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -17,6 +16,7 @@ use super::Fault;
 use super::chain::{Chain, Table};
 use super::inflight::Inflight;
 use super::memory::Memory;
+use super::outstanding::Outstanding;
 
 /// Where kicks are reported. They only end the loop's sleep: every ring is polled anyway.
 #[derive(Clone, Debug)]
@@ -49,9 +49,7 @@ impl Drop for Kick {
 #[derive(Debug)]
 pub struct Ring {
     queue: Queue,
-    inflight: Option<Inflight>,
-    /// Heads that the previous daemon took and never completed.
-    recovered: VecDeque<u16>,
+    outstanding: Outstanding,
     /// The guest may have been told to kick for its next request.
     armed: bool,
     /// Requests have been returned since the guest was last considered for an interrupt.
@@ -59,21 +57,19 @@ pub struct Ring {
 }
 
 impl Ring {
-    /// Carries on where the ring was left, by this daemon or another.
+    /// Carries on where the ring was left, by this daemon or another, here or on another host.
     pub fn start(
         mut queue: Queue,
-        mut inflight: Option<Inflight>,
+        inflight: Option<Inflight>,
         memory: &Memory,
     ) -> Result<Self, Fault> {
-        let used_index = queue.used_idx(&memory.guest, Ordering::Acquire)?.0;
-        queue.set_next_used(used_index);
-        let recovered = inflight.as_mut().map(|it| it.recover(used_index)).transpose()?.flatten();
-        if let Some(heads) = &recovered {
-            // After a crash the VMM's idea of the base is only a guess.
-            queue.set_next_avail(used_index.wrapping_add(heads.len() as u16));
+        if let Some(record) = inflight {
+            let used_index = queue.used_idx(&memory.guest, Ordering::Acquire)?.0;
+            Outstanding::restore(&queue, memory, &record.unfinished(used_index)?)?;
+            record.erase()?;
         }
-        let recovered = recovered.unwrap_or_default().into();
-        Ok(Self { queue, inflight, recovered, armed: true, unannounced: false })
+        let outstanding = Outstanding::recover(&mut queue, memory)?;
+        Ok(Self { queue, outstanding, armed: true, unannounced: false })
     }
 
     /// Returns the index of the first request that was never taken.
@@ -83,40 +79,23 @@ impl Ring {
         self.queue.next_avail()
     }
 
-    /// The next request, if there is one. New ones are left in the ring unless `open`.
-    pub fn take(&mut self, memory: &Memory, open: bool) -> Result<Option<(u16, Chain)>, Fault> {
-        let address = GuestAddress(self.queue.desc_table());
-        let table = Table { address, len: self.queue.size().into() };
-        let head = match self.recovered.pop_front() {
-            None if open => self.take_new(memory, table)?,
-            recovered => recovered,
-        };
-        head.map(|head| Ok((head, Chain::walk(memory, table, head)?))).transpose()
-    }
-
-    fn take_new(&mut self, memory: &Memory, table: Table) -> Result<Option<u16>, Fault> {
+    /// The next request, if there is one.
+    pub fn take(&mut self, memory: &Memory) -> Result<Option<(u16, Chain)>, Fault> {
         let Some(chain) = self.queue.iter(&memory.guest)?.next() else { return Ok(None) };
         let head = chain.head_index();
-        table.check(head)?;
-        if let Some(inflight) = &mut self.inflight {
-            inflight.taken(head)?;
-        }
+        self.outstanding.taken(head)?;
         if std::mem::take(&mut self.armed) {
             self.queue.disable_notification(&memory.guest)?;
             self.mark_used_ring_dirty(memory)?;
         }
-        Ok(Some(head))
-    }
-
-    pub fn has_recovered_requests(&self) -> bool {
-        !self.recovered.is_empty()
+        let address = GuestAddress(self.queue.desc_table());
+        let table = Table { address, len: self.queue.size().into() };
+        Ok(Some((head, Chain::walk(memory, table, head)?)))
     }
 
     pub fn give_back(&mut self, memory: &Memory, head: u16, written: u32) -> Result<(), Fault> {
-        self.inflight.iter().try_for_each(|inflight| inflight.completing(head))?;
+        self.outstanding.completing(memory, head, self.queue.next_used())?;
         self.queue.add_used(&memory.guest, head, written)?;
-        let used_index = self.queue.next_used();
-        self.inflight.iter().try_for_each(|inflight| inflight.completed(head, used_index))?;
         self.unannounced = true;
         self.mark_used_ring_dirty(memory)
     }

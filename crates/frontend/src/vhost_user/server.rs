@@ -54,7 +54,7 @@ impl Traffic {
         self.incoming.is_none() && self.submitted.is_empty() && self.outgoing.is_empty()
     }
 
-    /// One turn of taking requests. Returns whether it got anywhere.
+    /// One turn of taking requests, and new ones only if `open`. Returns whether it got anywhere.
     fn take(
         &mut self,
         device: &mut Device,
@@ -67,7 +67,8 @@ impl Traffic {
             let mut incoming = match self.incoming.take() {
                 Some(incoming) => incoming,
                 None if descriptors >= TURN_DESCRIPTORS => return Ok(true),
-                None => match device.take(open)? {
+                None if !open => break,
+                None => match device.take()? {
                     Some(request) => {
                         descriptors += request.descriptors;
                         Incoming { request, permit: None, data: Vec::new() }
@@ -168,8 +169,7 @@ impl Connection for Server {
     }
 
     fn poll(&mut self, session: &Session, intake: &mut Intake) -> Result<bool, Hangup> {
-        let is_drained = || self.traffic.is_empty() && !lock(&self.device).has_recovered_requests();
-        let mut progressed = self.control.poll(is_drained)?;
+        let mut progressed = self.control.poll(self.traffic.is_empty())?;
         let device = &mut *lock(&self.device);
         if device.arrived
             && let Some(permit) = session.budget.admit(0, Effect::None)

@@ -1,24 +1,26 @@
 //! A VMM and its guest, which put on their rings whatever they are told to.
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight};
+use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight, VhostUserVirtioFeatures};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
-use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
+use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_ring::*;
 use vmm_sys_util::eventfd::{EFD_NONBLOCK, EventFd};
+use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
 use crate::memory_host::{MemoryHost, wait_until};
 
 pub const QUEUES: usize = 2;
 const QUEUE_SIZE: u16 = 64;
-const MEMORY_BYTES: u64 = 64 << 20;
+pub const MEMORY_BYTES: u64 = 64 << 20;
 const VMM_ADDRESS: u64 = 0x7000_0000_0000;
 /// Below this are the rings, and then a page for each request's header and status.
 pub const DATA: u64 = 1 << 20;
+pub const LOG_ALL: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();
 pub const NEXT: u16 = VRING_DESC_F_NEXT as u16;
 pub const WRITABLE: u16 = VRING_DESC_F_WRITE as u16;
 pub const INDIRECT: u16 = VRING_DESC_F_INDIRECT as u16;
@@ -33,7 +35,7 @@ pub fn descriptors(queue: usize) -> u64 {
     0x1000 + queue as u64 * 0x3000
 }
 
-fn available(queue: usize) -> u64 {
+pub fn available(queue: usize) -> u64 {
     descriptors(queue) + 0x1000
 }
 
@@ -45,28 +47,62 @@ pub fn header_address(queue: usize, head: u16) -> u64 {
     0x10000 + (queue as u64 * u64::from(QUEUE_SIZE) + u64::from(head)) * 0x1000
 }
 
+/// Does what QEMU does as it connects, whether or not its VM runs.
+pub fn negotiate(host: &MemoryHost, name: &str) -> Frontend {
+    let mut vmm = Frontend::connect(host.addresses(name).vhost_user, QUEUES as u64).unwrap();
+    vmm.get_features().unwrap();
+    let protocol = vmm.get_protocol_features().unwrap();
+    vmm.set_protocol_features(protocol).unwrap();
+    vmm.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
+    vmm
+}
+
+/// A migration's log of the pages that the back end has written.
+pub struct DirtyLog(File);
+
+impl DirtyLog {
+    const BYTES: usize = 4096;
+
+    pub fn share(vmm: &Frontend) -> Self {
+        let file = shared_file(Self::BYTES as u64);
+        let (mmap_size, mmap_handle) = (Self::BYTES as u64, file.as_raw_fd());
+        let region = VhostUserDirtyLogRegion { mmap_size, mmap_offset: 0, mmap_handle };
+        vmm.set_log_base(0, Some(region)).unwrap();
+        Self(file)
+    }
+
+    /// Empties the log, and returns the addresses of the pages that were in it.
+    pub fn collect(&self) -> Vec<u64> {
+        let mut bits = [0; Self::BYTES];
+        self.0.read_exact_at(&mut bits, 0).unwrap();
+        self.0.write_all_at(&[0; Self::BYTES], 0).unwrap();
+        let pages = (0..8 * bits.len()).filter(|page| bits[page / 8] & 1 << (page % 8) != 0);
+        pages.map(|page| page as u64 * 4096).collect()
+    }
+}
+
 /// The part that outlives a connection.
 pub struct Guest {
     pub memory: File,
     kick: EventFd,
     pub call: EventFd,
-    inflight: Option<(VhostUserInflight, File)>,
+    pub inflight: Option<(VhostUserInflight, File)>,
+    /// Whether a migration is under way as the VMM connects.
+    pub migrating: bool,
 }
 
 impl Guest {
     pub fn new() -> Self {
         let [kick, call] = [(); 2].map(|()| EventFd::new(EFD_NONBLOCK).unwrap());
-        Self { memory: shared_file(MEMORY_BYTES), kick, call, inflight: None }
+        Self { memory: shared_file(MEMORY_BYTES), kick, call, inflight: None, migrating: false }
     }
 
-    /// Does all that QEMU does before the VM runs.
+    /// Does all that QEMU does before it starts the rings.
     pub fn connect(&mut self, host: &MemoryHost, name: &str) -> Frontend {
-        let mut vmm = Frontend::connect(host.addresses(name).vhost_user, QUEUES as u64).unwrap();
+        let mut vmm = negotiate(host, name);
         let features = vmm.get_features().unwrap();
-        let protocol = vmm.get_protocol_features().unwrap();
-        vmm.set_protocol_features(protocol).unwrap();
-        vmm.set_hdr_flags(VhostUserHeaderFlag::NEED_REPLY);
-        vmm.set_features(features & !(1 << VIRTIO_RING_F_EVENT_IDX)).unwrap();
+        let unwanted = if self.migrating { 0 } else { LOG_ALL };
+        vmm.set_features(features & !(1 << VIRTIO_RING_F_EVENT_IDX | unwanted)).unwrap();
         let wanted = VhostUserInflight::new(0, 0, QUEUES as u16, QUEUE_SIZE);
         let (shape, file) =
             self.inflight.get_or_insert_with(|| vmm.get_inflight_fd(&wanted).unwrap());
@@ -105,6 +141,12 @@ impl Guest {
         let mut vmm = guest.connect(host, name);
         guest.start_rings(&mut vmm);
         (guest, vmm)
+    }
+
+    pub fn begin_migration(vmm: &Frontend) -> DirtyLog {
+        let log = DirtyLog::share(vmm);
+        vmm.set_features(vmm.get_features().unwrap() & !(1 << VIRTIO_RING_F_EVENT_IDX)).unwrap();
+        log
     }
 
     pub fn poke(&self, address: u64, bytes: &[u8]) {
@@ -165,5 +207,14 @@ impl Guest {
         self.submit(queue, 0, kind, sector, data);
         wait_until("the request completes", || self.completed(queue) != before);
         self.peek(header_address(queue, 0) + 16, 1)[0].into()
+    }
+}
+
+/// Lets a test send what `Frontend` would not.
+pub struct Socket(pub RawFd);
+
+impl ScmSocket for Socket {
+    fn socket_fd(&self) -> RawFd {
+        self.0
     }
 }

@@ -1,13 +1,14 @@
 //! vhost-user-blk, with good and bad guests and VMMs.
 
 use std::io::{Read, Write};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::thread;
 
+use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use tempfile::tempdir;
-use vhost::{VhostBackend, VhostUserDirtyLogRegion};
+use vhost::VhostBackend;
 use virtio_bindings::virtio_blk::*;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
@@ -158,25 +159,48 @@ fn every_page_written_for_a_migrating_guest_is_logged() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     let (guest, vmm) = Guest::boot(&host, "a");
-    let log = shared_file(4096);
-    let region =
-        VhostUserDirtyLogRegion { mmap_size: 4096, mmap_offset: 0, mmap_handle: log.as_raw_fd() };
-    vmm.set_log_base(0, Some(region)).unwrap();
+    let log = Guest::begin_migration(&vmm);
     assert_eq!(guest.ask(0, IN, 0, &[(DATA + 4000, 512, WRITABLE)]), OK);
     assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
-
-    let mut bits = [0; 4096];
-    log.read_exact_at(&mut bits, 0).unwrap();
-    let pages = (0..8 * bits.len()).filter(|page| bits[page / 8] & 1 << (page % 8) != 0);
-    let dirty: Vec<_> = pages.map(|page| page as u64 * 4096).collect();
-    assert_eq!(dirty, [used(0), used(1), header_address(0, 0), DATA, DATA + 4096]);
+    assert_eq!(log.collect(), [used(0), used(1), header_address(0, 0), DATA, DATA + 4096]);
 }
 
 #[test]
-fn after_a_crash_exactly_the_unfinished_requests_are_done_again() {
+fn a_request_that_overtakes_another_logs_the_available_ring() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
-    let (mut guest, _lost) = Guest::boot(&host, "a");
+    let (guest, vmm) = Guest::boot(&host, "a");
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+    let log = Guest::begin_migration(&vmm);
+    host.stall(Some("a"));
+    [20, 10].into_iter().for_each(|head| guest.submit(0, head, VIRTIO_BLK_T_FLUSH, 0, &[]));
+    wait_until("both are in", || host.waiting() == 2);
+    host.with(|state| state.frontends.answer(state.waiting.remove(1).id, Ok(Default::default())));
+    assert_eq!(guest.completed(0), 2, "the second request waits for the first");
+    assert!(log.collect().contains(&available(0)));
+}
+
+#[test]
+fn a_full_and_blocking_interrupt_eventfd_holds_nobody_up() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, _vmm) = Guest::boot(&host, "a");
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+    host.with(|_| ());
+    guest.call.read().unwrap();
+    guest.call.write(u64::MAX - 1).unwrap();
+    // The daemon's descriptor shares this flag.
+    let pidfd = pidfd_open(getpid(), PidfdFlags::empty()).unwrap();
+    let call = pidfd_getfd(pidfd, guest.call.as_raw_fd(), PidfdGetfdFlags::empty()).unwrap();
+    rustix::io::ioctl_fionbio(call, false).unwrap();
+    for _ in 0..3 {
+        assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+    }
+}
+
+/// Leaves heads 20 and 30 taken and unfinished, overtaken by 10, and then offers 40.
+fn crash_with_requests_in_flight(host: MemoryHost) -> Guest {
+    let (guest, _lost) = Guest::boot(&host, "a");
     assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
     host.stall(Some("a"));
     guest.poke(DATA, &[7; 512]);
@@ -187,7 +211,11 @@ fn after_a_crash_exactly_the_unfinished_requests_are_done_again() {
     host.with(|state| state.frontends.answer(state.waiting.remove(1).id, Ok(Default::default())));
     drop(host);
     guest.submit(0, 40, OUT, 40, &[(DATA, 512, 0)]);
+    guest
+}
 
+fn expect_exactly_the_unfinished_requests_to_be_done(mut guest: Guest) {
+    let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     let mut vmm = guest.connect(&host, "a");
     guest.start_rings(&mut vmm);
@@ -196,6 +224,39 @@ fn after_a_crash_exactly_the_unfinished_requests_are_done_again() {
     let heads: Vec<_> = (1..5).map(|at| guest.peek_u16(used(0) + 4 + 8 * at)).collect();
     assert_eq!(heads, [10, 20, 30, 40]);
     assert_eq!(RawNbd::open(&host, "a").read(20 * 512, 512), [7; 512]);
+}
+
+#[test]
+fn after_a_crash_exactly_the_unfinished_requests_are_done_again() {
+    let dir = tempdir().unwrap();
+    let guest = crash_with_requests_in_flight(MemoryHost::start(dir.path()));
+    expect_exactly_the_unfinished_requests_to_be_done(guest);
+}
+
+#[test]
+fn a_guest_that_migrates_from_a_dead_daemon_has_exactly_its_unfinished_requests_done() {
+    let dir = tempdir().unwrap();
+    let mut guest = crash_with_requests_in_flight(MemoryHost::start(dir.path()));
+    // QEMU sends the guest's memory, and not the in-flight region.
+    guest.inflight = None;
+    expect_exactly_the_unfinished_requests_to_be_done(guest);
+}
+
+#[test]
+fn the_requests_that_release_0_2_left_in_the_inflight_region_are_done() {
+    let dir = tempdir().unwrap();
+    let guest = crash_with_requests_in_flight(MemoryHost::start(dir.path()));
+    // That release left the available ring as the guest wrote it.
+    guest.poke(available(0) + 4 + 2, &[20, 0, 10, 0, 30, 0]);
+    let (_, region) = guest.inflight.as_ref().unwrap();
+    let (version, slots, last_completed, used_index) = (1u16, 64, 10, 2);
+    let header = [version, slots, last_completed, used_index].map(u16::to_ne_bytes);
+    region.write_all_at(header.as_flattened(), 8).unwrap();
+    for (order, head) in [(1u64, 20), (3, 30)] {
+        let slot = [1, order].map(u64::to_ne_bytes);
+        region.write_all_at(slot.as_flattened(), 16 + 16 * head).unwrap();
+    }
+    expect_exactly_the_unfinished_requests_to_be_done(guest);
 }
 
 /// Mostly the values at which arithmetic goes wrong.
@@ -229,13 +290,5 @@ fn random_chains_and_messages_leave_other_disks_served() {
         let socket = Socket(vmm.as_raw_fd());
         socket.send_with_fds(&message, &files[..rng.usize(..2)]).unwrap();
         assert_eq!(neighbour.write(0, &[1; 512]), 0);
-    }
-}
-
-struct Socket(RawFd);
-
-impl ScmSocket for Socket {
-    fn socket_fd(&self) -> RawFd {
-        self.0
     }
 }
