@@ -19,3 +19,4 @@ pub use address::{Addresses, shortcut};
 pub use frontends::Frontends;
 pub use process::until_next_tick;
 pub use store::SocketStore;
+pub use vhost_user::Relay;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
 use tandem_array::{ArrayClient, ClientOptions};
-use tandem_frontend::{Frontends, SocketStore};
+use tandem_frontend::{Frontends, Relay, SocketStore};
 use tandem_protocol::{Event, Host, HostConfig, Identity, Incarnation};
 use tokio::sync::watch;
 
@@ -54,6 +54,7 @@ pub struct Runtime {
     flash: Flash,
     listener: TcpListener,
     kept_sockets: SocketStore,
+    relay: Option<Relay>,
     handle: Handle,
     inbox: mpsc::Receiver<Mail>,
     addresses: watch::Receiver<Addresses>,
@@ -82,11 +83,17 @@ impl Runtime {
             flash: Flash::new(device, settings.flash.latency),
             listener: listen(address).map_err(|error| Error::Listen { address, error })?,
             kept_sockets,
+            relay: None,
             handle: Handle::new(mail, publish),
             inbox,
             addresses,
             settings,
         })
+    }
+
+    /// Has guests' vhost-user connections go through `relay`.
+    pub fn set_relay(&mut self, relay: Relay) {
+        self.relay = Some(relay);
     }
 
     /// Who this run is.
@@ -121,8 +128,12 @@ impl Runtime {
         let mailroom = Mailroom::new(self.inbox, array, Box::new(registry));
 
         let tokens = poll.registry().try_clone()?;
-        let frontends = Frontends::new(tokens, FIRST_GUEST, socket_dir.clone(), self.kept_sockets)
-            .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
+        let mut frontends =
+            Frontends::new(tokens, FIRST_GUEST, socket_dir.clone(), self.kept_sockets)
+                .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
+        if let Some(relay) = self.relay {
+            frontends.set_relay(relay);
+        }
         let former_exports = frontends.former_exports();
 
         let alarm = Alarm::new(poll.registry(), WAKE)?;

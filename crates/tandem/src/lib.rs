@@ -55,6 +55,9 @@ enum Command {
     Inspect(inspect::Args),
     /// Attach and move a guest's disks; libvirt runs this, with the guest's XML on stdin
     LibvirtHook(libvirt::Args),
+    /// Hold guests' vhost-user connections for a daemon, which starts this itself
+    #[command(hide = true)]
+    VhostRelay,
     #[command(flatten)]
     Manual(manual::Command),
 }
@@ -72,6 +75,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Certs => certs::run(&global),
         Command::Inspect(args) => inspect::run(&global, &args),
         Command::LibvirtHook(args) => libvirt::run(&global, args),
+        Command::VhostRelay => daemon::relay::run(&global),
         Command::Config => global.print(&global.load_config()?, |config| {
             toml::to_string(config).unwrap_or_else(|error| error.to_string())
         }),

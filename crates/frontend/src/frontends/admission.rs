@@ -77,6 +77,9 @@ impl Frontends {
     ) -> io::Result<()> {
         let generation = self.stamp(&socket, disk, scope)?;
         self.make_room(disk, generation, protocol)?;
+        if let (Protocol::VhostUser, Some(relay)) = (protocol, &mut self.relay) {
+            socket = UnixStream::from_std(relay.interpose(disk, generation, socket.into())?);
+        }
         let key = self.endpoints.vacant_key();
         let token = self.token(key);
         self.registry.register(&mut socket, token, Interest::READABLE)?;

@@ -20,6 +20,7 @@ use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::listener::{self, Protocol};
 use crate::offer_log::OfferLog;
 use crate::store::SocketStore;
+use crate::vhost_user::Relay;
 
 /// Every export of one host, with its connections. It stays on the thread that made it.
 pub struct Frontends {
@@ -29,6 +30,7 @@ pub struct Frontends {
     socket_dir: PathBuf,
     store: SocketStore,
     log: OfferLog,
+    relay: Option<Relay>,
     budget: HostBudget,
     offers: BTreeMap<DiskId, Offer>,
     /// The disks whose clients have come or gone since the host was last told.
@@ -78,6 +80,7 @@ impl Frontends {
             log: OfferLog::open(&socket_dir)?,
             socket_dir,
             store,
+            relay: None,
             budget: HostBudget::default(),
             offers: BTreeMap::new(),
             recount: BTreeSet::new(),
@@ -86,6 +89,12 @@ impl Frontends {
             unanswered: Slab::new(),
             stirred: false,
         })
+    }
+
+    /// Has every vhost-user connection go through `relay`. Without one, a guest that is migrating
+    /// as the front ends stop can arrive with wrong memory.
+    pub fn set_relay(&mut self, relay: Relay) {
+        self.relay = Some(relay);
     }
 
     /// Takes note of an event with one of its tokens. Pass on all the events of one wait before

@@ -14,9 +14,11 @@ mod mapping;
 mod memory;
 mod messages;
 mod outstanding;
+mod relay;
 mod ring;
 mod server;
 
+pub use relay::Relay;
 pub use ring::Kicks;
 pub use server::Server;
 

@@ -8,4 +8,5 @@ mod raw_nbd;
 mod raw_vhost;
 mod sockets;
 mod systemd;
+mod vhost_relay;
 mod vhost_user;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
-use tandem_frontend::{Addresses, Frontends, SocketStore};
+use tandem_frontend::{Addresses, Frontends, Relay, SocketStore};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest};
 
@@ -152,7 +152,10 @@ impl Drop for MemoryHost {
 
 fn run(mut poll: Poll, socket_dir: PathBuf, store: SocketStore, errands: &mpsc::Receiver<Errand>) {
     let registry = poll.registry().try_clone().unwrap();
-    let frontends = Frontends::new(registry, Token(1), socket_dir, store).unwrap();
+    let mut frontends = Frontends::new(registry, Token(1), socket_dir, store).unwrap();
+    // Like the daemon's relay, this one outlives its host.
+    let relay = |socket| thread::Builder::new().spawn(|| Relay::serve(socket).unwrap()).map(drop);
+    frontends.set_relay(Relay::start(relay).unwrap());
     let disks = HashMap::new();
     let mut state = State { frontends, waiting: Vec::new(), stalled: None, arrivals: 0, disks };
     let mut events = Events::with_capacity(64);

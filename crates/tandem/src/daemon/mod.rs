@@ -6,6 +6,7 @@ mod memory;
 mod peers;
 mod port;
 mod process;
+pub mod relay;
 mod watchdog;
 
 use std::net::TcpListener;
@@ -34,7 +35,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     memory::prepare(section.flash_size).context("cannot set memory aside")?;
 
     let listen = listen_address(&section.peer, section.peer_listen);
-    let runtime = Runtime::open(Settings {
+    let mut runtime = Runtime::open(Settings {
         name: host,
         listen,
         flash: FlashSettings {
@@ -48,6 +49,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
         tuning: config.tuning.clone(),
         polling: section.polling,
     })?;
+    runtime.set_relay(relay::spawn(global)?);
     let address = listen_address(&section.admin, section.admin_listen);
     let listener = TcpListener::bind(address).with_context(|| {
         format!("cannot listen on {address}; free it, or change hosts.{host}.admin")

@@ -1,0 +1,35 @@
+//! `tandem vhost-relay`: the process that keeps guests' vhost-user sockets open if the daemon dies.
+
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use anyhow::Context;
+use tandem_frontend::Relay;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::prepare_process;
+use crate::global::Global;
+use crate::operate::block_on;
+
+pub fn spawn(global: &Global) -> anyhow::Result<Relay> {
+    let json = global.json;
+    let command = move || {
+        // This is the daemon's own program, even after an upgrade has replaced the file.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("tandem").args(json.then_some("--json")).arg("vhost-relay");
+        // A signal for the daemon's process group must not reach it.
+        command.process_group(0).stdout(Stdio::null());
+        command
+    };
+    Relay::spawn(command).context("cannot start the vhost-user relay")
+}
+
+pub fn run(global: &Global) -> anyhow::Result<()> {
+    rustix::thread::set_name(c"tandem-relay")?;
+    let _logs = prepare_process(global)?;
+    // It stops when its guests no longer need it, and not when the daemon is told to. A signal
+    // that has once been listened for is ignored from then on.
+    let stop_signals = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
+    block_on(async { stop_signals.into_iter().try_for_each(|kind| signal(kind).map(drop)) })??;
+    Relay::serve(std::io::stdin()).context("cannot hear from the daemon")
+}
