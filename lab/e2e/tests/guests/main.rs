@@ -1,8 +1,10 @@
 //! A real Linux guest under QEMU, through migrations, restarts and the loss of its host.
 
+mod daemon_lost_in_migration;
 mod image;
 mod libvirt;
 mod qmp;
+mod random_migrations;
 mod stale;
 mod vm;
 

@@ -6,13 +6,14 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use tandem_cluster::harness::{PATIENCE, wait_for};
+use tandem_cluster::harness::{PATIENCE, wait_guarded};
 
 pub struct Qmp(BufReader<UnixStream>);
 
 impl Qmp {
-    pub fn connect(path: &Path) -> Result<Self> {
-        let socket = wait_for("QEMU to listen", || Ok(UnixStream::connect(path)?))?;
+    /// `is_alive` ends the wait for a QEMU that could not start.
+    pub fn connect(path: &Path, is_alive: impl FnMut() -> Result<()>) -> Result<Self> {
+        let socket = wait_guarded("QEMU to listen", is_alive, || Ok(UnixStream::connect(path)?))?;
         socket.set_read_timeout(Some(PATIENCE))?;
         let mut qmp = Self(BufReader::new(socket));
         qmp.call("qmp_capabilities", json!({}))?;

@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tandem_cluster::harness::{Attachment, KillOnDrop, run_tool, wait_for};
@@ -12,6 +13,9 @@ use tempfile::TempDir;
 
 use crate::image::Image;
 use crate::qmp::Qmp;
+
+/// An emulated guest on a busy machine may never converge on a shorter pause.
+pub const LONG_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub enum FrontEnd {
@@ -63,8 +67,9 @@ impl Machine<'_> {
             .stdin(Stdio::null())
             .stderr(File::create(dir.path().join("errors"))?)
             .spawn()?;
-        let process = Process { child: KillOnDrop(process), dir };
-        let qmp = Qmp::connect(&process.file("qmp")).with_context(|| process.output())?;
+        let mut process = Process { child: KillOnDrop(process), dir };
+        let qmp = Qmp::connect(&process.file("qmp"), || process.expect_alive());
+        let qmp = qmp.with_context(|| process.output())?;
         Ok(Vm { process, qmp })
     }
 
@@ -102,6 +107,10 @@ impl Process {
         self.dir.path().join(name)
     }
 
+    fn expect_alive(&mut self) -> Result<()> {
+        self.child.try_wait()?.map_or(Ok(()), |status| Err(anyhow!("QEMU has ended: {status}")))
+    }
+
     fn output(&self) -> String {
         let files = ["console", "errors"].map(|name| fs::read(self.file(name)).unwrap_or_default());
         String::from_utf8_lossy(&files.concat()).into_owned()
@@ -136,8 +145,13 @@ impl Vm {
 
     /// Waits until the guest has done and verified more I/O, all of it begun after this call.
     pub fn expect_work(&self) -> Result<()> {
-        let now = self.wait_for_progress(0)?;
-        self.wait_for_progress(now + 4).map(drop)
+        self.expect_steps(4)
+    }
+
+    /// Waits until the guest's progress has risen by `steps`.
+    pub fn expect_steps(&self, steps: u64) -> Result<()> {
+        let start = self.wait_for_progress(0)?;
+        (1..=steps).try_for_each(|step| self.wait_for_progress(start + step).map(drop))
     }
 
     /// Waits until the guest has had an error from its disk.
@@ -162,10 +176,42 @@ impl Vm {
     }
 
     pub fn begin_migration(&mut self, to: &Self, bytes_per_second: u64) -> Result<()> {
-        // An emulated guest on a busy machine may never converge on a shorter pause.
-        let limits = json!({"max-bandwidth": bytes_per_second, "downtime-limit": 1000});
-        self.qmp.call("migrate-set-parameters", limits)?;
+        self.set_migration_limits(bytes_per_second, LONG_PAUSE)?;
+        self.migrate(to)
+    }
+
+    /// Begins a migration with the limits that were last set.
+    pub fn migrate(&mut self, to: &Self) -> Result<()> {
         self.qmp.call("migrate", json!({"uri": to.migration_uri()})).map(drop)
+    }
+
+    /// QEMU switches over once it can send what is left within `pause`.
+    pub fn set_migration_limits(&mut self, bytes_per_second: u64, pause: Duration) -> Result<()> {
+        let limits =
+            json!({"max-bandwidth": bytes_per_second, "downtime-limit": pause.as_millis()});
+        self.qmp.call("migrate-set-parameters", limits).map(drop)
+    }
+
+    /// Waits until the migration has sent every page at least once.
+    pub fn wait_for_first_pass(&mut self) -> Result<()> {
+        wait_for("a first pass over memory", || {
+            let report = self.qmp.call("query-migrate", json!({}))?;
+            ensure!(report["ram"]["dirty-sync-count"].as_u64() > Some(1), "{report}");
+            Ok(())
+        })
+    }
+
+    /// Waits for the migration to end. The inner error is QEMU's reason for giving it up.
+    pub fn migration_outcome(&mut self) -> Result<Result<(), String>> {
+        let ended =
+            |report: &Value| report["status"] == "completed" || report["status"] == "failed";
+        let report =
+            wait_for("the migration to end", || match self.qmp.call("query-migrate", json!({})) {
+                Ok(report) if !ended(&report) => Err(anyhow!("{report}")),
+                answer => Ok(answer),
+            });
+        let report = report.flatten().with_context(|| self.process.output())?;
+        Ok(if report["status"] == "completed" { Ok(()) } else { Err(report.to_string()) })
     }
 
     pub fn cancel_migration(&mut self) -> Result<()> {

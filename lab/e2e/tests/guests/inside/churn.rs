@@ -1,6 +1,7 @@
 //! Runs inside the guest: writes and verifies a block device without pause, past the page cache.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{env, io, process, thread};
@@ -11,6 +12,10 @@ const SECTOR_BYTES: usize = 512;
 const SECTORS_PER_THREAD: usize = 8192;
 const MAX_REQUEST_SECTORS: usize = 32;
 const READ_BUFFERS: usize = 64;
+/// Together these hold all of a thread's sectors.
+const KEPT_BUFFERS: usize = SECTORS_PER_THREAD / MAX_REQUEST_SECTORS;
+/// Slow enough that a kept buffer outlasts a migration.
+const ROUNDS_PER_KEPT_READ: usize = 16;
 
 #[repr(align(4096))]
 struct Buffer([u8; MAX_REQUEST_SECTORS * SECTOR_BYTES]);
@@ -63,9 +68,20 @@ fn churn(disk: &File, thread: usize) -> io::Result<()> {
     let mut outgoing = Buffer::new();
     let blank = |_| Read { buffer: Buffer::new(), first_sector: 0, expected: Vec::new() };
     let mut reads: Vec<_> = (0..READ_BUFFERS).map(blank).collect();
+    let mut kept: Vec<_> = (0..KEPT_BUFFERS).map(blank).collect();
+    let refill = |read: &mut Read, sectors: Range<usize>, stamps: &[u64]| {
+        read.verify()?;
+        let buffer = &mut read.buffer.0[..sectors.len() * SECTOR_BYTES];
+        disk.read_exact_at(buffer, offset(sectors.start))?;
+        (read.first_sector, read.expected) = (base + sectors.start, stamps[sectors].to_vec());
+        io::Result::Ok(())
+    };
 
-    for turn in (0..READ_BUFFERS).cycle() {
+    for round in 0.. {
+        // Each sector is read before it is overwritten, so no lost write goes unseen.
         let sectors = range(random());
+        refill(&mut reads[round % READ_BUFFERS], sectors.clone(), &stamps)?;
+
         let data = &mut outgoing.0[..sectors.len() * SECTOR_BYTES];
         for (stamp, sector) in stamps[sectors.clone()].iter_mut().zip(data.chunks_mut(SECTOR_BYTES))
         {
@@ -74,15 +90,13 @@ fn churn(disk: &File, thread: usize) -> io::Result<()> {
         }
         disk.write_all_at(data, offset(sectors.start))?;
 
-        let (read, sectors) = (&mut reads[turn], range(random()));
-        read.verify()?;
-        disk.read_exact_at(
-            &mut read.buffer.0[..sectors.len() * SECTOR_BYTES],
-            offset(sectors.start),
-        )?;
-        (read.first_sector, read.expected) = (base + sectors.start, stamps[sectors].to_vec());
-
-        if turn == 0 {
+        kept[round % KEPT_BUFFERS].verify()?;
+        if round % ROUNDS_PER_KEPT_READ == 0 {
+            let index = round / ROUNDS_PER_KEPT_READ % KEPT_BUFFERS;
+            let first = index * MAX_REQUEST_SECTORS;
+            refill(&mut kept[index], first..first + MAX_REQUEST_SECTORS, &stamps)?;
+        }
+        if round % READ_BUFFERS == 0 {
             disk.sync_data()?;
         }
         report(thread);
@@ -90,7 +104,8 @@ fn churn(disk: &File, thread: usize) -> io::Result<()> {
     Ok(())
 }
 
-/// Progress is that of the slowest thread, so one lost request stops it.
+/// Progress is that of the slowest thread, so one lost request stops it. In 4 steps of it every
+/// buffer in memory is checked, and in 68 every sector of the disk.
 fn report(thread: usize) {
     static ROUNDS: [AtomicU64; THREADS] = [const { AtomicU64::new(0) }; THREADS];
     static REPORTED: AtomicU64 = AtomicU64::new(0);

@@ -1,0 +1,82 @@
+//! A vhost-user guest whose daemon goes at each of the moments that QEMU handles badly.
+
+use std::time::Duration;
+
+use anyhow::Result;
+
+use crate::vm::{FrontEnd, LONG_PAUSE, Vm};
+use crate::{FULL_SPEED, Site};
+
+/// QEMU collects the dirty log once in each pass, and at this speed a pass takes minutes.
+const STANDSTILL: u64 = 16 << 10;
+/// A running guest always has more dirty memory than can be sent in this time.
+const IMPOSSIBLE_PAUSE: Duration = Duration::from_millis(1);
+
+#[test]
+fn pages_read_before_the_sources_daemon_restarts_reach_the_destination() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let (source, destination) = read_into_pages_already_sent(site)?;
+        site.cluster.stop("h1")?;
+        site.cluster.start("h1")?;
+        finish(source, &destination)
+    })
+}
+
+#[test]
+fn pages_read_before_the_sources_daemon_dies_for_good_reach_the_destination() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let (source, destination) = read_into_pages_already_sent(site)?;
+        site.cluster.kill("h1")?;
+        finish(source, &destination)
+    })
+}
+
+#[test]
+fn a_guest_migrates_away_from_a_dead_daemon() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let mut source = site.boot_churning()?;
+        // Only some kills find that a request has overtaken another.
+        for (from, to) in [("h1", "h2"), ("h2", "h3"), ("h3", "h1")] {
+            let destination = site.prepare_destination(to)?;
+            site.cluster.kill(from)?;
+            source.begin_migration(&destination, FULL_SPEED)?;
+            finish(source, &destination)?;
+            site.cluster.start(from)?;
+            source = destination;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_guest_arrives_at_a_daemon_that_restarted_while_its_qemu_waited() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let mut source = site.boot_churning()?;
+        let destination = site.prepare_destination("h2")?;
+        site.cluster.kill("h2")?;
+        site.cluster.start("h2")?;
+        source.begin_migration(&destination, FULL_SPEED)?;
+        finish(source, &destination)?;
+        // A QEMU 7.2 that has missed one disconnection misses all the later ones too.
+        site.crash_under(&destination, "h2")
+    })
+}
+
+/// Returns in mid-migration, with pages that only the uncollected dirty log knows to have changed.
+fn read_into_pages_already_sent(site: &Site) -> Result<(Vm, Vm)> {
+    let mut source = site.boot_churning()?;
+    let destination = site.prepare_destination("h2")?;
+    source.set_migration_limits(16 << 20, IMPOSSIBLE_PAUSE)?;
+    source.migrate(&destination)?;
+    source.wait_for_first_pass()?;
+    source.set_migration_limits(STANDSTILL, IMPOSSIBLE_PAUSE)?;
+    source.expect_work()?;
+    Ok((source, destination))
+}
+
+fn finish(mut source: Vm, destination: &Vm) -> Result<()> {
+    source.set_migration_limits(FULL_SPEED, LONG_PAUSE)?;
+    source.wait_for_migration("completed")?;
+    source.kill()?;
+    destination.expect_work()
+}
