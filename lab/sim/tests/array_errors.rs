@@ -192,6 +192,17 @@ fn the_operator_can_give_up_a_journal_that_cannot_be_read() -> Verdict {
 }
 
 #[test]
+fn a_record_whose_only_copy_is_on_a_bad_sector_of_the_journal_fails_its_read() -> Verdict {
+    let mut world = attached(never_sweep_unasked)?;
+    (0..3).for_each(|node| world.inject(Fault::FlashWritesFail(Node(node))));
+    world.write(OWNER, DISK, 0..8)?;
+    world.spoil_sector(DISK, DISK_SECTORS + 2, BAD_JOURNAL);
+    assert_eq!(try_read(&mut world, 0..8)?, Some(Err(GuestError::Damaged)));
+    world.heal();
+    world.check_drain()
+}
+
+#[test]
 fn a_lost_command_is_fenced_and_sent_again() -> Verdict {
     let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
     world.inject(Fault::ArrayLosesCommands(OWNER));
