@@ -18,6 +18,11 @@ The best designator is stored: NAA first, and the longer of two. A login accepts
 so firmware may add more. The check comes before the session registers its key, since even that would disturb the other LUN's owner.
 The price is that two tgt servers with default settings claim one WWID, and the second LUN is refused with advice on `scsi_id`.
 
+The first guess was that a target announces a swap with a unit attention. On tgt, all 16 writes that were sent over a live session after
+a swap succeeded, on the wrong LUN. SCSI has no write that is conditional on a LUN's identity, so the window can only be bounded. A write
+now goes out only if the reservation was seen within the last second. And a durable write is followed by a look at the reservation, as reads
+and flushes already were, which costs write-throughs and journal frames a second round trip.
+
 ## The test array
 
 An inode's number would also see through hard links, but changes when the folder is copied or a file system that injects faults is

@@ -4,8 +4,11 @@
 mod common;
 
 use std::fs::OpenOptions;
-use std::net::SocketAddr;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
+use std::thread;
+use std::time::Duration;
 
 use common::{Array, Host, block_on, is_broken, token, write};
 use tandem_array::{AdminError, Adopted, ArrayAdmin, ClientOptions};
@@ -150,4 +153,70 @@ fn a_taker_that_pauses_at_any_command_never_displaces_a_higher_one() {
         assert_eq!(owner.run(first, write(0, 1, 512)), Err(ArrayError::Fenced));
         high.run(third, write(0, 2, 512)).unwrap();
     }
+}
+
+/// A host whose session is still logged in, and the file that is now at its LUN's number.
+fn swap_under_live_session() -> (San, Host, tempfile::NamedTempFile) {
+    let Added { san, volume } = Added::tgt(JOURNAL_BYTES);
+    let identity = block_on(admin().inspect(&volume.uri.parse().unwrap())).unwrap().identity;
+    let volume = Volume { identity: Some(identity), ..volume };
+    let mut host = Host::on(volume, ClientOptions::default());
+    host.fence(token(1, 0));
+    let other = tempfile::NamedTempFile::new().unwrap();
+    other.as_file().set_len(LUN_BYTES).unwrap();
+    san.remap(other.path()).unwrap();
+    (san, host, other)
+}
+
+#[test]
+fn a_durable_write_to_a_lun_that_was_just_swapped_in_does_not_succeed() {
+    let (_san, mut host, _other) = swap_under_live_session();
+    let write = ArrayOp::Write { offset: 0, data: vec![1; 512].into(), durable: true };
+    assert!(host.run(token(1, 0), write).is_err());
+}
+
+#[test]
+fn a_lun_that_was_swapped_in_a_second_ago_is_not_written() {
+    let (_san, mut host, other) = swap_under_live_session();
+    thread::sleep(Duration::from_secs(1));
+    let writes: Vec<_> =
+        (0..16).map(|n| host.submit(token(1, 0), write(512 * n, 1, 512))).collect();
+    let outcomes: Vec<_> = writes.into_iter().map(|op| host.wait(op)).collect();
+    let fence = host.run(token(1, 1), ArrayOp::Fence);
+    assert!(matches!(fence, Err(ArrayError::WrongVolume { .. })), "{fence:?}");
+    assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
+    assert!(std::fs::read(other.path()).unwrap().iter().all(|byte| *byte == 0));
+}
+
+/// Passes on an initiator's PDUs, with SYNCHRONIZE CACHE turned into a command that no target has.
+fn spoil_flushes(mut initiator: TcpStream, mut target: &TcpStream) -> io::Result<()> {
+    loop {
+        let mut pdu = vec![0; 48];
+        initiator.read_exact(&mut pdu)?;
+        let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
+        pdu.resize(48 + 4 * usize::from(pdu[4]) + data_bytes.next_multiple_of(4), 0);
+        initiator.read_exact(&mut pdu[48..])?;
+        if pdu[0] & 0x3f == 1 && pdu[32] == 0x35 {
+            pdu[32] = 0x20;
+        }
+        target.write_all(&pdu)?;
+    }
+}
+
+#[test]
+fn a_target_that_cannot_flush_is_refused() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let (proxy, portal) = (TcpListener::bind("127.0.0.1:0").unwrap(), san.portal());
+    let uri = san.uri().replace(&portal.to_string(), &proxy.local_addr().unwrap().to_string());
+    thread::spawn(move || {
+        for initiator in proxy.incoming().map(Result::unwrap) {
+            let target = TcpStream::connect(portal).unwrap();
+            let (mut from, mut to) = (target.try_clone().unwrap(), initiator.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                spoil_flushes(initiator, &target).or(target.shutdown(Shutdown::Both))
+            });
+        }
+    });
+    assert!(refusal(adopt(&uri, 0, true)).contains("SYNCHRONIZE CACHE"));
 }

@@ -1,11 +1,12 @@
 //! One token's use of a LUN, over one session.
 
 use std::cell::Cell;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES, VolumeId};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::sleep;
 
 use super::reservation::{self, Key, Registrar};
@@ -30,6 +31,9 @@ pub(super) struct Tenure {
     key: Key,
     lanes: [Semaphore; Lane::COUNT],
     confirming: Cell<bool>,
+    /// When the reservation was last seen to be ours.
+    confirmed_at: Cell<Instant>,
+    idle_check: Mutex<()>,
     has_write_same: Cell<bool>,
 }
 
@@ -74,7 +78,17 @@ impl Tenure {
         let lanes = [(); Lane::COUNT].map(|()| Semaphore::new(LANE_DEPTH));
         let (confirming, has_write_same) = (Cell::new(false), Cell::new(true));
         let identity = lun.identity.clone();
-        let tenure = Self { session, limits, identity, key, lanes, confirming, has_write_same };
+        let tenure = Self {
+            session,
+            limits,
+            identity,
+            key,
+            lanes,
+            confirming,
+            confirmed_at: Instant::now().into(),
+            idle_check: Mutex::default(),
+            has_write_same,
+        };
         if let Some(sector) = lun.mark_sector {
             let offset = sector.saturating_mul(SECTOR_BYTES);
             let raised = tenure.watched(mark::raise(&tenure.session, offset, key)).await;
@@ -90,7 +104,12 @@ impl Tenure {
         let mut read = Vec::new();
         match op {
             ArrayOp::Write { offset, data, durable } => {
-                return self.write(offset, data, durable).await.map(|()| Bytes::new());
+                self.confirm_if_idle().await?;
+                self.write(offset, data, durable).await?;
+                // Nothing relies on the others until a flush has confirmed the reservation.
+                if !durable {
+                    return Ok(Bytes::new());
+                }
             }
             ArrayOp::Read { offset, len } => {
                 for (at, step) in pieces(len, self.limits.transfer_bytes) {
@@ -100,11 +119,15 @@ impl Tenure {
                     return Err(Fault::Short);
                 }
             }
-            ArrayOp::Zero { offset, len, durable } => self.zero(offset, len, durable).await?,
+            ArrayOp::Zero { offset, len, durable } => {
+                self.confirm_if_idle().await?;
+                self.zero(offset, len, durable).await?;
+            }
             ArrayOp::Flush => drop(self.run(&Command::synchronize_cache()).await?),
             ArrayOp::Fence | ArrayOp::Probe => {}
         }
-        // The reservation stops only writes. Holding it now proves that we held it all along.
+        // A reservation stops only writes, and a LUN that has been swapped in has none. Holding it
+        // now proves that we held it all along.
         self.confirm().await?;
         Ok(read.into())
     }
@@ -163,11 +186,19 @@ impl Tenure {
         }
     }
 
+    /// A target may map another LUN at this number without a word to the session. No command can
+    /// be made conditional on a LUN's identity, so a recent look is the most that a write can have.
+    async fn confirm_if_idle(&self) -> Result<(), Fault> {
+        let _one_at_a_time = self.idle_check.lock().await;
+        if self.confirmed_at.get().elapsed() < LOOK_EVERY { Ok(()) } else { self.confirm().await }
+    }
+
     /// Succeeds if the reservation is still ours. Otherwise it ends the session, and says why.
     async fn confirm(&self) -> Result<(), Fault> {
         for _ in 0..MAX_ATTENTIONS {
             match self.session.run(&Command::query(Query::Reservation)).await {
                 Ok(answer) if reservation::decode_holder(&answer) == Ok(Some(self.key)) => {
+                    self.confirmed_at.set(Instant::now());
                     return Ok(());
                 }
                 Err(event @ Fault::Attention(_)) => self.end_if_reset_or_replaced(&event).await?,

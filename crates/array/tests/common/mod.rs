@@ -60,9 +60,13 @@ pub struct Host {
 
 impl Host {
     pub fn new(uri: &str, options: ClientOptions) -> Self {
+        Self::on(Volume { uri: uri.to_owned(), identity: None, journal_bytes: 0 }, options)
+    }
+
+    pub fn on(volume: Volume, options: ClientOptions) -> Self {
         let (sender, completions) = mpsc::channel();
         let client = ArrayClient::start(options, move |op, result| drop(sender.send((op, result))));
-        let volume = Arc::new(Volume { uri: uri.to_owned(), identity: None, journal_bytes: 0 });
+        let volume = Arc::new(volume);
         Self { client: client.unwrap(), volume, completions, done: HashMap::new(), submitted: 0 }
     }
 

@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 
-use super::wait_until;
+use super::{run_tool, wait_until};
 
 const TARGET: &str = "iqn.2026-01.invalid.tandem:test";
 const USER: &str = "tandem";
@@ -50,6 +50,15 @@ impl San {
     pub fn restart_as(&mut self, identity: u64) -> Result<()> {
         fs::write(self.dir.path().join("identity"), format!("{identity:016x}"))?;
         self.restart()
+    }
+
+    /// On tgt, maps another file as the LUN, while every session stays logged in.
+    pub fn remap(&self, file: &Path) -> Result<()> {
+        let script = "admin() { tgtadm --lld iscsi --mode logicalunit --tid 1 --lun 1 \"$@\"; }
+            PATH=$PATH:/usr/sbin && admin --op delete && admin --op new --backing-store \"$0\"";
+        let mut command = Command::new("sh");
+        command.env("TGT_IPC_SOCKET", self.dir.path().join("control"));
+        run_tool(command.args(["-c", script]).arg(file)).map(drop)
     }
 
     /// Kills the target and starts it again. It keeps its data, and forgets its reservations.
