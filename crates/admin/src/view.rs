@@ -207,7 +207,9 @@ impl HostView {
                 Some(format!("{name} cannot reach etcd ({why})"))
             }
             Ok(it) if !it.report.ready => Some(format!("{name} is starting")),
-            Ok(it) if it.report.flash_failing => Some(format!("{name}'s flash is failing")),
+            Ok(it) if it.report.flash_failing => {
+                Some(format!("{name}'s flash {}", it.report.flash_state))
+            }
             Ok(_) => None,
         };
         Self {

@@ -200,7 +200,10 @@ fn restart() {
 
     let (began, cpu_before) = (Instant::now(), cpu_time());
     let now = || Time(began.elapsed().as_nanos() as u64);
-    let mut host = Host::new(HostConfig { identity, geometry: wreck.geometry, tuning }, now());
+    let mut host = Host::new(
+        HostConfig { identity, geometry: wreck.geometry, flash_failure: None, tuning },
+        now(),
+    );
     let (mut reads, mut read_count, mut recovered) = (VecDeque::new(), 0, None);
     let mut serving = 0;
     while serving < DISKS as usize {

@@ -146,6 +146,9 @@ pub struct Entry {
     pub owner: Option<Tenure>,
     /// The holders whose acknowledgements count, the owner first.
     pub write_set: Vec<Identity>,
+    /// The owner's own flash does not count, so a record commits on `copies` other members.
+    #[serde(default)]
+    pub owner_is_flashless: bool,
     /// Every host that may have records above the watermark.
     pub holders: Vec<Holder>,
     /// Every record before this is in place on the array, or overwritten by a committed one.
@@ -171,6 +174,7 @@ impl Entry {
             taker: None,
             owner: None,
             write_set: Vec::new(),
+            owner_is_flashless: false,
             holders: Vec::new(),
             watermark: Seq(0),
             committed: Seq(0),
@@ -184,6 +188,11 @@ impl Entry {
         self.attachment.iter().chain(&self.migration).any(|right| right.host == host)
             || self.taker == Some(host)
             || self.holders.iter().any(|holder| holder.host == host)
+    }
+
+    /// The members of the write set that may have counted towards a commit since it was listed.
+    pub fn counted_members(&self) -> &[Identity] {
+        self.write_set.get(usize::from(self.owner_is_flashless)..).unwrap_or_default()
     }
 
     /// Whether no epoch is open and the volume has everything.
@@ -216,6 +225,7 @@ impl Entry {
             return;
         }
         self.write_set.clear();
+        self.owner_is_flashless = false;
         self.committed = end;
         if holds(Rule::VoidPastEnd) {
             self.skip(UNCOMMITTED_LIMIT_SECTORS);

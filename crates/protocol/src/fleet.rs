@@ -159,16 +159,25 @@ impl Fleet {
 
 impl Node {
     pub fn health(&self) -> Health {
-        self.store.borrow().health(self.now())
+        self.store.borrow().health(self.flash_state())
     }
 
-    /// As [`Fleet::up`], for this host too.
+    /// As [`Fleet::up`], for this host too, if the host's flash can be read.
     pub fn standing_of(&self, host: HostId) -> Option<(Identity, Health)> {
-        if host == self.me.host {
-            Some((self.me, self.health()))
-        } else {
-            self.fleet.borrow().up(host)
-        }
+        let own = (host == self.me.host).then(|| (self.me, self.health()));
+        own.or_else(|| self.fleet.borrow().up(host)).filter(|(_, it)| it.flash.is_readable())
+    }
+
+    /// Whether the records on a host count as copies now.
+    pub fn counts_as_copy(&self, host: HostId) -> bool {
+        self.fleet.borrow().in_service(host)
+            && self.standing_of(host).is_some_and(|(_, health)| health.flash.is_working())
+    }
+
+    /// How full this host's flash is for its own disks. Failed flash holds none of them back,
+    /// because their records go to one more mirror instead.
+    pub fn own_fullness(&self) -> Fullness {
+        Some(self.health()).filter(|it| it.flash.is_working()).map_or(Fullness(0), |it| it.fullness)
     }
 
     pub fn pong(&self, to: HostId, pinged: Option<Time>) {
@@ -187,7 +196,8 @@ impl Node {
         let peer = fleet.peers.entry(from.host).or_default();
         let before = peer.up.filter(|(identity, _)| *identity == from).map(|(_, health)| health);
         health.fullness = health.fullness.min(Fullness::FULL);
-        health.damage = health.damage.max(before.map_or(0, |before| before.damage));
+        // Answers can overtake one another.
+        health = before.filter(|before| before.damage > health.damage).unwrap_or(health);
         let gist = |health: Health| (health.damage, health.fullness.has_room());
         if before.map(gist) != Some(gist(health)) {
             self.fleet_changed.notify();
@@ -288,9 +298,10 @@ impl Node {
 /// The host's one periodic chore.
 pub async fn heartbeat(node: Rc<Node>) {
     loop {
+        node.enforce_flash_deadline();
         node.ping();
         let mut totals = Totals::default();
-        let mut need = node.health().fullness;
+        let mut need = node.own_fullness();
         for owner in node.claims() {
             totals.disks += 1;
             totals.weight += owner.weight();

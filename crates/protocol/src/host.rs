@@ -21,6 +21,8 @@ pub struct HostConfig {
     pub identity: Identity,
     /// The layout of its flash.
     pub geometry: Geometry,
+    /// Why its flash is of no use from the start, if that is so.
+    pub flash_failure: Option<FlashFailure>,
     /// Its settings.
     pub tuning: Tuning,
 }
@@ -39,6 +41,7 @@ impl Host {
         node.clock.set(now);
         node.spawn(Urgency::Background, start(node.clone()));
         node.spawn(Urgency::Guest, fleet::heartbeat(node.clone()));
+        node.spawn(Urgency::Guest, holder::monitor_flash(node.clone()));
         Self { node, commands: BTreeMap::new() }
     }
 
@@ -65,11 +68,7 @@ impl Host {
             }
             Event::Message { from, message } => receive(node, from, message.0),
             Event::Unreachable(host) => node.lost_touch(host),
-            Event::FlashDone { op, result } => match waiter(op) {
-                Some(Op::Append(segment, offset)) => node.appended(segment, offset, result.is_ok()),
-                Some(Op::Flash(sender)) => drop(sender.send(result)),
-                _ => {}
-            },
+            Event::FlashDone { op, result } => node.flash_done(op, result),
             Event::ArrayDone { op, result } => {
                 if let Some(Op::Array(sender)) = waiter(op) {
                     drop(sender.send(result));
@@ -144,15 +143,12 @@ impl Drop for Host {
 
 /// Every start goes through recovery: there is no other way in.
 async fn start(node: Rc<Node>) {
-    holder::recover(&node).await;
+    node.spawn(Urgency::Background, holder::recover(node.clone()));
+    // A host whose flash has failed serves its guests from peers and the array.
+    node.changed
+        .until(|| node.device.borrow().is_recovered() || !node.flash_state().is_readable())
+        .await;
     node.advance(Stage::Joining);
-    if node.store.borrow().has_unread_segments() {
-        node.spawn(Urgency::Background, holder::read_unread_segments(node.clone()));
-    }
-    let held = node.store.borrow().disks();
-    for id in held {
-        Disk::follow(&node, id);
-    }
     let mine = loop {
         match node.registry(RegistryOp::Scan(vec![node.me.host])).await {
             RegistryReply::Found(mine) => break mine,

@@ -11,7 +11,7 @@ use tandem_log::{DiskId, Epoch, HostId, Sector, Seq};
 
 use crate::holder::Fullness;
 use crate::owner::Frame;
-use crate::{Generation, Time, Urgency};
+use crate::{FlashState, Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
 pub const WIRE_VERSION: u16 = 3;
@@ -60,6 +60,7 @@ impl Message {
             | Body::Reply {
                 reply: Reply::Bytes(bytes) | Reply::Lent { records: bytes, .. }, ..
             } => bytes.len(),
+            Body::Reply { reply: Reply::Inventory(inventory), .. } => inventory.have.len() * 10,
             Body::Reply { reply: Reply::Outlines(outlines), .. } => outlines.len() * 20,
             Body::Reply { reply: Reply::Changes(changes), .. } => {
                 changes.patches.iter().map(|patch| (1 + patch.pieces.len()) * 18).sum()
@@ -130,8 +131,9 @@ pub(crate) struct Asked {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Health {
     pub fullness: Fullness,
-    /// Rises whenever it finds that it does not hold what it thought.
+    /// Rises whenever it finds that it does not hold what it thought, and with each change of `flash`.
     pub damage: u64,
+    pub flash: FlashState,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,8 +148,9 @@ pub(crate) enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum HolderRequest {
-    /// Refuse older epochs from now on, and only then say what is durable here.
-    Seal,
+    /// Refuse older epochs from now on, and only then say what is durable here, from this
+    /// position on.
+    Seal(Seq),
     /// Outline the records from the first that starts in this range, as far as is convenient.
     Outlines(Range<Seq>),
     /// Send the records that lie in this range, from the one at its start.
@@ -185,6 +188,8 @@ pub(crate) enum Reply {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inventory {
     pub have: Vec<Range<Seq>>,
+    /// Where to ask again, if the log is in too many pieces for one message.
+    pub continues_at: Option<Seq>,
     /// The highest commit point in any record that it has had.
     pub committed: Seq,
     /// The end of the last record that it had in this incarnation and can no longer produce.

@@ -13,7 +13,7 @@ use tandem_log::{DiskId, Geometry, HostId};
 use crate::calls::Calls;
 use crate::disk::Disk;
 use crate::fleet::Fleet;
-use crate::holder::{CopyPace, SegmentId, Store};
+use crate::holder::{self, CopyPace, Device, Examinations, Store};
 use crate::message::Body;
 use crate::owner::Owner;
 use crate::pace::Trend;
@@ -30,6 +30,8 @@ pub struct Node {
     pub rng: RefCell<fastrand::Rng>,
 
     pub store: RefCell<Store>,
+    pub device: RefCell<Device<holder::Waiter>>,
+    pub examinations: Examinations,
     pub fleet: RefCell<Fleet>,
     pub fleet_changed: Signal,
     pub disks: RefCell<BTreeMap<DiskId, Rc<Disk>>>,
@@ -37,7 +39,7 @@ pub struct Node {
     pub copy_pace: CopyPace,
 
     pub stage: Cell<Stage>,
-    /// The stage has changed, or a segment has been verified.
+    /// The stage or the flash's state has changed, or a segment has been verified.
     pub changed: Signal,
     pub totals: Cell<Totals>,
     pub held_trend: Trend,
@@ -69,9 +71,6 @@ pub struct Totals {
 
 /// Who waits for an operation that the driver has.
 pub enum Op {
-    /// The store, for its write at this offset in a segment.
-    Append(SegmentId, u64),
-    Flash(oneshot::Sender<Result<Bytes, FlashFailed>>),
     Array(oneshot::Sender<Result<Bytes, ArrayError>>),
     Registry(oneshot::Sender<RegistryReply>),
 }
@@ -86,7 +85,7 @@ async fn completion<T>(receiver: oneshot::Receiver<T>) -> T {
 
 impl Node {
     pub fn new(config: HostConfig) -> Self {
-        let HostConfig { identity: me, geometry, tuning } = config;
+        let HostConfig { identity: me, geometry, flash_failure, tuning } = config;
         Self {
             me,
             geometry,
@@ -94,6 +93,8 @@ impl Node {
             tasks: Tasks::default(),
             rng: fastrand::Rng::with_seed(me.incarnation.0).into(),
             store: Store::new(geometry).into(),
+            device: Device::new(flash_failure).into(),
+            examinations: Examinations::default(),
             fleet: Fleet::new(me.host, tuning.partners).into(),
             fleet_changed: Signal::default(),
             disks: RefCell::default(),
@@ -148,12 +149,6 @@ impl Node {
 
     pub fn expect(&self, op: Op) -> OpId {
         OpId(self.ops.borrow_mut().insert(op) as u64)
-    }
-
-    pub async fn flash(&self, urgency: Urgency, request: FlashOp) -> Result<Bytes, FlashFailed> {
-        let (sender, receiver) = oneshot::channel();
-        self.act(Action::Flash { op: self.expect(Op::Flash(sender)), urgency, request });
-        completion(receiver).await
     }
 
     pub async fn array(

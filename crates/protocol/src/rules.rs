@@ -43,6 +43,8 @@ pub enum Rule {
     WaitOutLeases,
     /// A takeover goes on only when no acknowledged record can be out of sight.
     Quorum,
+    /// A holder whose device has failed answers a takeover as lost, never as intact and empty.
+    FailedFlashIsLost,
     /// The adopted log reaches every known commit point.
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.

@@ -77,7 +77,12 @@ impl Runtime {
         let (mail, inbox) = bell.channel();
         let (publish, addresses) = watch::channel(Addresses::new());
         Ok(Self {
-            config: HostConfig { identity, geometry, tuning: settings.tuning.clone() },
+            config: HostConfig {
+                identity,
+                geometry,
+                flash_failure: None,
+                tuning: settings.tuning.clone(),
+            },
             poll,
             bell,
             flash: Flash::new(device, settings.flash.latency),

@@ -43,7 +43,7 @@ fn what_it_could_not_read_is_not_overwritten_when_the_flash_works_again() -> Ver
     world.run_for(secs(1))?;
     let mirror = world.report(MIRROR)?.expect("the mirror runs");
     assert!(mirror.flash_failing);
-    assert_eq!(mirror.held_bytes, mirror.flash_bytes, "no segment may be offered for reuse");
+    assert!(!mirror.flash_state.is_readable(), "it must not pass for empty flash");
 
     world.inject_for(Fault::Wiped(OWNER), ms(1));
     world.heal();

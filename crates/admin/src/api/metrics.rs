@@ -22,7 +22,7 @@ type Metric<T, V> = (&'static str, &'static str, fn(&T) -> V);
 #[rustfmt::skip]
 const HOST_GAUGES: &[Metric<HostReport, Option<f64>>] = &[
     ("ready", "Whether it has read its flash and learned its disks", |it| Some(it.ready.into())),
-    ("flash_failing", "Whether its flash returns errors", |it| Some(it.flash_failing.into())),
+    ("flash_failing", "Whether its flash has stopped counting as a copy", |it| Some(it.flash_failing.into())),
     ("flash_bytes", "The size of its flash", |it| Some(it.flash_bytes as f64)),
     ("held_bytes", "Flash that holds records still needed", |it| Some(it.held_bytes as f64)),
     ("cached_bytes", "Flash that holds clean data", |it| Some(it.cached_bytes as f64)),
@@ -45,6 +45,7 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
     ("array_rejections", "Array commands turned down otherwise", |it| it.array_rejections),
     ("array_timeouts", "Array commands that missed their deadline", |it| it.array_timeouts),
     ("array_logins", "Attempts to connect to a volume and fence it", |it| it.array_logins),
+    ("rejected_records", "Records from peers that failed their checks", |it| it.rejected_records),
 ];
 
 #[rustfmt::skip]

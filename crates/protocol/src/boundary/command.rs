@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
-use crate::{Generation, Policy};
+use crate::{FlashState, Generation, Policy};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,8 +85,10 @@ pub enum Refusal {
 pub struct HostReport {
     /// Whether it has read its flash and learned its disks from the registry.
     pub ready: bool,
-    /// Whether writes to its flash are failing, or part of it has been unreadable since the start.
+    /// Whether its flash has stopped counting as a copy.
     pub flash_failing: bool,
+    /// How far it trusts its flash, and why.
+    pub flash_state: FlashState,
     /// The size of its flash.
     pub flash_bytes: u64,
     /// Flash that holds records still needed, its own and other hosts'.
@@ -132,6 +134,8 @@ pub struct Counters {
     pub array_timeouts: u64,
     /// Attempts to connect to a volume and fence it.
     pub array_logins: u64,
+    /// Records from peers that were dropped because they did not pass their checks.
+    pub rejected_records: u64,
 }
 
 /// What a disk is doing.

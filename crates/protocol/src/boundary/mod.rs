@@ -2,6 +2,7 @@
 
 mod array;
 mod command;
+mod flash;
 mod guest;
 mod registry;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 pub use array::*;
 use bytes::Bytes;
 pub use command::*;
+pub use flash::*;
 pub use guest::*;
 pub use registry::*;
 use serde::{Deserialize, Serialize};
@@ -50,21 +52,6 @@ pub enum Urgency {
     /// None is, so this may queue behind the others.
     Background,
 }
-
-/// A flash operation. Offsets count from the first segment; offsets and lengths are multiples of
-/// the geometry's sector size. Operations in flight together may finish in any order.
-#[derive(Clone, Debug)]
-#[allow(missing_docs)]
-pub enum FlashOp {
-    /// Returns only what is durable: a driver syncs the device before it starts a host.
-    Read { offset: u64, len: u64 },
-    /// Completes, with no bytes, when the data is durable.
-    Write { offset: u64, data: Bytes },
-}
-
-/// The device reported an error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FlashFailed;
 
 /// Something that happened.
 #[derive(Debug)]

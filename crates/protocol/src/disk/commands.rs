@@ -186,12 +186,14 @@ fn report(node: &Node) -> HostReport {
     let disks: Vec<_> = claims.iter().map(|owner| owner.report()).collect();
     let drains = disks.iter().map(|disk| disk.figures.as_ref()?.seconds_to_drain);
     let slow_from = (node.geometry.bytes() as f64 * Fullness::SLOW.fraction()) as u64;
+    let readable = u64::from(node.flash_state().is_readable());
     HostReport {
         ready: node.stage.get() == Stage::Running,
-        flash_failing: store.is_failing(node.now()) || store.has_unread_segments(),
+        flash_failing: !node.flash_state().is_working(),
+        flash_state: node.flash_state(),
         flash_bytes: node.geometry.bytes(),
-        held_bytes: store.held_bytes(),
-        cached_bytes: store.cached_bytes(),
+        held_bytes: readable * store.held_bytes(),
+        cached_bytes: readable * store.cached_bytes(),
         index_bytes: claims.iter().map(|owner| owner.index.borrow().memory_bytes()).sum(),
         seconds_to_full: node.held_trend.seconds_for(slow_from.saturating_sub(store.held_bytes())),
         seconds_to_drain: drains.into_iter().try_fold(0.0, |all, one| Some(one?.max(all))),

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_channel::oneshot;
 use tandem_log::record::Record;
@@ -10,14 +9,12 @@ use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, HostId, Seq};
 
 use super::cache::Class;
+use super::flash::Waiter;
 use super::store::{SegmentId, Store};
 use crate::message::Asked;
-use crate::node::{Node, Op};
+use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::{Action, FlashOp, Urgency};
-
-/// How long flash is left alone after a write to it fails.
-const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 /// Each of a disk's streams fills its own segments, so that its records stay in long runs and
 /// are freed together.
@@ -151,7 +148,7 @@ impl Node {
         records: &[Record],
         then: Then,
     ) -> usize {
-        if self.store.borrow().is_failing(self.now()) {
+        if !self.flash_state().is_working() {
             return 0;
         }
         let (id, offset, records) = loop {
@@ -175,14 +172,15 @@ impl Node {
         let urgency = if stream == Stream::Live { Urgency::Guest } else { Urgency::Background };
         let request =
             FlashOp::Write { offset: self.flash_offset(id, offset), data: Record::join(records) };
-        self.act(Action::Flash { op: self.expect(Op::Append(id, offset)), urgency, request });
+        let op = self.device.borrow_mut().start(Waiter::Append(id, offset));
+        self.act(Action::Flash { op, urgency, request });
         records.len()
     }
 
     /// Makes old records durable.
     pub async fn put(self: &Rc<Self>, disk: DiskId, mut records: &[Record]) -> bool {
         while let Some(first) = records.first() {
-            if self.store.borrow().has(disk, &first.seqs()) {
+            if self.has_copy(disk, &first.seqs()) {
                 records = &records[1..];
                 continue;
             }
@@ -200,13 +198,9 @@ impl Node {
     }
 
     /// The driver has finished the write at `offset` in a segment.
-    pub fn appended(self: &Rc<Self>, id: SegmentId, offset: u64, succeeded: bool) {
+    pub(super) fn appended(self: &Rc<Self>, id: SegmentId, offset: u64, succeeded: bool) {
         let disk = {
             let mut store = self.store.borrow_mut();
-            if !succeeded {
-                tracing::error!(segment = id.0, "a flash write failed: writing elsewhere for now");
-                store.failing_until = self.now() + REST_AFTER_FAILURE;
-            }
             let segment = store.segment(id);
             let mut writes = segment.writer.iter_mut().flat_map(|writer| &mut writer.in_flight);
             if let Some(write) = writes.find(|write| write.offset == offset) {

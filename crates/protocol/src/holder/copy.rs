@@ -80,7 +80,7 @@ impl Disk {
             (records, resume) = borrowed;
         }
         // Damage may have been found in what was stored first.
-        let intact = until > seqs.start && node.store.borrow().has(self.id, &(seqs.start..until));
+        let intact = until > seqs.start && node.has_copy(self.id, &(seqs.start..until));
         intact.then_some(Reply::Copied { until, pause: resume - node.now() })
     }
 

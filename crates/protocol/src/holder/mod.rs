@@ -7,23 +7,26 @@
 mod append;
 mod cache;
 mod copy;
+mod device;
+mod flash;
 mod read;
 mod recovery;
 mod store;
-mod unread;
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tandem_log::record::Record;
-use tandem_log::{Epoch, HostId, Seq};
+use tandem_log::{DiskId, Epoch, HostId, Seq};
 
 pub use self::append::{Stream, Then};
 pub use self::copy::{CopyPace, MAX_PAUSE};
+pub use self::device::Device;
+pub use self::flash::{Examinations, Waiter, monitor_flash};
 pub use self::recovery::{recover, scrub};
-pub use self::store::{Fullness, SegmentId, Store};
-pub use self::unread::read_unread_segments;
+pub use self::store::{Fullness, Store};
 use crate::calls::Answer;
 use crate::disk::Disk;
 use crate::message::{Asked, Body, HolderRequest, Reply};
@@ -51,7 +54,7 @@ impl Disk {
     }
 
     /// An acknowledgement is also a lease, so the seal is checked at the moment of sending it.
-    pub fn acknowledge(&self, to: HostId, asked: Asked, seqs: std::ops::Range<Seq>) {
+    pub fn acknowledge(&self, to: HostId, asked: Asked, seqs: Range<Seq>) {
         if self.obeys(to, asked.epoch) {
             self.node.send(to, Lane::Fast, Body::Ack { asked, seqs, health: self.node.health() });
         }
@@ -79,9 +82,15 @@ pub fn append(node: &Rc<Node>, from: HostId, asked: Asked, record: Option<Bytes>
 fn accept(disk: &Disk, from: HostId, asked: Asked, record: Option<Bytes>) {
     let Some(bytes) = record else { return disk.acknowledge(from, asked, Seq(0)..Seq(0)) };
     let node = &disk.node;
-    let record = Record::parse(&bytes).ok().filter(|record| disk.fits(record));
-    let Some(record) = record.filter(|_| disk.obeys(from, asked.epoch)) else { return };
-    if node.store.borrow().has(disk.id, &record.seqs()) {
+    let record = match Record::parse(&bytes) {
+        Ok(record) if disk.fits(&record) => record,
+        Ok(_) => return node.reject_record(from, &"it does not belong in this disk's log"),
+        Err(why) => return node.reject_record(from, &why),
+    };
+    if !disk.obeys(from, asked.epoch) {
+        return;
+    }
+    if node.has_copy(disk.id, &record.seqs()) {
         disk.acknowledge(from, asked, record.seqs());
     } else if node.append(disk.id, Stream::Live, &[record], Then::Acknowledge(from, asked)) == 0 {
         node.pong(from, None);
@@ -102,7 +111,7 @@ pub async fn serve(
     }
     let node = &disk.node;
     Some(match request {
-        HolderRequest::Seal => Reply::Inventory(node.store.borrow().inventory(disk.id)),
+        HolderRequest::Seal(from) => Reply::Inventory(node.store.borrow().inventory(disk.id, from)),
         HolderRequest::Outlines(seqs) => Reply::Outlines(node.outlines(disk.id, seqs).await),
         HolderRequest::Fetch(seqs) => {
             Reply::Bytes(Record::join(&node.read_records(disk.id, seqs, urgency).await))
@@ -114,9 +123,29 @@ pub async fn serve(
             let records = Record::parse_run(disk.id, &bytes);
             let size: usize = records.iter().map(|record| record.bytes().len()).sum();
             let sound = size == bytes.len() && records.iter().all(|record| disk.fits(record));
+            if !sound {
+                node.reject_record(from, &"a run of records is damaged or out of place");
+            }
             (sound && node.put(disk.id, &records).await).then_some(Reply::Done)?
         }
     })
+}
+
+impl Node {
+    /// Whether these log positions need no storing, and this host may say that it has them.
+    pub(super) fn has_copy(&self, disk: DiskId, seqs: &Range<Seq>) -> bool {
+        self.flash_state().is_working() && self.store.borrow().has(disk, seqs)
+    }
+
+    /// TLS protects the wire, so a bad record points to bad memory or a bug at one of the two ends.
+    /// The owner sends the record again when it is late.
+    pub fn reject_record(&self, from: HostId, why: &dyn std::fmt::Display) {
+        let rejected = &mut self.counters.borrow_mut().rejected_records;
+        *rejected += 1;
+        if rejected.is_power_of_two() {
+            tracing::error!(peer = %from, %why, rejected, "dropped a record from a peer");
+        }
+    }
 }
 
 impl Disk {

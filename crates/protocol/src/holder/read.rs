@@ -8,6 +8,7 @@ use tandem_log::record::{Outline, Record};
 use tandem_log::segment::{NoSummary, Summary};
 use tandem_log::{DiskId, Seq, Span};
 
+use super::flash::FlashError;
 use super::store::SegmentId;
 use crate::node::Node;
 use crate::{FlashOp, Urgency};
@@ -16,6 +17,9 @@ const MAX_READ_BYTES: u64 = 256 << 10;
 /// A batch of outlines ends with the run that passes this many. Larger ones fall out of the CPU's cache.
 const OUTLINES_PER_BATCH: usize = 512;
 
+/// A survey of a segment was cut short, and says nothing of it.
+pub(super) struct DeviceFailed;
+
 impl Node {
     /// Reads whole flash sectors from a segment.
     pub(super) async fn read_segment(
@@ -23,10 +27,22 @@ impl Node {
         id: SegmentId,
         bytes: Range<u64>,
         urgency: Urgency,
-    ) -> Option<Bytes> {
+    ) -> Result<Bytes, FlashError> {
         let offset = self.flash_offset(id, bytes.start);
         let len = (bytes.end - bytes.start).next_multiple_of(self.geometry.sector_bytes);
-        self.flash(urgency, FlashOp::Read { offset, len }).await.ok()
+        self.flash(urgency, FlashOp::Read { offset, len }).await
+    }
+
+    /// The same in the background, with `None` for bytes that the medium has lost.
+    pub(super) async fn read_unless_damaged(
+        &self,
+        id: SegmentId,
+        bytes: Range<u64>,
+    ) -> Result<Option<Bytes>, DeviceFailed> {
+        match self.read_segment(id, bytes, Urgency::Background).await {
+            Err(FlashError::Device) => Err(DeviceFailed),
+            read => Ok(read.ok()),
+        }
     }
 
     /// The records within `seqs`, from the one at its start to the end of that one's run.
@@ -36,29 +52,32 @@ impl Node {
         seqs: Range<Seq>,
         urgency: Urgency,
     ) -> Vec<Record> {
-        // A second try, after a segment's damage has been mapped, finds a second copy.
-        for _ in 0..2 {
-            let Some((run, at)) = self.store.borrow().locate(disk, seqs.start) else { break };
-            let offset = at.offset(seqs.start);
-            let len = (run.start..run.end.min(seqs.end)).bytes();
-            if len == 0 || !offset.is_multiple_of(self.geometry.sector_bytes) {
-                break;
-            }
-            let life = {
-                let mut store = self.store.borrow_mut();
-                let segment = store.segment(at.segment);
-                segment.hits = segment.hits.saturating_add(u16::from(urgency == Urgency::Guest));
-                segment.life
-            };
-            let bytes = offset..offset + len.min(MAX_READ_BYTES);
-            let read = self.read_segment(at.segment, bytes, urgency).await;
-            let records = Record::parse_run(disk, &read.unwrap_or_default());
-            if records.first().is_some_and(|first| first.seqs().start == seqs.start) {
-                return records;
-            }
-            if self.store.borrow_mut().segment(at.segment).life == life {
-                self.verify(at.segment).await;
-            }
+        let Some((run, at)) = self.store.borrow().locate(disk, seqs.start) else {
+            return Vec::new();
+        };
+        let offset = at.offset(seqs.start);
+        let len = (run.start..run.end.min(seqs.end)).bytes();
+        if len == 0 || !offset.is_multiple_of(self.geometry.sector_bytes) {
+            return Vec::new();
+        }
+        let life = {
+            let mut store = self.store.borrow_mut();
+            let segment = store.segment(at.segment);
+            segment.hits = segment.hits.saturating_add(u16::from(urgency == Urgency::Guest));
+            segment.life
+        };
+        let read = self.read_segment(at.segment, offset..offset + len.min(MAX_READ_BYTES), urgency);
+        let bytes = match read.await {
+            Err(FlashError::Device) => return Vec::new(),
+            read => read.unwrap_or_default(),
+        };
+        let records = Record::parse_run(disk, &bytes);
+        if records.first().is_some_and(|first| first.seqs().start == seqs.start) {
+            return records;
+        }
+        // Bad sectors can be slow to fail, so the reader goes on to another holder meanwhile.
+        if self.store.borrow_mut().segment(at.segment).life == life {
+            self.start_verifying(at.segment);
         }
         Vec::new()
     }
@@ -68,19 +87,21 @@ impl Node {
         (self.geometry.segment_bytes / 512).next_multiple_of(self.geometry.sector_bytes)
     }
 
-    /// The summary that flash has at the end of a segment.
+    /// The summary that flash has at the end of a segment, if it has an intact one.
     pub(super) async fn read_summary(
         &self,
         id: SegmentId,
         first_guess_bytes: u64,
-    ) -> Option<Summary> {
+    ) -> Result<Option<Summary>, DeviceFailed> {
         let end = self.geometry.segment_bytes;
         let mut len = first_guess_bytes;
         loop {
-            let tail = self.read_segment(id, end - len..end, Urgency::Background).await?;
+            let Some(tail) = self.read_unless_damaged(id, end - len..end).await? else {
+                return Ok(None);
+            };
             match Summary::decode(&tail, &self.geometry) {
                 Err(NoSummary::Longer(needed)) if needed > len => len = needed,
-                result => return result.ok(),
+                result => return Ok(result.ok()),
             }
         }
     }
@@ -96,13 +117,11 @@ impl Node {
             (segment.disk, segment.life)
         };
         let summary = match self.read_summary(id, self.usual_summary_bytes()).await {
-            Some(summary) if summary.disk == disk => summary,
-            _ => {
-                self.scan(id, Some(disk), None).await.summary.unwrap_or_else(|| Summary::new(disk))
-            }
+            Ok(Some(summary)) if summary.disk == disk => Some(summary),
+            _ => self.scan(id, Some(disk), None).await.ok().flatten(),
         };
         let unchanged = self.store.borrow_mut().segment(id).life == life;
-        if unchanged { summary.outlines(&self.geometry) } else { Vec::new() }
+        summary.filter(|_| unchanged).map_or_else(Vec::new, |it| it.outlines(&self.geometry))
     }
 
     /// Outlines of consecutive records, from the first that starts within `seqs`.

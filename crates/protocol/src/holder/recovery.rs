@@ -4,15 +4,18 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
 use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, SECTOR_BYTES, Span};
 
-use super::cache::Class;
-use super::store::{Location, SegmentId, Store};
+use super::Device;
+use super::read::DeviceFailed;
+use super::store::{Location, SegmentId};
 use crate::Urgency;
+use crate::disk::Disk;
 use crate::node::Node;
 use crate::pace::Pacer;
 use crate::rules::{Rule, holds};
@@ -21,53 +24,24 @@ const SEGMENTS_AT_ONCE: usize = 32;
 const SCAN_STEP_BYTES: u64 = 64 << 10;
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
 
-/// What reading a segment has shown.
-#[derive(Default)]
-pub(super) struct Contents {
-    /// Its log records, if it has any.
-    pub summary: Option<Summary>,
-    /// Whether that is the summary at the segment's end, rather than the result of a scan.
-    summary_on_flash: bool,
-    /// The first read that failed. If there was one, the segment may have more records.
-    failed_read: Option<Range<u64>>,
-}
-
 /// Reads every segment's first sector and summary. Only those left open are read through.
-pub async fn recover(node: &Rc<Node>) {
+///
+/// If the device fails meanwhile, this goes on when it works again.
+pub async fn recover(node: Rc<Node>) {
+    let node = &node;
+    let identify = async |id| loop {
+        node.changed.until(|| node.device.borrow().takes_operations()).await;
+        match identify(node, id).await {
+            Ok(identified) => return (id, identified),
+            Err(DeviceFailed) if holds(Rule::UnreadIsNotEmpty) => {}
+            Err(DeviceFailed) => return (id, None),
+        }
+    };
     let segments = stream::iter((0..node.geometry.segments).map(SegmentId));
-    let mut found = segments
-        .map(|id| async move { (id, identify(node, id).await) })
-        .buffer_unordered(SEGMENTS_AT_ONCE);
-    while let Some((id, contents)) = found.next().await {
-        load(&mut node.store.borrow_mut(), id, contents);
-    }
-    let store = node.store.borrow();
-    tracing::info!(held_bytes = store.held_bytes(), "read the flash");
-    if store.has_unread_segments() {
-        tracing::error!(
-            unread_segments = store.unread.len(),
-            "part of the flash cannot be read: keeping it untouched, and trying again"
-        );
-    }
-}
-
-/// Enters what has been found in a segment that this incarnation has not written to.
-pub(super) fn load(store: &mut Store, id: SegmentId, contents: Contents) {
-    let Contents { summary, summary_on_flash, failed_read } = contents;
-    let was_unread = store.unread.remove(&id).is_some();
-    if let Some(failed_read) = failed_read.filter(|_| holds(Rule::UnreadIsNotEmpty)) {
-        store.unread.insert(id, failed_read);
-    }
-    let is_unread = store.unread.contains_key(&id);
-    if is_unread && !store.segment(id).runs.is_empty() {
-        // A second scan that fails somewhere else may have found less than the first.
-        return;
-    }
-    if was_unread || is_unread {
-        store.withdraw(id);
-        store.forget_runs(id);
-    }
-    if let Some(summary) = summary {
+    let mut found = segments.map(identify).buffer_unordered(SEGMENTS_AT_ONCE);
+    while let Some((id, identified)) = found.next().await {
+        let Some((summary, on_flash)) = identified else { continue };
+        let mut store = node.store.borrow_mut();
         store.segment(id).disk = summary.disk;
         for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
             store.hold(id, run.seqs.end);
@@ -75,32 +49,34 @@ pub(super) fn load(store: &mut Store, id: SegmentId, contents: Contents) {
         }
         let shelf = store.shelf(summary.disk);
         shelf.committed = shelf.committed.max(summary.committed);
-        store.segment(id).summary = (!summary_on_flash).then(|| Box::new(summary));
+        store.segment(id).summary = (!on_flash).then(|| Box::new(summary));
     }
-    if was_unread && !is_unread && store.segment(id).runs.is_empty() {
-        store.offer(id, Class::Spare);
+    let disks = node.store.borrow().disks();
+    for disk in disks {
+        node.store.borrow_mut().release_again(disk);
+        Disk::follow(node, disk);
     }
+    node.change_device(Device::mark_recovered);
+    tracing::info!(held_bytes = node.store.borrow().held_bytes(), "read the flash");
 }
 
-/// Finds out what log records a segment has.
-pub(super) async fn identify(node: &Node, id: SegmentId) -> Contents {
+/// What log records a segment has, and whether its own summary says so.
+async fn identify(node: &Node, id: SegmentId) -> Result<Option<(Summary, bool)>, DeviceFailed> {
     let sector = node.geometry.sector_bytes;
-    let head = node.read_segment(id, 0..sector, Urgency::Background).await;
+    let head = node.read_unless_damaged(id, 0..sector).await?;
     let first = head.as_ref().map(|head| Header::peek(head));
     let guess_bytes =
         if matches!(first, Some(Ok(_))) { node.usual_summary_bytes() } else { sector };
-    match (first, node.read_summary(id, guess_bytes).await) {
+    Ok(match (first, node.read_summary(id, guess_bytes).await?) {
         (Some(Ok(first)), Some(summary))
             if summary.starts_with(first.disk, first.outline.seqs.start) =>
         {
-            Contents { summary: Some(summary), summary_on_flash: true, failed_read: None }
+            Some((summary, true))
         }
-        (Some(Ok(first)), _) if first.outline.seqs.start.is_fill() => Contents::default(),
-        (Some(Err(_)), None) if head.is_some_and(|head| head.iter().all(|byte| *byte == 0)) => {
-            Contents::default()
-        }
-        _ => node.scan(id, None, None).await,
-    }
+        (Some(Ok(first)), _) if first.outline.seqs.start.is_fill() => None,
+        (Some(Err(_)), None) if head.is_some_and(|head| head.iter().all(|byte| *byte == 0)) => None,
+        _ => node.scan(id, None, None).await?.map(|summary| (summary, false)),
+    })
 }
 
 impl Node {
@@ -110,17 +86,13 @@ impl Node {
         id: SegmentId,
         disk: Option<DiskId>,
         pacer: Option<&Pacer>,
-    ) -> Contents {
-        let (mut summary, mut failed_read) = (disk.map(Summary::new), None);
+    ) -> Result<Option<Summary>, DeviceFailed> {
+        let mut summary = disk.map(Summary::new);
         let (mut offset, size) = (0, self.geometry.segment_bytes);
         while offset < size {
             let end = size.min(offset + SCAN_STEP_BYTES + MAX_RECORD_SECTORS * SECTOR_BYTES);
             let step = SCAN_STEP_BYTES.min(size - offset) as usize;
-            let window = self.read_segment(id, offset..end, Urgency::Background).await;
-            if window.is_none() {
-                failed_read.get_or_insert(offset..end);
-            }
-            let window = window.unwrap_or_default();
+            let window = self.read_around_damage(id, offset..end).await?;
             summary = summary.or_else(|| {
                 let starts = (0..step.min(window.len())).step_by(SECTOR_BYTES as usize);
                 let first =
@@ -134,11 +106,36 @@ impl Node {
                 self.clock.sleep_until(pacer.charge(self.now(), step as u64, rate)).await;
             }
         }
-        Contents { summary, summary_on_flash: false, failed_read }
+        Ok(summary)
+    }
+
+    /// Gives zeros for the sectors that cannot be read, so that one costs only its own record.
+    async fn read_around_damage(
+        &self,
+        id: SegmentId,
+        bytes: Range<u64>,
+    ) -> Result<Bytes, DeviceFailed> {
+        if let Some(whole) = self.read_unless_damaged(id, bytes.clone()).await? {
+            return Ok(whole);
+        }
+        let (mut window, sector) = (Vec::new(), self.geometry.sector_bytes);
+        for offset in bytes.step_by(sector as usize) {
+            let read = self.read_unless_damaged(id, offset..offset + sector).await?;
+            if read.is_none() && !self.device.borrow().is_recovered() {
+                self.store.borrow_mut().unreadable_at_start = true;
+            }
+            window.extend_from_slice(&read.unwrap_or_else(|| vec![0; sector as usize].into()));
+        }
+        Ok(window.into())
     }
 
     /// Maps the damage in a segment that gave a bad read. Callers share one pass over it.
     pub(super) async fn verify(self: &Rc<Self>, id: SegmentId) {
+        self.start_verifying(id);
+        self.changed.until(|| !self.store.borrow_mut().segment(id).verifying).await;
+    }
+
+    pub(super) fn start_verifying(self: &Rc<Self>, id: SegmentId) {
         if !std::mem::replace(&mut self.store.borrow_mut().segment(id).verifying, true) {
             let node = self.clone();
             self.spawn(Urgency::Guest, async move {
@@ -147,7 +144,6 @@ impl Node {
                 node.changed.notify();
             });
         }
-        self.changed.until(|| !self.store.borrow_mut().segment(id).verifying).await;
     }
 
     /// Compares a segment with what it should hold. Owners see the holder's damage count rise,
@@ -158,7 +154,7 @@ impl Node {
             let segment = store.segment(id);
             (segment.disk, segment.life, segment.runs.clone())
         };
-        let found = self.scan(id, Some(disk), pacer).await.summary;
+        let Ok(found) = self.scan(id, Some(disk), pacer).await else { return };
         let found = found.map(|it| it.runs).unwrap_or_default();
 
         let bytes = |run: &Run| run.offset..run.offset + run.seqs.bytes();
@@ -173,7 +169,7 @@ impl Node {
             let damaged_bytes: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
             tracing::warn!(%disk, segment = id.0, damaged_bytes, "a segment's damage has changed");
             segment.holes = holes;
-            store.reshelve(disk);
+            store.reshelve(id);
             store.damage += 1;
             self.counters.borrow_mut().damaged_segments += 1;
             self.fleet_changed.notify();
@@ -193,7 +189,8 @@ pub async fn scrub(node: Rc<Node>) {
         for disk in disks {
             let held: Vec<_> = node.store.borrow_mut().shelf(disk).held.iter().copied().collect();
             for (_, id) in held {
-                if node.store.borrow_mut().segment(id).ticket.is_none() {
+                let needed = node.store.borrow_mut().segment(id).ticket.is_none();
+                if needed && node.flash_state().is_readable() {
                     node.check(id, Some(&pacer)).await;
                 }
             }

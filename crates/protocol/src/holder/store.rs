@@ -10,9 +10,11 @@ use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 
 use super::append::{Stream, Writer};
 use super::cache::{Cache, Class, Ticket};
-use super::unread::UnreadSegments;
-use crate::Time;
+use crate::FlashState;
 use crate::message::{Health, Inventory};
+
+/// The most runs that one inventory message covers. It bounds the message, and the pause to make it.
+const MAX_INVENTORY_RUNS: usize = 4096;
 
 /// The part of a resource that is in use, in thousandths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,6 +96,8 @@ pub(super) struct Shelf {
     pub watermark: Seq,
     pub committed: Seq,
     damaged: RangeSet<Seq>,
+    /// Segments with records that `runs` maps to a second copy in another segment.
+    shadowed: BTreeSet<SegmentId>,
     evicted_sectors: u64,
 }
 
@@ -102,9 +106,9 @@ pub struct Store {
     pub(super) segments: Vec<Segment>,
     pub(super) shelves: BTreeMap<DiskId, Shelf>,
     pub(super) cache: Cache,
-    pub(super) unread: UnreadSegments,
     pub(super) damage: u64,
-    pub(super) failing_until: Time,
+    /// Recovery met bad sectors, which may have held records of any disk.
+    pub(super) unreadable_at_start: bool,
 }
 
 impl Store {
@@ -114,9 +118,8 @@ impl Store {
             segments: (0..geometry.segments).map(|_| Segment::default()).collect(),
             shelves: BTreeMap::new(),
             cache: Cache::default(),
-            unread: UnreadSegments::new(),
             damage: 0,
-            failing_until: Time(0),
+            unreadable_at_start: false,
         };
         for id in (0..geometry.segments).rev() {
             store.offer(SegmentId(id), Class::Spare);
@@ -153,17 +156,27 @@ impl Store {
         self.shelves.get(&disk).map_or(0, |shelf| shelf.evicted_sectors)
     }
 
-    pub fn is_failing(&self, now: Time) -> bool {
-        now < self.failing_until
+    /// Flash that does not work says that it is full, which keeps everyone's writes away from it.
+    pub fn health(&self, flash: FlashState) -> Health {
+        let fullness = match flash.is_working() {
+            true => Fullness::of(self.held_bytes(), self.geometry.bytes()),
+            false => Fullness::FULL,
+        };
+        Health { fullness, damage: self.damage, flash }
     }
 
-    /// Failing flash says that it is full, which keeps everyone's writes away from it.
-    pub fn health(&self, now: Time) -> Health {
-        let fullness = match self.is_failing(now) {
-            true => Fullness::FULL,
-            false => Fullness::of(self.held_bytes(), self.geometry.bytes()),
-        };
-        Health { fullness, damage: self.damage }
+    /// A segment that is still needed, of a random disk.
+    pub(super) fn random_held(&self, rng: &mut fastrand::Rng) -> Option<SegmentId> {
+        let holding: Vec<_> = self.shelves.values().filter(|it| !it.held.is_empty()).collect();
+        let held = &rng.choice(holding)?.held;
+        let position = Seq(rng.u64(held.first()?.0.0..=held.last()?.0.0));
+        held.range((position, SegmentId(0))..).next().map(|(_, id)| *id)
+    }
+
+    /// The first durable run in a segment, unless its first record is known to be damaged.
+    pub(super) fn first_run(&self, id: SegmentId) -> Option<(DiskId, Run)> {
+        let Segment { disk, runs, holes, .. } = &self.segments[id.0 as usize];
+        runs.first().filter(|run| !holes.contains(&run.offset)).map(|run| (*disk, run.clone()))
     }
 
     /// The rest of the run that a position is in.
@@ -183,38 +196,37 @@ impl Store {
         })
     }
 
-    pub fn inventory(&self, disk: DiskId) -> Inventory {
-        let incomplete = self.has_unread_segments();
+    /// One page of what is here of a disk's log, starting with the run that reaches past `from`.
+    pub fn inventory(&self, disk: DiskId, from: Seq) -> Inventory {
+        let incomplete = self.unreadable_at_start;
         let Some(shelf) = self.shelves.get(&disk) else {
             return Inventory { incomplete, ..Inventory::default() };
         };
-        let log = shelf.watermark.min(Seq::FIRST_FILL)..Seq::FIRST_FILL;
-        let have: RangeSet<Seq> = shelf.runs.overlapping(log).map(|(run, _)| run.clone()).collect();
-        let missing = shelf.damaged.iter().flat_map(|damaged| have.gaps(damaged));
-        let damaged_until = missing.map(|seqs| seqs.end).max().unwrap_or_default();
-        let have = have.into_iter().collect();
-        Inventory { have, committed: shelf.committed, damaged_until, incomplete }
-    }
-
-    pub fn has_unread_segments(&self) -> bool {
-        !self.unread.is_empty()
-    }
-
-    /// Takes a segment out of both the order of reuse and its disk's needed segments.
-    pub(super) fn withdraw(&mut self, id: SegmentId) {
-        let segment = &mut self.segments[id.0 as usize];
-        if let Some(ticket) = segment.ticket.take() {
-            self.cache.remove(ticket);
-        } else if let Some(shelf) = self.shelves.get_mut(&segment.disk) {
-            shelf.held.remove(&(segment.end, id));
+        let log = shelf.watermark.max(from).min(Seq::FIRST_FILL)..Seq::FIRST_FILL;
+        let mut runs = shelf.runs.overlapping(&log).map(|(run, _)| run.clone());
+        // Small flash has short pages, so that small tests need several too.
+        let page = (self.segments.len() / 4).clamp(1, MAX_INVENTORY_RUNS);
+        let have: RangeSet<Seq> = runs.by_ref().take(page).collect();
+        let needed = shelf.watermark..Seq::FIRST_FILL;
+        let damaged = shelf.damaged.iter().filter_map(|seqs| seqs.overlap(&needed));
+        let missing = damaged.filter_map(|seqs| shelf.runs.gaps(&seqs).last());
+        Inventory {
+            have: have.into_iter().collect(),
+            continues_at: runs.next().map(|run| run.start),
+            committed: shelf.committed,
+            incomplete,
+            damaged_until: missing.map(|seqs| seqs.end).max().unwrap_or_default(),
         }
     }
 
     /// Keeps a segment from reuse until the watermark reaches `end`.
     pub(super) fn hold(&mut self, id: SegmentId, end: Seq) {
-        self.withdraw(id);
         let segment = &mut self.segments[id.0 as usize];
         let shelf = self.shelves.entry(segment.disk).or_default();
+        match segment.ticket.take() {
+            Some(ticket) => self.cache.remove(ticket),
+            None => drop(shelf.held.remove(&(segment.end, id))),
+        }
         segment.end = segment.end.max(end);
         shelf.held.insert((segment.end, id));
     }
@@ -233,10 +245,14 @@ impl Store {
             && end <= watermark
         {
             self.shelf(disk).held.pop_first();
-            if !self.unread.contains_key(&id) {
-                self.offer(id, class);
-            }
+            self.offer(id, class);
         }
+    }
+
+    /// Frees what a late recovery has found below a watermark that was already known.
+    pub(super) fn release_again(&mut self, disk: DiskId) {
+        let watermark = self.shelf(disk).watermark;
+        self.release(disk, watermark, false);
     }
 
     /// Forgets a disk's cached copies of array data.
@@ -244,36 +260,32 @@ impl Store {
         self.shelf(disk).runs.remove(Seq::FIRST_FILL..Seq::LIMIT);
     }
 
+    /// Empties the segment that is least worth keeping, and leaves it first in line for reuse.
+    pub(super) fn empty_segment(&mut self) -> Option<SegmentId> {
+        self.recycle(DiskId::default(), Class::Spare)
+    }
+
     /// Empties the segment that is least worth keeping, and gives it to `disk` as clean.
     pub(super) fn recycle(&mut self, disk: DiskId, class: Class) -> Option<SegmentId> {
         let id = self.evict()?;
-        self.forget_runs(id);
-        self.segment(id).disk = disk;
-        self.offer(id, class);
-        Some(id)
-    }
-
-    /// Forgets what is in a segment that is neither needed nor in the order of reuse.
-    pub(super) fn forget_runs(&mut self, id: SegmentId) {
         let life = self.segment(id).life + 1;
-        let old = std::mem::replace(self.segment(id), Segment { life, ..Segment::default() });
+        let old = std::mem::replace(self.segment(id), Segment { disk, life, ..Segment::default() });
         if let Some(shelf) = self.shelves.get_mut(&old.disk) {
             shelf.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
+            shelf.shadowed.remove(&id);
             for run in &old.runs {
-                let here = shelf.runs.overlapping(&run.seqs).filter(|(_, at)| at.segment == id);
-                for seqs in here.map(|(seqs, _)| seqs.clone()).collect::<Vec<_>>() {
-                    shelf.evicted_sectors += seqs.sectors();
-                    shelf.runs.remove(seqs);
-                }
+                shelf.evicted_sectors += shelf.unmap(&run.seqs, id);
             }
         }
+        self.offer(id, class);
+        Some(id)
     }
 
     /// Records that a run is durable.
     pub(super) fn shelve(&mut self, id: SegmentId, run: Run) {
         let location = Location::of(id, &run);
         let segment = &mut self.segments[id.0 as usize];
-        self.shelves.entry(segment.disk).or_default().runs.insert(run.seqs.clone(), location);
+        self.shelves.entry(segment.disk).or_default().map(run.seqs.clone(), location);
         match segment.runs.last_mut() {
             Some(last) if last.seqs.end == run.seqs.start && Location::of(id, last) == location => {
                 last.seqs.end = run.seqs.end;
@@ -282,23 +294,42 @@ impl Store {
         }
     }
 
-    /// Maps a disk's records afresh after a change in some segment's holes. That also brings out
-    /// a good second copy that a damaged one had hidden.
-    pub(super) fn reshelve(&mut self, disk: DiskId) {
-        let shelf = self.shelves.entry(disk).or_default();
-        let mut runs = RangeMap::new();
-        for (id, segment) in (0..).zip(&self.segments).filter(|(_, it)| it.disk == disk) {
-            for run in &segment.runs {
+    /// Maps a segment's records afresh after a change in its holes. That also brings out a good
+    /// second copy that a damaged one had hidden.
+    pub(super) fn reshelve(&mut self, id: SegmentId) {
+        let segment = &self.segments[id.0 as usize];
+        let shelf = self.shelves.entry(segment.disk).or_default();
+        for run in &segment.runs {
+            shelf.unmap(&run.seqs, id);
+            let bytes = run.offset..run.offset + run.seqs.bytes();
+            if !run.seqs.start.is_fill() && segment.holes.overlaps(&bytes) {
+                shelf.damaged.insert(run.seqs.clone());
+            }
+        }
+        for id in shelf.shadowed.iter().copied().chain([id]).collect::<Vec<_>>() {
+            let Segment { runs, holes, .. } = &self.segments[id.0 as usize];
+            for run in runs {
                 let seq = |offset: u64| run.seqs.start + (offset - run.offset) / SECTOR_BYTES;
-                let bytes = run.offset..run.offset + run.seqs.bytes();
-                for good in segment.holes.gaps(&bytes) {
-                    runs.insert(seq(good.start)..seq(good.end), Location::of(SegmentId(id), run));
-                }
-                if !run.seqs.start.is_fill() && segment.holes.overlaps(&bytes) {
-                    shelf.damaged.insert(run.seqs.clone());
+                for good in holes.gaps(&(run.offset..run.offset + run.seqs.bytes())) {
+                    shelf.map(seq(good.start)..seq(good.end), Location::of(id, run));
                 }
             }
         }
-        shelf.runs = runs;
+    }
+}
+
+impl Shelf {
+    fn map(&mut self, seqs: Range<Seq>, location: Location) {
+        let hidden = self.runs.overlapping(&seqs).filter(|(_, other)| **other != location);
+        self.shadowed.extend(hidden.filter(|_| !seqs.start.is_fill()).map(|(_, it)| it.segment));
+        self.runs.insert(seqs, location);
+    }
+
+    /// Forgets those of `seqs` that are mapped to a segment, and returns how many sectors that is.
+    fn unmap(&mut self, seqs: &Range<Seq>, id: SegmentId) -> u64 {
+        let here = self.runs.overlapping(seqs).filter(|(_, at)| at.segment == id);
+        let here: Vec<_> = here.map(|(seqs, _)| seqs.clone()).collect();
+        here.iter().for_each(|seqs| self.runs.remove(seqs.clone()));
+        here.iter().map(Span::sectors).sum()
     }
 }

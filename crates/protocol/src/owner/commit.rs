@@ -1,8 +1,8 @@
 //! The uncommitted tail of the log.
 //!
-//! A record commits when every earlier one has, and it is durable either here and on `copies - 1`
-//! members of the write set, or in the array journal. Only then is it acknowledged, shown to reads
-//! or destaged.
+//! A record commits when every earlier one has, and it is durable either on `copies` members of
+//! the write set, or in the array journal. One of those members is this host, unless its flash has
+//! stopped working. Only then is the record acknowledged, shown to reads or destaged.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -136,9 +136,11 @@ impl Owner {
 
     /// Commits what can be, and admits what that makes room for.
     pub(super) fn advance(self: &Rc<Self>) {
-        let needed = if holds(Rule::CommitWithCopies) { self.copies() - 1 } else { 0 };
+        let needed = if holds(Rule::CommitWithCopies) { self.copies() } else { 1 };
+        let own_flash_counts = self.own_flash_counts();
         let safe = |it: &mut Pending| {
-            it.journaled || (it.local == Local::Durable && it.acknowledged.len() >= needed)
+            let here = usize::from(it.local == Local::Durable && own_flash_counts);
+            it.journaled || here + it.acknowledged.len() >= needed
         };
         let before = self.committed();
         while !self.tail.borrow().frozen {
@@ -172,7 +174,8 @@ impl Owner {
     pub(super) fn journal_due(&self) -> Option<Time> {
         let tail = self.tail.borrow();
         let oldest = tail.pending.front()?;
-        let hopeless = oldest.local == Local::Failed || !self.is_mirrored();
+        let refused = oldest.local == Local::Failed && self.own_flash_counts();
+        let hopeless = refused || !self.is_mirrored();
         Some(if hopeless { oldest.born } else { oldest.born + self.very_late() })
     }
 
@@ -214,7 +217,7 @@ impl Owner {
         drop(tail);
 
         let hedge_due = born + self.hedge_delay();
-        if now >= hedge_due && acknowledged.len() < self.copies() - 1 {
+        if now >= hedge_due && acknowledged.len() < self.mirrors_needed() {
             self.hedge();
         }
         if now >= journal_due {

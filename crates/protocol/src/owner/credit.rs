@@ -63,7 +63,7 @@ impl Owner {
 
     /// The fullest of the three things that a write uses up.
     pub fn pressure(&self) -> Fullness {
-        self.node.health().fullness.max(self.mirror_fullness()).max(self.index_fullness())
+        self.node.own_fullness().max(self.mirror_fullness()).max(self.index_fullness())
     }
 
     pub(super) fn can_write_back(&self) -> bool {
@@ -71,10 +71,10 @@ impl Owner {
     }
 
     pub(super) fn why_not_write_back(&self) -> &'static str {
-        if !self.is_mirrored() {
+        if !self.is_mirrored() && !self.node.flash_state().is_working() {
+            "this host's flash does not work, and too few other hosts answer and have room"
+        } else if !self.is_mirrored() {
             "too few mirrors answer and have room"
-        } else if self.node.store.borrow().is_failing(self.node.now()) {
-            "this host's flash is failing"
         } else if !self.index_fullness().has_room() {
             "index memory is used up"
         } else {

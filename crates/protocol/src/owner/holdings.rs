@@ -11,10 +11,18 @@ use rangemap::RangeSet;
 use tandem_log::{HostId, SECTOR_BYTES, Seq, Span};
 
 use super::Owner;
+use crate::calls::Answer;
 use crate::message::{Health, HolderRequest, Inventory, Reply};
 use crate::{Entry, Identity, Urgency};
 
 const INVENTORY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a sealed holder says that it has, and who and how it was when it said so.
+pub struct Testimony {
+    pub from: Identity,
+    pub health: Health,
+    pub inventory: Inventory,
+}
 
 /// Only holders that the entry is known to list.
 pub struct Holdings(BTreeMap<HostId, Holding>);
@@ -84,8 +92,8 @@ impl Holdings {
         }
     }
 
-    fn add_inventory(&mut self, from: Identity, health: Health, inventory: &Inventory) {
-        inventory.have.iter().for_each(|seqs| self.add(from, health, seqs.clone()));
+    /// The holder has now said all that it has.
+    fn complete(&mut self, from: Identity, health: Health) {
         if let Some(holding) = self.current(from, health) {
             holding.complete = true;
             holding.until = holding.until.min(holding.have.last().map_or(Seq(0), |last| last.end));
@@ -101,6 +109,7 @@ impl Holdings {
 
 /// What can be said of one holder now.
 pub enum Sight<'a> {
+    /// It does not answer, or its flash has failed. Either may pass.
     Down,
     /// It answers, but has yet to say all that it has.
     Partial(&'a RangeSet<Seq>),
@@ -135,13 +144,41 @@ impl Owner {
     }
 
     /// Seals a holder, and learns what it has.
-    pub async fn take_inventory(&self, host: HostId) -> Option<(Identity, Inventory)> {
-        let answer =
-            self.ask(host, Urgency::Guest, INVENTORY_PATIENCE, HolderRequest::Seal).await?;
-        let Reply::Inventory(mut inventory) = answer.reply else { return None };
-        inventory.have.retain(|seqs| !seqs.is_empty());
-        self.holdings.borrow_mut().add_inventory(answer.from, answer.health, &inventory);
-        Some((answer.from, inventory))
+    pub async fn take_inventory(&self, host: HostId) -> Option<Testimony> {
+        let mut testimony = self.inventory_page(host, Seq(0)).await?;
+        if !testimony.health.flash.is_readable() {
+            return Some(Testimony { inventory: Inventory::default(), ..testimony });
+        }
+        while let Some(position) = testimony.inventory.continues_at {
+            let Testimony { from, health, inventory } = self.inventory_page(host, position).await?;
+            // Pages add up only if nothing was lost between them.
+            let unchanged = from == testimony.from && health.damage == testimony.health.damage;
+            if !unchanged || inventory.continues_at.is_some_and(|next| next <= position) {
+                return None;
+            }
+            let mut have = testimony.inventory.have;
+            have.extend(inventory.have);
+            testimony.inventory = Inventory { have, ..inventory };
+        }
+        self.holdings.borrow_mut().complete(testimony.from, testimony.health);
+        Some(testimony)
+    }
+
+    async fn inventory_page(&self, host: HostId, position: Seq) -> Option<Testimony> {
+        let request = HolderRequest::Seal(position);
+        let Answer { from, health, reply } =
+            self.ask(host, Urgency::Guest, INVENTORY_PATIENCE, request).await?;
+        let Reply::Inventory(mut inventory) = reply else { return None };
+        inventory.have.retain(|seqs| !seqs.is_empty() && health.flash.is_readable());
+        let mut holdings = self.holdings.borrow_mut();
+        inventory.have.iter().for_each(|seqs| holdings.add(from, health, seqs.clone()));
+        Some(Testimony { from, health, inventory })
+    }
+
+    /// The holders that last said that they have a record, whether or not they answer now.
+    pub fn holders_of(&self, seq: Seq) -> Vec<HostId> {
+        let holdings = self.holdings.borrow();
+        holdings.0.iter().filter(|(_, it)| it.have.contains(&seq)).map(|(host, _)| *host).collect()
     }
 
     /// The holders that answer and may have a record: those known to have it first, this host
@@ -165,13 +202,14 @@ impl Owner {
     }
 
     /// The committed log with fewer than `copies` copies in different fault domains, on hosts
-    /// that answer and are in service. What the array journal has needs no copies.
+    /// that answer, are in service and have working flash. What the array journal has needs no copies.
     pub(super) fn underprotected(&self) -> RangeSet<Seq> {
         let log = self.log_outside_journal();
         let fleet = self.node.fleet.borrow();
         let mut domains: Vec<(HostId, RangeSet<Seq>)> = Vec::new();
         self.survey(|holders| {
-            for (host, sight) in holders.iter().filter(|(host, _)| fleet.in_service(*host)) {
+            for (host, sight) in holders.iter().filter(|(host, _)| self.node.counts_as_copy(*host))
+            {
                 let have = sight.have().into_iter().flat_map(RangeSet::iter).cloned();
                 match domains.iter_mut().find(|(other, _)| fleet.same_domain(*other, *host)) {
                     Some((_, all)) => all.extend(have),

@@ -35,7 +35,7 @@ impl Owner {
         let members = &self.mirrors.borrow().members;
         covers(self.lease.array_from.get())
             || members.iter().filter(|member| covers(member.lease_from)).count()
-                >= self.copies() - 1
+                >= self.mirrors_needed()
     }
 
     /// A read must see what was acknowledged before it arrived. So the lease need only cover its

@@ -68,10 +68,10 @@ impl Owner {
         Asked { disk: self.disk.id, epoch: self.epoch, at: self.node.now() }
     }
 
-    /// How a member is, if it answers as the incarnation that is listed.
+    /// How a member is, if it answers as the incarnation that is listed and its flash works.
     pub(super) fn health_of(&self, member: &Member) -> Option<Health> {
         let (identity, health) = self.node.fleet.borrow().up(member.identity.host)?;
-        identity.is(&member.identity).then_some(health)
+        (identity.is(&member.identity) && health.flash.is_working()).then_some(health)
     }
 
     /// Starts to count members that the entry lists.
@@ -122,7 +122,10 @@ impl Owner {
             ranked.sort_unstable();
             // More than enough are active during a hedge, which only an acknowledgement ends.
             let fit = ranked.iter().filter(|(full, standby, _)| !full && !standby).count();
-            ranked.iter().take(fit.max(self.copies() - 1)).fold(0, |active, (.., bit)| active | bit)
+            ranked
+                .iter()
+                .take(fit.max(self.mirrors_needed()))
+                .fold(0, |active, (.., bit)| active | bit)
         };
         let (before, active) = (self.mirrors.borrow().active, MemberSet(active));
         if before != active {
@@ -203,8 +206,8 @@ impl Owner {
     pub(super) fn keep_quickest(&self, sent: MemberSet, acknowledged: MemberSet) {
         let mut mirrors = self.mirrors.borrow_mut();
         let mut quick = MemberSet(mirrors.active.0 & acknowledged.0);
-        if sent.has(mirrors.active) && quick.len() >= self.copies() - 1 {
-            while quick.len() >= self.copies() {
+        if sent.has(mirrors.active) && quick.len() >= self.mirrors_needed() {
+            while quick.len() > self.mirrors_needed() {
                 quick.0 &= quick.0 - 1;
             }
             mirrors.active = quick;
@@ -271,7 +274,15 @@ impl Owner {
 
     /// Whether enough members are up for a record to commit without the journal.
     pub(super) fn is_mirrored(&self) -> bool {
-        self.mirrors.borrow().active.len() >= self.copies() - 1
+        self.mirrors.borrow().active.len() >= self.mirrors_needed()
+    }
+
+    pub(super) fn mirrors_needed(&self) -> usize {
+        self.copies() - usize::from(self.own_flash_counts())
+    }
+
+    pub(super) fn own_flash_counts(&self) -> bool {
+        self.own_flash_listed.get() && self.node.flash_state().is_working()
     }
 
     /// The members, active ones first.

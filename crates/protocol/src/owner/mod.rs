@@ -30,6 +30,7 @@ use std::rc::Rc;
 use tandem_log::index::Index;
 use tandem_log::{Epoch, HostId, Sector, Seq};
 
+pub use self::holdings::Testimony;
 pub use self::journal::Frame;
 pub use self::lease::LEASE_WAIT;
 pub use self::write::InDoubt;
@@ -67,6 +68,8 @@ pub struct Owner {
     /// When the oldest record, or a write that waits to be admitted, next needs a look.
     alarm: Alarm,
     mirrors: RefCell<mirrors::Mirrors>,
+    /// Whether the entry is known to count this host's flash, with no change to that under way.
+    own_flash_listed: Cell<bool>,
     holdings: RefCell<holdings::Holdings>,
     pub journal: RefCell<journal::Journal>,
     array: array::Connection,
@@ -105,6 +108,7 @@ impl Owner {
             tail: RefCell::default(),
             alarm: Alarm::new(&disk.node.clock),
             mirrors: RefCell::default(),
+            own_flash_listed: Cell::default(),
             holdings: holdings::Holdings::new(&entry, disk.node.me.host).into(),
             journal: RefCell::default(),
             array: array::Connection::new(&entry.spec.volume, disk.node.tuning.array_deadline),
@@ -136,6 +140,7 @@ impl Owner {
         let entry = self.entry();
         self.tail.replace(commit::Tail::new(entry.committed));
         self.holdings.borrow_mut().open(&entry);
+        self.own_flash_listed.set(!entry.owner_is_flashless);
         self.enlist(&entry.write_set[1..]);
         self.trouble.take();
         self.enter(Phase::Serving);
@@ -227,6 +232,9 @@ impl Owner {
         if self.phase() > Phase::Opening {
             self.sweeps.sample(self.node.now());
             self.vary_mirrors();
+            // How many mirrors a lease takes changes with the state of this host's flash.
+            self.lease.wanted.notify();
+            self.lease.renewed.notify();
             self.follower.borrow_mut().take_if(|it| it.has_gone_quiet(self.node.now()));
             self.changed.notify();
         }

@@ -202,8 +202,8 @@ impl Owner {
     fn targets(&self, keepers: &[HostId]) -> Vec<HostId> {
         let fleet = self.node.fleet.borrow();
         let adds_a_copy = |host: &HostId| {
-            let mut counted = keepers.iter().filter(|keeper| fleet.in_service(**keeper));
-            fleet.in_service(*host) && !counted.any(|it| fleet.same_domain(*it, *host))
+            let mut counted = keepers.iter().filter(|keeper| self.node.counts_as_copy(**keeper));
+            self.node.counts_as_copy(*host) && !counted.any(|it| fleet.same_domain(*it, *host))
         };
         let able: Vec<_> = (self.holder_hosts().into_iter())
             .filter(adds_a_copy)

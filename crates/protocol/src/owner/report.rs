@@ -66,6 +66,11 @@ impl Owner {
         if self.phase() == Phase::Opening {
             return (DiskState::Recovering, detail);
         }
+        let flash = self.node.flash_state();
+        let detail = detail.or_else(|| {
+            let mirrored = !flash.is_working() && self.can_write_back();
+            mirrored.then(|| format!("writes go to other hosts alone: this host's flash {flash}"))
+        });
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if self.entry().spec.policy == Policy::WriteThrough {
@@ -87,7 +92,7 @@ impl Owner {
             (self.index.borrow().dirty_sectors() * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES));
         let sound = |member: &Identity| {
             let same = fleet.up(member.host).is_some_and(|(identity, _)| identity == *member);
-            same && fleet.is_prompt(member.host) && fleet.in_service(member.host)
+            same && fleet.is_prompt(member.host) && self.node.counts_as_copy(member.host)
         };
         // Its copies count until it is found to be down.
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);

@@ -36,6 +36,9 @@ impl Owner {
 
             // A swap that times out may still land. So a member stops counting before the swap,
             // and only a swap that is known to have landed makes one count.
+            let flash_works = self.node.flash_state().is_working();
+            let relisting_flash = flash_works && !self.own_flash_listed.get();
+            self.own_flash_listed.set(self.own_flash_listed.get() && flash_works);
             if holds(Rule::StopCountingFirst) {
                 leaving.iter().for_each(|host| self.dismiss(*host));
                 self.choose_active();
@@ -44,7 +47,9 @@ impl Owner {
                 self.enlist(&joining);
             }
             let mut entry = self.next_entry([&[self.node.me], &staying[..], &joining].concat());
-            if entry == *self.entry() && joining.is_empty() && leaving.is_empty() {
+            entry.owner_is_flashless = !flash_works;
+            let same_members = joining.is_empty() && leaving.is_empty() && !relisting_flash;
+            if entry == *self.entry() && same_members {
                 either(self.changed.next(), self.node.fleet_changed.next()).await;
                 continue;
             }
@@ -52,6 +57,7 @@ impl Owner {
                 entry.committed = entry.committed.max(self.committed());
             }
             if self.disk.swap(entry).await {
+                self.own_flash_listed.set(flash_works);
                 leaving.iter().for_each(|host| self.dismiss(*host));
                 if holds(Rule::ListBeforeCounting) {
                     self.enlist(&joining);
@@ -123,10 +129,17 @@ impl Owner {
 }
 
 impl crate::node::Node {
+    /// On how many other hosts a record must be: one more while this host's flash does not work.
+    pub fn mirrors_needed(&self, entry: &Entry) -> usize {
+        entry.spec.copies - usize::from(self.flash_state().is_working())
+    }
+
     /// How many members a disk's write set should have besides its owner.
     pub fn wanted_members(&self, entry: &Entry) -> usize {
         match entry.spec.policy {
-            Policy::WriteBack => entry.spec.copies - 1 + self.tuning.standbys.min(MAX_STANDBYS),
+            Policy::WriteBack => {
+                self.mirrors_needed(entry) + self.tuning.standbys.min(MAX_STANDBYS)
+            }
             Policy::WriteThrough => 0,
         }
     }

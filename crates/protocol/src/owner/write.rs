@@ -232,7 +232,7 @@ impl Owner {
         });
         if now < since + MIRROR_GRACE {
             Route::Wait(Some(since + MIRROR_GRACE))
-        } else if self.is_mirrored() && !self.node.store.borrow().is_failing(now) {
+        } else if self.is_mirrored() {
             // Only space is lacking, and going first would starve the destage that frees it.
             Route::Through(Manner::InTurn)
         } else {

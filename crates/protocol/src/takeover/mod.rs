@@ -70,7 +70,12 @@ async fn take_over(owner: Rc<Owner>) {
     let (journaled, journal_committed) = owner.load_journal().await;
 
     let mut cramped = false;
-    while attempt(&owner, &journaled, journal_committed, &mut cramped).await.is_none() {
+    loop {
+        match attempt(&owner, &journaled, journal_committed, &mut cramped).await {
+            Ok(()) => break,
+            Err(Setback::Superseded) => return owner.end("superseded"),
+            Err(Setback::Blocked(trouble)) => report(&owner, trouble),
+        }
         node.clock.sleep(RETRY).await;
     }
     owner.serve();
@@ -86,29 +91,41 @@ async fn take_over(owner: Rc<Owner>) {
     );
 }
 
+/// Why an attempt did not open the epoch.
+enum Setback {
+    Blocked(Trouble),
+    Superseded,
+}
+
+impl From<Trouble> for Setback {
+    fn from(trouble: Trouble) -> Self {
+        Self::Blocked(trouble)
+    }
+}
+
+/// Shows the operator why the takeover waits. It stays shown while the next attempt runs.
+fn report(owner: &Owner, trouble: Trouble) {
+    if owner.trouble.replace(Some(trouble.clone())) != Some(trouble.clone()) {
+        tracing::warn!(disk = owner.entry().spec.name, "{}", trouble.advice());
+        owner.disk.changed.notify();
+    }
+}
+
 async fn attempt(
     owner: &Rc<Owner>,
     journaled: &[Outline],
     journal_committed: Seq,
     cramped: &mut bool,
-) -> Option<()> {
+) -> Result<(), Setback> {
     let node = &owner.node;
 
     // Step 2, at the holders; step 3, is anything out of sight; and step 4, how far does it reach.
     let journal = journaled.iter().map(|outline| outline.seqs.clone()).collect();
     let mut evidence =
         Evidence { answers: BTreeMap::new(), journal, journal_committed, cramped: *cramped };
-    let adoption = match seal(owner, &mut evidence).await {
-        Ok(adoption) => adoption,
-        Err(trouble) => {
-            if owner.trouble.replace(Some(trouble.clone())) != Some(trouble.clone()) {
-                tracing::warn!(disk = owner.entry().spec.name, "{}", trouble.advice());
-                owner.disk.changed.notify();
-            }
-            return None;
-        }
-    };
-    owner.trouble.replace(cramped.then(|| Trouble::no_room_for_tail(node)));
+    let adoption = seal(owner, &mut evidence).await?;
+    // A verdict of loss is out of date now, and would make `disk attach` refuse.
+    owner.trouble.borrow_mut().take_if(|trouble| trouble.waiting_for.is_empty());
     let must_wait = !evidence.owner_has_stopped(&owner.entry()) && holds(Rule::WaitOutLeases);
     let leases_end = node.now() + if must_wait { LEASE_WAIT } else { Duration::ZERO };
 
@@ -121,12 +138,12 @@ async fn attempt(
     .await;
     let protected = protected?;
     if !protected && !std::mem::replace(cramped, true) {
-        return None;
+        return Err(Trouble::no_room_for_tail(node).into());
     }
     owner.index.replace(index?);
     node.clock.sleep_until(leases_end).await;
     if !protected && !destage_instead(owner, adoption.end).await {
-        return None;
+        return Err(Trouble::no_room_for_tail(node).into());
     }
 
     let opened = owner.disk.update(|entry| {
@@ -148,7 +165,7 @@ async fn attempt(
         }
         Ok(())
     });
-    opened.await.ok()
+    opened.await.map_err(|_| Setback::Superseded)
 }
 
 /// Seals every holder that answers, until the evidence allows a verdict.
@@ -168,7 +185,7 @@ async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, Troubl
             None => answers.next().await,
         };
         let Some(answer) = answer else { break };
-        evidence.answers.extend(answer.map(|(from, inventory)| (from.host, (from, inventory))));
+        evidence.answers.extend(answer.map(|it| (it.from.host, it)));
         if deadline.is_none() && judge(evidence).is_ok() {
             deadline = Some(node.now() + STRAGGLER_GRACE);
         }
@@ -179,14 +196,18 @@ async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, Troubl
 /// The new write set, this host first.
 async fn recruit(owner: &Owner) -> Vec<Identity> {
     let node = &owner.node;
-    let wanted = || node.wanted_members(&owner.entry()).min(owner.entry().spec.copies - 1);
+    let wanted = || node.wanted_members(&owner.entry()).min(node.mirrors_needed(&owner.entry()));
     let enough = || node.recruits(&owner.entry(), &[], &[]).len() >= wanted();
     node.clock.within(PARTNER_GRACE, node.fleet_changed.until(enough)).await;
     [vec![node.me], node.recruits(&owner.entry(), &[], &[])].concat()
 }
 
 /// Replays the log's outlines in order, from the holders' summaries. No data is read.
-async fn load_index(owner: &Owner, log: &RangeSet<Seq>, journaled: &[Outline]) -> Option<Index> {
+async fn load_index(
+    owner: &Owner,
+    log: &RangeSet<Seq>,
+    journaled: &[Outline],
+) -> Result<Index, Trouble> {
     let mut replay = Replay::default();
     for seqs in log.iter() {
         let mut next = seqs.start;
@@ -211,16 +232,20 @@ async fn load_index(owner: &Owner, log: &RangeSet<Seq>, journaled: &[Outline]) -
                 }
             }
             if next == from {
-                return None;
+                return Err(Trouble::unreadable(owner, "the summary of the records", next));
             }
         }
     }
-    Some(replay.finish(breathe).await)
+    Ok(replay.finish(breathe).await)
 }
 
 /// Reads and verifies the records past the last known commit point, and copies them to the new
 /// write set or, failing that, to the array journal. Returns whether there was room for them.
-async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]) -> Option<bool> {
+async fn protect_tail(
+    owner: &Owner,
+    adoption: &Adoption,
+    write_set: &[Identity],
+) -> Result<bool, Trouble> {
     let mut tail = adoption.tail.clone();
     owner.journal.borrow().seqs().for_each(|seqs| tail.remove(seqs));
     write_set.iter().for_each(|member| owner.expect_holder(member.host));
@@ -230,7 +255,9 @@ async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]
         while start < end {
             let chunk = start..end.min(start + 4 * MAX_RECORD_SECTORS);
             let records = owner.fetch(chunk, Urgency::Guest).await;
-            start = records.last()?.seqs().end;
+            let last =
+                records.last().ok_or_else(|| Trouble::unreadable(owner, "the record", start))?;
+            start = last.seqs().end;
             let puts = write_set.iter().map(|member| owner.put(member.host, &records));
             let made = write_set.iter().zip(join_all(puts).await).filter(|(_, durable)| *durable);
             let keepers: Vec<_> = made.map(|(member, _)| member.host).collect();
@@ -238,11 +265,11 @@ async fn protect_tail(owner: &Owner, adoption: &Adoption, write_set: &[Identity]
                 && !owner.journal_tail(&records).await
                 && !put_on_old_holders(owner, &records, keepers).await
             {
-                return Some(false);
+                return Ok(false);
             }
         }
     }
-    Some(true)
+    Ok(true)
 }
 
 /// Holders that are too full to join a write set may be full of this very log, which nothing frees

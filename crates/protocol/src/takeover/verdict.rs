@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeSet;
-use tandem_log::{HostId, Seq, Span};
+use tandem_log::{FlashId, HostId, Seq, Span};
 
 use crate::fleet::Fleet;
-use crate::message::Inventory;
 use crate::node::Node;
+use crate::owner::{Owner, Testimony};
 use crate::rules::{Rule, holds};
-use crate::{Entry, Identity};
+use crate::{Entry, FlashState, Identity};
 
 pub struct Evidence {
     /// From holders that have been sealed.
-    pub answers: BTreeMap<HostId, (Identity, Inventory)>,
+    pub answers: BTreeMap<HostId, Testimony>,
     pub journal: RangeSet<Seq>,
     pub journal_committed: Seq,
     /// There was no room to protect the whole tail, so as little as is safe should be adopted.
@@ -51,6 +51,15 @@ impl Trouble {
         Self { what, waiting_for: if partners.is_empty() { vec![node.me.host] } else { partners } }
     }
 
+    /// A holder said that it has the records from `seq` on, and then did not produce them.
+    pub fn unreadable(owner: &Owner, what: &str, seq: Seq) -> Self {
+        let mut waiting_for = owner.holders_of(seq);
+        if waiting_for.is_empty() {
+            waiting_for.push(owner.node.me.host);
+        }
+        Self { what: format!("{what} at log position {seq} cannot be read"), waiting_for }
+    }
+
     pub fn advice(&self) -> String {
         let Self { what, waiting_for } = self;
         match &waiting_for[..] {
@@ -58,7 +67,7 @@ impl Trouble {
                 "data is lost: {what}; `disk attach --force --accept-loss` opens what is left"
             ),
             hosts => format!(
-                "waiting for {}: {what}; start them, or `host retire` one whose flash is gone for good",
+                "waiting for {}: {what}; start them or mend their flash, or `host retire` one whose flash is gone for good",
                 names(hosts)
             ),
         }
@@ -69,7 +78,7 @@ impl Evidence {
     /// Whether the old owner is known to answer no more reads.
     pub fn owner_has_stopped(&self, entry: &Entry) -> bool {
         let sealed =
-            |listed: &Identity| self.answers.get(&listed.host).is_some_and(|(it, _)| it.is(listed));
+            |listed: &Identity| self.answers.get(&listed.host).is_some_and(|it| it.from.is(listed));
         entry.write_set.first().is_none_or(sealed)
     }
 
@@ -79,7 +88,7 @@ impl Evidence {
         fleet: &Fleet,
         accept_loss: bool,
     ) -> Result<Adoption, Trouble> {
-        let inventories = || self.answers.values().map(|(_, inventory)| inventory);
+        let inventories = || self.answers.values().map(|answer| &answer.inventory);
         let mut found = self.journal.clone();
         found.extend(inventories().flat_map(|inventory| inventory.have.iter().cloned()));
         let seen = inventories().map(|inventory| inventory.committed);
@@ -114,14 +123,18 @@ impl Evidence {
     /// one of them is sealed and intact, or if all have answered and one still has its flash.
     fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<Trouble> {
         let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
-        for listed in &entry.write_set {
-            match self.answers.get(&listed.host) {
+        for listed in entry.counted_members() {
+            let answer = self.answers.get(&listed.host);
+            match answer.map(|it| (it.from, it.health.flash, &it.inventory)) {
                 None if fleet.is_retired(listed.host, listed.flash) => &mut lost,
                 None => &mut silent,
-                Some((it, _)) if it.is(listed) && it.flash != listed.flash => continue,
-                Some((it, has)) if it.flash != listed.flash || has.damaged_until > end => &mut lost,
-                Some((it, has)) if !it.is(listed) && has.incomplete => &mut lost,
-                Some((it, _)) if !it.is(listed) => &mut restarted,
+                Some((_, FlashState::Failed(_), _)) if holds(Rule::FailedFlashIsLost) => &mut lost,
+                Some((it, ..)) if it.is(listed) && it.flash != listed.flash => continue,
+                Some((it, _, has)) if it.flash != listed.flash || has.damaged_until > end => {
+                    &mut lost
+                }
+                Some((it, _, has)) if !it.is(listed) && has.incomplete => &mut lost,
+                Some((it, ..)) if !it.is(listed) => &mut restarted,
                 Some(_) => continue,
             }
             .push(listed.host);
@@ -137,23 +150,33 @@ impl Evidence {
             }
             false => "they may have the only copies of acknowledged writes".into(),
         };
-        Some(Trouble { what, waiting_for: silent })
+        let members =
+            entry.counted_members().iter().filter(|it| self.may_return(fleet, it.host, it.flash));
+        Some(Trouble { what, waiting_for: members.map(|it| it.host).collect() })
+    }
+
+    /// Whether waiting may yet bring a holder's records: its host is silent or its device has
+    /// failed, and the operator has not given up on it.
+    fn may_return(&self, fleet: &Fleet, host: HostId, flash: FlashId) -> bool {
+        self.answers.get(&host).is_none_or(|answer| !answer.health.flash.is_readable())
+            && !fleet.is_retired(host, flash)
     }
 
     /// Where the first record starts that cannot have committed: it is not in the journal, and too
     /// many members are known never to have had it.
     fn acknowledged_at_most(&self, entry: &Entry, committed: Seq) -> Seq {
         let intact = |listed: &Identity| {
-            let (it, has) = self.answers.get(&listed.host)?;
-            (it == listed && has.damaged_until <= committed).then_some(&has.have)
+            let Testimony { from, health, inventory } = self.answers.get(&listed.host)?;
+            (from == listed && health.flash.is_readable() && inventory.damaged_until <= committed)
+                .then(|| inventory.have.iter().cloned().collect::<RangeSet<_>>())
         };
         let witnesses: Vec<_> = entry.write_set.iter().filter_map(intact).collect();
         let never_committed = |seq: &Seq| {
-            let lacking = witnesses.iter().filter(|have| !have.iter().any(|it| it.contains(seq)));
+            let lacking = witnesses.iter().filter(|have| !have.contains(seq));
             !self.journal.contains(seq)
                 && entry.write_set.len() - lacking.count() < entry.spec.copies
         };
-        let runs = witnesses.iter().copied().flatten().chain(self.journal.iter());
+        let runs = witnesses.iter().flat_map(RangeSet::iter).chain(self.journal.iter());
         let ends = runs.map(|seqs| seqs.end).filter(|end| *end > committed);
         ends.chain([committed]).filter(never_committed).min().unwrap_or(Seq::LIMIT)
     }
@@ -168,9 +191,7 @@ impl Evidence {
     ) -> Trouble {
         let log = entry.log_until(committed);
         let bytes: u64 = log.iter().flat_map(|seqs| found.gaps(seqs)).map(|gap| gap.bytes()).sum();
-        let silent = entry.holders.iter().filter(|holder| {
-            !self.answers.contains_key(&holder.host) && !fleet.is_retired(holder.host, holder.flash)
-        });
+        let silent = entry.holders.iter().filter(|it| self.may_return(fleet, it.host, it.flash));
         Trouble {
             what: format!("{bytes} bytes of acknowledged writes are on no holder that answers"),
             waiting_for: silent.map(|holder| holder.host).collect(),

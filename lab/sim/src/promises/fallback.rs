@@ -4,7 +4,7 @@
 use tandem_log::DiskId;
 
 use super::{Promise, Verdict};
-use crate::{Ask, Fault, Node, World};
+use crate::{Ask, Fault, Node, PATIENCE, World};
 
 impl World {
     /// In a calm world, makes a block dirty, cuts its owner off from every peer, and checks that
@@ -16,9 +16,17 @@ impl World {
             return Ok(());
         };
         let owner = Node::of(attachment.host);
+        let works = |world: &mut Self| Ok(world.report(owner)?.is_some_and(|it| !it.flash_failing));
+        if !self.has_lost_flash(owner) && !self.run_until(PATIENCE, works)? {
+            return Err(
+                self.stuck(Promise::Drain, &format!("{owner:?} never trusts its flash again"))
+            );
+        }
         self.write(owner, disk, 0..8)?;
         self.inject(Fault::Isolated(owner));
-        for ask in [Ask::Write(4..12), Ask::Read(0..16), Ask::Zero(0..2)] {
+        // An owner without flash has left the first write with its peers alone, so it is out of reach.
+        let readable = if self.has_lost_flash(owner) { 4..16 } else { 0..16 };
+        for ask in [Ask::Write(4..12), Ask::Read(readable), Ask::Zero(0..2)] {
             self.must_serve(owner, disk, ask, Promise::Fallback)?;
         }
         self.lift(Fault::Isolated(owner));

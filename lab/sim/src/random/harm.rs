@@ -43,7 +43,14 @@ impl Harms {
     pub fn any_hidden(&mut self, world: &mut World) -> Verdict<bool> {
         self.forget_healed(world)?;
         Ok(self.0.iter().any(|harm| {
-            matches!(harm.fault, Fault::RolledBack(_) | Fault::Rot(_) | Fault::Twin(_))
+            matches!(
+                harm.fault,
+                Fault::RolledBack(_)
+                    | Fault::Rot(_)
+                    | Fault::BadFlashSectors(_)
+                    | Fault::FlashErased(_)
+                    | Fault::Twin(_)
+            )
         }))
     }
 
@@ -59,7 +66,8 @@ impl Harms {
 
 impl Harm {
     fn has_healed(&mut self, world: &mut World) -> Verdict<bool> {
-        if matches!(self.fault, Fault::FlashFails(_) | Fault::Twin(_)) && world.suffers(self.fault)
+        if matches!(self.fault, Fault::FlashFails(_) | Fault::FlashAbsent(_) | Fault::Twin(_))
+            && world.suffers(self.fault)
         {
             self.ended = None;
             return Ok(false);
@@ -73,17 +81,20 @@ impl Harm {
             .write_set
             .iter()
             .any(|member| member.host == self.node.id() && Some(*member) != running);
+        let dead_but_counted = world.has_lost_flash(self.node)
+            && entry.counted_members().iter().any(|member| member.host == self.node.id());
         let made_good = match self.fault {
             // A member that has failed to produce a record counts as lost while that is needed.
-            Fault::Rot(_) | Fault::FlashFails(_) => {
-                newest.is_none_or(|newest| entry.watermark > newest)
-            }
+            Fault::Rot(_)
+            | Fault::BadFlashSectors(_)
+            | Fault::FlashErased(_)
+            | Fault::FlashFails(_) => newest.is_none_or(|newest| entry.watermark > newest),
             _ => census.iter().all(|(seq, holders)| {
                 Some(*seq) > newest
                     || world.layout.domains(holders.iter().copied()) >= entry.spec.copies
             }),
         };
-        if world.now() - since < secs(1) || listed_as_it_was || !made_good {
+        if world.now() - since < secs(1) || listed_as_it_was || dead_but_counted || !made_good {
             return Ok(false);
         }
         // Bytes can linger in a segment that has been freed, so the owner must agree.

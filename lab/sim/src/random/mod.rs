@@ -127,14 +127,15 @@ fn survivors(world: &World) -> Vec<Node> {
 
 /// Whether every disk can still be drained if this host never returns.
 fn can_do_without(world: &World, node: Node) -> bool {
-    let domains = world.layout.domains(survivors(world).into_iter().filter(|other| *other != node));
+    let intact = |other: &Node| *other != node && !world.has_lost_flash(*other);
+    let domains = world.layout.domains(world.layout.nodes().filter(intact));
     let mut specs = world.layout.disks.iter().map(|disk| &disk.spec);
     specs.all(|spec| domains >= if spec.volume.journal_bytes > 0 { 1 } else { spec.copies })
 }
 
 fn retire_the_destroyed(world: &mut World) {
     for node in world.layout.nodes() {
-        if world.suffers(Fault::Destroyed(node)) {
+        if world.has_lost_flash(node) {
             world.retire(node);
         }
     }

@@ -72,6 +72,11 @@ const MOVES: &[Move] = &[
     Move::Harm(Fault::Rot),
     Move::Harm(Fault::FlashFails),
     Move::Harm(Fault::Twin),
+    Move::Harm(Fault::FlashDies),
+    Move::Harm(Fault::FlashHangs),
+    Move::Harm(Fault::FlashAbsent),
+    Move::Harm(Fault::FlashErased),
+    Move::Harm(Fault::BadFlashSectors),
     Move::Strand,
     Move::Blackout,
     Move::Force,
@@ -194,7 +199,7 @@ impl Nemesis {
     }
 
     fn harm(&mut self, world: &mut World, node: Node, fault: Fault, lasts: Duration) -> Verdict {
-        let bearable = !matches!(fault, Fault::Destroyed(_)) || super::can_do_without(world, node);
+        let bearable = fault.destroys_flash().is_none() || super::can_do_without(world, node);
         if bearable && self.harms.admit(world, node, fault)? {
             world.inject_for(fault, lasts);
         }

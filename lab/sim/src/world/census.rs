@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tandem_log::record::Header;
 use tandem_log::{DiskId, Seq};
 
-use super::{Fault, World};
+use super::World;
 use crate::Node;
 
 impl World {
@@ -25,9 +25,7 @@ impl World {
         let mut census: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
         for holder in &self.entry(disk).holders {
             let node = Node::of(holder.host);
-            if self.machines[node.0].flash.id != holder.flash
-                || self.suffers(Fault::Destroyed(node))
-            {
+            if self.machines[node.0].flash.id != holder.flash || self.has_lost_flash(node) {
                 continue;
             }
             for (_, header) in self.needed_records(node).filter(|(_, header)| header.disk == disk) {

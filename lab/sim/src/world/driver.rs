@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, FlashId};
 use tandem_protocol::{
-    Action, Event, Export, Generation, Host, HostConfig, Identity, Incarnation, Time,
+    Action, Event, Export, FlashFailure, Generation, Host, HostConfig, Identity, Incarnation, Time,
 };
 use tracing::info;
 
@@ -96,12 +96,19 @@ impl World {
         let (machine, layout) = (&mut self.machines[node.0], &self.layout.hosts[node.0]);
         machine.runs += 1;
         let process = Process { node, run: machine.runs };
-        let (incarnation, flash) = (Incarnation(self.agenda.rng.u64(..)), machine.flash.id);
+        let absent = self.agenda.suffers(Fault::FlashAbsent(node));
+        let flash = if absent { FlashId(self.agenda.rng.u64(..)) } else { machine.flash.id };
+        let (incarnation, flash_failure) =
+            (Incarnation(self.agenda.rng.u64(..)), absent.then_some(FlashFailure::NotOpened));
         info!("{process:?} starts as {incarnation:x?} on flash {flash}");
         let identity = Identity { host: node.id(), incarnation, flash };
         let clock = Clock { offset: self.agenda.rng.scaled(1..1 << 56), rate: layout.clock_rate };
-        let config =
-            HostConfig { identity, geometry: layout.geometry, tuning: layout.tuning.clone() };
+        let config = HostConfig {
+            identity,
+            geometry: layout.geometry,
+            flash_failure,
+            tuning: layout.tuning.clone(),
+        };
         let former: BTreeMap<_, _> = machine.offered.keys().copied().collect();
         machine.daemon = Some(Daemon {
             process,

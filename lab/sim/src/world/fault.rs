@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
 use tandem_log::DiskId;
 use tandem_protocol::{Action, Command};
 use tracing::info;
 
 use super::World;
 use super::agenda::Step;
+use super::flash::Flash;
 use crate::Node;
 use crate::dice::Dice;
 
@@ -39,6 +41,16 @@ pub enum Fault {
     FlashFails(Node),
     /// The host's flash holds its operations back.
     FlashStalls(Node),
+    /// The host's flash fails every read and write for good, while the host lives on.
+    FlashDies(Node),
+    /// The host's flash finishes nothing ever again, while the host lives on.
+    FlashHangs(Node),
+    /// The host restarts and cannot open its flash. It restarts with it when this is lifted.
+    FlashAbsent(Node),
+    /// The host's flash turns to zeros under the running daemon, once.
+    FlashErased(Node),
+    /// A few sectors of the host's flash fail every read until they are written again.
+    BadFlashSectors(Node),
     /// What the first host sends to the second is lost.
     Cut(Node, Node),
     /// What the first host sends to the second is held back.
@@ -87,6 +99,14 @@ impl Fault {
         }
     }
 
+    /// The host whose flash this takes away for good. Such a fault is never lifted.
+    pub(crate) fn destroys_flash(self) -> Option<Node> {
+        match self {
+            Self::Destroyed(node) | Self::FlashDies(node) | Self::FlashHangs(node) => Some(node),
+            _ => None,
+        }
+    }
+
     fn name(self) -> String {
         format!("{self:?}").split('(').take(1).collect()
     }
@@ -119,7 +139,10 @@ impl World {
             Fault::Wiped(node) => self.machines[node.0].flash.wipe(rng),
             Fault::RolledBack(node) => self.machines[node.0].flash.roll_back(),
             Fault::Twin(node) | Fault::UnguardedTwin(node) => self.start_twin(node),
-            Fault::Rot(node) => self.rot_somewhere(node),
+            Fault::Rot(node) => self.damage_somewhere(node, Flash::rot),
+            Fault::BadFlashSectors(node) => self.damage_somewhere(node, Flash::lose_sector),
+            Fault::FlashErased(node) => self.machines[node.0].flash.erase(),
+            Fault::FlashAbsent(node) => self.reboot(node),
             Fault::ArrayCut(node) => self.array.cut_off(node, &mut self.agenda),
             Fault::UnreadableSectors(disk)
             | Fault::UnreadableJournal(disk)
@@ -138,7 +161,7 @@ impl World {
 
     /// Ends a fault, if it is in force and can end.
     pub fn lift(&mut self, fault: Fault) {
-        if matches!(fault, Fault::Destroyed(_)) || !self.agenda.end(fault) {
+        if fault.destroys_flash().is_some() || !self.agenda.end(fault) {
             return;
         }
         info!("LIFTED {fault:?}");
@@ -153,12 +176,19 @@ impl World {
             | Fault::UnreadableJournal(disk)
             | Fault::UnwritableSectors(disk) => self.array.volume(disk).bad.lift(fault),
             Fault::Twin(node) | Fault::UnguardedTwin(node) => self.stop_displaced(node),
-            Fault::ShutDown(node) => {
-                self.stop(node);
-                self.restart(node);
-            }
+            Fault::ShutDown(node) | Fault::FlashAbsent(node) => self.reboot(node),
             _ => fault.stops().into_iter().for_each(|node| self.restart(node)),
         }
+    }
+
+    fn reboot(&mut self, node: Node) {
+        self.stop(node);
+        self.restart(node);
+    }
+
+    /// Whether a host's flash is gone for good.
+    pub(crate) fn has_lost_flash(&self, node: Node) -> bool {
+        self.agenda.faults().any(|fault| fault.destroys_flash() == Some(node))
     }
 
     fn restart(&mut self, node: Node) {
@@ -193,7 +223,7 @@ impl World {
     }
 
     /// Damages a few sectors, most often those of records that are still needed.
-    fn rot_somewhere(&mut self, node: Node) {
+    fn damage_somewhere(&mut self, node: Node, damage: fn(&mut Flash, u64, &mut Rng)) {
         let mut targets = self.machines[node.0].flash.used_sectors();
         let needed: Vec<_> = self
             .needed_records(node)
@@ -207,8 +237,8 @@ impl World {
         }
         for _ in 0..rng.scaled(1..32).min(targets.len() as u64) {
             let sector = rng.pick(&targets);
-            info!("{node:?}'s flash rots at byte {}", sector * tandem_log::SECTOR_BYTES);
-            self.machines[node.0].flash.rot(sector, rng);
+            info!("{node:?}'s flash is damaged at byte {}", sector * tandem_log::SECTOR_BYTES);
+            damage(&mut self.machines[node.0].flash, sector, rng);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A flash device. Operations finish in any order, and a crash tears those in flight.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -21,6 +21,7 @@ pub(crate) struct Flash {
     geometry: Geometry,
     medium: Medium,
     in_flight: BTreeMap<OpId, FlashOp>,
+    unreadable: BTreeSet<u64>,
     /// What a roll-back returns to.
     snapshot: Option<(FlashId, Medium)>,
 }
@@ -28,7 +29,14 @@ pub(crate) struct Flash {
 impl Flash {
     pub fn new(geometry: Geometry, rng: &mut Rng) -> Self {
         let id = FlashId(rng.u64(..));
-        Self { id, geometry, medium: Medium::default(), in_flight: BTreeMap::new(), snapshot: None }
+        Self {
+            id,
+            geometry,
+            medium: Medium::default(),
+            in_flight: BTreeMap::new(),
+            unreadable: BTreeSet::new(),
+            snapshot: None,
+        }
     }
 
     pub fn submit(
@@ -62,14 +70,20 @@ impl Flash {
         agenda: &mut Agenda,
         promises: &mut Promises,
     ) -> Event {
+        let is_dead =
+            [Fault::FlashFails, Fault::FlashDies].iter().any(|it| agenda.suffers(it(by.node)));
+        let sectors = |offset: u64, len: u64| offset / SECTOR_BYTES..(offset + len) / SECTOR_BYTES;
         let result = match self.in_flight.remove(&op).expect("an operation finishes once") {
-            FlashOp::Read { .. } if agenda.suffers(Fault::FlashFails(by.node)) => Err(FlashFailed),
+            FlashOp::Read { offset, len }
+                if is_dead || self.unreadable.range(sectors(offset, len)).next().is_some() =>
+            {
+                Err(FlashFailed)
+            }
             FlashOp::Read { offset, len } => {
                 Ok(self.medium.read(offset / SECTOR_BYTES, len / SECTOR_BYTES))
             }
             FlashOp::Write { offset, data }
-                if agenda.suffers(Fault::FlashFails(by.node))
-                    || agenda.suffers(Fault::FlashWritesFail(by.node)) =>
+                if is_dead || agenda.suffers(Fault::FlashWritesFail(by.node)) =>
             {
                 promises
                     .protection
@@ -77,6 +91,7 @@ impl Flash {
                 Err(FlashFailed)
             }
             FlashOp::Write { offset, data } => {
+                self.unreadable.retain(|it| !sectors(offset, data.len() as u64).contains(it));
                 self.medium.write(offset / SECTOR_BYTES, &data);
                 promises.protection.reached_flash(by.node, &data);
                 Ok(Bytes::new())
@@ -119,7 +134,17 @@ impl Flash {
         self.medium.write(sector, &bytes);
     }
 
+    pub fn lose_sector(&mut self, sector: u64, rng: &mut Rng) {
+        self.rot(sector, rng);
+        self.unreadable.insert(sector);
+    }
+
+    pub fn erase(&mut self) {
+        self.medium = Medium::default();
+    }
+
     pub fn wipe(&mut self, rng: &mut Rng) {
+        self.unreadable.clear();
         (self.id, self.medium) = (FlashId(rng.u64(..)), Medium::default());
     }
 
@@ -135,6 +160,7 @@ impl Flash {
 
     /// Without a snapshot, goes back to the moment when the device was formatted.
     pub fn roll_back(&mut self) {
+        self.unreadable.clear();
         (self.id, self.medium) = self.snapshot.clone().unwrap_or((self.id, Medium::default()));
     }
 

@@ -166,6 +166,7 @@ impl World {
             }
             Step::Wake(process) => self.wake(process)?,
             Step::Flash(by, _) if !self.machines[by.node.0].runs(by) => {}
+            Step::Flash(by, _) if agenda.suffers(Fault::FlashHangs(by.node)) => {}
             Step::Flash(by, _) if agenda.suffers(Fault::FlashStalls(by.node)) => {
                 agenda.park(Fault::FlashStalls(by.node), step);
             }

@@ -57,6 +57,18 @@ pub fn owner_dies_replacing_a_mirror(seed: u64) -> Verdict {
     inherit(&mut world, third, Fault::Down(mirror))
 }
 
+/// The only living copy of a write is on a device that fails while its host goes on answering.
+pub fn a_mirrors_flash_is_out_for_a_while(seed: u64) -> Verdict {
+    let Scene { mut world, mirror, third } = scene(seed, 0)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject_for(Fault::FlashFails(mirror), secs(10));
+    world.run_for(ms(500))?;
+    world.retire(OWNER);
+    world.attach(third, DISK)?;
+    world.read_back(third, DISK)
+}
+
 /// The swap that drops a mirror times out, a write follows, and then the swap lands.
 pub fn a_drop_lands_late(seed: u64) -> Verdict {
     let Scene { mut world, mirror, third } = scene(seed, 0)?;

@@ -1,0 +1,75 @@
+//! Operations on this host's flash, and what the host makes of the device.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A flash operation. Offsets count from the first segment; offsets and lengths are multiples of
+/// the geometry's sector size. Operations in flight together may finish in any order. On a device
+/// that has hung they never finish, and the host gives up on them by itself.
+#[derive(Clone, Debug)]
+#[allow(missing_docs)]
+pub enum FlashOp {
+    /// Returns only what is durable: a driver syncs the device before it starts a host.
+    Read { offset: u64, len: u64 },
+    /// Completes, with no bytes, when the data is durable.
+    Write { offset: u64, data: Bytes },
+}
+
+/// The device reported an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlashFailed;
+
+/// How far a host trusts its flash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FlashState {
+    /// Its records count as copies.
+    #[default]
+    Working,
+    /// It is read where it can be, but it takes no records, and those that it has do not count.
+    Suspect(FlashFailure),
+    /// It is not used at all. In a takeover its host answers as lost.
+    Failed(FlashFailure),
+}
+
+/// What went wrong with a flash device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum FlashFailure {
+    #[error("it could not be opened when the daemon started")]
+    NotOpened,
+    #[error("an operation was overdue")]
+    Hung,
+    #[error("reads failed all over it")]
+    ReadErrors,
+    #[error("a write failed")]
+    WriteErrors,
+    #[error("records were missing all over it")]
+    LostRecords,
+}
+
+impl FlashState {
+    /// Whether the device's records count as copies, and it takes new ones.
+    pub fn is_working(self) -> bool {
+        self == Self::Working
+    }
+
+    /// Whether records can be read from the device.
+    pub fn is_readable(self) -> bool {
+        !matches!(self, Self::Failed(_))
+    }
+}
+
+/// Completes a sentence whose subject is the flash.
+impl fmt::Display for FlashState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Working => write!(f, "works"),
+            Self::Suspect(why) => write!(f, "is failing, and no longer counts as a copy: {why}"),
+            Self::Failed(why) => write!(f, "has failed, and no longer counts as a copy: {why}"),
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! The flash device as a whole: the operations that it has, and whether it can be trusted.
+//!
+//! ```text
+//!            a write fails, or records are gone           reads fail, or an operation is overdue
+//! Working ──────────────────────────────────────► Suspect ─────────────────────────────────────► Failed
+//!         ◄──────────────────────────────────────         ◄─────────────────────────────────────
+//!               probation has passed, and a write works       nothing is outstanding, and reads work
+//! ```
+//!
+//! A failure is never final. Devices that share a controller or a power supply stall together, and
+//! data that has merely been out of reach must not be declared lost.
+
+use slab::Slab;
+
+use crate::{FlashFailure, FlashState, OpId};
+
+/// A device with work in hand that finishes nothing for this many heartbeats has hung. Heartbeats
+/// are counted rather than time, so that a host that was itself paused does not blame its flash.
+const SILENT_HEARTBEATS: u32 = 7;
+/// The deadline of a single operation, which may have queued behind others in the driver.
+const OPERATION_HEARTBEATS: u32 = 15;
+/// How many heartbeats a suspect device waits before it is written to again. The wait doubles with
+/// each relapse, so that a flapping device does not start one repair after another.
+const PROBATION_HEARTBEATS: std::ops::Range<u32> = 5..100;
+/// After this many heartbeats of good service, earlier failures are forgiven.
+const FORGIVEN_AFTER_HEARTBEATS: u32 = 300;
+
+/// `W` is whoever waits for an operation.
+pub struct Device<W> {
+    state: FlashState,
+    /// Until the flash has been read through, this host does not know what it holds.
+    recovered: bool,
+    /// An operation that was given up on stays here without its waiter, since it may still land.
+    outstanding: Slab<Operation<W>>,
+    silent_heartbeats: u32,
+    heartbeats_in_state: u32,
+    probation_heartbeats: u32,
+}
+
+struct Operation<W> {
+    waiter: Option<W>,
+    heartbeats: u32,
+}
+
+impl<W> Device<W> {
+    pub fn new(failure: Option<FlashFailure>) -> Self {
+        Self {
+            state: failure.map_or(FlashState::Working, FlashState::Failed),
+            recovered: false,
+            outstanding: Slab::new(),
+            silent_heartbeats: 0,
+            heartbeats_in_state: 0,
+            probation_heartbeats: 0,
+        }
+    }
+
+    /// What this host tells others. Flash that has been read only in part must not pass for intact.
+    pub fn state(&self) -> FlashState {
+        match self.state {
+            FlashState::Suspect(failure) if !self.recovered => FlashState::Failed(failure),
+            state => state,
+        }
+    }
+
+    pub fn takes_operations(&self) -> bool {
+        self.state.is_readable()
+    }
+
+    pub fn is_recovered(&self) -> bool {
+        self.recovered
+    }
+
+    pub fn mark_recovered(&mut self) {
+        self.recovered = true;
+    }
+
+    pub fn start(&mut self, waiter: W) -> OpId {
+        OpId(self.outstanding.insert(Operation { waiter: Some(waiter), heartbeats: 0 }) as u64)
+    }
+
+    /// Returns the operation's waiter, unless it has been told already that the device failed.
+    pub fn finish(&mut self, op: OpId) -> Option<W> {
+        self.silent_heartbeats = 0;
+        self.outstanding.remove(op.0 as usize).waiter
+    }
+
+    /// Ages the operations. Returns whether one that somebody waits for is overdue.
+    pub fn heartbeat(&mut self) -> bool {
+        self.heartbeats_in_state = self.heartbeats_in_state.saturating_add(1);
+        if self.state == FlashState::Working && self.heartbeats_in_state > FORGIVEN_AFTER_HEARTBEATS
+        {
+            self.probation_heartbeats = 0;
+        }
+        let awaited = self.outstanding.iter_mut().filter(|(_, it)| it.waiter.is_some());
+        let ages = awaited.map(|(_, operation)| {
+            operation.heartbeats += 1;
+            operation.heartbeats
+        });
+        let oldest = ages.max();
+        self.silent_heartbeats = oldest.map_or(0, |_| self.silent_heartbeats + 1);
+        self.silent_heartbeats >= SILENT_HEARTBEATS || oldest >= Some(OPERATION_HEARTBEATS)
+    }
+
+    /// Gives up on every operation, and returns those who waited for them.
+    pub fn fail(&mut self, failure: FlashFailure) -> Vec<W> {
+        self.enter(FlashState::Failed(failure));
+        self.outstanding.iter_mut().filter_map(|(_, operation)| operation.waiter.take()).collect()
+    }
+
+    /// The device has let a write or a record down. Its probation starts over.
+    pub fn suspect(&mut self, failure: FlashFailure) {
+        if self.state.is_readable() {
+            self.enter(FlashState::Suspect(failure));
+        }
+    }
+
+    /// Whether a probe may be sent. An overdue write could land in a segment that has been reused,
+    /// so a failed device gets no new work until it has finished all the old.
+    pub fn takes_probes(&self) -> bool {
+        match self.state {
+            FlashState::Failed(FlashFailure::NotOpened) => false,
+            FlashState::Failed(_) => self.outstanding.is_empty(),
+            FlashState::Suspect(_) | FlashState::Working => true,
+        }
+    }
+
+    pub fn reads_work(&mut self) {
+        if let FlashState::Failed(failure) = self.state {
+            self.enter(FlashState::Suspect(failure));
+        }
+    }
+
+    pub fn has_served_probation(&self) -> bool {
+        matches!(self.state(), FlashState::Suspect(_))
+            && self.heartbeats_in_state >= self.probation_heartbeats
+    }
+
+    pub fn writes_work(&mut self) {
+        if self.has_served_probation() {
+            self.enter(FlashState::Working);
+        }
+    }
+
+    fn enter(&mut self, state: FlashState) {
+        if self.state == FlashState::Working {
+            self.probation_heartbeats = (self.probation_heartbeats * 2)
+                .clamp(PROBATION_HEARTBEATS.start, PROBATION_HEARTBEATS.end);
+        }
+        (self.state, self.heartbeats_in_state) = (state, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn working() -> Device<&'static str> {
+        let mut device = Device::new(None);
+        device.mark_recovered();
+        device
+    }
+
+    fn probation(device: &mut Device<&str>) -> u32 {
+        let mut heartbeats = 0;
+        while !device.has_served_probation() {
+            device.heartbeat();
+            heartbeats += 1;
+        }
+        device.writes_work();
+        heartbeats
+    }
+
+    #[test]
+    fn a_device_that_finishes_nothing_is_overdue_but_an_idle_one_is_not() {
+        let mut device = working();
+        assert!((0..100).all(|_| !device.heartbeat()));
+        device.start("read");
+        assert_eq!((1..).find(|_| device.heartbeat()), Some(SILENT_HEARTBEATS));
+    }
+
+    #[test]
+    fn one_lost_operation_is_noticed_while_others_finish() {
+        let mut device = working();
+        device.start("lost");
+        let overdue = (1..).find(|_| {
+            let op = device.start("prompt");
+            device.finish(op);
+            device.heartbeat()
+        });
+        assert_eq!(overdue, Some(OPERATION_HEARTBEATS));
+    }
+
+    #[test]
+    fn a_hung_device_is_not_used_again_while_an_old_write_may_still_land() {
+        let mut device = working();
+        let op = device.start("write");
+        assert_eq!(device.fail(FlashFailure::Hung), ["write"]);
+        assert!(!device.takes_probes() && !device.takes_operations());
+        assert_eq!(device.finish(op), None);
+        assert!(device.takes_probes());
+    }
+
+    #[test]
+    fn a_device_that_failed_before_it_was_read_through_stays_failed_until_it_has_been() {
+        let mut device = Device::<()>::new(None);
+        device.fail(FlashFailure::ReadErrors);
+        device.reads_work();
+        assert!((0..1000).all(|_| !device.heartbeat()));
+        assert!(device.takes_operations() && !device.has_served_probation());
+        assert_eq!(device.state(), FlashState::Failed(FlashFailure::ReadErrors));
+        device.mark_recovered();
+        assert_eq!(device.state(), FlashState::Suspect(FlashFailure::ReadErrors));
+    }
+
+    #[test]
+    fn probation_doubles_with_each_relapse_and_is_forgiven_in_time() {
+        let mut device = working();
+        let mut relapse = |quiet_heartbeats| {
+            assert!((0..quiet_heartbeats).all(|_| !device.heartbeat()));
+            device.suspect(FlashFailure::WriteErrors);
+            probation(&mut device)
+        };
+        assert_eq!([0, 0, 0, 0, 0, 0, 0, 1000].map(&mut relapse), [5, 10, 20, 40, 80, 100, 100, 5]);
+    }
+}

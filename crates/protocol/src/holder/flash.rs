@@ -1,0 +1,206 @@
+//! Flash operations under a deadline, and the probes that tell a bad sector from a dead device.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use futures_util::future::{join, join_all};
+use tandem_log::record::Header;
+
+use super::device::Device;
+use super::store::SegmentId;
+use crate::fleet::HEARTBEAT;
+use crate::node::Node;
+use crate::task::{Signal, either};
+use crate::{Action, FlashFailed, FlashFailure, FlashOp, FlashState, OpId, Urgency};
+
+/// An examination reads this many random sectors, and as many records.
+const SAMPLES: usize = 8;
+/// A device on which this many of either are bad has more wrong with it than some bad sectors.
+const TOO_MANY_BAD: usize = 4;
+const READ_ATTEMPTS: usize = 2;
+
+/// Why a flash operation gave no result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlashError {
+    /// The device works, but not at this place.
+    Medium,
+    /// The device has failed. Nothing is known about what it holds at this place.
+    Device,
+}
+
+/// Who waits for an operation.
+pub enum Waiter {
+    /// The store, for its write at this offset in a segment.
+    Append(SegmentId, u64),
+    Task(oneshot::Sender<Result<Bytes, FlashFailed>>),
+}
+
+/// Lets a task whose read has failed wait until the device has been examined.
+#[derive(Default)]
+pub struct Examinations {
+    waiting: std::cell::RefCell<Vec<oneshot::Sender<()>>>,
+    wanted: Signal,
+}
+
+impl Node {
+    pub fn flash_state(&self) -> FlashState {
+        self.device.borrow().state()
+    }
+
+    /// A read that fails is tried again if the device passes an examination, because the error may
+    /// have been the last of an outage.
+    pub async fn flash(&self, urgency: Urgency, request: FlashOp) -> Result<Bytes, FlashError> {
+        let is_read = matches!(request, FlashOp::Read { .. });
+        for _ in 0..if is_read { READ_ATTEMPTS } else { 1 } {
+            if !self.device.borrow().takes_operations() {
+                break;
+            }
+            match self.submit(urgency, request.clone()).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(FlashFailed) if is_read => self.await_examination().await,
+                Err(FlashFailed) => {
+                    self.change_device(|device| device.suspect(FlashFailure::WriteErrors));
+                }
+            }
+        }
+        let works = self.device.borrow().takes_operations();
+        Err(if works { FlashError::Medium } else { FlashError::Device })
+    }
+
+    async fn await_examination(&self) {
+        if self.device.borrow().takes_operations() {
+            let (sender, examined) = oneshot::channel();
+            self.examinations.waiting.borrow_mut().push(sender);
+            self.examinations.wanted.notify();
+            let _ = examined.await;
+        }
+    }
+
+    async fn submit(&self, urgency: Urgency, request: FlashOp) -> Result<Bytes, FlashFailed> {
+        let (sender, result) = oneshot::channel();
+        let op = self.device.borrow_mut().start(Waiter::Task(sender));
+        self.act(Action::Flash { op, urgency, request });
+        result.await.unwrap_or(Err(FlashFailed))
+    }
+
+    pub fn flash_done(self: &Rc<Self>, op: OpId, result: Result<Bytes, FlashFailed>) {
+        let waiter = self.device.borrow_mut().finish(op);
+        waiter.into_iter().for_each(|waiter| self.complete(waiter, result.clone()));
+    }
+
+    fn complete(self: &Rc<Self>, waiter: Waiter, result: Result<Bytes, FlashFailed>) {
+        match waiter {
+            Waiter::Append(segment, offset) => {
+                if result.is_err() {
+                    self.change_device(|device| device.suspect(FlashFailure::WriteErrors));
+                }
+                self.appended(segment, offset, result.is_ok());
+            }
+            Waiter::Task(sender) => drop(sender.send(result)),
+        }
+    }
+
+    /// Call it at each heartbeat.
+    pub fn enforce_flash_deadline(self: &Rc<Self>) {
+        if self.device.borrow_mut().heartbeat() {
+            self.fail_flash(FlashFailure::Hung);
+        }
+    }
+
+    fn fail_flash(self: &Rc<Self>, failure: FlashFailure) {
+        for waiter in self.change_device(|device| device.fail(failure)) {
+            self.complete(waiter, Err(FlashFailed));
+        }
+    }
+
+    /// A change of state raises the damage count, so that every owner asks again what is here.
+    pub(super) fn change_device<T>(&self, change: impl FnOnce(&mut Device<Waiter>) -> T) -> T {
+        let before = self.flash_state();
+        let result = change(&mut self.device.borrow_mut());
+        let state = self.flash_state();
+        if std::mem::discriminant(&state) != std::mem::discriminant(&before) {
+            match state {
+                FlashState::Working => tracing::info!("this host's flash works again"),
+                _ => tracing::error!("this host's flash {state}"),
+            }
+            self.store.borrow_mut().damage += 1;
+            self.fleet_changed.notify();
+        }
+        self.changed.notify();
+        result
+    }
+
+    /// Whether a random sector can be read.
+    async fn probe_sector(&self) -> bool {
+        let len = self.geometry.sector_bytes;
+        let offset = self.rng.borrow_mut().u64(..self.geometry.bytes() / len) * len;
+        self.submit(Urgency::Background, FlashOp::Read { offset, len }).await.is_ok()
+    }
+
+    /// Reads the first header in each of a few random segments that are needed. Returns the
+    /// segments that do not hold what they should.
+    async fn probe_records(&self, samples: usize) -> Vec<SegmentId> {
+        let sample = |_| self.store.borrow().random_held(&mut self.rng.borrow_mut());
+        let chosen: BTreeSet<_> = (0..samples).filter_map(sample).collect();
+        let probes = chosen.into_iter().map(|id| async move {
+            let (disk, run) = self.store.borrow().first_run(id)?;
+            let (offset, len) = (self.flash_offset(id, run.offset), self.geometry.sector_bytes);
+            let read = self.submit(Urgency::Background, FlashOp::Read { offset, len }).await;
+            let header = Header::peek(&read.unwrap_or_default());
+            let right =
+                header.is_ok_and(|it| it.disk == disk && it.outline.seqs.start == run.seqs.start);
+            let (disk_now, run_now) = self.store.borrow().first_run(id)?;
+            (!right && disk_now == disk && run_now.seqs.start == run.seqs.start).then_some(id)
+        });
+        join_all(probes).await.into_iter().flatten().collect()
+    }
+
+    /// Judges the device from a sample, since scrubbing all of it would take hours.
+    async fn examine(self: &Rc<Self>) {
+        let sectors = join_all((0..SAMPLES).map(|_| self.probe_sector()));
+        let (readable, damaged) = join(sectors, self.probe_records(2 * SAMPLES)).await;
+        if !self.device.borrow().takes_probes() {
+            return;
+        }
+        if readable.iter().filter(|ok| !**ok).count() >= TOO_MANY_BAD {
+            return self.fail_flash(FlashFailure::ReadErrors);
+        }
+        self.change_device(Device::reads_work);
+        if damaged.len() >= TOO_MANY_BAD {
+            self.change_device(|device| device.suspect(FlashFailure::LostRecords));
+        }
+        damaged.into_iter().for_each(|id| self.start_verifying(id));
+    }
+
+    /// Ends a suspect device's probation if it takes a write, in a segment that holds nothing.
+    async fn probe_write(&self) {
+        let Some(id) = self.store.borrow_mut().empty_segment() else { return };
+        let len = self.geometry.sector_bytes;
+        let sector = self.rng.borrow_mut().u64(1..self.geometry.segment_bytes / len);
+        let (offset, data) = (self.flash_offset(id, sector * len), vec![0; len as usize].into());
+        if self.flash(Urgency::Background, FlashOp::Write { offset, data }).await.is_ok() {
+            self.change_device(Device::writes_work);
+        }
+    }
+}
+
+/// Probes the device at every heartbeat, so that a mirror that gets no writes notices its death too.
+pub async fn monitor_flash(node: Rc<Node>) {
+    let Examinations { waiting, wanted } = &node.examinations;
+    loop {
+        either(wanted.until(|| !waiting.borrow().is_empty()), node.clock.tick(HEARTBEAT)).await;
+        let waiting = waiting.take();
+        let healthy = waiting.is_empty()
+            && node.flash_state() == FlashState::Working
+            && join(node.probe_sector(), node.probe_records(1)).await == (true, Vec::new());
+        if !healthy && node.device.borrow().takes_probes() {
+            node.examine().await;
+        }
+        drop(waiting);
+        if node.device.borrow().has_served_probation() {
+            node.probe_write().await;
+        }
+    }
+}
