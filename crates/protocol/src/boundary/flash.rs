@@ -4,6 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 /// A flash operation. Offsets count from the first segment; offsets and lengths are multiples of
 /// the geometry's sector size. Operations in flight together may finish in any order. On a device
@@ -22,7 +23,7 @@ pub enum FlashOp {
 pub struct FlashFailed;
 
 /// How far a host trusts its flash.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum FlashState {
     /// Its records count as copies.
@@ -35,7 +36,7 @@ pub enum FlashState {
 }
 
 /// What went wrong with a flash device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[serde(rename_all = "kebab-case")]
 #[allow(missing_docs)]
 pub enum FlashFailure {
