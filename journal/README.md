@@ -24,6 +24,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [credit.md](credit.md): pacing writers as the cache fills, the heaviest first.
 - [array-journal.md](array-journal.md): why the array journal carries notes and not data.
 - [repair.md](repair.md): who copies after a death, and among how many partners.
+- [failed-flash.md](failed-flash.md): a device that fails or hangs while its host lives, and why that is never final.
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
 
 ## Around it

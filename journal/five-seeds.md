@@ -29,12 +29,9 @@ then offered the segment for reuse.
 | Start, and answer as lost until the next restart. | The segments get overwritten, and after that restart the host looks intact again. |
 | Keep unread segments from reuse, answer as lost, and read them again. | Chosen. It needs nothing new on flash: the next start either reads the segment or fails again. |
 
-`holder/unread.rs` has it. The host counts as lost only where a write set lists one of its earlier incarnations, because
-it knows all that it has acknowledged since it started. Older records are covered by the entry's `committed`.
-
-The price is that a sector that never reads again keeps its segment out of use, and the host then counts as lost at each
-restart until the device is replaced. `TandemFlashFailing` fires meanwhile. If `copies` members of one write set are in
-that state and restart together, the disk says `lost` although the bad sectors may have held nothing of its log.
+That was built (b8f9ea7), and then merged with the handling of [failed devices](failed-flash.md), which does the same for
+the whole device: recovery pauses while the device is failed, and the host answers as lost meanwhile. A single bad sector
+at a start is read around, and the host then counts as lost only where a write set lists one of its earlier incarnations.
 
 Tests: the rule `UnreadIsNotEmpty`, and `lab/sim/tests/unreadable_flash.rs`.
 

@@ -151,7 +151,13 @@ impl Flash {
     /// Another device with the same identity and contents, and nothing in flight.
     pub fn duplicate(&self) -> Self {
         let medium = self.medium.clone();
-        Self { medium, in_flight: BTreeMap::new(), snapshot: None, ..*self }
+        Self {
+            medium,
+            in_flight: BTreeMap::new(),
+            unreadable: BTreeSet::new(),
+            snapshot: None,
+            ..*self
+        }
     }
 
     pub fn take_snapshot(&mut self) {

@@ -1,0 +1,62 @@
+# Flash that fails while its host lives
+
+## The problem
+
+In 0.2.0 a device had no state of its own. A failed write was remembered for a second, a failed read cost one segment, and
+nothing had a deadline. So a mirror whose device failed every request went on counting as a copy until the scrub had
+visited each of its segments, which takes ten hours for 600 GB. An owner whose device hung held its guests for ever,
+although the mirror had their data. The simulator had both faults, but lifted them within 16 seconds, and its checks only
+looked at the end.
+
+## Is a failure final?
+
+| option | what it costs |
+| --- | --- |
+| A device that misses a deadline is dead until the daemon restarts. | It is the simplest. But devices stall together (a shared controller, a firmware timer, one disk under a test cluster), and then every copy of some data is "lost" although none is. |
+| The device is probed, and comes back by itself. | It needs a probation, and a recovery that can run late. Chosen. |
+
+`holder/device.rs` has three states. *Failed* flash is not used. *Suspect* flash is read but does not count, which keeps a
+device that has gone read-only usable as a source. A takeover counts failed flash as lost, but names its host among those
+that it waits for, so a disk says `waiting` and a guest gets no error. Only `host retire` turns that into a loss.
+
+A hung device gets no new work until every old operation has finished, because an overdue write could otherwise land in a
+segment that has been reused.
+
+## Telling a bad sector from a dead device
+
+| option | verdict |
+| --- | --- |
+| Count errors among recent operations. | Rejected on paper: verifying one bad segment makes 64 errors in a row, so the device would fail at each pass of the scrub. |
+| After any error, read 8 random sectors and the first header of up to 16 random segments. | Chosen. It judges the device and not the workload, and it also notices a device that returns zeros. |
+
+The same probe runs at every heartbeat with one sector and one header, so an idle mirror notices too. That is ten reads a second.
+
+## The deadline
+
+A device has hung when it has work and finishes none for seven heartbeats (1.2 to 1.4 s), or when one operation is 15
+heartbeats old. Counting heartbeats and not time means that a paused daemon does not blame its flash. The deadline lives in
+the protocol and not in the driver, so the simulator runs it.
+
+## An owner without flash
+
+Its records need `copies` other hosts. The first version left it at that, and the takeover counted the owner as one of its
+lost members for as long as the device stayed dead. One more failure, hours later, then made the disk wait although two
+copies of everything existed. Now the entry says `owner_is_flashless`, by the same rules as any change of the write set: the owner
+stops counting its flash before the compare-and-swap, and counts it again only after one. A read lease then takes `copies`
+mirrors, since the takeover no longer needs to hear from the owner.
+
+A record could also commit on two mirrors whenever the owner's flash is merely late. That was left out: nothing would then
+bound the writes that queue at a slow device.
+
+## What the simulator found
+
+- A read could wait for ever if the owner's flash came back while the read waited for its lease: the lease then took one
+  mirror fewer, and nothing woke the read. One seed in 30,000 showed it.
+- The check of promise 4 cut an owner off from its peers and then read an older write. An owner without flash cannot serve
+  that, so for such an owner the check now reads only what it has written through since.
+
+## Inventories in pages
+
+A holder's inventory was one message, so a log in more than about 400,000 pieces could not be taken over. It now comes in
+pages of at most 4,096 runs, which count only if the holder's incarnation and damage count are the same in all of them.
+Small flash has short pages, so every simulator run uses several.
