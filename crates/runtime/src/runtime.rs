@@ -9,14 +9,15 @@ use std::time::Duration;
 use socket2::{Domain, Socket, Type};
 use tandem_array::{ArrayClient, ClientOptions};
 use tandem_frontend::{Frontends, Relay, SocketStore};
-use tandem_protocol::{Event, Host, HostConfig, Identity, Incarnation};
+use tandem_log::FlashId;
+use tandem_protocol::{Event, FlashFailure, Host, HostConfig, Identity, Incarnation};
 use tokio::sync::watch;
 
 use crate::Settings;
 use crate::clock::{self, Alarm};
 use crate::doorbell::Doorbell;
 use crate::event_loop::{EventLoop, FIRST_GUEST, NETWORK, WAKE, Wiring};
-use crate::flash::device::{self, Device};
+use crate::flash::device::{self, Device, Missing};
 use crate::flash::{Flash, FlashError, Medium, Superblock, deadline};
 use crate::guests::Guests;
 use crate::handle::{Handle, Mail, RegistryCall};
@@ -61,15 +62,27 @@ pub struct Runtime {
 }
 
 impl Runtime {
-    /// Opens the flash, formatting it if it is new, and binds the peers' port.
+    /// Opens the flash, formatting it if it is new, and binds the peers' port. If the device is
+    /// absent, fails or hangs, the daemon runs without it.
     pub fn open(settings: Settings) -> Result<Self, Error> {
         let kept_sockets = SocketStore::from_systemd();
         let poll = mio::Poll::new()?;
         let bell = Doorbell::new(poll.registry(), WAKE)?;
 
-        let flash_error = |error| Error::Flash { path: settings.flash.path.clone(), error };
-        let (Superblock { flash, geometry, .. }, device) =
-            open_flash(&settings, &poll, &bell).map_err(flash_error)?;
+        let path = settings.flash.path.clone();
+        let ((Superblock { flash, geometry, .. }, device), flash_failure) =
+            match open_flash(&settings, &poll, &bell) {
+                Ok(opened) => (opened, None),
+                Err(error) if error.is_device_failure() => {
+                    tracing::error!(
+                        path = %path.display(),
+                        %error,
+                        "starting without flash: guests are served from peers and the array",
+                    );
+                    (stand_in_for_flash(&settings)?, Some(FlashFailure::NotOpened))
+                }
+                Err(error) => return Err(Error::Flash { path, error }),
+            };
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
 
@@ -80,7 +93,7 @@ impl Runtime {
             config: HostConfig {
                 identity,
                 geometry,
-                flash_failure: None,
+                flash_failure,
                 tuning: settings.tuning.clone(),
             },
             poll,
@@ -104,6 +117,11 @@ impl Runtime {
     /// Who this run is.
     pub fn identity(&self) -> Identity {
         self.config.identity
+    }
+
+    /// Whether the flash could be opened. If not, the identity's flash id names no device.
+    pub fn has_flash(&self) -> bool {
+        self.config.flash_failure.is_none()
     }
 
     /// The way in for other threads. What they send before [`Runtime::run`] waits for it.
@@ -164,6 +182,14 @@ fn open_flash(
         let medium = Medium::open(host, &flash, progress)?;
         Ok((medium.superblock, device::choose(medium, &registry, WAKE, &bell)?))
     })
+}
+
+/// Its id is new, so that no other host takes it for flash that holds records.
+fn stand_in_for_flash(settings: &Settings) -> io::Result<(Superblock, Box<dyn Device>)> {
+    const NOMINAL_BYTES: u64 = 32 << 20;
+    let (flash, sector_bytes) = (FlashId(crate::random()?), settings.flash.sector_bytes);
+    let superblock = Superblock::new(flash, settings.name, NOMINAL_BYTES, sector_bytes);
+    Ok((superblock, Box::new(Missing::default())))
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

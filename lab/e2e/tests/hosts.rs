@@ -106,6 +106,35 @@ fn retiring_a_host_retires_the_flash_that_it_had_before_its_last() -> Result<()>
     Ok(())
 }
 
+/// h1 has just been started without its flash. Returns once it has served a read and a write.
+fn serves_without_flash(cluster: &Cluster) -> Result<()> {
+    reads_back(cluster)?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(4096, &BLOCK)?;
+    ensure!(cluster.log("h1")?.contains("starting without flash"));
+    let status = cluster.status()?.to_string();
+    ensure!(status.contains("could not be opened when the daemon started"), "{status}");
+    Ok(())
+}
+
+#[test]
+fn a_host_whose_device_is_absent_serves_its_guest_and_takes_the_device_back_later() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    cluster.kill("h1")?;
+    let (flash, aside) = (cluster.flash_path("h1")?, cluster.dir().join("aside"));
+    std::fs::rename(&flash, &aside)?;
+    std::os::unix::fs::symlink(format!("/dev/tandem-test-{}", fastrand::u64(..)), &flash)?;
+    cluster.start("h1")?;
+    serves_without_flash(&cluster)?;
+
+    cluster.kill("h1")?;
+    std::fs::rename(&aside, &flash)?;
+    cluster.start("h1")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    assert!(guest.read(0, 8192)? == [BLOCK, BLOCK].concat());
+    assert_eq!(cluster.log("h1")?.matches("formatting flash").count(), 1);
+    Ok(())
+}
+
 /// h1's daemon, with this test in the place of systemd.
 struct Supervised {
     daemon: KillOnDrop,

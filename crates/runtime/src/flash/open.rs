@@ -66,6 +66,27 @@ pub enum FlashError {
     NoRoom { size_bytes: u64, error: io::Error },
 }
 
+impl FlashError {
+    /// Whether the device is at fault. Anything else is a mistake that the operator must correct,
+    /// and that a daemon which ran on without flash would hide.
+    pub(crate) fn is_device_failure(&self) -> bool {
+        use libc::{EBADE, EILSEQ, EIO, ENODATA, ENODEV, ENOLINK, ENOMEDIUM, ENOTCONN, ENXIO};
+        use libc::{EREMOTEIO, ETIMEDOUT, EUCLEAN};
+        /// What the block layer makes of a drive's errors, and what a broken file system returns.
+        const FAILURES: [i32; 12] = [
+            EIO, ENXIO, ENODEV, ENOMEDIUM, ENODATA, EILSEQ, ETIMEDOUT, ENOLINK, EREMOTEIO, EBADE,
+            ENOTCONN, EUCLEAN,
+        ];
+        match self {
+            Self::Absent | Self::Hung(_) => true,
+            Self::Io(error) | Self::NoRoom { error, .. } => {
+                error.raw_os_error().is_some_and(|code| FAILURES.contains(&code))
+            }
+            _ => false,
+        }
+    }
+}
+
 /// Formatted flash that this process alone has open. Whoever writes to it must sync.
 pub struct Medium {
     pub file: File,

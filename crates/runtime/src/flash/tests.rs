@@ -157,6 +157,15 @@ fn a_device_that_is_absent_is_never_created_as_a_file() {
     }
 }
 
+#[test]
+fn only_the_devices_own_failures_let_a_daemon_start_without_it() {
+    let io = |code| FlashError::Io(std::io::Error::from_raw_os_error(code));
+    let failures = [FlashError::Absent, FlashError::Hung(Duration::ZERO), io(libc::EIO)];
+    assert!(failures.iter().all(FlashError::is_device_failure));
+    let mistakes = [FlashError::InUse, FlashError::Foreign, io(libc::EACCES), io(libc::EROFS)];
+    assert!(!mistakes.iter().any(FlashError::is_device_failure));
+}
+
 /// A block device with sectors of 4,096 bytes, over a scratch file.
 struct LoopDevice(PathBuf);
 

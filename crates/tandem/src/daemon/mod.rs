@@ -16,7 +16,7 @@ use std::sync::mpsc;
 use anyhow::Context;
 pub use process::{prepare_process, raise_file_limit};
 use tandem_admin::config::{HostSection, listen_address};
-use tandem_log::{FlashId, HostId};
+use tandem_log::HostId;
 use tandem_registry::{HostRecord, Run, Watches};
 use tandem_runtime::{FlashSettings, Runtime, Settings};
 use tandem_tls::Role;
@@ -56,7 +56,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     })?;
     let control = Control {
         host,
-        record: record(host, section, runtime.identity().flash),
+        record: record(host, section, &runtime),
         run: Run { incarnation: runtime.identity().incarnation, port: port::describe(listen) },
         socket_dir: section.socket_dir.clone(),
         handle: runtime.handle(),
@@ -85,11 +85,12 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     }
 }
 
-fn record(host: HostId, section: &HostSection, flash: FlashId) -> HostRecord {
+fn record(host: HostId, section: &HostSection, runtime: &Runtime) -> HostRecord {
+    let flash = runtime.identity().flash;
     HostRecord {
         domain: section.domain.clone().unwrap_or_else(|| host.to_string()),
         flash,
-        flashes: vec![flash],
+        flashes: runtime.has_flash().then_some(flash).into_iter().collect(),
         peer: section.peer.clone(),
         admin: section.admin.clone(),
         evacuating: false,

@@ -2,6 +2,7 @@
 
 mod buffer;
 mod inline;
+mod missing;
 mod ring;
 mod shared_sync;
 mod threads;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use inline::Inline;
 use mio::{Registry, Token};
+pub use missing::Missing;
 pub use ring::{Ring, Syncs};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 use tandem_protocol::{FlashOp, OpId, Time};
