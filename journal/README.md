@@ -29,6 +29,8 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 
 ## Around it
 
+- [one-daemon-a-name.md](one-daemon-a-name.md): refusing a second daemon under a host's name, without slowing a restart.
+- [stuck-daemon.md](stuck-daemon.md): telling a stuck thread from a slow device or a pause, and starting without flash.
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
 - [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.
 - [volume-identity.md](volume-identity.md): knowing a volume by what it is, and what `disk add` may overwrite.
