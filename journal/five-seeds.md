@@ -73,3 +73,8 @@ The simulator already allowed for such an order once its compare-and-swap was on
 disk has moved, for ten seconds at most. It gives no command and skips no check, so a later move still fails the run.
 
 Test: `lab/sim/tests/abandoned.rs`.
+
+## Afterwards
+
+With the three fixes on 0.2.0's code, the 210,000 seeds from 20,000,000 on, which had never been run, all passed. At the old
+rate about two would have failed, so that is modest evidence, and the stories are the proof.
