@@ -64,3 +64,17 @@ It was left out because detaching loses no data, and a dead host's disks should 
 
 Of the other commands, `disk remove` already refuses an attached disk, and `attach` needs `--force` to take one. `migrate --finish`
 and `--abort` end one side's attachment by design, and the libvirt hook calls them only when that side's QEMU has gone.
+
+## Checking it
+
+Each part was taken away in turn, to see that a test notices.
+
+| taken away | caught by |
+| --- | --- |
+| an address keeps its own generation | the simulator's seeds; `owner-forced-out-while-down`; `guests/stale.rs`, over both front ends; a random run, after 7 s |
+| the age of a process at the fixed address | the same on real processes, and `addresses.rs` |
+| reading the files at a start, or the wait for the next tick | `addresses.rs` |
+| withdrawing an earlier run's export, or either of `detach`'s later looks | `sim/tests/clients.rs` |
+
+The 15 s random run in `make test` missed the first two, which is why the scenario exists. No test covers a reused pid,
+a kernel older than 6.5, or a client outside the daemon's PID namespace.
