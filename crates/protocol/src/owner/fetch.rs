@@ -94,7 +94,14 @@ impl Owner {
             return;
         }
         let stored = parts.iter().filter_map(|part| part.version).filter(|it| !it.is_zero());
-        let wanted: BTreeMap<_, _> = stored.map(|version| (version.seq(), version)).collect();
+        let mut wanted = BTreeMap::new();
+        for version in stored {
+            // A record that is only partly destaged must be looked for as hard as a dirty one.
+            let chosen = wanted.entry(version.seq()).or_insert(version);
+            if version.is_dirty() {
+                *chosen = version;
+            }
+        }
         let records: BTreeMap<_, _> = stream::iter(wanted)
             .map(|(seq, version)| async move { (seq, self.record(version, urgency).await) })
             .buffer_unordered(RECORDS_AT_ONCE)
