@@ -22,7 +22,11 @@ leave the outcome open: a failed flush, a deferred error (sense data about an ea
 
 The failed write is halved down to 4 KiB blocks, which takes nine commands for one bad sector in 64 KiB. The copy is made only
 while no newer write to the block is uncommitted, and under the range lock that keeps write-throughs out. A drain does not count
-such a sweep. Past 256 bad blocks in one sweep the volume is taken to have failed, and the second option applies.
+such a sweep. Past 256 bad blocks in one sweep the volume is taken to have failed, and the second option applies. It also applies
+while neither mirrors nor the journal have room for the copy. Short sweeps then go on from where the last one reached.
+
+Taking the copy out, to see its test fail, showed an older bug. A read that covered both the dirty and the destaged part of one record
+looked for it only where clean data may be, and waited for ever if the journal had the only copy.
 
 A write-through cannot give up its lock between tries, since a failed write may have landed in part, and the lock would stop the
 sweep. So its data goes into the log instead. A disk with the write-through policy promises otherwise, and waits.

@@ -131,6 +131,20 @@ fn a_write_through_that_meets_a_bad_sector_is_logged_instead() -> Verdict {
 }
 
 #[test]
+fn a_bad_block_that_cannot_be_logged_again_is_still_read_and_the_rest_destaged() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.spoil_sector(DISK, 42, UNWRITABLE);
+    world.inject(Fault::Isolated(OWNER));
+    world.inject(Fault::FlashWritesFail(OWNER));
+    world.run_for(secs(5))?;
+    // This leaves the journal no room to log the bad block again.
+    world.write(OWNER, DISK, 0..640)?;
+    world.run_for(secs(30))?;
+    assert_eq!(dirty_sectors(&mut world)?, 8);
+    world.read(OWNER, DISK, 0..64)
+}
+
+#[test]
 fn a_full_volume_keeps_its_dirty_data_says_why_and_is_not_hammered() -> Verdict {
     let mut world = attached(|_| {})?;
     world.inject(Fault::VolumeFull(DISK));

@@ -38,6 +38,8 @@ pub(super) enum PassOutcome {
     Complete,
     /// The same, but for unwritable blocks, which now have newer records in the log.
     Relogged,
+    /// The same, but some of those blocks could not be logged again, and are still due.
+    Pinned,
     /// Some data is still due, because the array failed its write.
     Rejected,
     /// Some data is still due for another reason.
@@ -101,6 +103,7 @@ impl Owner {
         }
         pass.task_ended.until(|| pass.tasks.get() == 0).await;
         match self.flush(&pass).await.is_some() && !pass.failed.get() {
+            true if pass.rejected.get() => PassOutcome::Pinned,
             true if pass.unwritable_blocks.get() == 0 => PassOutcome::Complete,
             true => PassOutcome::Relogged,
             false if pass.rejected.get() => PassOutcome::Rejected,
@@ -220,7 +223,6 @@ impl Owner {
             data.as_ref().map(|data| data.slice(skip..skip + part.bytes() as usize))
         };
         let (mut next, mut later) = (Some(range.clone()), Vec::new());
-        let mut all_safe = true;
         while let Some(part) = next.take().or_else(|| later.pop()) {
             self.fenced().await;
             let asked = self.node.now();
@@ -235,7 +237,6 @@ impl Owner {
                         later.extend([middle..part.end, part.start..middle]);
                     } else if self.relog(&part, slice, before, pass).await.is_none() {
                         pass.rejected.set(true);
-                        all_safe = false;
                     }
                 }
                 Err(Failure::Medium | Failure::Rejected) => {
@@ -244,7 +245,7 @@ impl Owner {
                 }
             }
         }
-        all_safe.then_some(())
+        Some(())
     }
 
     /// Gives new records to what is dirty in an unwritable block and older than `before`. The

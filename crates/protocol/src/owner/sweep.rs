@@ -98,7 +98,9 @@ impl Owner {
             let dirty_sectors = self.index.borrow().dirty_sectors();
             match self.destage(end, &give_up).await {
                 PassOutcome::Complete => return true,
-                PassOutcome::Rejected => self.node.clock.sleep(RETRY_REJECTED).await,
+                PassOutcome::Pinned | PassOutcome::Rejected => {
+                    self.node.clock.sleep(RETRY_REJECTED).await
+                }
                 PassOutcome::Relogged | PassOutcome::Incomplete => {}
             }
             // A record may be out of reach, and only a new takeover attempt can say why.
@@ -149,6 +151,8 @@ impl Owner {
     pub(super) async fn keep_sweeping(self: Rc<Self>) {
         let sweeps = &self.sweeps;
         let mut last_start = Time(0);
+        // How far all but unwritable blocks has been destaged, while those pin the watermark.
+        let mut reached = Seq(0);
         loop {
             self.rest(last_start).await;
             last_start = self.node.now();
@@ -158,7 +162,7 @@ impl Owner {
             let draining = sweeps.is_draining();
             let short = self.space_is_short() && !draining;
             let to = if short {
-                self.boundary_after(from + self.short_sweep_sectors()).await
+                self.boundary_after(from.max(reached) + self.short_sweep_sectors()).await
             } else {
                 self.committed()
             };
@@ -186,6 +190,11 @@ impl Owner {
                 // The volume lacks those blocks, so a drain goes on.
                 PassOutcome::Relogged if draining => self.node.clock.sleep(RETRY_REJECTED).await,
                 PassOutcome::Relogged => {}
+                PassOutcome::Pinned => {
+                    reached = to;
+                    self.node.clock.sleep(RETRY_REJECTED).await;
+                    sweeps.hurry();
+                }
                 PassOutcome::Rejected | PassOutcome::Incomplete => {
                     if !give_up() {
                         let rejected = outcome == PassOutcome::Rejected;
