@@ -51,7 +51,6 @@ impl Reading {
         let per_op = growth.map(|growth| (written_bytes - growth) / write_bytes / ops);
 
         let mut figures = Figures::default();
-        let busy_share = |budget| array::busy_share(&before.array, &self.array, budget);
         let share_of_flash = |bytes| bytes as f64 / plan.flash_bytes() as f64;
         figures.set("least_dirty_share_at_start", before.least_dirty_bytes.map(share_of_flash));
         // A disk's counts start again when it moves.
@@ -63,8 +62,6 @@ impl Reading {
         );
         figures.set("dirty_at_start_bytes", before.dirty_bytes);
         figures.set("dirty_at_end_bytes", self.dirty_bytes);
-        figures.set("array_busy_share", busy_share(|it| it.writes));
-        figures.set("array_reads_busy_share", busy_share(|it| it.reads));
         figures.set("guest_writes_per_array_op", per_op);
         let record_bytes = write_bytes + plan.args.flash_sector as f64;
         let hours = per_op.and_then(|per_op| peak_hours(write_bytes, record_bytes, per_op));

@@ -13,7 +13,7 @@ use crate::layout::{BusyCores, Layout};
 use crate::load::{Control, Expect, Guest, Job, Load, Pace, Record, Seat};
 use crate::parallel;
 use crate::plan::{Plan, host_name};
-use crate::report::Report;
+use crate::report::{Figures, Report};
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
 use crate::subject::{Subject, array, ceph, cluster};
@@ -232,10 +232,19 @@ impl<'a> Trial<'a> {
         self.confine_servers()?;
         self.report.figures.set("setup_seconds", self.started.elapsed().as_secs_f64());
         let before = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
-        let mut costs = Default::default();
+        let mut costs = Figures::default();
         let metered = |control: &Control<'_>| {
-            let meter = Meter::start(servers);
-            script(control).inspect(|_| meter.read(&mut costs))
+            // Read under load: destage that only resumes when the guests stop must not count.
+            let array_stats = || cluster.as_deref().map(array::stats).transpose();
+            let (meter, first) = (Meter::start(servers), array_stats()?);
+            let outcome = script(control)?;
+            meter.read(&mut costs);
+            if let Some((first, last)) = first.zip(array_stats()?) {
+                let busy_share = |budget| array::busy_share(&first, &last, budget);
+                costs.set("array_busy_share", busy_share(|it| it.writes));
+                costs.set("array_reads_busy_share", busy_share(|it| it.reads));
+            }
+            Ok(outcome)
         };
         let args = self.plan.args;
         let busy = BusyCores::start(self.layout.unused.iter().copied().filter(|_| args.build.busy));

@@ -138,12 +138,15 @@ impl Load {
             clock.stop();
 
             // A worker's error comes first: it is usually why the script failed.
-            let mut tracks = Vec::new();
+            let (mut tracks, mut busiest_thread_share) = (Vec::new(), 0.0);
             for handle in handles {
-                tracks.extend(handle.join().map_err(|_| anyhow!("the generator crashed"))??);
+                let (own, busy_share) =
+                    handle.join().map_err(|_| anyhow!("the generator crashed"))??;
+                tracks.extend(own);
+                busiest_thread_share = busy_share.max(busiest_thread_share);
             }
             let measured = self.warm_up_seconds..clock.end();
-            Ok((Record { tracks, measured, threads }, outcome?))
+            Ok((Record { tracks, measured, threads, busiest_thread_share }, outcome?))
         })
     }
 

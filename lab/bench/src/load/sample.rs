@@ -61,6 +61,8 @@ pub struct Record {
     /// The requests that count are those due in this span of seconds. Those before it warm up.
     pub measured: std::ops::Range<f64>,
     pub threads: super::Threads,
+    /// The share of its time that the busiest of them had work. Near 1, it is what limits the rate.
+    pub busiest_thread_share: f64,
 }
 
 impl Record {

@@ -34,11 +34,12 @@ pub(super) struct Worker<'a> {
 }
 
 impl Worker<'_> {
-    pub fn run(mut self, clock: &Clock) -> Result<Vec<Track>> {
+    /// Also returns the share of its time that it had work.
+    pub fn run(mut self, clock: &Clock) -> Result<(Vec<Track>, f64)> {
         // By default the kernel may wake a sleeper 50 µs late.
         rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
         cores::confine_this_thread(&self.cores)?;
-        let mut pausing = Vec::new();
+        let (mut pausing, mut busy_seconds) = (Vec::new(), 0.0);
         while !self.lanes.iter().all(Lane::is_done) {
             let (now, end) = (clock.now(), clock.end());
             let mut busy = false;
@@ -52,11 +53,13 @@ impl Worker<'_> {
                 let waited = now - end;
                 ensure!(waited < PATIENCE.as_secs_f64(), "a request went {waited:.0} s unanswered");
             }
-            if !busy && !self.polling {
+            if busy {
+                busy_seconds += clock.now() - now;
+            } else if !self.polling {
                 self.sleep(clock);
             }
         }
-        Ok(self.lanes.into_iter().map(Lane::into_track).collect())
+        Ok((self.lanes.into_iter().map(Lane::into_track).collect(), busy_seconds / clock.now()))
     }
 
     /// Makes and checks data for a moment, the most urgent first. Returns whether there was any to do.

@@ -57,6 +57,7 @@ const COMPARED: &[(&str, Worst)] = &[
     ("host_cores_mean", Highest),
     ("host_ram_most_bytes", Highest),
     ("generator_lateness_p99_us", Highest),
+    ("generator_busy_share", Highest),
 ];
 
 /// Figures that are divided by one of the floor's.

@@ -120,8 +120,11 @@ impl Report {
         }
         let sent = record.all().filter(|it| it.fate != Fate::Unsent);
         let lateness = Summary::of(sent.map(|it| it.lateness_us));
-        self.figures.set("generator_lateness_p99_us", lateness.p99);
-        self.add_latency("generator_lateness", lateness);
+        if record.tracks.iter().any(|track| track.is_open_loop) {
+            self.figures.set("generator_lateness_p99_us", lateness.p99);
+            self.add_latency("generator_lateness", lateness);
+        }
+        self.figures.set("generator_busy_share", record.busiest_thread_share);
 
         let count = |counted: fn(&Sample) -> bool| record.all().filter(|it| counted(it)).count();
         if record.tracks.iter().all(|track| track.is_open_loop) {

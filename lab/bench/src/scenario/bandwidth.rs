@@ -20,6 +20,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     let mut plan = Plan::new(args, defaults)?;
     (plan.shape, plan.even_disks) = (LARGE, true);
     let mut trial = Trial::start(plan, subject)?;
+    trial.report.conditions.set("workload", "large");
     trial.fill(|_| true)?;
 
     let seconds = trial.plan.seconds;
