@@ -24,7 +24,7 @@ const FULLEST: f64 = 0.7;
 const UNEVEN_MIRRORING: f64 = 1.05;
 /// What is written from end to end, as a multiple of the dirty data to start with. Destage cleans
 /// some of it meanwhile.
-const PREWRITTEN_PER_DIRTY: f64 = 1.2;
+const PREWRITTEN_PER_DIRTY: f64 = 1.3;
 /// The share of a disk that is kept for cold reads: of any disk, and of a small, prewritten one.
 const COLD_SHARE: f64 = 0.125;
 const PREWRITTEN_COLD_SHARE: f64 = 0.5;
@@ -241,7 +241,7 @@ impl<'a> Plan<'a> {
         const SECONDS_PER_BYTE: f64 = 0.2e-9;
         // A system call for each send and each poll holds up the thread's other guests.
         let (seconds_per_request, most_busy) = match self.args.front_end() {
-            FrontEnd::Vhost => (0.7e-6, 0.25),
+            FrontEnd::Vhost => (1.2e-6, 0.3),
             FrontEnd::Nbd => (6e-6, 0.04),
         };
         let requests = self.rate * self.owners as f64 * self.shape.requests_per_write();

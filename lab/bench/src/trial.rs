@@ -24,6 +24,27 @@ const END_TO_END_DEPTH: usize = 4;
 const FILL_ROUNDS: usize = 30;
 const PEER_FILL_WRITES: u64 = 500;
 
+/// The disks of one host that are being made dirty.
+#[derive(Clone, Default)]
+struct Filling {
+    dirty_bytes: u64,
+    /// What writes land in.
+    area_bytes: f64,
+    /// Of an average host's writes.
+    share: f64,
+}
+
+impl Filling {
+    /// How much to write at random for `wanted` bytes to be dirty. The more of the area is dirty
+    /// already, the fewer writes add to it.
+    fn bytes_to_write(&self, wanted: u64) -> f64 {
+        // A little extra, since destage takes some away meanwhile.
+        let aim = (wanted as f64 * 1.05).min(self.area_bytes * 0.95);
+        let clean_now = self.area_bytes - self.dirty_bytes as f64;
+        self.area_bytes * (clean_now / (self.area_bytes - aim)).max(1.0).ln()
+    }
+}
+
 enum Servers {
     Cluster(Arc<Cluster>),
     Peers(Peers),
@@ -186,13 +207,15 @@ impl<'a> Trial<'a> {
         let mut is_destaging = false;
         for _ in 0..FILL_ROUNDS {
             let disks = cluster::disks(cluster)?;
-            let mut hosts = vec![(0, 0.0); self.plan.hosts];
+            let mut hosts = vec![Filling::default(); self.plan.hosts];
             for seat in self.guests.iter().map(|guest| &guest.seat).filter(|seat| chosen(seat)) {
-                hosts[seat.host].0 +=
+                let host = &mut hosts[seat.host];
+                host.dirty_bytes +=
                     disks.get(&seat.name).and_then(|it| it.dirty_bytes).unwrap_or(0);
-                hosts[seat.host].1 += seat.share;
+                host.area_bytes += seat.size_bytes as f64 * (1.0 - seat.cold_share);
+                host.share += seat.share;
             }
-            if hosts.iter().all(|&(dirty, share)| dirty >= wanted || share == 0.0) {
+            if hosts.iter().all(|host| host.dirty_bytes >= wanted || host.share == 0.0) {
                 if std::mem::replace(&mut is_destaging, true) {
                     return Ok(());
                 }
@@ -200,9 +223,8 @@ impl<'a> Trial<'a> {
                 continue;
             }
             let job = |seat: &Seat| {
-                let (dirty, share) = hosts[seat.host];
-                // A little extra, since destage and overwrites take some away meanwhile.
-                let bytes = (wanted as f64 * 1.03 - dirty as f64) * seat.share / share;
+                let host = &hosts[seat.host];
+                let bytes = host.bytes_to_write(wanted) * seat.share / host.share;
                 let requests = (bytes / shape.mean_write_bytes()).ceil() as u64;
                 chosen(seat).then_some(flat_out(requests))
             };
@@ -267,7 +289,7 @@ impl<'a> Trial<'a> {
     /// For a closed loop, whose rate was only a guess when the flash was sized.
     pub fn warn_if_flash_was_small(&self, writes_per_second: f64) {
         let per_owner = writes_per_second / self.plan.owners as f64;
-        if per_owner > self.plan.rate {
+        if per_owner > self.plan.rate && self.cluster().is_ok() {
             eprintln!(
                 "  the flash may have filled and slowed this run: pass a --rate above {per_owner:.0}"
             );
@@ -327,4 +349,17 @@ fn attach(cluster: &Cluster, plan: &Plan, seats: &[Seat]) -> Result<Vec<Client>>
         cluster.create_disk(&seat.name, &seat.size_bytes.to_string())?;
         cluster::connect(&cluster.attach(&seat.name, &host_name(seat.host))?, plan.args.front_end())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mostly_dirty_area_needs_many_more_writes_than_it_lacks_bytes() {
+        let to_write =
+            |area_bytes| Filling { dirty_bytes: 950, area_bytes, share: 1.0 }.bytes_to_write(1000);
+        assert!((100.0..101.0).contains(&to_write(1e6)));
+        assert!((430.0..440.0).contains(&to_write(1300.0)));
+    }
 }
