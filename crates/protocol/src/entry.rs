@@ -40,6 +40,13 @@ pub struct Identity {
     pub flash: FlashId,
 }
 
+impl Identity {
+    /// Whether this is the run that `listed` names. Any other may have forgotten a seal.
+    pub(crate) fn is(&self, listed: &Self) -> bool {
+        self == listed || (self.host == listed.host && !holds(Rule::Incarnations))
+    }
+}
+
 /// When a write is acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -98,6 +105,13 @@ pub struct DiskSpec {
     pub write_limit: Option<u32>,
     /// Its share of flash and of the array, relative to other disks on its host; at least 1.
     pub weight: u32,
+}
+
+impl DiskSpec {
+    /// The bytes of the volume that the array journal's ring takes.
+    pub(crate) fn journal_ring(&self) -> Range<u64> {
+        self.size_bytes..self.size_bytes + self.volume.journal_bytes
+    }
 }
 
 /// A host's right to serve a guest.
@@ -281,5 +295,22 @@ impl Entry {
             Some(self.watermark..end).into_iter().filter(|seqs| !seqs.is_empty()).collect();
         self.voids.iter().for_each(|void| log.remove(void.clone()));
         log
+    }
+}
+
+#[cfg(test)]
+impl Entry {
+    /// The entry of a new disk with two copies.
+    pub(crate) fn for_tests() -> Self {
+        Self::new(DiskSpec {
+            id: DiskId(1),
+            name: "d".into(),
+            size_bytes: 1 << 30,
+            copies: 2,
+            policy: Policy::WriteBack,
+            volume: Volume { uri: String::new(), journal_bytes: JOURNAL_BYTES, identity: None },
+            write_limit: None,
+            weight: 1,
+        })
     }
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use tandem_log::{FlashId, HostId};
 
-use crate::holder::Fullness;
+use crate::fullness::Fullness;
 use crate::message::{Body, Health};
 use crate::node::{Node, Stage, Totals};
 use crate::rules::{Rule, holds};
+use crate::write::replica_set;
 use crate::{HostInfo, Identity, Lane, Time};
 
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
@@ -180,6 +181,10 @@ impl Node {
         Some(self.health()).filter(|it| it.flash.is_working()).map_or(Fullness(0), |it| it.fullness)
     }
 
+    pub fn index_fullness(&self) -> Fullness {
+        Fullness::of(self.totals.get().index_bytes, self.tuning.index_budget_bytes)
+    }
+
     pub fn pong(&self, to: HostId, pinged: Option<Time>) {
         if self.stage.get() > Stage::Recovering {
             self.send(to, Lane::Fast, Body::Pong { pinged, health: self.health() });
@@ -295,7 +300,22 @@ impl Node {
     }
 }
 
-/// The host's one periodic chore.
+impl replica_set::Hosts for Node {
+    fn fullness_of(&self, listed: &Identity) -> Option<Fullness> {
+        let (identity, health) = self.fleet.borrow().up(listed.host)?;
+        (identity.is(listed) && health.flash.is_working()).then_some(health.fullness)
+    }
+
+    fn is_prompt(&self, host: HostId) -> bool {
+        self.fleet.borrow().is_prompt(host)
+    }
+
+    fn own_flash_works(&self) -> bool {
+        self.flash_state().is_working()
+    }
+}
+
+/// The host's one periodic task.
 pub async fn heartbeat(node: Rc<Node>) {
     loop {
         node.enforce_flash_deadline();
@@ -306,7 +326,11 @@ pub async fn heartbeat(node: Rc<Node>) {
             totals.disks += 1;
             totals.weight += owner.weight();
             totals.index_bytes += owner.index.borrow().memory_bytes();
-            need = need.max(if owner.exposed.get() { Fullness::FULL } else { owner.pressure() });
+            need = need.max(if owner.exposed.get() {
+                Fullness::FULL
+            } else {
+                owner.write_path().pressure()
+            });
             owner.heartbeat();
         }
         node.totals.set(totals);

@@ -183,7 +183,7 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
         Body::Ack { asked, seqs, health } => {
             node.answered_by(from, health);
             if let Some(owner) = node.known_disk(asked.disk).and_then(|disk| disk.claim()) {
-                owner.acknowledged(from, asked, seqs, health);
+                owner.write_path().acknowledged(from, asked, seqs, health);
             }
         }
         Body::Request { call, urgency, disk, request } => {

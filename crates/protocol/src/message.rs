@@ -9,8 +9,8 @@ use tandem_log::index::Piece;
 use tandem_log::record::Outline;
 use tandem_log::{DiskId, Epoch, HostId, Sector, Seq};
 
-use crate::holder::Fullness;
-use crate::owner::Frame;
+use crate::fullness::Fullness;
+use crate::journal::Frame;
 use crate::{FlashState, Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 
 use crate::Time;
-use crate::holder::Fullness;
+use crate::fullness::Fullness;
 
 const MAX_WINDOW: f64 = 256.0;
 /// Latency up to this multiple of the best ever seen, and a little more for this host's own

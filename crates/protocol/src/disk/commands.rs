@@ -5,7 +5,7 @@ use std::rc::Rc;
 use futures_util::future::join_all;
 
 use super::Disk;
-use crate::holder::Fullness;
+use crate::fullness::Fullness;
 use crate::node::{Node, Stage};
 use crate::owner::Owner;
 use crate::task::{OnDrop, unless};

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use tandem_log::{SECTOR_BYTES, Sector};
 
 use super::Disk;
-use crate::owner::InDoubt;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
+use crate::write::admission::InDoubt;
 use crate::*;
 
 /// The sectors that a request names, if it is valid for a disk of this size.
@@ -54,7 +54,7 @@ impl Disk {
                 Some(_) if range.is_empty() => answer(Ok(Bytes::new())),
                 Some(owner) if is_read => self
                     .read(request, async move { unless(owner.ended(), owner.read(range)).await }),
-                Some(owner) => owner.write(request, range, doubt),
+                Some(owner) => owner.write_path().write(request, range, doubt),
             }
         } else if let Some(intent) = self.incoming().filter(stamped) {
             if is_read {

@@ -16,9 +16,10 @@ pub use self::caretaker::seek_orphans;
 pub use self::clients::settle_former_export;
 pub use self::commands::obey;
 use crate::node::Node;
-use crate::owner::{InDoubt, Owner, Phase};
+use crate::owner::{Owner, Phase};
 use crate::takeover::ClaimRate;
 use crate::task::Signal;
+use crate::write::admission::InDoubt;
 use crate::*;
 
 const REGISTRY_RETRY: Duration = Duration::from_millis(50);

@@ -14,7 +14,7 @@ use super::store::{SegmentId, Store};
 use crate::message::Asked;
 use crate::node::Node;
 use crate::rules::{Rule, holds};
-use crate::{Action, FlashOp, Urgency};
+use crate::{Action, FlashFailed, FlashOp, Urgency};
 
 /// Each of a disk's streams fills its own segments, so that its records stay in long runs and
 /// are freed together.
@@ -219,7 +219,8 @@ impl Node {
             match then {
                 Then::Commit(epoch) => {
                     if let Some(owner) = disk.claim().filter(|owner| owner.epoch == epoch) {
-                        owner.stored_locally(records[0].seqs(), durable);
+                        let result = if durable { Ok(()) } else { Err(FlashFailed) };
+                        owner.write_path().stored_locally(records[0].seqs(), result);
                     }
                 }
                 Then::Acknowledge(to, asked) if durable => {

@@ -26,7 +26,7 @@ pub use self::copy::{CopyPace, MAX_PAUSE};
 pub use self::device::Device;
 pub use self::flash::{Examinations, Waiter, monitor_flash};
 pub use self::recovery::{recover, scrub};
-pub use self::store::{Fullness, Store};
+pub use self::store::Store;
 use crate::calls::Answer;
 use crate::disk::Disk;
 use crate::message::{Asked, Body, HolderRequest, Reply};

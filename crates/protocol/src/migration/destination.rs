@@ -11,8 +11,9 @@ use tandem_log::{Epoch, HostId, Sector, Span};
 
 use crate::disk::Disk;
 use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
-use crate::owner::{Owner, cut};
+use crate::owner::Owner;
 use crate::task::{breathe, unless};
+use crate::write::cut;
 use crate::{Attachment, GuestError, Refusal, Urgency};
 
 /// A source that is silent for this long after the guest has arrived is taken over from.
@@ -122,9 +123,7 @@ async fn open(disk: &Rc<Disk>, intent: Attachment, source: HostId, closed: Close
     owner.index.replace(index);
     owner.clean.lineage.set(closed.lineage);
     owner.clean.next_fill.set(closed.next_fill);
-    owner.journal.borrow_mut().frames = closed.frames.into();
-    owner.journal.borrow_mut().tail = closed.journal_tail;
-    owner.journal.borrow_mut().release(owner.entry().journal_head);
+    owner.journal.borrow_mut().adopt(closed.frames, closed.journal_tail);
     owner.warm_source.set(Some(source));
     owner.serve();
     node.counters.borrow_mut().handovers += 1;

@@ -120,7 +120,7 @@ fn close(owner: &Owner) -> Closed {
         end: owner.committed(),
         lineage: owner.clean.lineage.get(),
         next_fill: owner.clean.next_fill.get(),
-        frames: journal.frames.iter().cloned().collect(),
-        journal_tail: journal.tail,
+        frames: journal.frames(),
+        journal_tail: journal.tail(),
     }
 }

@@ -11,13 +11,15 @@ use tandem_log::index::{Piece, Version};
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Outline, Record};
 use tandem_log::{Epoch, Sector, Seq, Span};
 
+use super::Owner;
 use super::fetch::{Part, join};
 use super::locks::Mode;
-use super::{Owner, cut};
 use crate::Urgency;
-use crate::holder::{Fullness, Stream, Then};
+use crate::fullness::Fullness;
+use crate::holder::{Stream, Then};
 use crate::rules::{Rule, holds};
 use crate::task::breathe;
+use crate::write::cut;
 
 /// Reads that follow one another for this long are a scan.
 const SCAN_SECTORS: u64 = 1024;
@@ -72,7 +74,7 @@ impl Owner {
             parts.split(|part| !wanted(part)).filter(|run| !run.is_empty()).collect();
         if runs.is_empty()
             || !self.node.health().fullness.has_room()
-            || self.index_fullness() >= Fullness::SLOW
+            || self.node.index_fullness() >= Fullness::SLOW
         {
             return;
         }
@@ -143,7 +145,7 @@ impl Owner {
         let evicted = || self.node.store.borrow().evicted_sectors(self.disk.id);
         loop {
             let (evicted_then, watermark_then) = (evicted(), self.watermark());
-            let tight = || self.index_fullness() >= Fullness::SHORT;
+            let tight = || self.node.index_fullness() >= Fullness::SHORT;
             let stale = || evicted() - evicted_then > self.index.borrow().sectors() / 8;
             let due = || stale() || (tight() && self.watermark() > watermark_then);
             self.changed.until(|| self.warm_source.get().is_none() && due()).await;

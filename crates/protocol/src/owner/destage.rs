@@ -268,7 +268,8 @@ impl Owner {
         }
         loop {
             // The copy must not follow a guest's newer write that has yet to commit.
-            let may_append = || self.tail_has_room() && !self.is_being_logged(block);
+            let may_append =
+                || self.write_path().has_room_to_append() && !self.is_being_logged(block);
             self.progress.until(|| may_append() || oldest_piece().is_none()).await;
             let Some(Piece { range, .. }) = oldest_piece() else { return Some(()) };
             if self.phase() != Phase::Serving || !self.can_commit() {
@@ -302,7 +303,7 @@ impl Owner {
             .filter(|it| is_written(it.version))
             .collect();
         for Piece { range, version } in pieces {
-            self.sweeps.settled_bytes.set(self.sweeps.settled_bytes.get() + range.bytes());
+            self.sweeps.borrow_mut().count_settled(range.bytes());
             self.change_index(&range, |index| index.set(range.clone(), Some(version.settled())));
         }
     }

@@ -188,12 +188,12 @@ impl Owner {
         let request = HolderRequest::Put(Record::join(records));
         let answer = self.ask(host, Urgency::Background, PATIENCE, request).await;
         let Some(Answer { reply: Reply::Done, from, health }) = answer else { return false };
-        self.holdings.borrow_mut().add(from, health, first.seqs().start..last.seqs().end);
+        self.replica_map.borrow_mut().add(from, health, first.seqs().start..last.seqs().end);
         true
     }
 
     /// Makes a holder count, ahead of the swap that opens this epoch and lists it.
     pub fn expect_holder(&self, host: HostId) {
-        self.holdings.borrow_mut().list(host);
+        self.replica_map.borrow_mut().list(host);
     }
 }

@@ -31,11 +31,19 @@ pub struct Lease {
 
 impl Owner {
     fn lease_covers(&self, moment: Time) -> bool {
-        let covers = |from: Option<Time>| from.is_some_and(|from| moment < from + LEASE);
-        let members = &self.mirrors.borrow().members;
-        covers(self.lease.array_from.get())
-            || members.iter().filter(|member| covers(member.lease_from)).count()
-                >= self.mirrors_needed()
+        let covers = |from: Time| moment < from + LEASE;
+        self.lease.array_from.get().is_some_and(covers)
+            || self.writes.borrow().replicas.has_lease(&*self.node, covers)
+    }
+
+    /// Asks every member for a lease. Returns how long to wait before asking the array as well.
+    fn ask_members_for_lease(&self) -> Duration {
+        let replicas = &self.writes.borrow().replicas;
+        for member in replicas.hosts() {
+            self.node.send(member, Lane::Fast, Body::Renew { asked: self.asking() });
+        }
+        let is_mirrored = replicas.is_mirrored(&*self.node);
+        if is_mirrored { RETRY.min(replicas.hedge_delay() * 2) } else { Duration::ZERO }
     }
 
     /// A read must see what was acknowledged before it arrived. So the lease need only cover its
@@ -58,12 +66,8 @@ impl Owner {
                 lease.wanted.next().await;
                 continue;
             }
-            for member in self.member_hosts() {
-                self.node.send(member, Lane::Fast, Body::Renew { asked: self.asking() });
-            }
+            let patience = self.ask_members_for_lease();
             let renewed = || lease.renewed.until(|| self.lease_covers(wanted));
-            let patience =
-                if self.is_mirrored() { RETRY.min(self.hedge_delay() * 2) } else { Duration::ZERO };
             if self.node.clock.within(patience, renewed()).await.is_none() {
                 if !lease.probing.replace(true) {
                     self.spawn(crate::Urgency::Guest, Self::probe);

@@ -1,19 +1,16 @@
 //! One claim on one disk: from the takeover or handover that opens its epoch, until it ends.
 //!
-//! A write passes through `write` (admission), `commit` and `mirrors`, all in plain calls. The
-//! other modules are tasks, which end with the claim.
+//! `write` has a write from its admission to its answer, in plain calls. The other modules are
+//! tasks, which end with the claim.
 
 mod array;
 mod clean;
-mod commit;
-mod credit;
 mod destage;
 mod fetch;
-mod holdings;
+mod inventory;
 mod journal;
 mod lease;
 mod locks;
-mod mirrors;
 mod read;
 mod reopen;
 mod repair;
@@ -30,15 +27,19 @@ use std::rc::Rc;
 use tandem_log::index::Index;
 use tandem_log::{Epoch, HostId, Sector, Seq};
 
-pub use self::holdings::Testimony;
-pub use self::journal::Frame;
+pub use self::inventory::Testimony;
+pub use self::journal::JournalDamage;
 pub use self::lease::LEASE_WAIT;
-pub use self::write::InDoubt;
 use crate::disk::Disk;
+use crate::journal::Journal;
 use crate::migration::Follower;
 use crate::node::Node;
+use crate::replica_map::ReplicaMap;
+use crate::share::Turn;
+use crate::sweeps::Sweeps;
 use crate::takeover::Trouble;
 use crate::task::{Alarm, OnDrop, Scope, Signal, breathe, unless};
+use crate::write::commit_queue::CommitQueue;
 use crate::*;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,20 +64,20 @@ pub struct Owner {
     progress: Signal,
 
     pub index: RefCell<Index>,
-    writes: RefCell<write::Writes>,
-    tail: RefCell<commit::Tail>,
+    writes: RefCell<write::WriteState>,
     /// When the oldest record, or a write that waits to be admitted, next needs a look.
     alarm: Alarm,
-    mirrors: RefCell<mirrors::Mirrors>,
-    /// Whether the entry is known to count this host's flash, with no change to that under way.
-    own_flash_listed: Cell<bool>,
-    holdings: RefCell<holdings::Holdings>,
-    pub journal: RefCell<journal::Journal>,
+    replica_map: RefCell<ReplicaMap>,
+    pub journal: RefCell<Journal>,
+    pub journal_damage: Cell<JournalDamage>,
     array: array::Connection,
     locks: RefCell<locks::Locks>,
     lease: lease::Lease,
-    credit: credit::Credit,
-    sweeps: sweep::Sweeps,
+    sweeps: RefCell<Sweeps>,
+    /// This disk's places in the host's queue for the array. A sweep asks for one permit at a time,
+    /// so in one queue with write-throughs it would get one for every depth of the guest's.
+    destage_turn: Turn,
+    write_through_turn: Turn,
     pub clean: clean::Clean,
 
     /// Whether some of the log is short of copies that repair cannot give it.
@@ -104,18 +105,17 @@ impl Owner {
             changed: Signal::default(),
             progress: Signal::default(),
             index: RefCell::default(),
-            writes: RefCell::default(),
-            tail: RefCell::default(),
+            writes: write::WriteState::new(&entry.spec, &disk.node.tuning).into(),
             alarm: Alarm::new(&disk.node.clock),
-            mirrors: RefCell::default(),
-            own_flash_listed: Cell::default(),
-            holdings: holdings::Holdings::new(&entry, disk.node.me.host).into(),
-            journal: RefCell::default(),
+            replica_map: ReplicaMap::new(&entry, disk.node.me.host).into(),
+            journal: Journal::new(entry.spec.journal_ring(), entry.journal_head).into(),
+            journal_damage: Cell::default(),
             array: array::Connection::new(&entry.spec.volume, disk.node.tuning.array_deadline),
             locks: RefCell::default(),
             lease: Default::default(),
-            credit: Default::default(),
-            sweeps: Default::default(),
+            sweeps: RefCell::default(),
+            destage_turn: Turn::default(),
+            write_through_turn: Turn::default(),
             clean: clean::Clean::new(epoch),
             exposed: Cell::default(),
             warm_source: Cell::default(),
@@ -138,10 +138,10 @@ impl Owner {
             return;
         }
         let entry = self.entry();
-        self.tail.replace(commit::Tail::new(entry.committed));
-        self.holdings.borrow_mut().open(&entry);
-        self.own_flash_listed.set(!entry.owner_is_flashless);
-        self.enlist(&entry.write_set[1..]);
+        self.replica_map.borrow_mut().open(&entry);
+        self.writes.borrow_mut().commits = CommitQueue::new(entry.committed);
+        self.writes.borrow_mut().replicas.set_own_flash_listed(!entry.owner_is_flashless);
+        self.write_path().add_members(&entry.write_set[1..]);
         self.trouble.take();
         self.enter(Phase::Serving);
 
@@ -157,11 +157,22 @@ impl Owner {
         self.disk.resubmit();
     }
 
+    async fn chase_late_records(self: Rc<Self>) {
+        loop {
+            self.alarm.rung().await;
+            let mut path = self.write_path();
+            path.chase_oldest();
+            path.admit();
+        }
+    }
+
     /// Stops taking requests, and waits until every write that has begun is committed.
     pub async fn quiesce(&self) {
         self.enter(Phase::Closing);
         self.progress
-            .until(|| self.tail.borrow().is_empty() && self.locks.borrow().is_quiet())
+            .until(|| {
+                self.writes.borrow().commits.oldest().is_none() && self.locks.borrow().is_quiet()
+            })
             .await;
     }
 
@@ -210,7 +221,8 @@ impl Owner {
         self.enter(Phase::Ended);
         self.node.tasks.cancel(&self.scope);
         self.release_volume();
-        for (request, doubt) in self.writes.take().into_unfinished() {
+        let admission = std::mem::take(&mut self.writes.borrow_mut().admission);
+        for (request, doubt) in admission.into_unfinished() {
             self.disk.route(request, Some(doubt));
         }
     }
@@ -230,8 +242,8 @@ impl Owner {
 
     pub fn heartbeat(self: &Rc<Self>) {
         if self.phase() > Phase::Opening {
-            self.sweeps.sample(self.node.now());
-            self.vary_mirrors();
+            self.sweeps.borrow_mut().sample(self.node.now());
+            self.write_path().rotate_mirrors();
             // How many mirrors a lease takes changes with the state of this host's flash.
             self.lease.wanted.notify();
             self.lease.renewed.notify();
@@ -266,6 +278,15 @@ impl Owner {
         self.entry.borrow().clone()
     }
 
+    pub fn committed(&self) -> Seq {
+        self.writes.borrow().commits.committed()
+    }
+
+    /// What a mirror echoes, so that a lease counts from when this owner asked.
+    fn asking(&self) -> message::Asked {
+        message::Asked { disk: self.disk.id, epoch: self.epoch, at: self.node.now() }
+    }
+
     fn watermark(&self) -> Seq {
         self.entry.borrow().watermark
     }
@@ -298,15 +319,4 @@ impl Drop for Owner {
             }
         });
     }
-}
-
-/// Cuts a range into parts of at most `limit` sectors. Every cut falls between two blocks.
-pub fn cut(range: Range<Sector>, limit: u64) -> impl Iterator<Item = Range<Sector>> {
-    let mut rest = range;
-    std::iter::from_fn(move || {
-        let block = tandem_log::index::BLOCK_SECTORS;
-        let whole = rest.end - rest.start <= limit;
-        let end = if whole { rest.end } else { Sector((rest.start.0 + limit) / block * block) };
-        Some(std::mem::replace(&mut rest.start, end)..end).filter(|part| !part.is_empty())
-    })
 }

@@ -8,12 +8,13 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use tandem_log::{Sector, Span};
 
+use super::Owner;
 use super::array::{Backoff, MediumError, operations};
 use super::fetch::{Part, join};
 use super::locks::Mode;
-use super::{Owner, cut};
 use crate::holder::Stream;
 use crate::rules::{Rule, holds};
+use crate::write::cut;
 use crate::{ArrayOp, GuestError, Urgency};
 
 /// A large read is done in slices, so that no step of it holds up other guests for long.
@@ -26,8 +27,9 @@ impl Owner {
         let stream = self.clean.stream_for(&range);
         // A takeover may have adopted a write that is about to be repeated. Whoever saw it now
         // could overwrite it, and see it come back.
-        let settled =
-            || !self.writes.borrow().is_in_doubt(&range) || !holds(Rule::RepeatBeforeReads);
+        let settled = || {
+            !self.writes.borrow().admission.is_in_doubt(&range) || !holds(Rule::RepeatBeforeReads)
+        };
         self.progress.until(settled).await;
         self.await_lease().await;
         let (data, missed) = if range.sectors() <= SLICE_SECTORS {

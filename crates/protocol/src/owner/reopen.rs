@@ -16,9 +16,10 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 impl Owner {
     pub(super) async fn reopen_if_stuck(self: Rc<Self>) {
         let stuck = || {
-            let tail = self.tail.borrow();
-            tail.pending.front().is_some_and(|oldest| {
-                self.node.now() - oldest.born > STUCK_AFTER && !self.journal_takes(&oldest.record)
+            let writes = self.writes.borrow();
+            writes.commits.oldest().is_some_and(|oldest| {
+                self.node.now() - oldest.appended_at > STUCK_AFTER
+                    && !self.journal.borrow().takes(&oldest.record)
             })
         };
         loop {
@@ -30,7 +31,7 @@ impl Owner {
         }
         tracing::warn!(disk = self.entry().spec.name, "no mirror takes the last writes: reopening");
         self.enter(Phase::Closing);
-        self.tail.borrow_mut().frozen = true;
+        self.writes.borrow_mut().commits.freeze();
         self.close_at_commit_point(|_| Ok(())).await;
         self.end("its tail was stuck");
     }

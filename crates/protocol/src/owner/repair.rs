@@ -12,10 +12,11 @@ use futures_util::future::join_all;
 use rangemap::RangeSet;
 use tandem_log::{HostId, Seq, Span};
 
-use super::holdings::Sight;
 use super::{Owner, Phase};
-use crate::holder::{Fullness, MAX_PAUSE};
+use crate::fullness::Fullness;
+use crate::holder::MAX_PAUSE;
 use crate::message::{HolderRequest, Reply};
+use crate::replica_map::ReplicaState;
 use crate::task::{either, unless};
 use crate::{Time, Urgency};
 
@@ -46,10 +47,10 @@ impl Owner {
     pub(super) async fn keep_protected(self: Rc<Self>) {
         let mut pause = BACK_OFF.start;
         loop {
-            self.holdings.borrow_mut().trim(self.watermark());
+            self.replica_map.borrow_mut().trim(self.watermark());
             let unasked: Vec<_> = self.survey(|holders| {
                 let unasked =
-                    holders.iter().filter(|(_, sight)| matches!(sight, Sight::Partial(_)));
+                    holders.iter().filter(|(_, state)| matches!(state, ReplicaState::Partial(_)));
                 unasked.map(|(host, _)| *host).collect()
             });
             join_all(unasked.iter().map(|host| self.take_inventory(*host))).await;
@@ -63,7 +64,7 @@ impl Owner {
                 pause = BACK_OFF.start;
             } else if !work.is_empty() {
                 if needed {
-                    self.sweeps.hurry();
+                    self.sweeps.borrow_mut().hurry();
                 }
                 either(self.node.clock.sleep(pause), self.node.fleet_changed.next()).await;
                 pause = (pause * 2).min(BACK_OFF.end);
@@ -82,7 +83,7 @@ impl Owner {
         let mut log = self.log_outside_journal();
         self.survey(|holders| {
             let mine = holders.iter().filter(|(host, _)| *host == self.node.me.host);
-            let mine = mine.filter_map(|(_, sight)| sight.have()).flat_map(RangeSet::iter);
+            let mine = mine.filter_map(|(_, state)| state.have()).flat_map(RangeSet::iter);
             mine.for_each(|seqs| log.remove(seqs.clone()));
         });
         log
@@ -159,7 +160,7 @@ impl Owner {
         let Reply::Copied { until, pause } = answer.reply else { return None };
         let copied = Some(seqs.start..until.min(seqs.end)).filter(|it| !it.is_empty())?;
         self.node.counters.borrow_mut().repaired_bytes += if needed { copied.bytes() } else { 0 };
-        self.holdings.borrow_mut().add(answer.from, answer.health, copied.clone());
+        self.replica_map.borrow_mut().add(answer.from, answer.health, copied.clone());
         self.node.clock.sleep(pause.min(MAX_PAUSE)).await;
         Some(copied.end)
     }
@@ -173,7 +174,7 @@ impl Owner {
         let (mut end, mut keepers) = (seqs.end, Vec::new());
         self.survey(|holders| {
             for (host, have) in
-                holders.iter().filter_map(|(host, sight)| Some((*host, sight.have()?)))
+                holders.iter().filter_map(|(host, state)| Some((*host, state.have()?)))
             {
                 match have.overlapping(&seqs).next() {
                     Some(run) if run.start <= seqs.start => {

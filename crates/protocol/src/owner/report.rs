@@ -2,9 +2,10 @@
 
 use tandem_log::{SECTOR_BYTES, Seq, Span};
 
-use super::{Owner, Phase};
-use crate::holder::Fullness;
+use super::{JournalDamage, Owner, Phase};
+use crate::fullness::Fullness;
 use crate::takeover::Trouble;
+use crate::write::throttle::Usage;
 use crate::*;
 
 impl Owner {
@@ -16,8 +17,9 @@ impl Owner {
 
     pub fn report(&self) -> DiskReport {
         let entry = self.entry();
+        let members = self.writes.borrow().replicas.hosts();
         let mut holders = vec![self.node.me.host];
-        for host in self.member_hosts().into_iter().chain(entry.holders.iter().map(|it| it.host)) {
+        for host in members.into_iter().chain(entry.holders.iter().map(|it| it.host)) {
             if !holders.contains(&host) {
                 holders.push(host);
             }
@@ -55,7 +57,7 @@ impl Owner {
                 Some(trouble.advice()),
             );
         }
-        if let Some(offset) = self.journal.borrow().blocked_at() {
+        if let JournalDamage::Blocks(offset) = self.journal_damage.get() {
             let why = format!(
                 "waiting for the array: it cannot read byte {offset} of the volume, where the \
                  journal may hold acknowledged writes; `disk attach --force --accept-loss` opens \
@@ -66,18 +68,18 @@ impl Owner {
         if self.phase() == Phase::Opening {
             return (DiskState::Recovering, detail);
         }
-        let flash = self.node.flash_state();
+        let (flash, write_back) = (self.node.flash_state(), self.write_path().check_write_back());
         let detail = detail.or_else(|| {
-            let mirrored = !flash.is_working() && self.can_write_back();
+            let mirrored = !flash.is_working() && write_back.is_ok();
             mirrored.then(|| format!("writes go to other hosts alone: this host's flash {flash}"))
         });
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if self.entry().spec.policy == Policy::WriteThrough {
             (DiskState::WriteThrough, detail)
-        } else if !self.can_write_back() {
-            (DiskState::WriteThrough, detail.or(Some(self.why_not_write_back().into())))
-        } else if self.is_slowed() {
+        } else if let Err(why) = write_back {
+            (DiskState::WriteThrough, detail.or(Some(why.to_string())))
+        } else if self.write_path().is_slowed() {
             (DiskState::Throttled, detail)
         } else {
             (DiskState::WriteBack, detail)
@@ -86,7 +88,7 @@ impl Owner {
 
     fn figures(&self) -> DiskFigures {
         let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
-        let log_bytes = self.log_bytes();
+        let Usage { log_bytes, pressure, .. } = self.write_path().usage();
         // Until the watermark has passed it, a takeover would make the log dirty again.
         let dirty_bytes =
             (self.index.borrow().dirty_sectors() * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES));
@@ -96,22 +98,23 @@ impl Owner {
         };
         // Its copies count until it is found to be down.
         let overdue = |host| fleet.up(host).is_some() && !fleet.is_prompt(host);
-        let headroom = (Fullness::SLOW.fraction() - self.pressure().fraction()).max(0.0);
+        let headroom = (Fullness::SLOW.fraction() - pressure.fraction()).max(0.0);
         let headroom_bytes = (headroom * self.node.geometry.bytes() as f64) as u64;
         // What has been swept is on the array. Its holders are forgotten a moment before the
         // registry says so.
-        let (short, unswept) = (self.underprotected(), self.sweeps.swept()..Seq::LIMIT);
+        let (short, unswept) = (self.underprotected(), self.sweeps.borrow().swept()..Seq::LIMIT);
         let exposed = short.iter().filter_map(|seqs| seqs.overlap(&unswept));
         DiskFigures {
             dirty_bytes,
             log_bytes,
+            guest_writes: self.writes.borrow().admission.completed(),
             underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.held_trend.seconds_for(headroom_bytes),
             seconds_to_drain: match dirty_bytes {
                 0 => Some(0.0),
-                _ => self.sweeps.settling.seconds_for(dirty_bytes),
+                _ => self.sweeps.borrow().seconds_to_settle(dirty_bytes),
             },
             ..self.figures.borrow().clone()
         }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use tandem_log::HostId;
 
 use super::Owner;
-use super::mirrors::Member;
-use crate::holder::Fullness;
+use crate::fullness::Fullness;
 use crate::rules::{Rule, holds};
 use crate::task::either;
+use crate::write::replica_set::Hosts;
 use crate::{Entry, Identity, Policy};
 
 /// Time for a connection that merely broke to be made again.
@@ -23,28 +23,27 @@ const WORTH_A_SWAP: Fullness = Fullness(800);
 impl Owner {
     pub(super) async fn keep_entry(self: Rc<Self>) {
         loop {
-            self.choose_active();
+            self.write_path().choose_active();
             if !self.unfit_members().is_empty() {
                 self.node.clock.sleep(RECONNECT_GRACE).await;
             }
             let leaving = self.unfit_members();
-            let staying: Vec<_> = (self.mirrors.borrow().members.iter())
-                .map(|member| member.identity)
-                .filter(|member| !leaving.contains(&member.host))
-                .collect();
+            let stays = |member: &Identity| !leaving.contains(&member.host);
+            let staying: Vec<_> = self.writes.borrow().replicas.members().filter(stays).collect();
             let joining = self.node.recruits(&self.entry(), &staying, &leaving);
 
             // A swap that times out may still land. So a member stops counting before the swap,
             // and only a swap that is known to have landed makes one count.
             let flash_works = self.node.flash_state().is_working();
-            let relisting_flash = flash_works && !self.own_flash_listed.get();
-            self.own_flash_listed.set(self.own_flash_listed.get() && flash_works);
+            let flash_listed = self.writes.borrow().replicas.own_flash_listed();
+            let relisting_flash = flash_works && !flash_listed;
+            self.writes.borrow_mut().replicas.set_own_flash_listed(flash_listed && flash_works);
             if holds(Rule::StopCountingFirst) {
-                leaving.iter().for_each(|host| self.dismiss(*host));
-                self.choose_active();
+                leaving.iter().for_each(|host| self.write_path().remove_member(*host));
+                self.write_path().choose_active();
             }
             if !holds(Rule::ListBeforeCounting) {
-                self.enlist(&joining);
+                self.write_path().add_members(&joining);
             }
             let mut entry = self.next_entry([&[self.node.me], &staying[..], &joining].concat());
             entry.owner_is_flashless = !flash_works;
@@ -57,10 +56,10 @@ impl Owner {
                 entry.committed = entry.committed.max(self.committed());
             }
             if self.disk.swap(entry).await {
-                self.own_flash_listed.set(flash_works);
-                leaving.iter().for_each(|host| self.dismiss(*host));
+                self.writes.borrow_mut().replicas.set_own_flash_listed(flash_works);
+                leaving.iter().for_each(|host| self.write_path().remove_member(*host));
                 if holds(Rule::ListBeforeCounting) {
-                    self.enlist(&joining);
+                    self.write_path().add_members(&joining);
                 }
                 if !(leaving.is_empty() && joining.is_empty()) {
                     let joining: Vec<_> = joining.iter().map(|member| member.host).collect();
@@ -79,47 +78,46 @@ impl Owner {
 
     /// Members that are down, restarted or out of service, and one that could be bettered.
     fn unfit_members(&self) -> Vec<HostId> {
-        let (mirrors, fleet) = (self.mirrors.borrow(), self.node.fleet.borrow());
+        let (replicas, fleet) = (&self.writes.borrow().replicas, self.node.fleet.borrow());
         let gone =
-            |it: &Member| self.health_of(it).is_none() || !fleet.in_service(it.identity.host);
+            |it: &Identity| self.node.fullness_of(it).is_none() || !fleet.in_service(it.host);
         // A member's own fault domain is free for its replacement.
-        let has_candidate_below = |member: &Member, limit: Fullness| {
-            let is_other = |host: &HostId| *host != member.identity.host;
-            let hosts = mirrors.members.iter().map(|member| member.identity.host);
+        let has_candidate_below = |member: &Identity, limit: Fullness| {
+            let is_other = |host: &HostId| *host != member.host;
+            let hosts = replicas.members().map(|member| member.host);
             let staying: Vec<_> = hosts.filter(is_other).collect();
             let (now, mut rng) = (self.node.now(), self.node.rng.borrow_mut());
             let found = fleet.candidates(&staying, |_| Fullness(0), now, &mut rng);
             let others = found.iter().map(|it| it.host).filter(is_other);
             others.filter_map(|host| fleet.up(host)).any(|(_, it)| it.fullness < limit)
         };
-        let replaceable = |member: &Member| {
-            let fullness = self.health_of(member).map(|it| it.fullness).unwrap_or_default();
+        let replaceable = |member: &Identity| {
+            let fullness = self.node.fullness_of(member).unwrap_or_default();
             if self.exposed.get() && fullness >= Fullness::REPAIR {
                 has_candidate_below(member, Fullness::STOP)
             } else {
-                (member.spent || !fullness.has_room()) && has_candidate_below(member, WORTH_A_SWAP)
+                (replicas.is_spent(member.host) || !fullness.has_room())
+                    && has_candidate_below(member, WORTH_A_SWAP)
             }
         };
-        let members = mirrors.members.iter();
-        let unfit = members.clone().filter(|it| gone(it));
-        let worn = members.filter(|it| !gone(it)).find(|it| replaceable(it));
-        unfit.chain(worn).map(|member| member.identity.host).collect()
+        let worn = replicas.members().filter(|it| !gone(it)).find(replaceable);
+        replicas.members().filter(gone).chain(worn).map(|member| member.host).collect()
     }
 
     fn next_entry(&self, write_set: Vec<Identity>) -> Entry {
         let mut entry = Entry::clone(&self.entry());
-        entry.raise_watermark(self.sweeps.swept());
+        entry.raise_watermark(self.sweeps.borrow().swept());
         entry.journal_head = self.journal.borrow().head_at(entry.watermark);
 
         // A holder, too, is forgotten before the swap that drops it.
-        let (mut holdings, fleet) = (self.holdings.borrow_mut(), self.node.fleet.borrow());
+        let (mut replica_map, fleet) = (self.replica_map.borrow_mut(), self.node.fleet.borrow());
         let watermark = entry.watermark;
         entry.holders.retain(|holder| {
             let needed = write_set.iter().any(|member| member.host == holder.host)
-                || (holdings.may_have_above(holder.host, watermark)
+                || (replica_map.may_have_above(holder.host, watermark)
                     && !fleet.is_retired(holder.host, holder.flash));
             if !needed {
-                holdings.unlist(holder.host);
+                replica_map.unlist(holder.host);
             }
             needed
         });
@@ -161,7 +159,7 @@ impl crate::node::Node {
         // such share sets the time of the repair. So a partner is handicapped by how full this host
         // would be if it had given every partner as much.
         let handicap = |host| {
-            let bytes = claims.iter().map(|owner| owner.holdings.borrow().bytes_at(host));
+            let bytes = claims.iter().map(|owner| owner.replica_map.borrow().bytes_at(host));
             let bytes = bytes.fold(0, u64::saturating_add);
             Fullness::of(bytes.saturating_mul(fleet.partners().len() as u64), self.geometry.bytes())
         };

@@ -15,19 +15,20 @@ use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
 use super::array::{Backoff, MediumError, OPERATION_SECTORS};
-use super::commit::Waiter;
 use super::locks::{Lock, Mode};
-use super::write::WriteKey;
-use super::{Owner, Phase, cut};
+use super::write::Waiter;
+use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
+use crate::write::admission::WritePart;
+use crate::write::cut;
 use crate::{ArrayOp, MAX_ARRAY_BYTES, Policy};
 
+/// How a write-through shares the array with destage.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Manner {
-    /// Ahead of destage.
-    First,
-    /// Beside destage, with a share of the array like a sweep's.
-    InTurn,
+pub enum Priority {
+    AheadOfDestage,
+    /// It gets a share of the array like a sweep's.
+    BesideDestage,
 }
 
 /// Where a write-through's data ended up.
@@ -40,24 +41,24 @@ enum Stored {
 impl Owner {
     /// Without data, it writes zeros.
     pub(super) async fn write_through(
-        self: &Rc<Self>,
-        key: WriteKey,
-        range: Range<Sector>,
+        self: Rc<Self>,
+        whole: WritePart,
         data: Option<Bytes>,
-        manner: Manner,
+        priority: Priority,
     ) {
+        self.progress.until(|| self.writes.borrow().admission.is_next_to_finish(&whole)).await;
         self.node.counters.borrow_mut().write_throughs += 1;
-        let limit = match (&data, manner) {
+        let limit = match (&data, priority) {
             (None, _) => MAX_RANGE_SECTORS,
-            (Some(_), Manner::First) => MAX_ARRAY_BYTES / SECTOR_BYTES,
-            (Some(_), Manner::InTurn) => OPERATION_SECTORS,
+            (Some(_), Priority::AheadOfDestage) => MAX_ARRAY_BYTES / SECTOR_BYTES,
+            (Some(_), Priority::BesideDestage) => OPERATION_SECTORS,
         };
         let mut rest = data;
-        for part in cut(range, limit) {
+        for part in cut(whole.range.clone(), limit) {
             let data = rest.as_mut().map(|rest| rest.split_to(part.bytes() as usize));
             let _lock = self.lock_for_write_through(&part).await;
             let write = self.write_in_place(&part, data);
-            let stored = if manner == Manner::InTurn {
+            let stored = if priority == Priority::BesideDestage {
                 let timed = async {
                     let asked = self.node.now();
                     let stored = write.await;
@@ -65,7 +66,7 @@ impl Owner {
                     stored
                 };
                 self.fenced().await;
-                let permit = self.node.share.permit(&self.credit.turn, self.weight()).await;
+                let permit = self.node.share.permit(&self.write_through_turn, self.weight()).await;
                 self.on_permit(permit, timed).await
             } else {
                 write.await
@@ -74,16 +75,16 @@ impl Owner {
             if stored == Stored::InLog {
                 // Its own records supersede the older ones.
             } else if self.is_logged(&part) && holds(Rule::Supersede) {
-                self.progress.until(|| self.tail_has_room()).await;
+                self.progress.until(|| self.write_path().has_room_to_append()).await;
                 let (sender, committed) = oneshot::channel();
-                self.log(Kind::Note, part.clone(), &[], Waiter::Note(sender));
+                self.write_path().append(Kind::Note, part.clone(), &[], Waiter::Task(sender));
                 let _ = committed.await;
             } else if holds(Rule::FollowWriteThroughs) {
                 self.change_index(&part, |index| index.set(part.clone(), None));
             } else {
                 self.index.borrow_mut().set(part.clone(), None);
             }
-            self.finish_part(key, part.end, 0);
+            self.write_path().finish(&whole.piece(part));
         }
     }
 
@@ -99,7 +100,7 @@ impl Owner {
                 let mut rest = data;
                 for part in cut(range.clone(), limit) {
                     let data = rest.as_mut().map(|rest| rest.split_to(part.bytes() as usize));
-                    self.progress.until(|| self.tail_has_room()).await;
+                    self.progress.until(|| self.write_path().has_room_to_append()).await;
                     self.log_and_commit(part, data).await;
                 }
                 return Stored::InLog;
@@ -113,13 +114,13 @@ impl Owner {
     pub(super) async fn log_and_commit(&self, range: Range<Sector>, data: Option<Bytes>) {
         let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
         let (sender, committed) = oneshot::channel();
-        self.log(kind, range, &data.unwrap_or_default(), Waiter::Note(sender));
+        self.write_path().append(kind, range, &data.unwrap_or_default(), Waiter::Task(sender));
         let _ = committed.await;
     }
 
     /// Whether a new record has somewhere to go.
     pub(super) fn can_commit(&self) -> bool {
-        self.journal_has_room() || self.can_write_back()
+        self.journal.borrow().has_room() || self.write_path().check_write_back().is_ok()
     }
 
     /// Waits, without the lock, while a note would be needed and has nowhere to go. Holding the
@@ -131,7 +132,7 @@ impl Owner {
                 return lock;
             }
             drop(lock);
-            self.sweeps.hurry();
+            self.sweeps.borrow_mut().hurry();
             self.changed.next().await;
         }
     }
@@ -145,7 +146,6 @@ impl Owner {
 
     /// Whether a record that has yet to commit overlaps this range.
     pub(super) fn is_being_logged(&self, range: &Range<Sector>) -> bool {
-        let pending = &self.tail.borrow().pending;
-        pending.iter().any(|it| it.record.outline().range.overlap(range).is_some())
+        self.writes.borrow().commits.overlaps(range)
     }
 }

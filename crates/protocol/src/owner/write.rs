@@ -1,256 +1,452 @@
-//! Admission: which write goes next, and whether to the log or through to the array.
+//! A write, from its admission to its answer. It is all plain calls, with no task and no `await`.
+//!
+//! 1. [`WritePath::write`] queues it, and `admit` takes it when `route` says that it may go.
+//! 2. `append` gives it a position in the log, and sends it to the mirrors and to flash at once.
+//! 3. [`WritePath::stored_locally`] and [`WritePath::acknowledged`] note its copies.
+//! 4. `commit` puts it in the index and answers the guest.
+//!
+//! If it is late, [`WritePath::chase_oldest`] sends it to a standby, and then to the array journal.
 
-use std::collections::VecDeque;
+use std::cell::{Ref, RefMut};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use slab::Slab;
-use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
-use tandem_log::{Sector, Span};
+use futures_channel::oneshot;
+use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Outline, Record};
+use tandem_log::{HostId, Sector, Seq, Span};
 
-use super::commit::Waiter;
-use super::through::Manner;
-use super::{Owner, Phase, cut};
+use super::through::Priority;
+use super::{Owner, Phase};
+use crate::fullness::Fullness;
+use crate::holder::{Stream, Then};
+use crate::message::{Asked, Body, Health};
+use crate::node::Node;
 use crate::rules::{Rule, holds};
+use crate::write::admission::{Admission, InDoubt, WriteKey, WritePart};
+use crate::write::commit_queue::{CommitQueue, LocalCopy, Pending};
+use crate::write::replica_set::{Choice, ReplicaSet};
+use crate::write::throttle::{Throttle, Usage};
 use crate::*;
 
-/// Larger writes queue apart, and only a little of them is ever ahead of a small one.
-const SMALL_WRITE_SECTORS: u64 = 32;
+/// The most of a log that may be uncommitted.
+const COMMIT_WINDOW_BYTES: u64 = 2 << 20;
 /// The rate of large writes that a disk is sure of, for round trips up to the longest.
 const LARGE_BYTES_PER_MICROSECOND: u64 = 100;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// How long writes wait for a new mirror before they go through to the array.
 const MIRROR_GRACE: Duration = Duration::from_millis(15);
 
-#[derive(Clone, Copy)]
-pub struct WriteKey(usize);
-
-#[derive(Default)]
-pub struct Writes {
-    all: Slab<Write>,
-    small: VecDeque<usize>,
-    large: VecDeque<usize>,
-    /// The writes that an earlier claim began.
-    resumed: Vec<usize>,
-    large_uncommitted_bytes: u64,
-    last_was_large: bool,
-    arrivals: u64,
+/// All that a claim's writes change, apart from the index and the replica map.
+pub struct WriteState {
+    pub admission: Admission,
+    pub throttle: Throttle,
+    pub replicas: ReplicaSet,
+    pub commits: CommitQueue<Waiter>,
     /// Since when writes have found no way into the log.
     unmirrored_since: Option<Time>,
 }
 
-struct Write {
-    request: GuestRequest,
-    arrival: u64,
-    range: Range<Sector>,
-    /// Where the part that has not been admitted starts.
-    admitted: Sector,
-    /// Where the part that is not yet safe starts. Parts finish in order.
-    finished: Sector,
-    /// Where the part that earlier claims tried ends.
-    tried: Sector,
-}
-
-/// How far a write had got when its claim ended. What lies before this range has taken effect, and
-/// may have been overwritten since. The range itself may or may not have.
-pub struct InDoubt(Range<Sector>);
-
-impl Write {
-    fn is_large(&self) -> bool {
-        matches!(self.request.op, GuestOp::Write { .. })
-            && self.range.sectors() > SMALL_WRITE_SECTORS
-    }
-
-    /// Its data for a part of its range, or `None` for zeros.
-    fn data(&self, part: &Range<Sector>) -> Option<Bytes> {
-        let GuestOp::Write { data, .. } = &self.request.op else { return None };
-        let from = (self.range.start..part.start).bytes() as usize;
-        Some(data.slice(from..from + part.bytes() as usize))
-    }
-}
-
-impl Writes {
-    pub fn into_unfinished(self) -> impl Iterator<Item = (GuestRequest, InDoubt)> {
-        let mut writes: Vec<_> = self.all.into_iter().map(|(_, write)| write).collect();
-        writes.sort_by_key(|write| write.arrival);
-        writes.into_iter().map(|it| (it.request, InDoubt(it.finished..it.admitted.max(it.tried))))
-    }
-
-    /// Whether some of `range` may hold an earlier claim's try at a write that is to be repeated.
-    pub fn is_in_doubt(&self, range: &Range<Sector>) -> bool {
-        let mut resumed = self.resumed.iter().map(|key| &self.all[*key]);
-        resumed.any(|write| write.finished.max(range.start) < write.tried.min(range.end))
-    }
-
-    pub fn none_queued(&self) -> bool {
-        self.small.is_empty() && self.large.is_empty()
-    }
-
-    /// The oldest write, passing over large ones while their window is full. Where writes are
-    /// paced it never fills, so a small one also goes after each part of a large one.
-    fn next(&self, large_window_bytes: u64) -> Option<usize> {
-        let gives_way = self.large_uncommitted_bytes >= large_window_bytes
-            || (self.last_was_large && !self.small.is_empty());
-        let large = self.large.front().filter(|_| !gives_way);
-        large
-            .into_iter()
-            .chain(self.small.front())
-            .copied()
-            .min_by_key(|key| self.all[*key].arrival)
-    }
-
-    /// Takes up to `limit` sectors from a write at the head of its queue.
-    fn take(&mut self, key: usize, limit: u64) -> (Range<Sector>, Option<Bytes>) {
-        let write = &mut self.all[key];
-        let rest = write.admitted..write.range.end;
-        let part = cut(rest, limit).next().expect("a queued write has sectors left");
-        write.admitted = part.end;
-        self.last_was_large = write.is_large();
-        if part.end == write.range.end {
-            if write.is_large() { &mut self.large } else { &mut self.small }.pop_front();
+impl WriteState {
+    pub fn new(spec: &DiskSpec, tuning: &Tuning) -> Self {
+        Self {
+            admission: Admission::default(),
+            throttle: Throttle::default(),
+            replicas: ReplicaSet::new(spec.copies, tuning.hedge_after),
+            commits: CommitQueue::new(Seq(0)),
+            unmirrored_since: None,
         }
-        (part.clone(), write.data(&part))
     }
 }
 
+/// Who waits for a record to commit.
+pub enum Waiter {
+    Guest(WritePart),
+    Task(oneshot::Sender<()>),
+}
+
+/// Where the next write goes.
 enum Route {
     Log,
-    Through(Manner),
-    /// Wait, until then or until the next commit.
+    Through(Priority),
+    /// It waits until this time, or else until the next commit.
     Wait(Option<Time>),
 }
 
+/// Why a disk's writes cannot be acknowledged from flash.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum NoWriteBack {
+    #[error("this host's flash does not work, and too few other hosts answer and have room")]
+    FlashAndMirrors,
+    #[error("too few mirrors answer and have room")]
+    Mirrors,
+    #[error("index memory is used up")]
+    IndexMemory,
+    #[error("the flash here or at the mirrors is full")]
+    Space,
+}
+
+/// The write state, borrowed once for the handling of one event. Never hold it across an `await`.
+pub struct WritePath<'a> {
+    owner: &'a Owner,
+    node: &'a Node,
+    entry: Ref<'a, Rc<Entry>>,
+    state: RefMut<'a, WriteState>,
+}
+
 impl Owner {
-    pub fn write(
-        self: &Rc<Self>,
-        request: GuestRequest,
-        range: Range<Sector>,
-        doubt: Option<InDoubt>,
-    ) {
-        {
-            let writes = &mut *self.writes.borrow_mut();
-            writes.arrivals += 1;
-            let doubt = doubt.map_or(range.start..range.start, |it| it.0);
-            let finished = if holds(Rule::KeepFinishedParts) { doubt.start } else { range.start };
-            let (arrival, tried) = (writes.arrivals, doubt.end);
-            if finished < tried {
-                writes.resumed.push(writes.all.vacant_key());
-            }
-            let write = Write { request, arrival, range, admitted: finished, finished, tried };
-            let queue = if write.is_large() { &mut writes.large } else { &mut writes.small };
-            queue.push_back(writes.all.insert(write));
-        }
+    pub fn write_path(&self) -> WritePath<'_> {
+        let (entry, state) = (self.entry.borrow(), self.writes.borrow_mut());
+        WritePath { owner: self, node: &self.node, entry, state }
+    }
+}
+
+impl WritePath<'_> {
+    /// Takes a guest's write. `doubt` comes with one that an earlier claim left unfinished.
+    pub fn write(&mut self, request: GuestRequest, range: Range<Sector>, doubt: Option<InDoubt>) {
+        self.state.admission.push(request, range, doubt);
         self.admit();
     }
 
-    pub(super) fn admit(self: &Rc<Self>) {
-        while self.phase() == Phase::Serving {
-            let Some(key) = self.writes.borrow().next(self.large_window_bytes()) else { return };
-            let (is_zero, is_large) = {
-                let write = &self.writes.borrow().all[key];
-                (matches!(write.request.op, GuestOp::Zero { .. }), write.is_large())
-            };
+    /// Admits waiting writes until one has to wait.
+    pub fn admit(&mut self) {
+        while self.owner.phase() == Phase::Serving
+            && let Some(key) = self.state.admission.next(self.large_window_bytes())
+        {
             match self.route() {
-                Route::Log => {
-                    let limit = if is_zero { MAX_RANGE_SECTORS } else { MAX_DATA_SECTORS };
-                    let (part, data) = self.writes.borrow_mut().take(key, limit);
-                    let large_bytes = if is_large { part.bytes() } else { 0 };
-                    self.writes.borrow_mut().large_uncommitted_bytes += large_bytes;
-                    let kind = if is_zero { Kind::Zero } else { Kind::Data };
-                    let waiter = Waiter::Guest { key: WriteKey(key), large_bytes };
-                    let log_bytes = self.log(kind, part, &data.unwrap_or_default(), waiter);
-                    self.spend(1, log_bytes);
+                Route::Log => self.admit_to_log(key),
+                Route::Through(priority) => self.admit_to_array(key, priority),
+                Route::Wait(until) => {
+                    return until.into_iter().for_each(|at| self.owner.alarm.set(at));
                 }
-                Route::Through(manner) => {
-                    let (part, data) = self.writes.borrow_mut().take(key, u64::MAX);
-                    self.spend(
-                        if is_zero { 1 } else { part.sectors().div_ceil(MAX_DATA_SECTORS) },
-                        0,
-                    );
-                    self.spawn(Urgency::Guest, |owner| async move {
-                        let is_next = || owner.writes.borrow().all[key].finished == part.start;
-                        owner.progress.until(is_next).await;
-                        owner.write_through(WriteKey(key), part, data, manner).await;
-                    });
-                }
-                Route::Wait(until) => return until.into_iter().for_each(|at| self.alarm.set(at)),
             }
         }
     }
 
-    /// What is merely on its way to a distant mirror is in nobody's way, so the window grows with
-    /// the round trip.
-    fn large_window_bytes(&self) -> u64 {
-        let round_trip = self.mirrors.borrow().round_trip.min(LONGEST_ROUND_TRIP);
-        let on_its_way = round_trip.as_micros() as u64 * LARGE_BYTES_PER_MICROSECOND;
-        self.node.tuning.large_write_window_bytes.max(1) + on_its_way
-    }
-
-    fn route(&self) -> Route {
+    fn route(&mut self) -> Route {
         let now = self.node.now();
-        if now < self.credit.limit.next() {
-            return Route::Wait(Some(self.credit.limit.next()));
+        if let Some(until) = self.state.throttle.limited_until(now) {
+            return Route::Wait(Some(until));
         }
-        if self.entry.borrow().spec.policy == Policy::WriteThrough {
-            return Route::Through(Manner::First);
+        if self.entry.spec.policy == Policy::WriteThrough {
+            return Route::Through(Priority::AheadOfDestage);
         }
-        if !self.tail_has_room() {
+        if !self.has_room_to_append() {
             return Route::Wait(None);
         }
-        if !self.can_write_back() {
-            return self.route_without_mirrors();
+        if let Err(why) = self.check_write_back() {
+            return self.fall_back(why);
         }
-        if self
-            .writes
-            .borrow_mut()
-            .unmirrored_since
-            .take()
-            .is_some_and(|at| now - at > MIRROR_GRACE)
-        {
-            tracing::info!(disk = self.entry().spec.name, "back to write-back");
+        if self.state.unmirrored_since.take().is_some_and(|since| now - since > MIRROR_GRACE) {
+            tracing::info!(disk = self.entry.spec.name, "back to write-back");
         }
-        if now < self.credit.space.next() && self.is_slowed() {
-            self.seek_room();
+        if let Some(until) = self.state.throttle.paced_until(now).filter(|_| self.is_slowed()) {
+            if self.state.replicas.seek_room(self.node, now) {
+                self.send_pending();
+            }
             if self.is_slowed() {
-                return Route::Wait(Some(self.credit.space.next()));
+                return Route::Wait(Some(until));
             }
         }
         Route::Log
     }
 
-    fn route_without_mirrors(&self) -> Route {
+    /// Without mirrors or space, writes go through to the array. None is acknowledged unprotected.
+    fn fall_back(&mut self, why: NoWriteBack) -> Route {
         let now = self.node.now();
-        let since = *self.writes.borrow_mut().unmirrored_since.get_or_insert_with(|| {
-            tracing::warn!(
-                disk = self.entry().spec.name,
-                why = self.why_not_write_back(),
-                "falling back to the array"
-            );
+        let since = *self.state.unmirrored_since.get_or_insert_with(|| {
+            tracing::warn!(disk = self.entry.spec.name, %why, "falling back to the array");
             now
         });
-        if now < since + MIRROR_GRACE {
-            Route::Wait(Some(since + MIRROR_GRACE))
-        } else if self.is_mirrored() {
-            // Only space is lacking, and going first would starve the destage that frees it.
-            Route::Through(Manner::InTurn)
-        } else {
-            Route::Through(Manner::First)
+        match why {
+            _ if now < since + MIRROR_GRACE => Route::Wait(Some(since + MIRROR_GRACE)),
+            NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => {
+                Route::Through(Priority::AheadOfDestage)
+            }
+            // Going first would starve the destage that frees the space.
+            NoWriteBack::IndexMemory | NoWriteBack::Space => {
+                Route::Through(Priority::BesideDestage)
+            }
         }
     }
 
-    /// Acknowledges a write once its last part is safe.
-    pub(super) fn finish_part(&self, WriteKey(key): WriteKey, end: Sector, large_bytes: u64) {
-        let mut writes = self.writes.borrow_mut();
-        writes.large_uncommitted_bytes = writes.large_uncommitted_bytes.saturating_sub(large_bytes);
-        let Some(write) = writes.all.get_mut(key) else { return };
-        write.finished = end;
-        if end == write.range.end {
-            writes.resumed.retain(|resumed| *resumed != key);
-            let id = writes.all.remove(key).request.id;
-            self.figures.borrow_mut().guest_writes += 1;
+    fn admit_to_log(&mut self, key: WriteKey) {
+        let (part, data) = self.state.admission.take_record(key);
+        let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
+        let log_bytes =
+            self.append(kind, part.range.clone(), &data.unwrap_or_default(), Waiter::Guest(part));
+        self.charge(1, log_bytes);
+    }
+
+    fn admit_to_array(&mut self, key: WriteKey, priority: Priority) {
+        let (part, data) = self.state.admission.take_rest(key);
+        self.charge(
+            data.as_ref().map_or(1, |_| part.range.sectors().div_ceil(MAX_DATA_SECTORS)),
+            0,
+        );
+        let owner = self.owner.disk.claim().expect("a claim that serves is its disk's claim");
+        owner.spawn(Urgency::Guest, |owner| owner.write_through(part, data, priority));
+    }
+
+    fn charge(&mut self, writes: u64, log_bytes: u64) {
+        let now = self.node.now();
+        if let Some(limit) = self.entry.spec.write_limit {
+            self.state.throttle.charge_writes(now, writes, limit);
+        }
+        if let Some(rate) = self.allowed_bytes_per_second() {
+            self.state.throttle.charge_space(now, log_bytes, rate);
+        }
+    }
+
+    /// Numbers a record, and sends it to the mirrors and to flash at once. Returns its size.
+    pub fn append(&mut self, kind: Kind, range: Range<Sector>, data: &[u8], waiter: Waiter) -> u64 {
+        let (owner, WriteState { commits, replicas, .. }) = (self.owner, &mut *self.state);
+        let outline = Outline::new(commits.next(), kind, range, self.node.geometry.sector_bytes);
+        let log_bytes = outline.seqs.bytes();
+        if !holds(Rule::ShowOnlyCommitted) {
+            owner.index.borrow_mut().apply(&outline);
+        }
+        let (disk, epoch, committed) = (owner.disk.id, owner.epoch, commits.committed());
+        let record = Record::new(Header { disk, epoch, committed, outline }, data);
+        let pending = commits.push(record, waiter, self.node.now());
+        send_to_mirrors(owner, replicas, pending);
+        store_locally(owner, pending);
+        self.watch_oldest();
+        log_bytes
+    }
+
+    /// This host's flash has finished writing some records.
+    pub fn stored_locally(&mut self, seqs: Range<Seq>, result: Result<(), FlashFailed>) {
+        let local = if result.is_ok() { LocalCopy::Durable } else { LocalCopy::Missing };
+        self.state.commits.mark_local(&seqs, local);
+        if result.is_ok() {
+            self.owner.replica_map.borrow_mut().add(self.node.me, self.node.health(), seqs);
+        }
+        self.commit();
+    }
+
+    /// A mirror has these records, if any, and was not sealed when it said so.
+    pub fn acknowledged(&mut self, from: Identity, asked: Asked, seqs: Range<Seq>, health: Health) {
+        let now = self.node.now();
+        if asked.epoch != self.owner.epoch || asked.at > now {
+            return;
+        }
+        self.owner.replica_map.borrow_mut().add(from, health, seqs.clone());
+        if let Some(member) =
+            self.state.replicas.acknowledged(from, asked.at, now, !seqs.is_empty())
+        {
+            self.owner.lease.renewed.notify();
+            self.state.commits.mark_acknowledged(&seqs, member);
+            self.commit();
+        }
+    }
+
+    /// The array journal has these records.
+    pub fn journaled(&mut self, seqs: Range<Seq>) {
+        self.state.commits.mark_journaled(&seqs);
+        self.commit();
+    }
+
+    /// Commits the records that are safe, and admits the writes that this makes room for.
+    fn commit(&mut self) {
+        let (owner, quorum) = (self.owner, self.state.replicas.quorum(self.node));
+        let before = self.state.commits.committed();
+        while let Some(done) = self.state.commits.pop_committed(quorum) {
+            let outline = done.record.outline();
+            owner.change_index(&outline.range, |index| index.apply(outline));
+            self.state.replicas.keep_quickest(self.node, done.sent, done.acknowledged);
+            match done.waiter {
+                Waiter::Guest(part) => self.finish(&part),
+                Waiter::Task(sender) => drop(sender.send(())),
+            }
+        }
+        if self.state.commits.committed() > before {
+            owner.progress.notify();
+            if self.pressure() >= Fullness::SHORT && owner.sweeps.borrow().is_resting() {
+                owner.changed.notify();
+            }
+            self.admit();
+        }
+        self.watch_oldest();
+    }
+
+    /// Answers the guest once the last part of its write is safe.
+    pub fn finish(&mut self, part: &WritePart) {
+        if let Some(id) = self.state.admission.finish(part) {
             self.node.act(Action::Answer { id, result: Ok(Bytes::new()) });
         }
+    }
+}
+
+fn send_to_mirrors(owner: &Owner, replicas: &ReplicaSet, pending: &mut Pending<Waiter>) {
+    for host in replicas.recipients(&mut pending.sent) {
+        let (asked, record) = (owner.asking(), pending.record.bytes().clone());
+        owner.node.send(host, Lane::Fast, Body::Append { asked, record });
+    }
+}
+
+fn store_locally(owner: &Owner, pending: &mut Pending<Waiter>) {
+    let (record, then) = (std::slice::from_ref(&pending.record), Then::Commit(owner.epoch));
+    if owner.node.append(owner.disk.id, Stream::Live, record, then) > 0 {
+        pending.local = LocalCopy::Writing;
+    }
+}
+
+/// Records that are late, and changes of mirror.
+impl WritePath<'_> {
+    /// Sets the alarm for when the oldest record will be late.
+    fn watch_oldest(&self) {
+        if let Some((oldest, journal_due)) = self.state.commits.oldest().zip(self.journal_due()) {
+            self.owner
+                .alarm
+                .set(journal_due.min(oldest.appended_at + self.state.replicas.hedge_delay()));
+        } else if !self.state.admission.has_queued() {
+            self.owner.alarm.clear();
+        }
+    }
+
+    /// When the oldest record should go to the array journal: at once, if flash cannot commit it.
+    pub fn journal_due(&self) -> Option<Time> {
+        let (oldest, replicas) = (self.state.commits.oldest()?, &self.state.replicas);
+        let refused =
+            oldest.local == LocalCopy::Missing && replicas.quorum(self.node).own_flash_counts;
+        let hopeless = refused || !replicas.is_mirrored(self.node);
+        Some(oldest.appended_at + if hopeless { Duration::ZERO } else { replicas.resend_delay() })
+    }
+
+    /// Deals with a late record in steps: a standby first, then the journal and sending it again.
+    pub fn chase_oldest(&mut self) {
+        let Some(journal_due) = self.journal_due() else { return };
+        let (owner, now) = (self.owner, self.node.now());
+        let WriteState { commits, replicas, .. } = &mut *self.state;
+        let resend_due = |commits: &CommitQueue<_>| {
+            commits.last_sent_at().expect("a record is waiting") + replicas.resend_delay()
+        };
+        if now >= resend_due(commits) {
+            commits.mark_unsent(now);
+            let missing = commits.iter_mut().filter(|it| it.local == LocalCopy::Missing);
+            missing.for_each(|pending| store_locally(owner, pending));
+        }
+        let (oldest, resend_due) =
+            (commits.oldest().expect("a record is waiting"), resend_due(commits));
+        let hedge_due = oldest.appended_at + replicas.hedge_delay();
+        if now >= hedge_due && oldest.acknowledged.len() < replicas.mirrors_needed(self.node) {
+            self.node.counters.borrow_mut().hedges += u64::from(replicas.hedge(self.node));
+            self.send_pending();
+        }
+        if now >= journal_due {
+            owner.changed.notify();
+        }
+        let dues = [hedge_due, journal_due, resend_due];
+        dues.into_iter().filter(|due| *due > now).for_each(|due| owner.alarm.set(due));
+    }
+
+    /// Sends the uncommitted records to the active members that lack them.
+    fn send_pending(&mut self) {
+        let WriteState { commits, replicas, .. } = &mut *self.state;
+        commits.iter_mut().for_each(|pending| send_to_mirrors(self.owner, replicas, pending));
+    }
+
+    /// Starts to count members that the entry lists.
+    pub fn add_members(&mut self, joining: &[Identity]) {
+        for member in joining {
+            self.state.replicas.add(*member);
+            self.owner.replica_map.borrow_mut().list(member.host);
+        }
+        self.choose_active();
+    }
+
+    /// Stops counting a member: its lease, and its acknowledgements of uncommitted records.
+    pub fn remove_member(&mut self, host: HostId) {
+        if let Some(member) = self.state.replicas.remove(host) {
+            self.state.commits.forget(member);
+            // A read may be about to rely on its lease.
+            self.owner.lease.wanted.notify();
+        }
+    }
+
+    pub fn choose_active(&mut self) {
+        let choice = self.state.replicas.choose_active(self.node);
+        if choice != Choice::Unchanged {
+            self.send_pending();
+        }
+        if choice == Choice::Changed {
+            self.owner.alarm.set(self.node.now());
+        }
+    }
+
+    pub fn rotate_mirrors(&mut self) {
+        let (committed, bytes) = (self.state.commits.committed(), self.node.tuning.rotate_bytes);
+        if self.state.replicas.rotate(self.node, committed, bytes, &mut self.node.rng.borrow_mut())
+        {
+            self.send_pending();
+        }
+    }
+}
+
+/// Room and space.
+impl WritePath<'_> {
+    /// What is merely on its way to a distant mirror is in nobody's way, so the window grows with
+    /// the round trip.
+    fn large_window_bytes(&self) -> u64 {
+        let round_trip = self.state.replicas.round_trip().min(LONGEST_ROUND_TRIP);
+        let on_its_way = round_trip.as_micros() as u64 * LARGE_BYTES_PER_MICROSECOND;
+        self.node.tuning.large_write_window_bytes.max(1) + on_its_way
+    }
+
+    /// The uncommitted records must fit, for a takeover, into the journal's reserve or, without a
+    /// journal, into the part of a flash that is held back for repair.
+    pub fn has_room_to_append(&self) -> bool {
+        let reserve = match self.entry.spec.volume.journal_bytes {
+            0 => self.node.geometry.bytes() / 32,
+            journal_bytes => journal_bytes / 4,
+        };
+        self.state.commits.uncommitted_bytes() < reserve.min(COMMIT_WINDOW_BYTES)
+    }
+
+    pub fn check_write_back(&self) -> Result<(), NoWriteBack> {
+        if !self.state.replicas.is_mirrored(self.node) {
+            let flash_works = self.node.flash_state().is_working();
+            Err(if flash_works { NoWriteBack::Mirrors } else { NoWriteBack::FlashAndMirrors })
+        } else if !self.node.index_fullness().has_room() {
+            Err(NoWriteBack::IndexMemory)
+        } else if !self.pressure().has_room() {
+            Err(NoWriteBack::Space)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The fullest of the three things that a write uses up.
+    pub fn pressure(&self) -> Fullness {
+        let mirrors = self.state.replicas.fullness(self.node);
+        self.node.own_fullness().max(mirrors).max(self.node.index_fullness())
+    }
+
+    pub fn usage(&self) -> Usage {
+        let Entry { spec, watermark, voids, .. } = &**self.entry;
+        let void_bytes: u64 = voids.iter().map(Span::bytes).sum();
+        // The rest of the flash is for other hosts' copies.
+        let usable =
+            self.node.geometry.bytes() as f64 * Fullness::SLOW.fraction() / spec.copies as f64;
+        let weight = u64::from(spec.weight.max(1));
+        Usage {
+            pressure: self.pressure(),
+            log_bytes: (*watermark..self.state.commits.committed())
+                .bytes()
+                .saturating_sub(void_bytes),
+            fair_share_bytes: usable * weight as f64
+                / self.node.totals.get().weight.max(weight) as f64,
+            freeing_bytes_per_second: self.owner.sweeps.borrow().freeing_bytes_per_second(),
+        }
+    }
+
+    fn allowed_bytes_per_second(&self) -> Option<f64> {
+        (self.pressure() > Fullness::SLOW).then(|| self.usage().allowed_bytes_per_second())?
+    }
+
+    pub fn is_slowed(&self) -> bool {
+        self.allowed_bytes_per_second().is_some()
     }
 }

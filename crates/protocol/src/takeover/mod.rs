@@ -22,7 +22,7 @@ use self::cramped::destage_instead;
 pub use self::verdict::Trouble;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
-use crate::owner::{LEASE_WAIT, Owner};
+use crate::owner::{JournalDamage, LEASE_WAIT, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::{breathe, either, unless};
 use crate::{Identity, Refusal, Urgency};
@@ -155,7 +155,7 @@ async fn attempt(
             if let Some(holes) = &adoption.lost {
                 holes.iter().for_each(|hole| entry.void(hole.clone()));
             }
-            if adoption.lost.is_some() || owner.journal.borrow().is_cut_short() {
+            if adoption.lost.is_some() || owner.journal_damage.get() == JournalDamage::CutShort {
                 entry.skip(SKIP_AFTER_LOSS_SECTORS);
             }
             if !protected {

@@ -198,3 +198,118 @@ impl Evidence {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+    use crate::message::{Health, Inventory};
+    use crate::{FlashFailure, HostInfo, Incarnation};
+
+    fn listed(host: &str) -> Identity {
+        Identity { host: host.parse().unwrap(), incarnation: Incarnation(1), flash: FlashId(1) }
+    }
+
+    /// A disk with two copies, whose write set is an owner, a mirror and a standby.
+    fn entry() -> Entry {
+        let mut entry = Entry::for_tests();
+        entry.claim(listed("owner").host);
+        entry.open_epoch(["owner", "mirror", "standby"].map(listed).into());
+        entry
+    }
+
+    fn intact(host: &str, have: Range<u64>) -> Testimony {
+        let have = Some(Seq(have.start)..Seq(have.end)).into_iter().filter(|it| !it.is_empty());
+        let inventory = Inventory { have: have.collect(), ..Inventory::default() };
+        Testimony { from: listed(host), health: Health::default(), inventory }
+    }
+
+    fn restarted(mut answer: Testimony) -> Testimony {
+        answer.from.incarnation = Incarnation(2);
+        answer
+    }
+
+    fn wiped(host: &str) -> Testimony {
+        let mut answer = restarted(intact(host, 0..0));
+        answer.from.flash = FlashId(2);
+        answer
+    }
+
+    fn evidence(answers: impl IntoIterator<Item = Testimony>) -> Evidence {
+        let answers = answers.into_iter().map(|it| (it.from.host, it)).collect();
+        Evidence { answers, journal: RangeSet::new(), journal_committed: Seq(0), cramped: false }
+    }
+
+    fn fleet() -> Fleet {
+        Fleet::new(listed("taker").host, 0)
+    }
+
+    /// Where the adopted log ends, or else whom the takeover waits for.
+    fn verdict(entry: &Entry, evidence: &Evidence, fleet: &Fleet) -> Result<u64, String> {
+        let adoption = evidence.judge(entry, fleet, false);
+        adoption.map(|it| it.end.0).map_err(|trouble| names(&trouble.waiting_for))
+    }
+
+    fn judge(answers: impl IntoIterator<Item = Testimony>) -> Result<u64, String> {
+        verdict(&entry(), &evidence(answers), &fleet())
+    }
+
+    #[test]
+    fn one_silent_member_is_borne_and_the_log_is_pieced_together_from_the_rest() {
+        assert_eq!(judge([intact("mirror", 0..20), intact("standby", 20..30)]), Ok(30));
+        assert_eq!(judge([intact("mirror", 0..20), intact("standby", 21..30)]), Ok(20));
+    }
+
+    #[test]
+    fn a_silent_member_and_a_restarted_one_may_hide_a_write() {
+        assert_eq!(judge([intact("mirror", 0..20)]), Err("owner, standby".into()));
+        let answers = [restarted(intact("mirror", 0..20)), intact("standby", 0..0)];
+        assert_eq!(judge(answers), Err("owner".into()));
+    }
+
+    #[test]
+    fn when_all_answer_one_lost_flash_is_borne_and_two_are_a_loss() {
+        let mirror = || restarted(intact("mirror", 0..20));
+        assert_eq!(judge([wiped("owner"), mirror(), restarted(intact("standby", 0..0))]), Ok(20));
+        assert_eq!(judge([wiped("owner"), mirror(), wiped("standby")]), Err(String::new()));
+    }
+
+    #[test]
+    fn a_failed_device_counts_as_lost_but_is_waited_for_until_it_is_retired() {
+        let mut mirror = intact("mirror", 0..0);
+        mirror.health.flash = FlashState::Failed(FlashFailure::Hung);
+        let (evidence, mut fleet) =
+            (evidence([wiped("owner"), mirror, intact("standby", 0..0)]), fleet());
+        assert_eq!(verdict(&entry(), &evidence, &fleet), Err("mirror".into()));
+        let Identity { host, flash, .. } = listed("mirror");
+        let (domain, retired) = (String::new(), vec![flash]);
+        fleet.register(vec![HostInfo {
+            host,
+            domain,
+            flash,
+            live: true,
+            evacuating: false,
+            retired,
+        }]);
+        assert_eq!(verdict(&entry(), &evidence, &fleet), Err(String::new()));
+    }
+
+    #[test]
+    fn the_log_is_never_cut_short_of_a_known_commit_point_unless_the_loss_is_accepted() {
+        let mut standby = intact("standby", 25..30);
+        standby.inventory.committed = Seq(25);
+        let evidence = evidence([intact("mirror", 0..20), standby, wiped("owner")]);
+        assert_eq!(verdict(&entry(), &evidence, &fleet()), Err(String::new()));
+        let adoption = evidence.judge(&entry(), &fleet(), true).ok().unwrap();
+        assert_eq!(adoption.end, Seq(30));
+        assert!(adoption.lost.unwrap().into_iter().eq([Seq(20)..Seq(25)]));
+    }
+
+    #[test]
+    fn without_room_only_what_may_have_been_acknowledged_is_adopted() {
+        let answers = [intact("owner", 0..30), intact("mirror", 0..20), intact("standby", 0..0)];
+        let cramped = Evidence { cramped: true, ..evidence(answers) };
+        assert_eq!(verdict(&entry(), &cramped, &fleet()), Ok(20));
+    }
+}

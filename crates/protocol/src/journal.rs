@@ -1,0 +1,210 @@
+//! The array journal: a ring past the end of the disk, under the same fence, that every takeover
+//! reads. A record there needs no other copy. This module knows which frames are where in the ring.
+//!
+//! An owner uses at most half of the ring. The rest is for a takeover's tail.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tandem_log::record::Record;
+use tandem_log::{Seq, Span, frame};
+
+/// Where some records are in the journal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    position: u64,
+    seqs: Range<Seq>,
+}
+
+impl Frame {
+    /// Whether it could be in a journal whose tail is at `position`.
+    pub fn starts_before(&self, position: u64) -> bool {
+        self.position < position && !self.seqs.end.is_fill()
+    }
+}
+
+/// Positions count bytes from the journal's first use, without wrapping.
+pub struct Journal {
+    /// The ring's bytes on the volume. It is empty if the volume has no journal.
+    extent: Range<u64>,
+    /// Where the oldest frame starts that the registry's entry needs.
+    head: u64,
+    tail: u64,
+    frames: VecDeque<Frame>,
+    /// The positions of frames that failed to give a record back, and no longer count as a copy.
+    damaged: BTreeSet<u64>,
+}
+
+impl Journal {
+    /// A journal with no frames yet, which starts at the entry's `head`.
+    pub fn new(extent: Range<u64>, head: u64) -> Self {
+        Self { extent, head, tail: head, frames: VecDeque::new(), damaged: BTreeSet::new() }
+    }
+
+    /// Takes up the frames and the tail that a migration's source has sent.
+    pub fn adopt(&mut self, frames: Vec<Frame>, tail: u64) {
+        (self.frames, self.tail) = (frames.into(), tail);
+        self.release(self.head);
+    }
+
+    pub fn frames(&self) -> Vec<Frame> {
+        self.frames.iter().cloned().collect()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.extent.end - self.extent.start
+    }
+
+    /// Where the next frame goes.
+    pub fn tail(&self) -> u64 {
+        self.tail
+    }
+
+    /// The parts of the log that the journal can give back.
+    pub fn seqs(&self) -> impl Iterator<Item = Range<Seq>> {
+        let sound = self.frames.iter().filter(|frame| !self.damaged.contains(&frame.position));
+        sound.map(|frame| frame.seqs.clone()).filter(|seqs| !seqs.is_empty())
+    }
+
+    /// Notes a frame of consecutive records that is durable at the tail.
+    pub fn push(&mut self, records: &[Record]) {
+        let seqs = records[0].seqs().start..records[records.len() - 1].seqs().end;
+        let position = self.tail;
+        self.tail += frame::HEADER_BYTES + seqs.bytes();
+        self.frames.push_back(Frame { position, seqs });
+    }
+
+    fn frame_with(&self, seq: Seq) -> Option<&Frame> {
+        self.frames.iter().find(|frame| frame.seqs.contains(&seq))
+    }
+
+    /// The positions from the record at `seq` to the end of its frame.
+    pub fn locate(&self, seq: Seq) -> Option<Range<u64>> {
+        let Frame { position, seqs } = self.frame_with(seq)?;
+        let records = position + frame::HEADER_BYTES;
+        Some(records + (seqs.start..seq).bytes()..records + seqs.bytes())
+    }
+
+    /// The frame with this record has a bad sector.
+    pub fn mark_damaged(&mut self, seq: Seq) {
+        self.damaged.extend(self.frame_with(seq).map(|frame| frame.position));
+    }
+
+    /// Where the oldest frame starts that is still needed at a watermark.
+    pub fn head_at(&self, watermark: Seq) -> u64 {
+        self.frames.iter().find(|it| it.seqs.end > watermark).map_or(self.tail, |it| it.position)
+    }
+
+    /// Forgets the frames before a head that the registry has.
+    pub fn release(&mut self, head: u64) {
+        self.head = head;
+        while self.frames.pop_front_if(|frame| frame.position < head).is_some() {}
+        self.damaged.retain(|position| *position >= head);
+    }
+
+    /// A migration's source may have sent a tail before the head, so this does not assert.
+    fn used_bytes(&self) -> u64 {
+        self.tail.saturating_sub(self.head)
+    }
+
+    /// The room that an owner has left.
+    pub fn owners_room_bytes(&self) -> u64 {
+        (self.size_bytes() / 2).saturating_sub(self.used_bytes())
+    }
+
+    /// The room that a takeover has for its tail.
+    pub fn takers_room_bytes(&self) -> u64 {
+        self.size_bytes().saturating_sub(self.used_bytes())
+    }
+
+    /// Whether an owner has room for this record.
+    pub fn takes(&self, record: &Record) -> bool {
+        frame::HEADER_BYTES + record.seqs().bytes() <= self.owners_room_bytes()
+    }
+
+    /// Whether new writes may count on the journal. The margin is for those already in flight.
+    pub fn has_room(&self) -> bool {
+        self.used_bytes() < self.size_bytes() / 4
+    }
+
+    /// Whether the watermark should rise soon, to free some of the ring.
+    pub fn is_filling(&self) -> bool {
+        self.used_bytes() > self.size_bytes() / 8
+    }
+
+    /// The volume's byte that a position wraps to.
+    pub fn offset_of(&self, position: u64) -> u64 {
+        self.extent.start + position % self.size_bytes()
+    }
+
+    /// The one or two byte ranges of the volume that some positions wrap to.
+    pub fn extents_of(&self, positions: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
+        let Range { start: first, end: limit } = self.extent;
+        let start = self.offset_of(positions.start);
+        let end = start + (positions.end - positions.start);
+        let halves = [start..end.min(limit), first..first + end.saturating_sub(limit)];
+        halves.into_iter().filter(|half| !half.is_empty())
+    }
+}
+
+/// The leading records that fit in one frame of at most `room_bytes`.
+pub fn one_frame<'a>(records: impl Iterator<Item = &'a Record>, room_bytes: u64) -> Vec<Record> {
+    let mut size = frame::HEADER_BYTES;
+    let fits = |record: &&Record| {
+        size += record.seqs().bytes();
+        size <= room_bytes.min(frame::MAX_BYTES)
+    };
+    records.take_while(fits).cloned().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::record::{Header, Kind, Outline};
+    use tandem_log::{DiskId, Epoch, Sector};
+
+    use super::*;
+
+    const START: u64 = 1 << 20;
+    const RING_BYTES: u64 = 8192;
+
+    /// Frames of one sector-sized record each, which take 1,024 bytes of the ring.
+    fn journal_with(frames: u64) -> Journal {
+        let mut journal = Journal::new(START..START + RING_BYTES, 0);
+        for seq in 0..frames {
+            let outline = Outline::new(Seq(seq), Kind::Zero, Sector(0)..Sector(8), 512);
+            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), outline };
+            journal.push(&[Record::new(header, &[])]);
+        }
+        journal
+    }
+
+    #[test]
+    fn an_owner_leaves_half_of_the_ring_for_a_takeover() {
+        let journal = journal_with(4);
+        assert_eq!((journal.owners_room_bytes(), journal.takers_room_bytes()), (0, RING_BYTES / 2));
+    }
+
+    #[test]
+    fn room_comes_back_only_when_the_registry_has_the_new_head() {
+        let mut journal = journal_with(4);
+        let head = journal.head_at(Seq(3));
+        assert!(!journal.has_room());
+        journal.release(head);
+        assert!(journal.has_room() && journal.seqs().eq([Seq(3)..Seq(4)]));
+    }
+
+    #[test]
+    fn positions_wrap_at_the_end_of_the_ring() {
+        let extents = journal_with(0).extents_of(2 * RING_BYTES - 512..2 * RING_BYTES + 1024);
+        assert!(extents.eq([START + RING_BYTES - 512..START + RING_BYTES, START..START + 1024]));
+    }
+
+    #[test]
+    fn a_frame_with_a_bad_sector_is_no_copy_but_keeps_its_place() {
+        let mut journal = journal_with(2);
+        journal.mark_damaged(Seq(0));
+        assert!(journal.seqs().eq([Seq(1)..Seq(2)]));
+        assert_eq!((journal.head_at(Seq(0)), journal.locate(Seq(1))), (0, Some(1536..2048)));
+    }
+}

@@ -1,0 +1,139 @@
+//! Asking holders what they have, and what that means for the log's protection.
+
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use tandem_log::{HostId, Seq};
+
+use super::Owner;
+use crate::calls::Answer;
+use crate::message::{Health, HolderRequest, Inventory, Reply};
+use crate::replica_map::{ReplicaState, short_of_copies};
+use crate::{Identity, Urgency};
+
+const INVENTORY_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What a sealed holder says that it has, and who and how it was when it said so.
+pub struct Testimony {
+    pub from: Identity,
+    pub health: Health,
+    pub inventory: Inventory,
+}
+
+impl Owner {
+    /// Looks at every holder.
+    pub(super) fn survey<T>(&self, look: impl FnOnce(&[(HostId, ReplicaState)]) -> T) -> T {
+        look(&self.replica_map.borrow().survey(|host| self.node.standing_of(host)))
+    }
+
+    /// Seals a holder, and learns what it has.
+    pub async fn take_inventory(&self, host: HostId) -> Option<Testimony> {
+        let mut testimony = self.inventory_page(host, Seq(0)).await?;
+        if !testimony.health.flash.is_readable() {
+            return Some(Testimony { inventory: Inventory::default(), ..testimony });
+        }
+        while let Some(position) = testimony.inventory.continues_at {
+            let Testimony { from, health, inventory } = self.inventory_page(host, position).await?;
+            // Pages add up only if nothing was lost between them.
+            let unchanged = from == testimony.from && health.damage == testimony.health.damage;
+            if !unchanged || inventory.continues_at.is_some_and(|next| next <= position) {
+                return None;
+            }
+            let mut have = testimony.inventory.have;
+            have.extend(inventory.have);
+            testimony.inventory = Inventory { have, ..inventory };
+        }
+        self.replica_map.borrow_mut().complete(testimony.from, testimony.health);
+        Some(testimony)
+    }
+
+    async fn inventory_page(&self, host: HostId, position: Seq) -> Option<Testimony> {
+        let request = HolderRequest::Seal(position);
+        let Answer { from, health, reply } =
+            self.ask(host, Urgency::Guest, INVENTORY_PATIENCE, request).await?;
+        let Reply::Inventory(mut inventory) = reply else { return None };
+        inventory.have.retain(|seqs| !seqs.is_empty() && health.flash.is_readable());
+        let mut replica_map = self.replica_map.borrow_mut();
+        inventory.have.iter().for_each(|seqs| replica_map.add(from, health, seqs.clone()));
+        Some(Testimony { from, health, inventory })
+    }
+
+    /// The holders that last said that they have a record, whether or not they answer now.
+    pub fn holders_of(&self, seq: Seq) -> Vec<HostId> {
+        self.replica_map.borrow().holders_of(seq)
+    }
+
+    /// The holders that answer and may have a record: those known to have it first, this host
+    /// before the others.
+    pub(super) fn sources(&self, seq: Seq) -> Vec<HostId> {
+        let mut sources: Vec<_> = self.survey(|holders| {
+            let rank = |(host, state): &(HostId, ReplicaState)| {
+                let has = state.have()?.contains(&seq);
+                let prompt = self.node.fleet.borrow().is_prompt(*host);
+                (has || matches!(state, ReplicaState::Partial(_))).then_some((
+                    !has,
+                    *host != self.node.me.host,
+                    !prompt,
+                    *host,
+                ))
+            };
+            holders.iter().filter_map(rank).collect()
+        });
+        sources.sort_unstable();
+        sources.into_iter().map(|(.., host)| host).collect()
+    }
+
+    /// The committed log with fewer than `copies` copies in different fault domains, on hosts
+    /// that answer, are in service and have working flash. What the array journal has needs no copies.
+    pub(super) fn underprotected(&self) -> RangeSet<Seq> {
+        let (log, fleet) = (self.log_outside_journal(), self.node.fleet.borrow());
+        self.survey(|holders| {
+            let counted = holders.iter().filter(|(host, _)| self.node.counts_as_copy(*host));
+            let copies = counted.filter_map(|(host, state)| Some((*host, state.have()?)));
+            short_of_copies(&log, self.copies(), copies, |one, other| fleet.same_domain(one, other))
+        })
+    }
+
+    pub(super) fn log_outside_journal(&self) -> RangeSet<Seq> {
+        let mut log = self.entry().log_until(self.committed());
+        self.journal.borrow().seqs().for_each(|seqs| log.remove(seqs));
+        log
+    }
+
+    /// The committed log that no holder that answers has, and the silent ones that may have it.
+    pub(super) fn out_of_reach(&self) -> (RangeSet<Seq>, Vec<HostId>) {
+        let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
+        let retired = |host| {
+            entry.holders.iter().any(|it| it.host == host && fleet.is_retired(host, it.flash))
+        };
+        let (mut missing, mut silent) = (self.log_outside_journal(), Vec::new());
+        // Holders of what has been swept are forgotten before the registry has the watermark.
+        let swept = Seq(0)..self.sweeps.borrow().swept();
+        if !swept.is_empty() {
+            missing.remove(swept);
+        }
+        self.survey(|holders| {
+            for (host, state) in holders {
+                match state {
+                    ReplicaState::Complete(have) => {
+                        have.iter().for_each(|it| missing.remove(it.clone()))
+                    }
+                    _ if retired(*host) => {}
+                    ReplicaState::Partial(_) => missing.clear(),
+                    ReplicaState::Down => silent.push(*host),
+                }
+            }
+        });
+        (missing, silent)
+    }
+
+    /// The committed log that no holder has, as far as waiting could change that.
+    pub(super) fn holes(&self) -> RangeSet<Seq> {
+        let (missing, silent) = self.out_of_reach();
+        if silent.is_empty() { missing } else { RangeSet::new() }
+    }
+
+    pub fn has_holes(&self) -> bool {
+        !self.holes().is_empty()
+    }
+}

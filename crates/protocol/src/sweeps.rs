@@ -1,0 +1,218 @@
+//! When a disk's next sweep starts, and how much of the log it takes on.
+//!
+//! A sweep picks a position in the log and destages everything still live before it. When the
+//! array has flushed, the watermark rises to that position, and holders free their space.
+
+use std::time::Duration;
+
+use tandem_log::{SECTOR_BYTES, Seq};
+
+use crate::Time;
+use crate::fullness::Fullness;
+use crate::pace::Trend;
+use crate::write::throttle::Usage;
+
+/// Each sweep ends in a registry write. A host makes one this often, unless it is in a hurry.
+const REGISTRY_INTERVAL: Duration = Duration::from_millis(300);
+/// Space comes back only when a sweep ends, so one is worth a hurry for this part of an allowance.
+const WORTHWHILE: f64 = 1.0 / 8.0;
+const SHORT_SWEEP: Duration = Duration::from_millis(1500);
+/// A writer that is being slowed feels space come back in lumps, unless a sweep frees only this
+/// part of its log. That matters on small flash alone.
+const SMALL_LUMP: f64 = 1.0 / 64.0;
+const SHORTEST_SWEEP: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Sweeps {
+    /// The watermark to be, once the registry has it.
+    swept: Seq,
+    last_start: Time,
+    /// `None` during a sweep. Between sweeps: since when there has been something to sweep.
+    resting: Option<Option<Time>>,
+    hurried: bool,
+    drains_asked: u64,
+    drains_done: u64,
+    settled_bytes: u64,
+    settling: Trend,
+    freed_bytes: u64,
+    freeing: Trend,
+}
+
+/// Names a request to drain, and every one before it.
+#[derive(Clone, Copy)]
+pub struct DrainRequest(u64);
+
+/// What decides a sweep's start and size.
+#[derive(Clone, Copy)]
+pub struct Conditions {
+    pub usage: Usage,
+    pub journal_is_filling: bool,
+    /// The committed log that has not been swept.
+    pub backlog_sectors: u64,
+    /// How many disks share this host's registry writes.
+    pub disks: u32,
+    pub segment_bytes: u64,
+}
+
+impl Conditions {
+    pub fn space_is_short(&self) -> bool {
+        self.usage.pressure >= Fullness::SHORT || self.journal_is_filling
+    }
+
+    fn registry_interval(&self) -> Duration {
+        REGISTRY_INTERVAL * self.disks
+    }
+
+    fn worthwhile_sectors(&self) -> u64 {
+        let bytes = self.usage.allowance_bytes().max(self.usage.log_bytes as f64) * WORTHWHILE;
+        (bytes as u64).max(self.segment_bytes) / SECTOR_BYTES
+    }
+
+    /// When space is short, a sweep is sized to end within seconds. A heavy disk's may be shorter
+    /// still, since it has more of the host's registry writes.
+    pub fn short_sweep_sectors(&self) -> u64 {
+        let (usage, interval) = (&self.usage, self.registry_interval());
+        let freed_in = |time: Duration| usage.freeing_bytes_per_second * time.as_secs_f64();
+        let least = freed_in(interval.div_f64(usage.heaviness()).max(SHORTEST_SWEEP));
+        let most = freed_in(interval.max(SHORT_SWEEP));
+        let bytes = (usage.log_bytes as f64 * SMALL_LUMP).max(least).min(most) as u64;
+        (bytes.max(self.segment_bytes) / SECTOR_BYTES).min(self.worthwhile_sectors())
+    }
+}
+
+impl Sweeps {
+    pub fn swept(&self) -> Seq {
+        self.swept
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.resting.is_some()
+    }
+
+    /// Begins the pause between two sweeps. What was written during the last has waited since then.
+    pub fn rest(&mut self, conditions: &Conditions) {
+        self.resting = Some((conditions.backlog_sectors > 0).then_some(self.last_start));
+    }
+
+    /// Whether the pause is over. Dirty data waits for `hold`, so that it may be overwritten first,
+    /// unless something needs the watermark to rise.
+    pub fn is_due(&mut self, now: Time, hold: Duration, conditions: &Conditions) -> bool {
+        let dirty_since = self.resting.as_mut().expect("a sweep falls due between sweeps");
+        *dirty_since = dirty_since.or((conditions.backlog_sectors > 0).then_some(now));
+        let worthwhile = conditions.backlog_sectors >= conditions.worthwhile_sectors();
+        let needed = self.hurried
+            || conditions.journal_is_filling
+            || (worthwhile && conditions.space_is_short());
+        let allowed = worthwhile || now >= self.last_start + conditions.registry_interval();
+        dirty_since.is_some_and(|since| needed || (now >= since + hold && allowed))
+            || self.is_draining()
+    }
+
+    /// Starts a sweep. Returns the requests to drain that it serves.
+    pub fn start(&mut self, now: Time) -> DrainRequest {
+        (self.resting, self.last_start, self.hurried) = (None, now, false);
+        DrainRequest(self.drains_asked)
+    }
+
+    /// The array has flushed all that is live before `position`, which frees this much log.
+    pub fn advance(&mut self, position: Seq, freed_bytes: u64) {
+        assert!(position >= self.swept, "a sweep never goes back");
+        self.swept = position;
+        self.freed_bytes += freed_bytes;
+    }
+
+    /// Something waits for the watermark, so the next sweep should not.
+    pub fn hurry(&mut self) {
+        self.hurried = true;
+    }
+
+    pub fn request_drain(&mut self) -> DrainRequest {
+        self.drains_asked += 1;
+        DrainRequest(self.drains_asked)
+    }
+
+    pub fn complete_drain(&mut self, request: DrainRequest) {
+        self.drains_done = request.0;
+    }
+
+    pub fn is_drained(&self, request: DrainRequest) -> bool {
+        self.drains_done >= request.0
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drains_asked > self.drains_done
+    }
+
+    /// This much dirty data has become clean.
+    pub fn count_settled(&mut self, bytes: u64) {
+        self.settled_bytes += bytes;
+    }
+
+    /// Call it at each heartbeat, to keep the rates current.
+    pub fn sample(&mut self, now: Time) {
+        self.settling.sample(now, self.settled_bytes);
+        self.freeing.sample(now, self.freed_bytes);
+    }
+
+    /// Overwritten records are freed without being settled, but only settling shows mid-sweep.
+    pub fn freeing_bytes_per_second(&self) -> f64 {
+        self.freeing.per_second().max(self.settling.per_second())
+    }
+
+    pub fn seconds_to_settle(&self, dirty_bytes: u64) -> Option<f64> {
+        self.settling.seconds_for(dirty_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOLD: Duration = Duration::from_secs(1);
+
+    fn conditions(pressure: u16, log_bytes: u64) -> Conditions {
+        let (pressure, fair_share_bytes, freeing_bytes_per_second) = (Fullness(pressure), 1e9, 1e7);
+        Conditions {
+            usage: Usage { pressure, log_bytes, fair_share_bytes, freeing_bytes_per_second },
+            journal_is_filling: false,
+            backlog_sectors: log_bytes / SECTOR_BYTES,
+            disks: 1,
+            segment_bytes: 4 << 20,
+        }
+    }
+
+    fn resting() -> Sweeps {
+        let mut sweeps = Sweeps::default();
+        sweeps.rest(&conditions(0, 0));
+        sweeps
+    }
+
+    #[test]
+    fn dirty_data_is_held_from_when_it_appears_unless_space_is_short() {
+        let (mut sweeps, start) = (resting(), Time(0) + 10 * HOLD);
+        assert!(!sweeps.is_due(start, HOLD, &conditions(0, 0)));
+        assert!(!sweeps.is_due(start, HOLD, &conditions(0, 1 << 30)));
+        assert!(sweeps.is_due(start, HOLD, &conditions(600, 1 << 30)));
+        assert!(sweeps.is_due(start + HOLD, HOLD, &conditions(0, 1 << 30)));
+    }
+
+    #[test]
+    fn a_drain_that_is_asked_for_during_a_sweep_needs_the_next_sweep() {
+        let mut sweeps = resting();
+        let served = sweeps.start(Time(0));
+        let request = sweeps.request_drain();
+        sweeps.complete_drain(served);
+        sweeps.rest(&conditions(0, 0));
+        assert!(!sweeps.is_drained(request) && sweeps.is_due(Time(0), HOLD, &conditions(0, 0)));
+        let served = sweeps.start(Time(0));
+        sweeps.complete_drain(served);
+        assert!(sweeps.is_drained(request));
+    }
+
+    #[test]
+    fn a_short_sweep_of_a_huge_log_ends_within_seconds() {
+        let conditions = conditions(700, 400 << 30);
+        let bytes = (conditions.short_sweep_sectors() * SECTOR_BYTES) as f64;
+        assert!(bytes / conditions.usage.freeing_bytes_per_second <= SHORT_SWEEP.as_secs_f64());
+    }
+}

@@ -1,0 +1,248 @@
+//! A disk's unanswered writes: the order in which they are admitted, and how far each has got.
+//!
+//! Records commit in order, so a small write waits for whatever was admitted before it. Large writes
+//! therefore queue apart and are admitted in parts, and only a small window of them is uncommitted.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use slab::Slab;
+use tandem_log::record::{MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
+use tandem_log::{Sector, Span};
+
+use super::cut;
+use crate::rules::{Rule, holds};
+use crate::{GuestId, GuestOp, GuestRequest};
+
+/// A write of more than this is large.
+const SMALL_WRITE_SECTORS: u64 = 32;
+
+/// Names an unanswered write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteKey(usize);
+
+/// How far a write had got when its claim ended. What lies before this range has taken effect, and
+/// may have been overwritten since. The range itself may or may not have.
+pub struct InDoubt(Range<Sector>);
+
+/// An admitted part of a write. It comes back to [`Admission::finish`] once it is safe.
+#[derive(Clone, Debug)]
+pub struct WritePart {
+    key: WriteKey,
+    pub range: Range<Sector>,
+    /// How much of the window for large writes it takes.
+    window_bytes: u64,
+}
+
+impl WritePart {
+    /// A piece of a part that is written through, and so is finished piece by piece.
+    pub fn piece(&self, range: Range<Sector>) -> Self {
+        assert_eq!(self.window_bytes, 0, "a part in the log is finished whole");
+        Self { range, ..*self }
+    }
+}
+
+#[derive(Default)]
+pub struct Admission {
+    writes: Slab<Write>,
+    small: VecDeque<usize>,
+    large: VecDeque<usize>,
+    /// The writes that an earlier claim began.
+    resumed: Vec<usize>,
+    large_uncommitted_bytes: u64,
+    last_was_large: bool,
+    arrivals: u64,
+    completed: u64,
+}
+
+struct Write {
+    request: GuestRequest,
+    arrival: u64,
+    range: Range<Sector>,
+    /// Where the part that has not been admitted starts.
+    admitted: Sector,
+    /// Where the part that is not yet safe starts. Parts finish in order.
+    finished: Sector,
+    /// Where the part that earlier claims tried ends.
+    tried: Sector,
+}
+
+impl Write {
+    fn has_data(&self) -> bool {
+        matches!(self.request.op, GuestOp::Write { .. })
+    }
+
+    fn is_large(&self) -> bool {
+        self.has_data() && self.range.sectors() > SMALL_WRITE_SECTORS
+    }
+
+    /// Its data for a part of its range, or `None` for zeros.
+    fn data(&self, part: &Range<Sector>) -> Option<Bytes> {
+        let GuestOp::Write { data, .. } = &self.request.op else { return None };
+        let from = (self.range.start..part.start).bytes() as usize;
+        Some(data.slice(from..from + part.bytes() as usize))
+    }
+}
+
+impl Admission {
+    /// Queues a write. `doubt` comes with one that an earlier claim left unfinished.
+    pub fn push(&mut self, request: GuestRequest, range: Range<Sector>, doubt: Option<InDoubt>) {
+        self.arrivals += 1;
+        let doubt = doubt.map_or(range.start..range.start, |it| it.0);
+        let finished = if holds(Rule::KeepFinishedParts) { doubt.start } else { range.start };
+        let (arrival, tried) = (self.arrivals, doubt.end);
+        if finished < tried {
+            self.resumed.push(self.writes.vacant_key());
+        }
+        let write = Write { request, arrival, range, admitted: finished, finished, tried };
+        let queue = if write.is_large() { &mut self.large } else { &mut self.small };
+        queue.push_back(self.writes.insert(write));
+    }
+
+    /// The oldest write, passing over large ones while their window is full. Where writes are
+    /// paced the window never fills, so a small write also goes after each part of a large one.
+    pub fn next(&self, large_window_bytes: u64) -> Option<WriteKey> {
+        let gives_way = self.large_uncommitted_bytes >= large_window_bytes
+            || (self.last_was_large && !self.small.is_empty());
+        let heads = self.large.front().filter(|_| !gives_way).into_iter().chain(self.small.front());
+        heads.min_by_key(|key| self.writes[**key].arrival).map(|key| WriteKey(*key))
+    }
+
+    /// Admits as much of the write that [`Self::next`] gave as fits in one record. Returns that
+    /// part and its data, which is `None` for zeros.
+    pub fn take_record(&mut self, key: WriteKey) -> (WritePart, Option<Bytes>) {
+        let write = &self.writes[key.0];
+        let is_large = write.is_large();
+        let (mut part, data) =
+            self.take(key, if write.has_data() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS });
+        part.window_bytes = if is_large { part.range.bytes() } else { 0 };
+        self.large_uncommitted_bytes += part.window_bytes;
+        (part, data)
+    }
+
+    /// Admits all the rest of that write, to be written through.
+    pub fn take_rest(&mut self, key: WriteKey) -> (WritePart, Option<Bytes>) {
+        self.take(key, u64::MAX)
+    }
+
+    fn take(&mut self, key: WriteKey, limit: u64) -> (WritePart, Option<Bytes>) {
+        let write = &mut self.writes[key.0];
+        let rest = write.admitted..write.range.end;
+        let range = cut(rest, limit).next().expect("a queued write has sectors left");
+        write.admitted = range.end;
+        self.last_was_large = write.is_large();
+        if range.end == write.range.end {
+            let queue = if write.is_large() { &mut self.large } else { &mut self.small };
+            assert_eq!(queue.pop_front(), Some(key.0), "only the head of a queue is admitted");
+        }
+        let data = write.data(&range);
+        (WritePart { key, range, window_bytes: 0 }, data)
+    }
+
+    /// Whether every earlier part of the same write has finished.
+    pub fn is_next_to_finish(&self, part: &WritePart) -> bool {
+        self.writes[part.key.0].finished == part.range.start
+    }
+
+    /// Notes that a part is safe. Returns the request to answer if it was the last.
+    pub fn finish(&mut self, part: &WritePart) -> Option<GuestId> {
+        self.large_uncommitted_bytes -= part.window_bytes;
+        let write = &mut self.writes[part.key.0];
+        assert_eq!(write.finished, part.range.start, "the parts of a write finish in order");
+        write.finished = part.range.end;
+        if write.finished < write.range.end {
+            return None;
+        }
+        self.resumed.retain(|resumed| *resumed != part.key.0);
+        self.completed += 1;
+        Some(self.writes.remove(part.key.0).request.id)
+    }
+
+    /// Whether some of `range` may hold an earlier claim's try at a write that is to be repeated.
+    pub fn is_in_doubt(&self, range: &Range<Sector>) -> bool {
+        let mut resumed = self.resumed.iter().map(|key| &self.writes[*key]);
+        resumed.any(|write| write.finished.max(range.start) < write.tried.min(range.end))
+    }
+
+    pub fn has_queued(&self) -> bool {
+        !(self.small.is_empty() && self.large.is_empty())
+    }
+
+    /// How many writes have been answered.
+    pub fn completed(&self) -> u64 {
+        self.completed
+    }
+
+    /// The unanswered writes, oldest first, for the next claim to finish.
+    pub fn into_unfinished(self) -> impl Iterator<Item = (GuestRequest, InDoubt)> {
+        let mut writes: Vec<_> = self.writes.into_iter().map(|(_, write)| write).collect();
+        writes.sort_by_key(|write| write.arrival);
+        writes.into_iter().map(|it| (it.request, InDoubt(it.finished..it.admitted.max(it.tried))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::DiskId;
+
+    use super::*;
+    use crate::Generation;
+
+    const WINDOW_BYTES: u64 = 32 << 10;
+
+    fn push(admission: &mut Admission, id: u64, sectors: Range<u64>) {
+        let range = Sector(sectors.start)..Sector(sectors.end);
+        let op = GuestOp::Write { offset: 0, data: vec![0; range.bytes() as usize].into() };
+        let request =
+            GuestRequest { id: GuestId(id), disk: DiskId(1), generation: Generation(1), op };
+        admission.push(request, range, None);
+    }
+
+    fn admit(admission: &mut Admission) -> Option<WritePart> {
+        admission.next(WINDOW_BYTES).map(|key| admission.take_record(key).0)
+    }
+
+    #[test]
+    fn a_small_write_overtakes_the_rest_of_a_large_one() {
+        let mut admission = Admission::default();
+        push(&mut admission, 1, 0..192);
+        push(&mut admission, 2, 1000..1008);
+        let admitted: Vec<_> = std::iter::from_fn(|| admit(&mut admission)).collect();
+        assert_eq!(admitted.iter().map(|it| it.range.start.0).collect::<Vec<_>>(), [0, 1000]);
+        assert_eq!(admission.finish(&admitted[0]), None);
+        assert_eq!(admission.finish(&admitted[1]), Some(GuestId(2)));
+        assert_eq!(admit(&mut admission).unwrap().range, Sector(64)..Sector(128));
+    }
+
+    #[test]
+    fn a_misaligned_large_write_is_cut_between_blocks_and_answered_after_its_last_part() {
+        let mut admission = Admission::default();
+        push(&mut admission, 1, 3..100);
+        let (first, last) = (admit(&mut admission).unwrap(), admit(&mut admission).unwrap());
+        assert_eq!(first.range.end, Sector(64));
+        assert_eq!([&first, &last].map(|it| admission.finish(it)), [None, Some(GuestId(1))]);
+        assert_eq!((admission.completed(), admission.has_queued()), (1, false));
+    }
+
+    #[test]
+    fn a_resumed_write_skips_what_was_safe_and_keeps_reads_off_what_was_in_flight() {
+        let mut old = Admission::default();
+        push(&mut old, 1, 0..192);
+        let safe = admit(&mut old).unwrap();
+        old.finish(&safe);
+        admit(&mut old).unwrap();
+
+        let mut new = Admission::default();
+        let (request, doubt) = old.into_unfinished().next().unwrap();
+        new.push(request, Sector(0)..Sector(192), Some(doubt));
+        let in_doubt = |new: &Admission| {
+            [0, 64, 128].map(|at| new.is_in_doubt(&(Sector(at)..Sector(at + 64))))
+        };
+        assert_eq!(in_doubt(&new), [false, true, false]);
+        let repeated = admit(&mut new).unwrap();
+        assert_eq!(repeated.range.start, Sector(64));
+        new.finish(&repeated);
+        assert_eq!(in_doubt(&new), [false; 3]);
+    }
+}
