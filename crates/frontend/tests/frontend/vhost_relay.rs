@@ -14,6 +14,11 @@ use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 use crate::memory_host::{MemoryHost, wait_until};
 use crate::raw_vhost::*;
 
+/// Where the relay marks a queue that does not use event indexes.
+fn marker(queue: usize) -> u64 {
+    used(queue) + 4 + 8 * u64::from(QUEUE_SIZE)
+}
+
 fn expect_hangup(vmm: &Frontend) {
     wait_until("the VMM is hung up on", || vmm.get_features().is_err());
 }
@@ -48,10 +53,14 @@ fn a_running_guest_is_hung_up_on_when_its_daemon_goes() {
 
 #[test]
 fn a_migrating_guest_is_hung_up_on_only_when_its_log_has_been_collected() {
-    let (_guest, vmm, log) = lose_daemon_in_migration();
+    let (guest, vmm, log) = lose_daemon_in_migration();
     // The daemon might have died between a write to a ring and its mark, so all four are there.
     let rings = [available(0), used(0), available(1), used(1)];
     assert_eq!(log.collect(), [&rings[..], &[header_address(0, 0), DATA]].concat());
+    // Then the relay clears its markers, which must get to the destination too.
+    wait_until("the markers are cleared", || guest.peek_u16(marker(1)) == 0);
+    expect_no_hangup(&vmm);
+    assert_eq!(log.collect(), [used(0), used(1)]);
     expect_hangup(&vmm);
 }
 
@@ -64,10 +73,11 @@ fn a_guest_is_hung_up_on_when_its_migration_is_cancelled() {
 
 #[test]
 fn a_migration_can_end_without_its_daemon() {
-    let (_guest, mut vmm, log) = lose_daemon_in_migration();
+    let (guest, mut vmm, log) = lose_daemon_in_migration();
     (0..QUEUES).for_each(|queue| vmm.set_vring_enable(queue, false).unwrap());
     assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
     assert!(log.collect().contains(&DATA));
+    assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
 }
 
 #[test]
@@ -107,6 +117,21 @@ fn a_vmm_that_connects_in_mid_migration_sends_all_memory_again() {
     guest.migrating = true;
     let vmm = guest.connect(&host, "a");
     assert_eq!(DirtyLog::share(&vmm).collect().len() as u64, MEMORY_BYTES / 4096);
+}
+
+#[test]
+fn a_source_whose_migration_ended_without_a_relay_runs_on_unmarked() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (mut guest, vmm) = Guest::boot(&host, "a");
+    Guest::begin_migration(&vmm);
+    drop(vmm);
+    assert_ne!(guest.peek_u16(marker(0)), 0);
+
+    let mut vmm = guest.connect(&host, "a");
+    guest.start_rings(&mut vmm);
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
+    assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use tandem_cluster::harness::wait_until;
 
 use crate::vm::{FrontEnd, LONG_PAUSE, Vm};
 use crate::{FULL_SPEED, Site};
@@ -28,6 +30,31 @@ fn pages_read_before_the_sources_daemon_dies_for_good_reach_the_destination() ->
         let (source, destination) = read_into_pages_already_sent(site)?;
         site.cluster.kill("h1")?;
         finish(source, &destination)
+    })
+}
+
+#[test]
+fn a_guest_whose_relay_is_killed_too_never_runs_at_the_destination_and_can_try_again() -> Result<()>
+{
+    Site::run(FrontEnd::VhostUser, |site| {
+        let (mut source, destination) = read_into_pages_already_sent(site)?;
+        let relay = relay_of(site, "h1")?;
+        site.cluster.kill("h1")?;
+        kill_process(relay, Signal::KILL)?;
+        source.set_migration_limits(FULL_SPEED, LONG_PAUSE)?;
+        // From 10.1, QEMU gives the migration up by itself.
+        if source.migration_outcome()?.is_ok() {
+            let refused = || site.cluster.log("h2").is_ok_and(|log| log.contains("is incomplete"));
+            wait_until("the destination to refuse the guest", refused)?;
+            destination.expect_never_to_have_run()?;
+        } else {
+            drop(destination);
+        }
+
+        site.cluster.start("h1")?;
+        source.resume()?;
+        source.expect_work()?;
+        site.move_guest(source, "h2").map(drop)
     })
 }
 
@@ -72,6 +99,18 @@ fn read_into_pages_already_sent(site: &Site) -> Result<(Vm, Vm)> {
     source.set_migration_limits(STANDSTILL, IMPOSSIBLE_PAUSE)?;
     source.expect_work()?;
     Ok((source, destination))
+}
+
+/// A daemon's only child.
+fn relay_of(site: &Site, host: &str) -> Result<Pid> {
+    let daemon = site.cluster.process(host)?.pid.to_string();
+    let is_child = |pid: &i32| {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.lines().any(|line| line.strip_prefix("PPid:\t") == Some(&daemon))
+    };
+    let names = std::fs::read_dir("/proc")?.flatten().map(|entry| entry.file_name());
+    let mut pids = names.filter_map(|name| name.to_str()?.parse().ok());
+    pids.find(is_child).and_then(Pid::from_raw).context("the daemon has no relay")
 }
 
 fn finish(mut source: Vm, destination: &Vm) -> Result<()> {

@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
@@ -18,6 +19,12 @@ impl Qmp {
         let mut qmp = Self(BufReader::new(socket));
         qmp.call("qmp_capabilities", json!({}))?;
         Ok(qmp)
+    }
+
+    /// Like [`Self::call`], but this and every later call give up after `limit`.
+    pub fn call_within(&mut self, limit: Duration, command: &str) -> Result<Value> {
+        self.0.get_ref().set_read_timeout(Some(limit))?;
+        self.call(command, json!({}))
     }
 
     /// Skips the greeting and any events on the way to the answer.

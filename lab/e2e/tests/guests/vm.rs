@@ -168,6 +168,19 @@ impl Vm {
         Ok(kill_process(Pid::from_child(&self.process.child), signal)?)
     }
 
+    /// QEMU's monitor answers nothing while it starts the disk, which comes before the CPUs.
+    pub fn expect_never_to_have_run(mut self) -> Result<()> {
+        let status = self.qmp.call_within(Duration::from_secs(2), "query-status");
+        ensure!(status.is_err(), "QEMU has got past starting its disk: {status:?}");
+        ensure!(fs::read(self.process.file("console"))?.is_empty(), "{}", self.process.output());
+        Ok(())
+    }
+
+    /// Runs the guest on at the source of a migration.
+    pub fn resume(&mut self) -> Result<()> {
+        self.qmp.call("cont", json!({})).map(drop)
+    }
+
     /// Cuts the power, and returns the last progress.
     pub fn kill(mut self) -> Result<Option<u64>> {
         self.process.child.kill()?;

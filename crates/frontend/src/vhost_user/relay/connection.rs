@@ -8,9 +8,10 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use tandem_log::DiskId;
+use vhost::vhost_user::message::FrontendReq;
 
 use super::message::Message;
-use super::vmm_state::VmmState;
+use super::vmm_state::{STATUS, VmmState};
 
 /// How long a VMM may take to send the rest of a message, or to make room for a reply.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,6 +37,9 @@ pub fn run(disk: DiskId, sockets: &Sockets) {
     let mut state = VmmState::default();
     let outcome = forward(sockets, &mut state)
         .and_then(|unanswered| stand_in(disk, &sockets.vmm, &mut state, unanswered));
+    if state.has_stale_memory() {
+        return hold(disk, sockets);
+    }
     if let Err(error) = outcome
         && !is_hangup(&error)
     {
@@ -54,16 +58,28 @@ fn forward(Sockets { vmm, daemon }: &Sockets, state: &mut VmmState) -> io::Resul
         let wanted = if unanswered.is_some() { PollFlags::RDHUP } else { PollFlags::IN };
         match wait([(vmm, wanted), (daemon, PollFlags::IN)], None)? {
             [_, true] => match Message::read(daemon) {
-                Ok(reply) => {
+                Ok(mut reply) => {
+                    if reply.request == FrontendReq::GET_PROTOCOL_FEATURES {
+                        reply.edit_bits(|features| features | STATUS)?;
+                    }
+                    unanswered.take().map_or(Ok(()), |message| state.replying_to(&message))?;
                     reply.write(vmm)?;
-                    unanswered = None;
                 }
                 Err(error) if is_hangup(&error) => return Ok(unanswered),
                 Err(error) => return Err(error),
             },
             _ if unanswered.is_some() => return Err(ErrorKind::UnexpectedEof.into()),
             _ => {
-                let message = accept_message(vmm, state)?;
+                let mut message = accept_message(vmm, state)?;
+                if matches!(message.request, FrontendReq::GET_STATUS | FrontendReq::SET_STATUS) {
+                    let reply =
+                        state.reply_to(&message)?.filter(|_| state.awaits_reply_to(&message));
+                    reply.map_or(Ok(()), |reply| reply.write(vmm))?;
+                    continue;
+                }
+                if message.request == FrontendReq::SET_PROTOCOL_FEATURES {
+                    message.edit_bits(|features| features & !STATUS)?;
+                }
                 match message.write(daemon) {
                     Err(error) if !is_hangup(&error) => return Err(error),
                     _ => unanswered = Some(message).filter(|it| state.awaits_reply_to(it)),
@@ -91,9 +107,10 @@ fn stand_in(
     loop {
         if let Some(message) = unanswered.take() {
             let Some(reply) = state.reply_to(&message)? else { return Ok(()) };
+            state.replying_to(&message)?;
             reply.write(vmm)?;
         }
-        if state.may_hang_up() {
+        if state.may_hang_up()? {
             return Ok(());
         }
         let timeout = state.awaits_collection().then_some(&LOG_CHECK_INTERVAL);
@@ -103,10 +120,25 @@ fn stand_in(
     }
 }
 
+/// Leaves the VMM waiting for a reply, before it has run the guest. Hanging up would let it go on.
+/// The daemon has not seen the rings start, so the disk stays with the source.
+fn hold(disk: DiskId, Sockets { vmm, daemon }: &Sockets) {
+    tracing::error!(
+        %disk,
+        "a migrated guest's memory is incomplete, because its source's vhost-user relay was killed; \
+         kill this QEMU with SIGKILL, resume the source's, and migrate again"
+    );
+    let _ = daemon.shutdown(Shutdown::Both);
+    let _ = wait([(vmm, PollFlags::RDHUP)], None);
+}
+
 fn accept_message(vmm: &UnixStream, state: &mut VmmState) -> io::Result<Message> {
     let message = Message::read(vmm)?;
     message.check_files()?;
     state.observe(&message)?;
+    if state.has_stale_memory() {
+        return Err(io::Error::other("the guest's memory is stale"));
+    }
     Ok(message)
 }
 

@@ -59,6 +59,13 @@ impl Message {
         Ok(value)
     }
 
+    /// Changes a body that is one `u64`.
+    pub fn edit_bits(&mut self, edit: impl FnOnce(u64) -> u64) -> io::Result<()> {
+        let bits = edit(self.field(0)?);
+        self.body[..size_of::<u64>()].copy_from_slice(&bits.to_ne_bytes());
+        Ok(())
+    }
+
     /// Whether the sender waits for a reply. `acks` is whether it has negotiated `REPLY_ACK`.
     pub fn expects_reply(&self, acks: bool) -> bool {
         use FrontendReq::*;
@@ -70,6 +77,7 @@ impl Message {
                     | GET_QUEUE_NUM
                     | GET_MAX_MEM_SLOTS
                     | GET_CONFIG
+                    | GET_STATUS
                     | GET_INFLIGHT_FD
                     | GET_VRING_BASE
                     | SET_LOG_BASE

@@ -7,8 +7,12 @@
 //! So the relay holds the socket, and passes the control messages on. When the daemon goes, the
 //! relay answers for it until a disconnection is harmless, and only then hangs up. Requests never
 //! pass through the relay: the daemon gets the guest's memory and eventfds, and uses them itself.
+//!
+//! If the relay is itself killed in a migration, the destination's relay can tell by a [`marker`],
+//! and does not let the guest run.
 
 mod connection;
+mod marker;
 mod message;
 mod vmm_state;
 

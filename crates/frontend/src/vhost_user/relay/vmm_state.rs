@@ -5,13 +5,19 @@ use std::fs::File;
 use std::io;
 
 use vhost::vhost_user::message::*;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 
+use super::marker::Marker;
 use super::message::{Message, malformed};
+use crate::vhost_user::Fault;
 use crate::vhost_user::block::{FEATURES, MAX_QUEUE_SIZE, MAX_QUEUES};
 use crate::vhost_user::memory::{MAX_REGIONS, Memory};
 use crate::vhost_user::messages::PROTOCOL_FEATURES;
 use crate::vhost_user::outstanding::Rings;
 
+/// The relay offers this feature itself, and the daemon never hears of it. Its only use is that
+/// QEMU 7.2 then waits for a reply between naming its rings and running the guest.
+pub const STATUS: u64 = VhostUserProtocolFeatures::STATUS.bits();
 /// A region's description follows a count or padding.
 const FIRST_REGION_AT: usize = 8;
 
@@ -29,6 +35,7 @@ enum Phase {
 #[derive(Debug, Default)]
 struct Queue {
     size: u16,
+    /// Until the ring is reported stopped. After that its memory may be anything.
     rings: Option<Rings>,
 }
 
@@ -36,9 +43,14 @@ struct Queue {
 pub struct VmmState {
     phase: Phase,
     acks: bool,
+    event_index: bool,
+    status: u64,
     memory: Memory,
     queues: BTreeMap<u32, Queue>,
     has_had_log: bool,
+    /// The VMM is starting the device with no in-flight region: after a migration, or a reset.
+    is_first_start: bool,
+    has_stale_memory: bool,
     /// The words of the dirty log, by index, that the daemon left and the VMM has yet to collect.
     uncollected: Vec<(usize, u64)>,
 }
@@ -57,13 +69,22 @@ impl VmmState {
             FrontendReq::SET_FEATURES => {
                 let features: u64 = message.field(0)?;
                 self.memory.logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
+                self.event_index = features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
                 // The VMM collects the log as it stops the device, and drops it as a migration ends.
                 if self.phase == Phase::Stopped || !self.memory.logging {
                     self.memory.forget_log();
                     self.uncollected.clear();
                 }
                 self.phase = Phase::Started;
+                self.put_markers(self.memory.logging)?;
             }
+            FrontendReq::SET_STATUS => {
+                self.status = message.field(0)?;
+                if self.status == 0 {
+                    self.phase = Phase::Stopped;
+                }
+            }
+            FrontendReq::GET_INFLIGHT_FD => self.is_first_start = true,
             FrontendReq::SET_PROTOCOL_FEATURES => {
                 let features: u64 = message.field(0)?;
                 self.acks = features & VhostUserProtocolFeatures::REPLY_ACK.bits() != 0;
@@ -73,6 +94,7 @@ impl VmmState {
             FrontendReq::SET_VRING_ENABLE => {
                 let enabled = message.field::<VhostUserVringState>(0)?.num != 0;
                 self.phase = if enabled { Phase::Started } else { Phase::Stopped };
+                self.is_first_start = false;
             }
             FrontendReq::SET_LOG_BASE => {
                 let log: VhostUserLog = message.field(0)?;
@@ -84,6 +106,7 @@ impl VmmState {
                 if !std::mem::replace(&mut self.has_had_log, true) && self.memory.logging {
                     self.memory.mark_all_dirty().map_err(io::Error::other)?;
                 }
+                self.put_markers(self.memory.logging)?;
             }
             FrontendReq::SET_MEM_TABLE => {
                 self.memory.clear();
@@ -103,12 +126,53 @@ impl VmmState {
             FrontendReq::SET_VRING_ADDR => {
                 let VhostUserVringAddr { index, available, used, .. } = message.field(0)?;
                 let addresses = self.memory.translate(available).zip(self.memory.translate(used));
-                let Queue { size, rings } = self.queue(index)?;
-                *rings = addresses.map(|(available, used)| Rings { available, used, size: *size });
+                let size = self.queue(index)?.size;
+                let rings = addresses.map(|(available, used)| Rings { available, used, size });
+                self.queue(index)?.rings = rings;
+                rings.map_or(Ok(()), |rings| self.inspect_marker(rings))?;
             }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Takes note that `message` is about to be replied to.
+    pub fn replying_to(&mut self, message: &Message) -> io::Result<()> {
+        if message.request == FrontendReq::GET_VRING_BASE
+            && let Some(rings) = self.queue(message.field(0)?)?.rings.take()
+        {
+            // The VMM collects the log as soon as its rings have stopped.
+            self.marker(rings).put(&self.memory, false).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the guest has come from a migration that did not send all of its pages.
+    pub fn has_stale_memory(&self) -> bool {
+        self.has_stale_memory
+    }
+
+    fn inspect_marker(&mut self, rings: Rings) -> io::Result<()> {
+        let marker = self.marker(rings);
+        if self.is_first_start {
+            self.has_stale_memory |= marker.is_set(&self.memory).map_err(io::Error::other)?;
+        } else if !self.memory.logging {
+            // This is a source, whose migration ended while it had no relay.
+            marker.put(&self.memory, false).map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    fn marker(&self, rings: Rings) -> Marker {
+        Marker::of(rings, self.event_index)
+    }
+
+    /// Returns whether that changed any.
+    fn put_markers(&self, set: bool) -> io::Result<bool> {
+        let mut rings = self.queues.values().filter_map(|queue| queue.rings);
+        rings
+            .try_fold(false, |changed, it| Ok(self.marker(it).put(&self.memory, set)? | changed))
+            .map_err(|fault: Fault| io::Error::other(fault))
     }
 
     fn queue(&mut self, index: u32) -> io::Result<&mut Queue> {
@@ -124,23 +188,31 @@ impl VmmState {
         for rings in self.queues.values().filter_map(|queue| queue.rings) {
             rings.mark_dirty(&self.memory).map_err(io::Error::other)?;
         }
-        let words = (0..).map_while(|index| Some((index, self.memory.log_word(index)?)));
-        self.uncollected = words.filter(|&(_, bits)| bits != 0).collect();
+        self.note_uncollected();
         Ok(())
     }
 
+    fn note_uncollected(&mut self) {
+        let words = (0..).map_while(|index| Some((index, self.memory.log_word(index)?)));
+        self.uncollected = words.filter(|&(_, bits)| bits != 0).collect();
+    }
+
     /// Whether the VMM would now get over a disconnection, and lose nothing by it.
-    pub fn may_hang_up(&mut self) -> bool {
-        // The VM's other devices share the log, so it may never be empty all at once.
+    pub fn may_hang_up(&mut self) -> io::Result<bool> {
+        // The VMM's other devices share the log, so it may never be empty all at once.
         self.uncollected.retain_mut(|(index, bits)| {
             *bits &= self.memory.log_word(*index).unwrap_or(0);
             *bits != 0
         });
-        match self.phase {
-            Phase::Silent => true,
-            Phase::Stopped => false,
-            Phase::Started => self.uncollected.is_empty(),
+        if self.phase != Phase::Started {
+            return Ok(self.phase == Phase::Silent);
         }
+        // Only now are the markers untrue, and their clearing must be collected in its turn.
+        let has_log = self.memory.log_word(0).is_some();
+        if has_log && self.uncollected.is_empty() && self.put_markers(false)? {
+            self.note_uncollected();
+        }
+        Ok(self.uncollected.is_empty())
     }
 
     /// Whether the answer of [`Self::may_hang_up`] can change without a message.
@@ -157,7 +229,8 @@ impl VmmState {
         const SUCCESS: u64 = 0;
         Ok(Some(match message.request {
             FrontendReq::GET_FEATURES => message.reply(FEATURES),
-            FrontendReq::GET_PROTOCOL_FEATURES => message.reply(PROTOCOL_FEATURES.bits()),
+            FrontendReq::GET_PROTOCOL_FEATURES => message.reply(PROTOCOL_FEATURES.bits() | STATUS),
+            FrontendReq::GET_STATUS => message.reply(self.status),
             FrontendReq::GET_QUEUE_NUM => message.reply(u64::from(MAX_QUEUES)),
             FrontendReq::GET_MAX_MEM_SLOTS => message.reply(MAX_REGIONS as u64),
             FrontendReq::SET_LOG_BASE => message.reply(message.field::<VhostUserLog>(0)?),
