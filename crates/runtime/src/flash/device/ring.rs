@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use io_uring::types::{Fd, FsyncFlags};
@@ -23,6 +24,8 @@ use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
 /// Writes up to this size reuse their buffers.
 const POOLED_BYTES: usize = 64 << 10;
 const SYNC_KEY: u64 = u64::MAX;
+/// How long a ring that is dropped waits for its operations. A hung device never finishes them.
+const DROP_WAIT: Duration = Duration::from_secs(1);
 
 /// How writes become durable.
 #[derive(Clone, Copy)]
@@ -147,7 +150,7 @@ impl Device for Ring {
             }
         };
         let key = self.in_flight.insert(InFlight { ticket, kind, buffer });
-        // SAFETY: `in_flight` keeps the buffer, and `drop` waits for its completion.
+        // SAFETY: `in_flight` keeps the buffer, and `drop` waits for its completion or leaks it.
         unsafe { self.push(&entry.user_data(key as u64)) };
     }
 
@@ -176,14 +179,16 @@ impl Device for Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
-        while !self.in_flight.is_empty() {
-            match self.ring.submit_and_wait(1) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => {
-                    // The kernel may still use the buffers, so they must never be freed.
-                    std::mem::forget(std::mem::take(&mut self.in_flight));
-                }
-                _ => drop(self.reap()),
+        let deadline = Instant::now() + DROP_WAIT;
+        while !self.in_flight.is_empty() && Instant::now() < deadline {
+            self.submit();
+            if self.reap().is_none() {
+                std::thread::sleep(Duration::from_millis(1));
             }
+        }
+        if !self.in_flight.is_empty() {
+            // The kernel may still use the buffers, so they must never be freed.
+            std::mem::forget(std::mem::take(&mut self.in_flight));
         }
     }
 }
