@@ -7,7 +7,8 @@ use std::sync::mpsc;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tandem_cluster::harness::{
-    Cluster, FrozenThread, KillOnDrop, PATIENCE, TwinFlash, TwinStart, wait_for, wait_until,
+    Cluster, FaultyFile, FileMode, FrozenThread, KillOnDrop, PATIENCE, TwinFlash, TwinStart,
+    wait_for, wait_until,
 };
 use tandem_guest::Client;
 
@@ -242,4 +243,43 @@ fn etcd_and_an_array_that_hang_bring_no_restart() -> Result<()> {
     cluster.resume("etcd")?;
     cluster.resume("array")?;
     Ok(miss.join().ok().context("the guest panicked")??)
+}
+
+/// h1 on flash that has hung with a write in hand. The flash comes first, to be healed first.
+fn hung_flash(cluster: &Cluster) -> Result<(FaultyFile, Supervised)> {
+    let mut h1 = None;
+    let device = FaultyFile::interpose(&cluster.flash_path("h1")?, FileMode::Working, || {
+        Supervised::restart_h1(cluster).map(|it| h1 = Some(it))
+    })?;
+    reads_back(cluster)?;
+    device.set(FileMode::Hung);
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(4096, &BLOCK)?;
+    wait_until("an operation to hang", || device.hung_operations() > 0)?;
+    Ok((device, h1.context("h1 did not start")?))
+}
+
+#[test]
+fn flash_that_hangs_brings_no_restart() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    let hung = hung_flash(&cluster)?;
+    hung.1.stays_healthy()?;
+    wait_for_lease(&cluster, "h1", true)?;
+    reads_back(&cluster)
+}
+
+/// The kernel may keep the remains of a process until its device answers, so this looks only at
+/// what the daemon controls: its main thread must end.
+#[test]
+fn a_daemon_whose_flash_hangs_exits_when_it_is_asked_to() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    let mut hung = hung_flash(&cluster)?;
+    let stat = format!("/proc/{}/stat", hung.1.daemon.id());
+    hung.1.signal(Signal::TERM)?;
+    wait_until("h1 to exit", || {
+        std::fs::read_to_string(&stat).is_ok_and(|it| it.contains(") Z "))
+    })?;
+    hung.0.set(FileMode::Working);
+    assert!(hung.1.daemon.0.wait()?.success());
+    cluster.start("h1")?;
+    reads_back(&cluster)
 }

@@ -13,7 +13,7 @@ use tandem_array::{ArrayAdmin, ClientOptions, VolumeFault, VolumeUri};
 use tandem_tls::Role;
 use tempfile::TempPath;
 
-use super::{Cluster, run_tool, wait_for, wait_until};
+use super::{Cluster, FaultyFile, FileMode, run_tool, wait_for, wait_until};
 
 /// A copy of a host's flash, deleted when dropped.
 #[derive(Debug)]
@@ -77,6 +77,13 @@ impl Cluster {
     /// `tandem-lab local start`.
     pub fn start(&self, name: &str) -> Result<()> {
         self.local("start", &[name])
+    }
+
+    /// Starts a dead host on flash that can be made to fail. Its next start is on plain flash again.
+    pub fn start_on_faulty_flash(&self, host: &str, mode: FileMode) -> Result<FaultyFile> {
+        FaultyFile::interpose(&self.dead_hosts_flash(host)?.canonicalize()?, mode, || {
+            self.start(host)
+        })
     }
 
     /// Whether the process exists. A paused one does.

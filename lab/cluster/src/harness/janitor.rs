@@ -8,8 +8,10 @@ use anyhow::{Context, Result};
 
 use super::KillOnDrop;
 
-/// Its input is a pipe from us, so `read` returns when we exit, however that happens.
-const SCRIPT: &str = r#"read -r _; "$0" local down --dir "$1" && rm -rf -- "$@""#;
+/// Its input is a pipe from us, so `read` returns when we exit, however that happens. Faulty
+/// flash may be mounted at that moment.
+const SCRIPT: &str =
+    r#"read -r _; umount -lc "$1"/flash/*; "$0" local down --dir "$1" && rm -rf -- "$@""#;
 
 /// A shell in a process group of its own, where Ctrl-C does not reach it.
 #[derive(Debug)]
