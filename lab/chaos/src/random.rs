@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tandem_cluster::harness::{FlashSnapshot, TwinFlash, VolumeFault};
+use tandem_cluster::harness::{FileMode, FlashSnapshot, TwinFlash, VolumeFault};
 
 use crate::check::Check::NothingAcknowledgedIsLost as NothingLost;
 use crate::scenarios::migration::{STEPS, Victim, disturb};
@@ -24,7 +24,7 @@ const KINDS: [&[&str]; 4] = [&[], &[], &["--copies", "3"], &["--policy", "write-
 type Episode = fn(&mut Storm<'_>) -> Result<()>;
 
 /// Each with its weight.
-const EPISODES: [(usize, Episode); 16] = [
+const EPISODES: [(usize, Episode); 17] = [
     (4, |storm| storm.outage()),
     (3, |storm| storm.overlapping_outages()),
     (1, |storm| storm.blackout()),
@@ -33,6 +33,7 @@ const EPISODES: [(usize, Episode); 16] = [
     (2, |storm| storm.wipe()),
     (2, |storm| storm.roll_back()),
     (1, |storm| storm.rot()),
+    (4, |storm| storm.failed_flash()),
     (2, |storm| storm.bad_sectors()),
     (2, |storm| storm.lost_commands()),
     (2, |storm| storm.twin()),
@@ -56,7 +57,8 @@ pub struct Shape {
 pub fn run(shape: Shape, options: &Options) -> Result<Report> {
     let Shape { duration, hosts, disks, flash_bytes, netns } = shape;
     let array_iops = Setup::PLAIN.array_iops * disks as u64;
-    let setup = Setup { hosts, netns, flash_bytes, array_iops, short_array_deadline: true };
+    let setup =
+        Setup { hosts, netns, flash_bytes, array_iops, short_array_deadline: true, ..Setup::PLAIN };
     Trial::run("random", setup, options, |trial| {
         for (host, flags) in
             trial.cluster.hosts().iter().cycle().zip(KINDS.iter().cycle()).take(disks)
@@ -211,6 +213,33 @@ impl Storm<'_> {
             self.trial.mend()?;
         }
         self.trial.disks().try_for_each(|disk| self.trial.drain(disk))
+    }
+
+    /// A device fails or hangs, perhaps more than once, and a disk may move to or from its host.
+    fn failed_flash(&mut self) -> Result<()> {
+        let (host, disk) = (self.host()?, self.disk()?);
+        self.trial.restart_on_faulty_flash(&host, FileMode::Working)?;
+        self.recover()?;
+        for _ in 0..self.trial.rng.usize(..3) {
+            let mode = self.pick(&[FileMode::Failing, FileMode::Hung, FileMode::Working])?;
+            self.trial.spoil_flash(&host, mode)?;
+            self.trial.dawdle(LONG_OUTAGE / 4);
+        }
+        let mode = self.pick(&[FileMode::Failing, FileMode::Hung])?;
+        self.trial.spoil_flash(&host, mode)?;
+        self.linger();
+        let owner = self.trial.host(disk);
+        let other = if owner == host { self.trial.other_host(&[&host])? } else { host.clone() };
+        match self.trial.rng.u8(..5) {
+            0 => self.trial.migrate(disk, &other)?,
+            1 => self.trial.take_over(disk, &other, NothingLost)?,
+            2 => return self.trial.kill(&[&host]),
+            _ => {}
+        }
+        self.trial.at_once(self.trial.disks(), |disk| self.trial.progress(disk))?;
+        self.trial.wait_for_flash(&host, false)?;
+        self.trial.mend()?;
+        self.trial.wait_for_flash(&host, true)
     }
 
     /// A disk's volume has bad sectors or is full.

@@ -68,6 +68,13 @@ mod promises_hold_when {
         rot_on_owner
         rot_on_mirror
         rot_in_both_copies
+        mirror_flash_dies
+        mirror_flash_hangs_with_no_standby
+        owner_flash_dies
+        owner_flash_hangs_and_returns
+        owner_flash_has_a_bad_sector
+        owner_starts_with_dead_flash
+        owner_starts_with_hung_flash
         both_copies_gone
         retire
         migrate_around

@@ -9,7 +9,7 @@ use crate::trial::{DiskId, Trial};
 
 /// Destroys the owner as soon as it claims that this would lose nothing. The array has been down
 /// since before the fault, so only repair can have made that true.
-fn owner_can_go(trial: &mut Trial, disk: DiskId, dead: &[&str]) -> Result<()> {
+pub fn owner_can_go(trial: &mut Trial, disk: DiskId, dead: &[&str]) -> Result<()> {
     let owner = trial.host(disk);
     trial.mark(disk)?;
     ensure!(trial.protected(disk)?.dirty_bytes > Some(0), "there was nothing to repair");

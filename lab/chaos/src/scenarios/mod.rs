@@ -1,5 +1,6 @@
 //! Named faults. Each strikes under load, shows that it bit, and ends in [`Trial`]'s calm.
 
+mod flash;
 mod interface;
 mod loss;
 pub(crate) mod migration;
@@ -10,6 +11,7 @@ mod write_through;
 
 use anyhow::Result;
 use migration::Victim;
+use tandem_cluster::harness::FileMode::{Failing, Hung};
 
 use crate::trial::faults::Outage::{Cut, Kill, Pause};
 use crate::trial::{Options, Report, Setup, Trial};
@@ -80,6 +82,13 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("rot-on-owner", THREE, loss::rot_on_owner),
     scenario("rot-on-mirror", THREE, loss::rot_on_mirror),
     scenario("rot-in-both-copies", THREE, loss::rot_in_both_copies),
+    scenario("mirror-flash-dies", FOUR.array_iops(SLOW_IOPS), |t| flash::mirror_fails(t, Failing)),
+    scenario("mirror-flash-hangs-with-no-standby", Setup { standbys: false, ..FOUR.array_iops(SLOW_IOPS) }, |t| flash::mirror_fails(t, Hung)),
+    scenario("owner-flash-dies", FOUR, flash::owner_dies),
+    scenario("owner-flash-hangs-and-returns", THREE, flash::owner_hangs_and_returns),
+    scenario("owner-flash-has-a-bad-sector", THREE, flash::owner_has_a_bad_sector),
+    scenario("owner-starts-with-dead-flash", THREE, |t| flash::owner_starts_without(t, Failing)),
+    scenario("owner-starts-with-hung-flash", THREE, |t| flash::owner_starts_without(t, Hung)),
     scenario("both-copies-gone", THREE, loss::both_copies_gone),
     scenario("retire", FOUR, loss::retire),
     scenario("migrate-around", THREE, migration::around),

@@ -1,11 +1,13 @@
 //! Breaking things, and telling the history what that excuses.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use tandem_cluster::harness::{FlashSnapshot, TwinFlash, TwinStart, VolumeFault, wait_until};
+use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::{
+    FaultyFile, FileMode, FlashSnapshot, TwinFlash, TwinStart, VolumeFault, wait_until,
+};
 use tandem_cluster::roster::Roster;
 
 use super::{DiskId, Trial};
@@ -27,6 +29,8 @@ pub(super) struct Damage {
     retired: BTreeSet<String>,
     partitioned: bool,
     faulty_volumes: BTreeSet<Arc<str>>,
+    /// The devices of the hosts that run on faulty flash, whether or not it misbehaves now.
+    faulty_flash: BTreeMap<String, FaultyFile>,
 }
 
 /// A way to put a process out of action without touching its files.
@@ -49,6 +53,8 @@ impl Trial {
 
     fn expect_death(&mut self, kind: &'static str, name: &str) -> Result<()> {
         self.inject(kind, name);
+        // A process cannot end while the kernel waits for its device.
+        self.damage.faulty_flash.get(name).inspect(|it| it.fail_if_hung());
         self.damage.paused.remove(name);
         self.damage.dead.insert(name.to_owned());
         self.tell_vms_on(name, Fact::HostDown)
@@ -130,10 +136,34 @@ impl Trial {
 
     /// Starts a dead process again.
     pub fn restart(&mut self, name: &str) -> Result<()> {
+        self.expect_start(name)?;
+        self.cluster.start(name)
+    }
+
+    fn expect_start(&mut self, name: &str) -> Result<()> {
         self.say(format_args!("start {name}"));
         self.damage.dead.remove(name);
-        self.tell_vms_on(name, Fact::HostUp)?;
-        self.cluster.start(name)
+        self.damage.faulty_flash.remove(name);
+        self.tell_vms_on(name, Fact::HostUp)
+    }
+
+    /// Kills a host, and starts it on flash that [`Trial::spoil_flash`] can make misbehave.
+    pub fn restart_on_faulty_flash(&mut self, host: &str, mode: FileMode) -> Result<()> {
+        self.kill(&[host])?;
+        self.expect_start(host)?;
+        if mode != FileMode::Working {
+            self.inject("flash fault at start", format_args!("{host}: {mode:?}"));
+        }
+        let device = self.cluster.start_on_faulty_flash(host, mode)?;
+        self.damage.faulty_flash.insert(host.to_owned(), device);
+        Ok(())
+    }
+
+    /// Makes a running host's flash misbehave until [`Trial::mend`].
+    pub fn spoil_flash(&mut self, host: &str, mode: FileMode) -> Result<()> {
+        self.inject("flash fault", format_args!("{host}: {mode:?}"));
+        self.damage.faulty_flash.get(host).context("its flash is a plain file")?.set(mode);
+        Ok(())
     }
 
     pub fn pause(&mut self, name: &str) -> Result<()> {
@@ -184,9 +214,10 @@ impl Trial {
         Ok(())
     }
 
-    /// Ends every partition and pause, starts the dead in a random order, and heals the volumes.
+    /// Ends every partition and pause, starts the dead in a random order, and heals flash and volumes.
     pub fn mend(&mut self) -> Result<()> {
         self.heal()?;
+        self.damage.faulty_flash.values().for_each(|device| device.set(FileMode::Working));
         self.damage.paused.clone().iter().try_for_each(|name| self.resume(name))?;
         let mut dead: Vec<_> = self.damage.dead.iter().cloned().collect();
         self.rng.shuffle(&mut dead);

@@ -65,6 +65,8 @@ pub struct Setup {
     /// Low enough for the array to be always behind the guests.
     pub array_iops: u64,
     pub short_array_deadline: bool,
+    /// Whether a late mirror has a standby to take its writes.
+    pub standbys: bool,
 }
 
 impl Setup {
@@ -74,6 +76,7 @@ impl Setup {
         flash_bytes: 96 << 20,
         array_iops: 1000,
         short_array_deadline: false,
+        standbys: true,
     };
 
     pub const fn hosts(self, hosts: usize) -> Self {
@@ -121,6 +124,8 @@ impl Sink for Judge {
 
 /// A cluster, its disks and VMs, and the judge of their history.
 pub struct Trial {
+    /// Dropped first: a daemon may be unable to exit until its flash has been healed.
+    damage: faults::Damage,
     disks: Vec<Disk>,
     pub cluster: Cluster,
     pub rng: fastrand::Rng,
@@ -128,7 +133,6 @@ pub struct Trial {
     recorder: Recorder,
     judge: Judge,
     attachments: u32,
-    damage: faults::Damage,
     injected: BTreeMap<&'static str, u64>,
 }
 
@@ -186,6 +190,7 @@ impl Trial {
             true => builder.set("array_deadline", SHORT_ARRAY_DEADLINE),
             false => builder,
         };
+        let builder = if setup.standbys { builder } else { builder.set("standbys", "0") };
         let judge = Judge(Arc::new(Mutex::new(Checker::new(Duration::ZERO))));
         Ok(Self {
             disks: Vec::new(),

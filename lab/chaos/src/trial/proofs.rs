@@ -60,6 +60,18 @@ impl Trial {
         })
     }
 
+    /// Waits until `status` says that a host is serving and its flash works, or that it does not.
+    pub fn wait_for_flash(&self, host: &str, works: bool) -> Result<()> {
+        self.wait_for(&format!("status to show {host}'s flash with works = {works}"), || {
+            let status = self.cluster.status()?;
+            let mut hosts = status["hosts"].as_array().into_iter().flatten();
+            let detail = &hosts.find(|it| it["name"] == host).context("no such host")?["detail"];
+            let has_failed = detail.to_string().contains("no longer counts as a copy");
+            ensure!(if works { detail.is_null() } else { has_failed }, "{status}");
+            Ok(())
+        })
+    }
+
     fn advance(&self, vm: &Vm, what: &str, figure: fn(&Counts) -> u64) -> Result<()> {
         let before = vm.counts();
         self.wait_for(&format!("{} to serve {what} at {}", vm.via.disk, vm.host), || {
