@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use tandem_cluster::cores;
-use tandem_cluster::harness::{Cluster, PATIENCE};
+use tandem_cluster::harness::{Cluster, FaultyFile, FileMode, PATIENCE};
 use tandem_guest::Client;
 
 use crate::destage::Reading;
@@ -139,6 +139,20 @@ impl<'a> Trial<'a> {
             cores::confine_process(server.pid, cores)?;
         }
         Ok(())
+    }
+
+    /// Restarts a host on flash that can be made to fail, and connects its guests again.
+    pub fn restart_on_faulty_flash(&mut self, host: usize) -> Result<FaultyFile> {
+        let (cluster, name) = (self.cluster()?, host_name(host));
+        cluster.kill(&name)?;
+        let device = cluster.start_on_faulty_flash(&name, FileMode::Working)?;
+        for guest in self.guests.iter_mut().filter(|guest| guest.seat.host == host) {
+            guest.client = None;
+            let attachment = cluster.attach(&guest.seat.name, &name)?;
+            guest.client = Some(cluster::connect(&attachment, self.plan.args.front_end())?);
+        }
+        self.confine_servers()?;
+        Ok(device)
     }
 
     /// Measures the array by itself. Nothing may have been written yet.

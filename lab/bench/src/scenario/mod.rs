@@ -2,6 +2,7 @@
 
 mod bandwidth;
 mod debt;
+mod failed_flash;
 mod failover;
 mod fleet;
 mod migration;
@@ -39,6 +40,10 @@ pub enum Scenario {
     Idle,
     /// The wait and the repair when a mirror dies or goes silent
     MirrorLoss,
+    /// The time to notice and to repair when a mirror's flash fails every request
+    DeadFlash,
+    /// The longest wait, and the drain, when an owner's flash hangs
+    HungFlash,
     /// The time to serve a dirty disk again: on another host, and after a crash
     Failover,
     /// The wait and the hit rate when ten disks leave a host at once
@@ -67,6 +72,8 @@ impl Scenario {
             Self::Reads => steady::reads,
             Self::Idle => steady::idle,
             Self::MirrorLoss => mirror_loss::run,
+            Self::DeadFlash => failed_flash::dead_mirror,
+            Self::HungFlash => failed_flash::hung_owner,
             Self::Failover => failover::run,
             Self::Migration => migration::run,
             Self::Debt => debt::run,
