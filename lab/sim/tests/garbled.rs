@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tandem_protocol::{Command, Message};
-use tandem_sim::{Layout, Node, Verdict, World, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, secs};
 
 /// Replaces each message that `garble` has a version of, and returns a running count of those.
 fn tamper(world: &mut World, garble: fn(&Message) -> Option<Message>) -> Rc<Cell<usize>> {
@@ -69,4 +69,38 @@ fn a_handover_that_ends_beyond_all_bounds_becomes_a_takeover() -> Verdict {
     world.require(Node(1), Command::FinishMigration(disk))?;
     assert!(garbled.get() > 0, "no end of an epoch was garbled");
     world.read_back(Node(1), disk)
+}
+
+/// Flips a bit in the data of a record on its way to a mirror.
+fn damage_record(message: &Message) -> Option<Message> {
+    if !format!("{message:?}").starts_with("Message(Append") {
+        return None;
+    }
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    *bytes.last_mut()? ^= 1;
+    Some(Message::decode(&bytes).expect("the record comes last"))
+}
+
+#[test]
+fn a_mirror_counts_and_logs_a_damaged_record_and_does_not_acknowledge_it() -> Verdict {
+    let log = tempfile::NamedTempFile::new().expect("a scratch file");
+    let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().expect("it is there"));
+    let _guard = tracing::subscriber::set_default(subscriber.with_ansi(false).finish());
+    let mut world = World::new(Layout::plain(2), 1);
+    let disk = world.disks()[0];
+    world.attach(Node(0), disk)?;
+    world.run_for(secs(2))?;
+
+    let garbled = tamper(&mut world, damage_record);
+    let guest = world.connect(Node(0), disk).expect("the disk is exported");
+    world.inject(Fault::ArrayStalls(Node(0)));
+    let write = world.ask(guest, Ask::Write(0..8));
+    world.run_for(secs(1))?;
+    assert!(world.answer(write).is_none());
+    let rejected = world.report(Node(1))?.expect("the mirror runs").counters.rejected_records;
+    assert!(rejected > 0 && rejected == garbled.get() as u64, "{rejected} of {garbled:?}");
+    let log = std::fs::read_to_string(log).expect("it is text");
+    assert!(log.contains("dropped a record from a peer"), "{log}");
+    Ok(())
 }

@@ -305,3 +305,37 @@ impl Shelf {
         here.iter().map(Span::sectors).sum()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{MAX_MESSAGE_BYTES, Reply};
+
+    fn encoded_bytes(inventory: Inventory) -> usize {
+        let mut bytes = Vec::new();
+        postcard::to_io(&Reply::Inventory(inventory), &mut bytes).expect("a vector takes anything");
+        bytes.len()
+    }
+
+    #[test]
+    fn a_log_in_too_many_pieces_for_one_message_is_listed_whole_in_pages_that_fit() {
+        let geometry = Geometry { sector_bytes: 512, segment_bytes: 8 << 20, segments: 400_000 };
+        let (mut store, disk) = (Store::new(geometry), DiskId(1));
+        let starts = (0..500_000).map(|piece| (1 << 30) + 4 * piece);
+        let pieces: Vec<_> = starts.map(|start| Seq(start)..Seq(start + 2)).collect();
+        for piece in pieces.iter().cloned() {
+            store.shelf(disk).runs.insert(piece, Location { segment: SegmentId(0), origin: 0 });
+        }
+        let whole = Inventory { have: pieces.clone(), ..Inventory::default() };
+        assert!(encoded_bytes(whole) > MAX_MESSAGE_BYTES);
+
+        let (mut listed, mut next) = (Vec::new(), Some(Seq(0)));
+        while let Some(from) = next {
+            let page = store.inventory(disk, from);
+            listed.extend(page.have.iter().cloned());
+            next = page.continues_at;
+            assert!(encoded_bytes(page) < MAX_MESSAGE_BYTES / 2);
+        }
+        assert!(listed == pieces);
+    }
+}
