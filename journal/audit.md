@@ -91,5 +91,17 @@ between simulated hosts, and does not invent them.
 | 999f9c2, flash with no superblock must hold a record | As strict, by reading: every old assertion stands, and one is added. The old input, with no record, is now refused, so such a host needs an operator; it has nothing to lose. |
 | a154cba, a run ends only when no swap that moves a disk is on its way | Right. Seed 8006 was replayed both ways, and the 1,199 seeds around it give the same verdicts and totals. |
 | 9d84b56, a message to a host that does not exist is dropped | Too wide: it excused every run. Now only those whose messages are garbled (4c97cc0). |
+| 64c310e, the world is not at rest while an abandoned `--finish` may still act | As strict. The wait is bounded, comes before the checks and changes none of them, and a move after it still fails the run. |
+| fb9dc67, the garbling tests count what they garble | Stricter: every old assertion stands, and three are added. |
+| 79c7ed8, tests that need root fail without it | Stricter: three ways of passing by doing nothing are gone. |
+| c5db2b2, the by-hand test watches its daemons | Stricter about daemons that exit, but looser about commands: it repeated `disk create` and `disk attach` after any failure. It now repeats only a command that timed out. |
+| 4d3f427, the OpenAPI document is generated | Paths and enums now come from the code, so their tests could go. The test that each body has exactly the documented fields went too, although a schema is derived apart from serde and can be overridden. That test is back, and passes. |
+| d25470f, stale guests keep reconnecting | Stricter: the excuse that stopped them from connecting is gone, and the history checker is unchanged. |
+| a7d0e2f, the simulator's stale guests reconnect | Stricter. The checker judges a request by the attachment that its guest was given, and not by the host's stamp. |
+| 87e6bd4, each attachment has its own addresses | As strict. A client that waits through a restart must now get `EIO` where it got a reset, and must complete a write where it got a greeting. `detach` under load became `--force`, which is the old behaviour, and the refusal has a test of its own. The check that a withdrawal closes connections went with that behaviour; `a_withdrawn_disk_gives_errors_until_its_guests_have_long_gone` holds the new one. |
+| 8cd7e22, a twin host | As strict for the old faults. A twin counts as hidden harm, which is right: its flash can be an older copy. |
+| 0a3059a, the check of promise 4 (`fallback.rs`) | Looser in one way: it waited for the owner to trust its flash, so an owner on probation was no longer checked. It is now checked before that wait as well as after. The sectors that an isolated owner without flash cannot read are now read once it has its peers again. |
+| 0a3059a, `harm.rs` and `random/mod.rs` | As strict for the old faults: every new condition applies only to a new one. A single failure still gets no operator. The simulator retires a running host whose flash is dead, while the real command wants its daemon stopped first; the runbook's steps were played by hand on real processes. |
+| 0a3059a, `unreadable_flash.rs` | As strict, by reading. The old assertion looked at the old mechanism (every segment held), and the new one looks at its replacement (the device is not used). The proof is the read-back from that flash alone, which is unchanged. |
 
 The check found one bug of its own: a source did not bound the reads that a destination kept asking for again (51553ce).

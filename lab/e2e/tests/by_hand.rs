@@ -31,9 +31,13 @@ impl Daemons {
     }
 
     /// Runs a command. It would wait for ever for a daemon that has exited, so it is given up and
-    /// repeated now and then.
+    /// repeated now and then. Any other failure is final.
     fn ask(&mut self, dir: &Path, line: &str) -> Result<Value> {
-        wait_guarded(line, || self.check_alive(), || json(dir, &format!("{line} --timeout 5s")))
+        let attempt = || match json(dir, &format!("{line} --timeout 5s")) {
+            Err(error) if error.to_string().contains("gave up after") => Err(error),
+            finished => Ok(finished),
+        };
+        wait_guarded(line, || self.check_alive(), attempt)?
     }
 }
 

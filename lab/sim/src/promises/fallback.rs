@@ -1,6 +1,8 @@
 //! Promise 4: without peers, writes go through to the array. That none is acknowledged
 //! unprotected is promise 1's check, which never stops.
 
+use std::ops::Range;
+
 use tandem_log::DiskId;
 
 use super::{Promise, Verdict};
@@ -17,19 +19,31 @@ impl World {
         };
         let owner = Node::of(attachment.host);
         let works = |world: &mut Self| Ok(world.report(owner)?.is_some_and(|it| !it.flash_failing));
-        if !self.has_lost_flash(owner) && !self.run_until(PATIENCE, works)? {
+        if self.has_lost_flash(owner) || !works(self)? {
+            // An owner without flash leaves the first write with its peers alone, out of reach.
+            self.check_isolated(owner, disk, 4..16)?;
+        }
+        if self.has_lost_flash(owner) {
+            return Ok(());
+        }
+        if !self.run_until(PATIENCE, works)? {
             return Err(
                 self.stuck(Promise::Drain, &format!("{owner:?} never trusts its flash again"))
             );
         }
+        self.check_isolated(owner, disk, 0..16)
+    }
+
+    fn check_isolated(&mut self, owner: Node, disk: DiskId, readable: Range<u64>) -> Verdict {
         self.write(owner, disk, 0..8)?;
         self.inject(Fault::Isolated(owner));
-        // An owner without flash has left the first write with its peers alone, so it is out of reach.
-        let readable = if self.has_lost_flash(owner) { 4..16 } else { 0..16 };
-        for ask in [Ask::Write(4..12), Ask::Read(readable), Ask::Zero(0..2)] {
+        for ask in [Ask::Write(4..12), Ask::Read(readable.clone()), Ask::Zero(0..2)] {
             self.must_serve(owner, disk, ask, Promise::Fallback)?;
         }
         self.lift(Fault::Isolated(owner));
+        if readable.start > 0 {
+            self.must_serve(owner, disk, Ask::Read(0..readable.start), Promise::Fallback)?;
+        }
         Ok(())
     }
 }
