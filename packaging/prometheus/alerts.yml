@@ -76,7 +76,7 @@ groups:
         expr: tandem_host_flash_failing == 1
         labels: { severity: critical }
         annotations:
-          summary: "Writes to the flash of {{ $labels.host }} are failing"
+          summary: "The flash of {{ $labels.host }} fails or hangs, and no longer counts as a copy"
 
       - alert: TandemFlashDamaged
         expr: increase(tandem_host_damaged_segments_total[1h]) > 0
