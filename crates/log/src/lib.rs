@@ -2,6 +2,7 @@
 //!
 //! This crate holds the formats of that log and the index over it. It does no I/O.
 
+pub mod buffer;
 pub mod frame;
 mod ids;
 pub mod index;
