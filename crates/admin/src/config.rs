@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tandem_log::HostId;
+use tandem_log::{FlashId, HostId};
 use tandem_protocol::Tuning;
-use tandem_registry::Registry;
+use tandem_registry::{HostRecord, Registry};
 use tandem_runtime::Polling;
 use tandem_tls::{Credentials, Role, TlsError};
 
@@ -105,6 +105,21 @@ pub struct HostSection {
     /// The cores that the daemon runs on, by the kernel's numbers. With none, it may use any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cores: Vec<usize>,
+}
+
+impl HostSection {
+    /// What `host` registers about itself when it starts on this flash.
+    pub fn record(&self, host: HostId, flash: FlashId) -> HostRecord {
+        HostRecord {
+            domain: self.domain.clone().unwrap_or_else(|| host.to_string()),
+            flash,
+            flashes: vec![flash],
+            peer: self.peer.clone(),
+            admin: self.admin.clone(),
+            evacuating: false,
+            retired: Vec::new(),
+        }
+    }
 }
 
 fn default_tls() -> bool {

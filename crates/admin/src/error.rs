@@ -58,6 +58,10 @@ pub enum Error {
         "the disk moved to {0} before the migration could be aborted: migrate it back if need be"
     )]
     AlreadyMoved(HostId),
+    #[error("disk {name} is stopped, because {reason}: run `tandem recover`")]
+    Stopped { name: String, reason: String },
+    #[error("{0} answers, so it is not gone: leave it out of --gone")]
+    NotGone(HostId),
     #[error("{host} refuses: {message}")]
     Refused { host: HostId, message: String },
     #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]

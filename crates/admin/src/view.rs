@@ -7,7 +7,7 @@ use std::fmt;
 use serde::Serialize;
 use tandem_array::VolumeUri;
 use tandem_log::{Epoch, HostId};
-use tandem_protocol::{DiskFigures, DiskReport, DiskState, Entry, Policy};
+use tandem_protocol::{DiskFigures, DiskReport, DiskState, Entry, Policy, Refusal};
 use tandem_registry::Member;
 
 use crate::api::{CallError, HostStatus};
@@ -21,6 +21,8 @@ pub struct ClusterView {
     pub disks: Vec<DiskView>,
     /// Why etcd could not be read, if it could not.
     pub etcd_trouble: Option<String>,
+    /// Why etcd takes no changes until `tandem recover` has run, if that is so.
+    pub halted: Option<String>,
 }
 
 /// What a disk is doing.
@@ -117,7 +119,11 @@ impl DiskView {
             weight: Some(spec.weight),
             ..Self::default()
         };
-        match claim.filter(|(_, report)| report.epoch >= entry.epoch) {
+        if let Some(reason) = &entry.stopped {
+            return view.stopped(Refusal::Stopped(reason.clone()).to_string());
+        }
+        let is_stopped = |report: &DiskReport| report.state == DiskState::Stopped;
+        match claim.filter(|(_, report)| report.epoch >= entry.epoch || is_stopped(report)) {
             Some(claim) => view.with_claim(claim),
             None if entry.is_at_rest() => Self {
                 state: if entry.attachment.is_some() { State::Closed } else { State::Detached },
@@ -155,6 +161,30 @@ impl DiskView {
             waiting_for: report.waiting_for.clone(),
             detail: report.detail.clone(),
             ..self
+        }
+    }
+
+    /// Its figures are unknown, since its entry may be out of date.
+    fn stopped(self, detail: String) -> Self {
+        Self {
+            state: State::Reported(DiskState::Stopped),
+            detail: Some(detail),
+            dirty_bytes: None,
+            underprotected_bytes: None,
+            log_bytes: None,
+            waiting_for: Vec::new(),
+            ..self
+        }
+    }
+
+    /// While etcd takes no changes, only a disk that is being served goes on.
+    pub(crate) fn with_halt(self, halt: Option<&String>) -> Self {
+        match halt {
+            None => self,
+            Some(halt) if self.guest_writes.is_some() => {
+                Self { detail: Some(halt.clone()), ..self }
+            }
+            Some(halt) => self.stopped(halt.clone()),
         }
     }
 

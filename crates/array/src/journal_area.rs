@@ -5,6 +5,7 @@
 //! sector that is not zeros must be close behind such a header.
 
 use tandem_log::{SECTOR_BYTES, frame};
+use tandem_protocol::recovery::JournalSuperblock;
 
 /// A frame, and what is left behind it of one from an earlier lap.
 const REACH_BYTES: u64 = 2 * frame::MAX_BYTES;
@@ -32,17 +33,22 @@ pub(crate) fn is_zeros(bytes: &[u8]) -> bool {
 
 /// The offsets of the sectors in `ring` that neither are zeros nor belong to a journal.
 pub(crate) fn foreign_sectors(ring: &[u8]) -> impl Iterator<Item = u64> {
+    // The ring of version 0.2 had the superblock's place too.
     let size = ring.len() as u64;
+    let ring_bytes = size.saturating_sub(JournalSuperblock::BYTES).max(1);
     let sectors = || (0..).step_by(SECTOR_BYTES as usize).zip(ring.chunks(SECTOR_BYTES as usize));
     let is_header = move |&(offset, sector): &(u64, &[u8])| {
-        frame::stated_position(sector).is_some_and(|position| position % size == offset)
+        let is_here = |position| [size, ring_bytes].iter().any(|size| position % size == offset);
+        frame::stated_position(sector).is_some_and(is_here)
     };
     // The last frame may wrap around to the start.
     let last_reach = sectors().filter(is_header).last().map_or(0, |(at, _)| at + REACH_BYTES);
-    let mut reach = last_reach.saturating_sub(size);
+    let mut reach = last_reach.saturating_sub(ring_bytes);
     sectors().filter_map(move |(offset, sector)| {
         if is_header(&(offset, sector)) {
             reach = offset + REACH_BYTES;
+        } else if offset >= ring_bytes && JournalSuperblock::starts_slot(sector) {
+            reach = reach.max(offset + JournalSuperblock::BYTES / 2);
         }
         (offset >= reach && !is_zeros(sector)).then_some(offset)
     })

@@ -99,7 +99,7 @@ fn a_restart_ends_every_token_and_keeps_the_fence() {
     assert!(is_broken(&host.run(token(3, 1), ArrayOp::Fence)));
     array.restart();
     assert!(is_broken(&host.run(token(3, 0), ArrayOp::Flush)));
-    assert!(is_broken(&host.run(token(3, 0), ArrayOp::Fence)));
+    assert_eq!(host.run(token(3, 0), ArrayOp::Fence), Err(ArrayError::TokenUsed));
     assert_eq!(host.run(token(2, 0), ArrayOp::Fence), Err(ArrayError::Fenced));
     host.fence(token(3, 2));
     assert!(host.read(token(3, 2), 0, 512) == [9; 512][..]);

@@ -56,6 +56,10 @@ number! {
     FlashId, "{:016x}"
 }
 number! {
+    /// Random, and chosen by the first host that joins an empty registry.
+    ClusterId, "{:016x}"
+}
+number! {
     /// Counts the claims on a disk's log.
     Epoch, "{}"
 }

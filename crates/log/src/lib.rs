@@ -9,9 +9,12 @@ pub mod index;
 pub mod record;
 pub mod segment;
 
-pub use ids::{BadHostName, DiskId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq, Span};
+pub use ids::{
+    BadHostName, ClusterId, DiskId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq, Span,
+};
 pub use segment::Geometry;
 
-fn checksum(bytes: &[u8]) -> u32 {
+/// The checksum of every format: CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }

@@ -33,7 +33,8 @@ impl Geometry {
     /// Divides `bytes` of flash. Every disk keeps a segment open, so small devices get small ones.
     pub fn for_size(bytes: u64, sector_bytes: u64) -> Self {
         let segment_bytes = (bytes / 2048).next_power_of_two().clamp(128 << 10, 4 << 20);
-        let segments = u32::try_from(bytes / segment_bytes).unwrap_or(u32::MAX);
+        let room = bytes.saturating_sub(ledger_bytes_beside(bytes));
+        let segments = u32::try_from(room / segment_bytes).unwrap_or(u32::MAX);
         Self { sector_bytes, segment_bytes, segments }
     }
 
@@ -42,11 +43,23 @@ impl Geometry {
         self.segment_bytes * u64::from(self.segments)
     }
 
+    /// The bytes that hold the host's ledger of registry entries, which follow the last segment.
+    pub fn ledger(&self) -> Range<u64> {
+        self.bytes()..self.bytes() + ledger_bytes_beside(self.bytes())
+    }
+
     /// The room that a summary takes at the end of its segment.
     pub fn summary_bytes(&self, runs: usize, records: usize) -> u64 {
         let bytes = records * size_of::<U64>() + runs * size_of::<RawRun>() + size_of::<Trailer>();
         (bytes as u64).next_multiple_of(self.sector_bytes)
     }
+}
+
+/// An eighth of a ledger holds entries, of about 1 KiB each. That makes room for some 120 disks on
+/// 32 MiB of flash, and for 4,000 from 128 GiB on.
+fn ledger_bytes_beside(flash_bytes: u64) -> u64 {
+    let (small, large) = ((flash_bytes / 32).min(4 << 20), (flash_bytes / 4096).min(32 << 20));
+    small.max(large).max(1).next_multiple_of(128 << 10)
 }
 
 /// Records that follow one another both in the log and in a segment.

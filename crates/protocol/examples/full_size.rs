@@ -138,6 +138,9 @@ impl Wreck {
     }
 
     fn read(&self, offset: u64, len: u64) -> Bytes {
+        if self.geometry.ledger().contains(&offset) {
+            return vec![0; len as usize].into();
+        }
         let size = self.geometry.segment_bytes;
         let (head, tail) = &self.segments[(offset / size) as usize];
         if offset.is_multiple_of(size) && len == SECTOR_BYTES {
@@ -155,6 +158,7 @@ impl Wreck {
     fn registry(&mut self, request: RegistryOp) -> RegistryReply {
         match request {
             RegistryOp::Get(disk) => RegistryReply::Current(self.stored(disk).into()),
+            RegistryOp::Halt { reason, .. } => panic!("{reason}"),
             RegistryOp::Scan(_) => {
                 RegistryReply::Found((1..=DISKS).map(|n| self.stored(DiskId(n))).collect())
             }
@@ -215,6 +219,7 @@ fn restart() {
                     reads.push_back((time + FLASH_LATENCY, op, offset, len));
                     continue;
                 }
+                Action::Flash { op, .. } => Event::FlashDone { op, result: Ok(Bytes::new()) },
                 Action::Array { op, .. } => Event::ArrayDone { op, result: Ok(Bytes::new()) },
                 Action::Registry { op, request } => {
                     recovered.get_or_insert(began.elapsed());

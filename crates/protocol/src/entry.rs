@@ -1,5 +1,6 @@
 //! A disk's entry in the registry. It changes only by compare-and-swap.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -7,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 use utoipa::ToSchema;
 
+use crate::owner::JournalSuperblock;
 use crate::rules::{Rule, holds};
 
 /// The size of the array journal, on volumes that have room for one.
@@ -15,6 +17,10 @@ pub const JOURNAL_BYTES: u64 = 64 << 20;
 /// No owner numbers a record this many sectors past its commit point. An epoch starts that far
 /// past the end of the one before, so no position is ever used twice.
 pub(crate) const UNCOMMITTED_LIMIT_SECTORS: u64 = 8192;
+
+/// When nobody knows how far a log reached, this many positions are skipped. It is more than any
+/// flash holds.
+pub(crate) const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
 
 /// Random, and new at every start of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -27,6 +33,35 @@ pub struct Generation(pub u64);
 impl Generation {
     /// No attachment has it, so every read and write that is stamped with it fails.
     pub const NONE: Self = Self(0);
+}
+
+/// Counts the times that `tandem recover` has rebuilt the registry. The registry's revisions can
+/// be compared only within one era.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(pub u64);
+
+/// Orders the states of a disk's log: its write set, holders, watermark and voids. Unlike a
+/// revision or an epoch, it does not rise when a host merely claims an entry that is out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogVersion {
+    /// The last epoch that was opened.
+    pub opened: Epoch,
+    /// Counts the compare-and-swaps that have changed the log's state, in all epochs.
+    pub changes: u64,
+    /// What `changes` was once that epoch was open.
+    pub opened_at: u64,
+}
+
+impl LogVersion {
+    /// Whether this is `earlier`, or can have come from it. An epoch that was opened from an
+    /// entry that was out of date counts fewer changes than had been made by then.
+    pub fn descends_from(self, earlier: Self) -> bool {
+        match self.opened.cmp(&earlier.opened) {
+            Ordering::Less => false,
+            Ordering::Equal => self.changes >= earlier.changes,
+            Ordering::Greater => self.opened_at > earlier.changes,
+        }
+    }
 }
 
 /// One run of one host's daemon.
@@ -110,7 +145,8 @@ pub struct DiskSpec {
 impl DiskSpec {
     /// The bytes of the volume that the array journal's ring takes.
     pub(crate) fn journal_ring(&self) -> Range<u64> {
-        self.size_bytes..self.size_bytes + self.volume.journal_bytes
+        let ring_bytes = self.volume.journal_bytes.saturating_sub(JournalSuperblock::BYTES);
+        self.size_bytes..self.size_bytes + ring_bytes
     }
 }
 
@@ -174,6 +210,22 @@ pub struct Entry {
     pub voids: Vec<Range<Seq>>,
     /// Where the oldest frame still needed starts in the array journal.
     pub journal_head: u64,
+    /// The version of the fields from `owner` to `journal_head`.
+    #[serde(default)]
+    pub log: LogVersion,
+    /// The registry's era when the entry was made or rebuilt. It can be swapped only in that era.
+    #[serde(default)]
+    pub era: Era,
+    /// `tandem recover` has rebuilt it, and no epoch has been opened since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rebuilt: bool,
+    /// Why no host may act on this entry until `tandem recover` has rebuilt it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped: Option<String>,
+    /// The operator has removed the disk. The entry stays as a tombstone, because a holder frees
+    /// records only below a watermark, and never because an entry is missing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub removed: bool,
 }
 
 impl Entry {
@@ -194,14 +246,21 @@ impl Entry {
             committed: Seq(0),
             voids: Vec::new(),
             journal_head: 0,
+            log: LogVersion::default(),
+            era: Era::default(),
+            rebuilt: false,
+            stopped: None,
+            removed: false,
         }
     }
 
     /// Whether `host` has any role for this disk.
     pub fn concerns(&self, host: HostId) -> bool {
-        self.attachment.iter().chain(&self.migration).any(|right| right.host == host)
-            || self.taker == Some(host)
-            || self.holders.iter().any(|holder| holder.host == host)
+        let has_role =
+            self.attachment.iter().chain(&self.migration).any(|right| right.host == host)
+                || self.taker == Some(host)
+                || self.holders.iter().any(|holder| holder.host == host);
+        has_role && !self.removed
     }
 
     /// The members of the write set that may have counted towards a commit since it was listed.
@@ -212,6 +271,54 @@ impl Entry {
     /// Whether no epoch is open and the volume has everything.
     pub fn is_at_rest(&self) -> bool {
         self.owner.is_none() && self.watermark >= self.committed
+    }
+
+    /// What is left of a disk once it is removed. Its watermark frees every record, and it has no
+    /// URI, since that may hold a password.
+    pub fn tombstone(&self) -> Self {
+        let mut tombstone = Self { removed: true, stopped: None, ..self.clone() };
+        tombstone.spec.volume.uri.clear();
+        tombstone.raise_watermark(Seq::FIRST_FILL);
+        tombstone.set_version_after(self);
+        tombstone
+    }
+
+    /// Rises with every change to the attachment or the migration intent, and at removal.
+    pub(crate) fn attachment_order(&self) -> impl Ord + use<> {
+        let attached = self.attachment.map_or(self.generation, |right| right.generation);
+        let detached = self.attachment.is_none();
+        (self.removed, attached, detached, self.generation, self.migration.is_none())
+    }
+
+    /// A field that is not named here counts as part of the log's state.
+    fn has_same_log(&self, other: &Self) -> bool {
+        let Self { attachment, migration, generation, epoch, taker, log, era, .. } = *other;
+        let (spec, stopped) = (other.spec.clone(), other.stopped.clone());
+        let (rebuilt, removed) = (other.rebuilt, other.removed);
+        let claimed =
+            Self { spec, attachment, migration, generation, epoch, taker, ..self.clone() };
+        Self { log, era, rebuilt, stopped, removed, ..claimed } == *other
+    }
+
+    /// Gives an entry that is about to replace `old` its log version.
+    pub(crate) fn set_version_after(&mut self, old: &Self) {
+        self.log = old.log;
+        self.log.changes += u64::from(!self.has_same_log(old));
+        if let Some(owner) = self.owner.filter(|owner| owner.epoch != old.log.opened) {
+            (self.log.opened, self.log.opened_at) = (owner.epoch, self.log.changes);
+        }
+    }
+
+    /// Whether compare-and-swaps can have led from `earlier` to this. Revisions cannot tell,
+    /// because they climb again after the registry has been restored.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        let same_claim =
+            self.epoch == earlier.epoch && self.taker.is_none_or(|it| Some(it) == earlier.taker);
+        self.log.descends_from(earlier.log)
+            && (self.log != earlier.log || self.has_same_log(earlier))
+            && (self.epoch > earlier.epoch || same_claim)
+            && self.watermark >= earlier.watermark
+            && self.attachment_order() >= earlier.attachment_order()
     }
 
     /// Makes the newest claim on the log. From here on the old owner can change nothing.
@@ -263,6 +370,10 @@ impl Entry {
 
     /// Opens the claimed epoch at `committed`. The owner comes first in the write set.
     pub(crate) fn open_epoch(&mut self, write_set: Vec<Identity>) {
+        if std::mem::take(&mut self.rebuilt) {
+            // A host whose ledger was lost may have numbered records that nobody else has seen.
+            self.skip(SKIP_AFTER_LOSS_SECTORS);
+        }
         self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });
         self.set_write_set(write_set);
     }

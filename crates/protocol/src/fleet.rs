@@ -160,7 +160,9 @@ impl Fleet {
 
 impl Node {
     pub fn health(&self) -> Health {
-        self.store.borrow().health(self.flash_state())
+        let health = self.store.borrow().health(self.flash_state());
+        // A host that cannot record a disk's entry is of no use as its mirror.
+        if self.ledger.is_full() { Health { fullness: Fullness::FULL, ..health } } else { health }
     }
 
     /// As [`Fleet::up`], for this host too, if the host's flash can be read.

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures_channel::oneshot;
 use tandem_log::{DiskId, Geometry};
@@ -63,6 +62,7 @@ impl Host {
                 }
             }
             Event::FormerExport { disk, generation } => {
+                Disk::get(node, disk).former_export.set(generation);
                 let settled = disk::settle_former_export(node.clone(), disk, generation);
                 node.spawn(Urgency::Background, settled);
             }
@@ -89,6 +89,7 @@ impl Host {
                 node.greet_strangers();
                 node.fleet_changed.notify();
             }
+            Event::Joined(cluster) => node.ledger.join(cluster),
             Event::Command { id, command } => self.command(id, command),
             Event::Abandon(id) => drop(self.commands.remove(&id)),
         }
@@ -143,20 +144,19 @@ impl Drop for Host {
 
 /// Every start goes through recovery: there is no other way in.
 async fn start(node: Rc<Node>) {
+    node.spawn(Urgency::Guest, ledger::keep(node.clone()));
     node.spawn(Urgency::Background, holder::recover(node.clone()));
     // A host whose flash has failed serves its guests from peers and the array.
     node.changed
         .until(|| node.device.borrow().is_recovered() || !node.flash_state().is_readable())
         .await;
+    node.ledger.first_read().await;
     node.advance(Stage::Joining);
-    let mine = loop {
-        match node.registry(RegistryOp::Scan(vec![node.me.host])).await {
-            RegistryReply::Found(mine) => break mine,
-            _ => node.clock.sleep(Duration::from_millis(100)).await,
-        }
-    };
-    for stored in mine {
-        Disk::follow(&node, stored.disk).observe(stored);
+    for id in node.ledger.disks_of(node.me.host) {
+        Disk::follow(&node, id);
+    }
+    if disk::find_roles(&node).await.is_err() {
+        node.spawn(Urgency::Background, disk::find_roles_after_recovery(node.clone()));
     }
     node.advance(Stage::Running);
     node.spawn(Urgency::Background, holder::scrub(node.clone()));

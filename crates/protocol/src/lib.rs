@@ -10,6 +10,8 @@
 //! | `takeover` | how an epoch begins after a failure |
 //! | `migration` | how one begins by agreement |
 //! | `disk` | which of those roles the registry's entry gives this host |
+//! | `ledger` | this host's durable copy of the entries that it acts on |
+//! | [`recovery`] | rebuilding entries from the ledgers, after the registry was lost or restored |
 //! | `fleet` | which peers answer, and which to mirror to |
 //! | `share` | this host's share of the array |
 
@@ -22,11 +24,13 @@ mod fullness;
 mod holder;
 mod host;
 mod journal;
+mod ledger;
 mod message;
 mod migration;
 mod node;
 mod owner;
 mod pace;
+pub mod recovery;
 mod replica_map;
 pub mod rules;
 mod share;
@@ -39,5 +43,6 @@ mod write;
 pub use boundary::*;
 pub use entry::*;
 pub use host::{Host, HostConfig};
+pub use ledger::LedgerRecord;
 pub use message::{BadMessage, Lane, MAX_MESSAGE_BYTES, Message, WIRE_VERSION};
 pub use tuning::*;

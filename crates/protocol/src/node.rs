@@ -14,6 +14,7 @@ use crate::calls::Calls;
 use crate::disk::Disk;
 use crate::fleet::Fleet;
 use crate::holder::{self, CopyPace, Device, Examinations, Store};
+use crate::ledger::SharedLedger;
 use crate::message::Body;
 use crate::owner::Owner;
 use crate::pace::Trend;
@@ -32,6 +33,7 @@ pub struct Node {
     pub store: RefCell<Store>,
     pub device: RefCell<Device<holder::Waiter>>,
     pub examinations: Examinations,
+    pub ledger: SharedLedger,
     pub fleet: RefCell<Fleet>,
     pub fleet_changed: Signal,
     pub disks: RefCell<BTreeMap<DiskId, Rc<Disk>>>,
@@ -95,6 +97,7 @@ impl Node {
             store: Store::new(geometry).into(),
             device: Device::new(flash_failure).into(),
             examinations: Examinations::default(),
+            ledger: SharedLedger::default(),
             fleet: Fleet::new(me.host, tuning.partners).into(),
             fleet_changed: Signal::default(),
             disks: RefCell::default(),

@@ -71,6 +71,16 @@ pub enum Rule {
     RepeatBeforeReads,
     /// A drain's sweep skips nothing.
     DrainSkipsNothing,
+    /// A host acts on no entry that is behind one that it has acted on, and halts the registry.
+    DetectRollback,
+    /// A mirror acknowledges in an epoch only once its ledger shows that epoch open.
+    LedgerBeforeAcknowledging,
+    /// Nothing is acknowledged on the array's word before the entry is durable outside the registry.
+    SuperblockBeforeWriteThrough,
+    /// A takeover stops if the journal's superblock is ahead of its entry.
+    CheckSuperblock,
+    /// A claim that the array refuses, while it is the newest, is not followed by a higher one.
+    NeverClimbFence,
 }
 
 #[cfg(feature = "sabotage")]

@@ -1,15 +1,20 @@
 //! Reading, making, swapping and removing one disk's entry.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use etcd_client::{Compare, CompareOp, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnResponse};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::{DiskSpec, Entry, RegistryOp, RegistryReply, Revision, Stored};
 use tokio::time::{sleep, timeout};
 
+use crate::cluster::open_era;
 use crate::keys::{decode, encode, reads_of, revision_of};
 use crate::link::{PATIENCE, RETRY_PAUSE};
-use crate::{Registry, Result};
+use crate::{Error, Registry, Result};
+
+/// A halt lasts until an operator acts, and every owner has a swap that it keeps trying.
+const HALTED_PAUSE: Duration = Duration::from_secs(1);
 
 /// A disk that exists.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,7 +44,7 @@ impl Disk {
     }
 
     pub(crate) fn from_stored(stored: Stored) -> Option<Self> {
-        Some(Self { entry: stored.entry?, revision: stored.revision })
+        Some(Self { entry: stored.entry.filter(|it| !it.removed)?, revision: stored.revision })
     }
 }
 
@@ -61,6 +66,10 @@ pub(crate) fn absent(key: &str) -> Compare {
     Compare::create_revision(key, CompareOp::Equal, 0)
 }
 
+pub(crate) fn present(key: &str) -> Compare {
+    Compare::create_revision(key, CompareOp::Greater, 0)
+}
+
 pub(crate) fn unchanged(key: &str, revision: Revision) -> Compare {
     Compare::mod_revision(key, CompareOp::Equal, revision.0.cast_signed())
 }
@@ -75,10 +84,12 @@ impl Registry {
     /// Carries out a host's request. A swap is sent at most once.
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
         // A little over one call's patience, so that a silent connection is found out and replaced.
-        let calls = if matches!(request, RegistryOp::Scan(_)) { 3 } else { 1 };
+        let calls =
+            if matches!(request, RegistryOp::Scan(_) | RegistryOp::Halt { .. }) { 3 } else { 1 };
         match timeout(calls * PATIENCE + RETRY_PAUSE, self.attempt(request)).await {
             Ok(Ok(reply)) => return reply,
-            Ok(Err(error @ crate::Error::Unreadable { .. })) => tracing::error!(%error),
+            Ok(Err(error @ Error::Unreadable { .. })) => tracing::error!(%error),
+            Ok(Err(Error::Halted(_) | Error::NoCluster)) => sleep(HALTED_PAUSE).await,
             Ok(Err(error)) => tracing::debug!(%error),
             Err(_) => {}
         }
@@ -91,9 +102,17 @@ impl Registry {
         Ok(match request {
             RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
             RegistryOp::Swap { expected, entry } => match self.swap(expected, &entry).await? {
-                Ok(revision) => RegistryReply::Swapped(revision),
+                Ok(revision) => {
+                    self.note_version(entry.era, revision);
+                    RegistryReply::Swapped(revision)
+                }
                 Err(current) => RegistryReply::Current(Box::new(current)),
             },
+            RegistryOp::Halt { seen, reason } => {
+                self.halt(&seen, reason).await?;
+                RegistryReply::Current(Box::new(self.get(seen.disk).await?))
+            }
+            RegistryOp::Scan(_) if self.cluster().await?.era().is_err() => RegistryReply::Halted,
             RegistryOp::Scan(hosts) => {
                 RegistryReply::Found(self.scan(&hosts).await?.into_iter().map(Into::into).collect())
             }
@@ -102,8 +121,27 @@ impl Registry {
 
     /// Reads an entry.
     pub async fn get(&self, disk: DiskId) -> Result<Stored> {
-        let found = self.read(self.keys().disk(disk), None).await?;
-        stored(disk, found.kvs().first(), revision_of(found.header()))
+        let read = Txn::new().when(Vec::from_iter(self.is_own_cluster()));
+        let response =
+            self.transact(read.and_then([TxnOp::get(self.keys().disk(disk), None)])).await?;
+        if !response.succeeded() {
+            return Err(self.reject_cluster().await);
+        }
+        let found = reads_of(&response).flatten().next();
+        stored(disk, found.as_ref(), revision_of(response.header())).inspect(|it| self.note(it))
+    }
+
+    pub(crate) fn note(&self, stored: &Stored) {
+        stored.entry.iter().for_each(|entry| self.note_version(entry.era, stored.revision));
+    }
+
+    /// Most swaps only raise the watermark. Those write one key, not one for each holder.
+    pub(crate) fn add_roles(&self, entry: &Entry) -> Vec<TxnOp> {
+        let add = |host| {
+            let role = self.keys().role(host, entry.spec.id);
+            TxnOp::txn(Txn::new().when([absent(&role)]).and_then([TxnOp::put(role, [], None)]))
+        };
+        hosts_with_a_role(entry).into_iter().map(add).collect()
     }
 
     /// Looks a disk up by its name.
@@ -122,15 +160,12 @@ impl Registry {
     ) -> Result<std::result::Result<Revision, Stored>> {
         let (disk, key) = (entry.spec.id, self.keys().disk(entry.spec.id));
         let mut writes = vec![TxnOp::put(&*key, encode(entry), None)];
-        // Most swaps only raise the watermark. Those write one key, not one for each holder.
-        writes.extend(hosts_with_a_role(entry).into_iter().map(|host| {
-            let role = self.keys().role(host, disk);
-            TxnOp::txn(Txn::new().when([absent(&role)]).and_then([TxnOp::put(role, [], None)]))
-        }));
+        writes.extend(self.add_roles(entry));
         // To etcd a missing key is at revision 0, and a swap must not bring a removed disk back.
-        let exists = Compare::create_revision(&*key, CompareOp::Greater, 0);
-        let mut conditions = vec![exists, unchanged(&key, expected)];
-        let mut reads = vec![TxnOp::get(key, None)];
+        let exists = present(&key);
+        let mut conditions = vec![exists, unchanged(&key, expected), self.is_open_in(entry.era)];
+        conditions.extend(self.is_own_cluster());
+        let mut reads = vec![TxnOp::get(key, None), TxnOp::get(self.keys().admission(), None)];
         let registration = self.registration().clone();
         if let Some(registration) = &registration {
             conditions.push(registration.is_latest(self));
@@ -143,43 +178,63 @@ impl Registry {
             return Ok(Ok(Revision(now.cast_unsigned())));
         }
         let mut found = reads_of(&response);
-        let (current, latest_run) = (found.next().flatten(), found.next().flatten());
+        let [current, admission, latest_run] = [(); 3].map(|()| found.next().flatten());
+        open_era(admission.as_ref().map(decode).transpose()?)?;
         registration.map_or(Ok(()), |it| it.check(latest_run.as_ref()))?;
         Ok(Err(stored(disk, current.as_ref(), now)?))
     }
 
     /// Makes a disk, unless its name or its volume is taken.
     pub async fn insert(&self, entry: &Entry) -> Result<Insertion> {
-        let spec = &entry.spec;
+        let era = self.cluster().await?.era()?;
+        let (entry, spec) = (&Entry { era, ..entry.clone() }, &entry.spec);
         let (key, unique) = (self.keys().disk(spec.id), self.unique_keys(spec));
-        let values = [encode(&spec.id), encode(&spec.name), encode(&spec.name)];
-        let puts = unique.iter().zip(values).map(|(key, value)| TxnOp::put(&**key, value, None));
+        let puts = self.take_unique_keys(spec).into_iter();
         let insert = Txn::new()
-            .when(unique.iter().map(|key| absent(key)).collect::<Vec<_>>())
+            .when(
+                unique
+                    .iter()
+                    .map(|key| absent(key))
+                    .chain([self.is_open_in(era)])
+                    .collect::<Vec<_>>(),
+            )
             .and_then(puts.chain([TxnOp::put(key, encode(entry), None)]).collect::<Vec<_>>())
             .or_else(unique.iter().map(|key| TxnOp::get(&**key, None)).collect::<Vec<_>>());
         let response = self.transact(insert).await?;
         let mut found = reads_of(&response);
         Ok(match [(); 3].map(|()| found.next().flatten()) {
-            [None, None, None] => Insertion::Made,
+            [None, None, None] if response.succeeded() => Insertion::Made,
+            [None, None, None] => return Err(Error::Unavailable("it was halted meanwhile".into())),
             [Some(_), ..] => Insertion::NameTaken,
             [_, Some(user), _] => Insertion::VolumeTaken(decode(&user)?),
             [.., Some(user)] => Insertion::IdentityTaken(decode(&user)?),
         })
     }
 
-    /// Forgets a disk if its entry is still as given. Returns whether it was.
+    /// Leaves only a tombstone of a disk, if its entry is still as given. Returns whether it was.
     pub async fn remove(&self, disk: &Disk) -> Result<bool> {
         let key = self.keys().disk(disk.entry.spec.id);
-        let keys = self.unique_keys(&disk.entry.spec).into_iter().chain([key.clone()]);
+        let era = self.cluster().await?.era()?;
+        let mut writes = self.release_unique_keys(&disk.entry.spec);
+        writes.push(TxnOp::put(&*key, encode(&disk.entry.tombstone()), None));
         let remove = Txn::new()
-            .when([unchanged(&key, disk.revision)])
-            .and_then(keys.map(|key| TxnOp::delete(key, None)).collect::<Vec<_>>());
+            .when([unchanged(&key, disk.revision), self.is_open_in(era)])
+            .and_then(writes);
         Ok(self.transact(remove).await?.succeeded())
     }
 
+    pub(crate) fn take_unique_keys(&self, spec: &DiskSpec) -> Vec<TxnOp> {
+        let values = [encode(&spec.id), encode(&spec.name), encode(&spec.name)];
+        let keys = self.unique_keys(spec).into_iter();
+        keys.zip(values).map(|(key, value)| TxnOp::put(key, value, None)).collect()
+    }
+
+    pub(crate) fn release_unique_keys(&self, spec: &DiskSpec) -> Vec<TxnOp> {
+        self.unique_keys(spec).into_iter().map(|key| TxnOp::delete(key, None)).collect()
+    }
+
     /// The keys of what no two disks may share: a name, a volume's address, and its identity.
-    fn unique_keys(&self, spec: &DiskSpec) -> Vec<String> {
+    pub fn unique_keys(&self, spec: &DiskSpec) -> Vec<String> {
         let keys = self.keys();
         let identity = spec.volume.identity.iter().map(|identity| keys.volume_id(identity));
         [keys.name(&spec.name), keys.volume(&spec.volume.uri)].into_iter().chain(identity).collect()

@@ -26,7 +26,8 @@ impl Folder {
         match (is_lease, change) {
             (true, EventType::Put) => drop(self.live.insert(host)),
             (true, EventType::Delete) => drop(self.live.remove(&host)),
-            (false, EventType::Delete) => drop(self.records.remove(&host)),
+            // Nothing of Tandem's deletes a record, and a host must go on reaching its mirrors.
+            (false, EventType::Delete) => {}
             (false, EventType::Put) => match decode(pair) {
                 Ok(record) => drop(self.records.insert(host, record)),
                 // One bad record must not hide all the others.

@@ -89,7 +89,8 @@ pub(crate) async fn next_response(stream: &mut WatchResponseStream) -> Result<Wa
 }
 
 impl Registry {
-    /// Reports the entries of `watches` for as long as this is polled, each in rising order.
+    /// Reports the entries of `watches` for as long as this is polled. Each new connection reports
+    /// them all again, and then their changes in rising order.
     pub async fn follow_disks(&self, watches: &Watches, report: impl Fn(Stored)) {
         self.persist("disks", |link| self.watch_disks(link, watches, &report)).await;
     }
@@ -100,6 +101,8 @@ impl Registry {
         watches: &Watches,
         report: impl Fn(Stored),
     ) -> Result<()> {
+        // This may be an etcd that was restored, whose revisions are lower.
+        watches.0.wanted.lock().watches.values_mut().for_each(|watch| watch.reported = None);
         // A stream opens with a watch. This one, whose id is 0, is on a key that is never written.
         let mut client = link.client.clone();
         let opening = client.watch(self.keys().disks(), None);
@@ -143,6 +146,7 @@ impl Registry {
     ) -> Result<()> {
         let report = |id, stored: Stored| {
             if watches.advance(id, &stored) {
+                self.note(&stored);
                 report(stored);
             }
         };

@@ -1,7 +1,9 @@
 //! What is kept where. Values are JSON, so that `etcdctl get --prefix` explains a cluster.
 //!
 //! ```text
-//! disks/ID              the entry
+//! cluster/ids/ID        empty; a host uses no etcd that lacks the id on its flash
+//! cluster/admission     the era whose entries may change, or why none may
+//! disks/ID              the entry, or a removed disk's tombstone
 //! names/NAME            ID; made and removed with the entry
 //! volumes/PLACE         NAME; likewise, so that no volume serves two disks
 //! volume-ids/IDENTITY   NAME; likewise, however the volume's address is spelled
@@ -14,7 +16,7 @@
 use etcd_client::{KeyValue, ResponseHeader, TxnOpResponse, TxnResponse};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tandem_log::{DiskId, HostId};
+use tandem_log::{ClusterId, DiskId, HostId};
 use tandem_protocol::VolumeId;
 
 use crate::{Error, Result};
@@ -24,6 +26,18 @@ pub(crate) struct Keys {
 }
 
 impl Keys {
+    pub fn cluster(&self) -> String {
+        format!("{}/cluster/", self.prefix)
+    }
+
+    pub fn cluster_id(&self, cluster: ClusterId) -> String {
+        format!("{}ids/{cluster}", self.cluster())
+    }
+
+    pub fn admission(&self) -> String {
+        format!("{}admission", self.cluster())
+    }
+
     pub fn disks(&self) -> String {
         format!("{}/disks/", self.prefix)
     }
@@ -80,6 +94,11 @@ fn last_part(pair: &KeyValue) -> Option<&str> {
 /// The disk that a key under `disks/` or `roles/` is about.
 pub(crate) fn disk_of(pair: &KeyValue) -> Option<DiskId> {
     u64::from_str_radix(last_part(pair)?, 16).ok().map(DiskId)
+}
+
+/// The id in a key under `cluster/ids/`.
+pub(crate) fn cluster_of(pair: &KeyValue) -> Option<ClusterId> {
+    u64::from_str_radix(last_part(pair)?, 16).ok().map(ClusterId)
 }
 
 /// The host that a key under `fleet/` is about.

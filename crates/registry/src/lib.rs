@@ -4,6 +4,7 @@
 //! it registered as live, and follows [the fleet](Registry::follow_fleet) and
 //! [its own disks](Registry::follow_disks) through any outage.
 
+mod cluster;
 mod disks;
 mod fleet;
 mod follow;
@@ -12,15 +13,18 @@ mod join;
 mod keys;
 mod link;
 mod liveness;
+mod rebuild;
 mod scan;
 
-use tandem_log::{FlashId, HostId};
+use tandem_log::{ClusterId, FlashId, HostId};
 
+pub use cluster::{Admission, Cluster};
 pub use disks::{Disk, Insertion};
 pub use follow::Watches;
 pub use hosts::{Fleet, HostRecord, Member};
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};
+pub use rebuild::{Listing, Precondition};
 
 /// Why the registry could not do as it was asked.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +47,24 @@ pub enum Error {
          start it again only if the other is the wrong one, and has been stopped"
     )]
     Displaced(HostId),
+    #[error(
+        "it does not hold cluster {0}, which this host's flash belongs to; the host keeps its \
+         data: bring back the real etcd, or run `tandem recover`"
+    )]
+    OtherCluster(ClusterId),
+    #[error(
+        "etcd holds no cluster: if this is a new one, start a host; if etcd has lost its data, \
+         bring that back or run `tandem recover`"
+    )]
+    NoCluster,
+    #[error(
+        "etcd now holds another cluster, and this host has no data: start it again to join that"
+    )]
+    MustRejoin,
+    #[error("no disk's entry can change, because {0}: run `tandem recover`")]
+    Halted(String),
+    #[error("etcd changed during the recovery, perhaps by another one: run `tandem recover` again")]
+    RecoveryOvertaken,
 }
 
 impl From<etcd_client::Error> for Error {

@@ -4,6 +4,7 @@
 //! Keeping a connection through a partition would leave it deep in TCP's back-off when that heals.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Channel, Client, ConnectOptions};
@@ -15,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Endpoint;
 
+use crate::cluster::Binding;
 use crate::join::Registration;
 use crate::keys::Keys;
 use crate::{Error, Result};
@@ -54,6 +56,9 @@ struct Shared {
     trouble: Mutex<Option<String>>,
     /// The run that this client acts for, once it has joined.
     registration: Mutex<Option<Registration>>,
+    /// The only cluster that this client may use, once it has entered one.
+    binding: Mutex<Option<Binding>>,
+    free_to_rejoin: CancellationToken,
 }
 
 #[derive(Clone)]
@@ -75,6 +80,12 @@ impl Link {
     }
 }
 
+/// Why no member of etcd can be used.
+struct NoMember {
+    message: String,
+    is_other_cluster: bool,
+}
+
 fn silence() -> Error {
     Error::Unavailable("timed out".into())
 }
@@ -82,7 +93,7 @@ fn silence() -> Error {
 impl Registry {
     /// Makes a client, without any I/O.
     pub fn new(Settings { addresses, prefix, credentials }: Settings) -> Self {
-        let (link, trouble, registration) = Default::default();
+        let (link, trouble, registration, binding, free_to_rejoin) = Default::default();
         Self(Arc::new(Shared {
             keys: Keys { prefix },
             addresses,
@@ -90,6 +101,8 @@ impl Registry {
             link,
             trouble,
             registration,
+            binding,
+            free_to_rejoin,
         }))
     }
 
@@ -104,6 +117,19 @@ impl Registry {
 
     pub(crate) fn registration(&self) -> MutexGuard<'_, Option<Registration>> {
         self.0.registration.lock()
+    }
+
+    pub(crate) fn binding(&self) -> MutexGuard<'_, Option<Binding>> {
+        self.0.binding.lock()
+    }
+
+    pub(crate) fn free_to_rejoin(&self) -> &CancellationToken {
+        &self.0.free_to_rejoin
+    }
+
+    /// Makes the next call use a new connection.
+    pub(crate) async fn disconnect(&self) {
+        self.0.link.lock().await.iter().for_each(|link| link.broken.cancel());
     }
 
     /// Makes one request, once.
@@ -134,6 +160,7 @@ impl Registry {
     /// Waits for a connection to a member that can reach the leader.
     pub(crate) async fn link(&self) -> Link {
         let mut slot = self.0.link.lock().await;
+        let mut was_other_cluster = false;
         loop {
             if let Some(link) = slot.as_ref().filter(|link| !link.broken.is_cancelled()) {
                 return link.clone();
@@ -146,7 +173,11 @@ impl Registry {
                     *slot = Some(Link { client, broken: CancellationToken::new() });
                 }
                 Err(trouble) => {
-                    if self.0.trouble.lock().replace(trouble.clone()).is_none() {
+                    // An etcd that answers, but is the wrong one, is news even after an outage.
+                    let before = self.0.trouble.lock().replace(trouble.message.clone());
+                    if before.is_none() || (trouble.is_other_cluster && !was_other_cluster) {
+                        was_other_cluster |= trouble.is_other_cluster;
+                        let trouble = trouble.message;
                         tracing::warn!(trouble, "waiting for etcd");
                     }
                     sleep(RETRY_PAUSE).await;
@@ -155,10 +186,13 @@ impl Registry {
         }
     }
 
-    async fn find_member(&self) -> std::result::Result<Client, String> {
+    async fn find_member(&self) -> std::result::Result<Client, NoMember> {
         let mut addresses: Vec<_> = self.0.addresses.iter().collect();
         if addresses.is_empty() {
-            return Err("no member is configured".into());
+            return Err(NoMember {
+                message: "no member is configured".into(),
+                is_other_cluster: false,
+            });
         }
         fastrand::shuffle(&mut addresses);
         let mut attempts = Vec::new();
@@ -168,9 +202,12 @@ impl Registry {
                     sleep(HEAD_START * rank).await;
                 }
                 let attempt = timeout(CONNECT_PATIENCE, self.connect(address)).await;
-                attempt.unwrap_or_else(|_| Err(silence())).map_err(|error| match error {
-                    Error::Unavailable(cause) => format!("{address}: {cause}"),
-                    other => other.to_string(),
+                attempt.unwrap_or_else(|_| Err(silence())).map_err(|error| NoMember {
+                    is_other_cluster: matches!(error, Error::OtherCluster(_)),
+                    message: match error {
+                        Error::Unavailable(cause) => format!("{address}: {cause}"),
+                        other => format!("{address}: {other}"),
+                    },
                 })
             }));
         }
@@ -181,15 +218,22 @@ impl Registry {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|error| Error::Unavailable(error.to_string()))?;
         let target = Arc::new((address.to_owned(), self.0.credentials.clone()));
+        // The channel would dial again by itself, and might reach an etcd with other data unchecked.
+        let has_dialled = Arc::new(AtomicBool::new(false));
         let connector = tower::service_fn(move |_| {
-            let target = target.clone();
-            async move { dial(&target.0, target.1.as_ref(), Role::Etcd, "h2").await.map(TokioIo::new) }
+            let (target, is_again) = (target.clone(), has_dialled.swap(true, Ordering::Relaxed));
+            async move {
+                if is_again {
+                    return Err(std::io::Error::other("the connection was lost"));
+                }
+                dial(&target.0, target.1.as_ref(), Role::Etcd, "h2").await.map(TokioIo::new)
+            }
         });
         let channel = Channel::Tonic(endpoint.connect_with_connector_lazy(connector));
         // A member without a leader then ends its watches, rather than leave them silent.
         let options = ConnectOptions::new().with_require_leader(true);
         let mut client = Client::from_channel(channel, Some(options)).await?;
-        client.get(self.keys().fleet(), None).await?;
+        self.check_cluster(&mut client).await?;
         Ok(client)
     }
 }

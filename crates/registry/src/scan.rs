@@ -13,15 +13,14 @@ use crate::{Disk, Registry, Result};
 /// Keeps an answer far below gRPC's limit of 4 MiB.
 const PAGE_KEYS: i64 = 1000;
 /// Half of the operations that etcd allows in a transaction.
-const BATCH_KEYS: usize = 64;
+pub(crate) const BATCH_KEYS: usize = 64;
 /// As a revision to read at: the latest.
 pub(crate) const NOW: i64 = 0;
 
 impl Registry {
     /// Every disk.
     pub async fn disks(&self) -> Result<Vec<Disk>> {
-        let (pairs, _) = self.read_folder(&self.keys().disks(), NOW).await?;
-        pairs.iter().map(Disk::decode).collect()
+        Ok(self.entries().await?.into_iter().filter(|disk| !disk.entry.removed).collect())
     }
 
     /// Every disk that concerns any of `hosts`. The cost follows their disks, not the fleet's.

@@ -8,11 +8,12 @@ use std::pin::pin;
 use etcd::{Etcd, answered, in_time};
 use tandem_log::{DiskId, FlashId, HostId, Seq};
 use tandem_protocol::{
-    DiskSpec, Entry, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Revision, Stored,
+    DiskSpec, Entry, Era, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Revision, Stored,
     Volume,
 };
 use tandem_registry::{
-    BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Registry, Run, Watches,
+    BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Listing, Precondition, Registry, Run,
+    Watches,
 };
 use tokio::sync::watch;
 
@@ -48,6 +49,9 @@ fn run_on(boot_id: &str) -> Run {
 
 async fn create(registry: &Registry, id: u64) -> Disk {
     let name = format!("d{id}");
+    if answered(async || registry.cluster().await).await.admission.is_none() {
+        registry.enter(None, Default::default()).await.unwrap();
+    }
     answered(async || registry.insert(&entry(id, &name, &name)).await).await;
     answered(async || registry.find(&name).await).await.unwrap()
 }
@@ -103,6 +107,7 @@ async fn see_live(fleet: &mut watch::Receiver<Fleet>, name: &str, live: bool) {
 async fn a_name_and_a_volume_each_belong_to_one_disk_until_it_is_removed() {
     let etcd = Etcd::start(1);
     let registry = etcd.registry();
+    registry.enter(None, Default::default()).await.unwrap();
     let insert = async |entry| answered(async || registry.insert(&entry).await).await;
 
     insert(entry(1, "vm", "iscsi://ann:secret@san/iqn/1")).await;
@@ -131,7 +136,7 @@ async fn a_stale_swap_or_removal_changes_nothing_and_no_swap_revives_a_disk() {
     answered(async || registry.remove(&current).await).await;
     let refused = answered(async || registry.swap(Revision(0), &stale.entry).await).await;
     let gone = refused.unwrap_err();
-    assert!(gone.entry.is_none() && gone.revision > current.revision);
+    assert!(gone.entry.as_ref().is_some_and(|it| it.removed) && gone.revision > current.revision);
 }
 
 #[tokio::test]
@@ -203,7 +208,9 @@ async fn a_host_waits_for_etcd_and_its_watches_outlive_a_restart_and_a_compactio
     in_time("the entry, reported again", entries.changed()).await.unwrap();
     let disk = answered(async || registry.find("d1").await).await.unwrap();
     answered(async || registry.remove(&disk).await).await;
-    let removed = entries.wait_for(|stored| stored.as_ref().is_some_and(|it| it.entry.is_none()));
+    let removed = entries.wait_for(|stored| {
+        stored.as_ref().is_some_and(|it| it.entry.as_ref().is_some_and(|it| it.removed))
+    });
     in_time("the removal", removed).await.unwrap();
 }
 
@@ -315,4 +322,62 @@ async fn a_run_that_was_replaced_during_a_pause_can_neither_swap_nor_be_live_aga
     assert_eq!(answered(async || twin.find("d1").await).await, Some(disk));
     assert!(matches!(in_time("the refusal", paused.stay_live()).await, Error::Displaced(_)));
     amend(&twin, 1, |entry| entry.watermark = Seq(1)).await;
+}
+
+async fn delete_everything(etcd: &Etcd) {
+    let mut client = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
+    client.delete("/", Some(etcd_client::DeleteOptions::new().with_prefix())).await.unwrap();
+}
+
+#[tokio::test]
+async fn keys_deleted_under_a_live_connection_do_not_pass_for_a_missing_disk() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    create(&registry, 1).await;
+    delete_everything(&etcd).await;
+    let founder = etcd.registry();
+    founder.enter(None, Default::default()).await.unwrap();
+
+    assert!(matches!(registry.serve(RegistryOp::Get(DiskId(1))).await, RegistryReply::Unknown));
+    assert!(registry.get(DiskId(1)).await.is_err());
+    assert!(registry.trouble().is_some_and(|it| it.contains("does not hold cluster")));
+}
+
+#[tokio::test]
+async fn a_host_that_is_ahead_of_etcd_halts_it_before_anything_else() {
+    let etcd = Etcd::start(1);
+    let (registry, ahead) = (etcd.registry(), etcd.registry());
+    let disk = create(&registry, 1).await;
+    ahead.enter(None, (disk.entry.era, Revision(disk.revision.0 + 1000))).await.unwrap();
+    assert!(matches!(registry.swap(disk.revision, &disk.entry).await, Err(Error::Halted(_))));
+}
+
+#[tokio::test]
+async fn a_swap_from_before_a_recovery_never_lands_after_it() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let disk = create(&registry, 1).await;
+    let (overtaken, halt) =
+        (registry.begin_recovery().await.unwrap(), registry.begin_recovery().await.unwrap());
+    let rebuilt = Entry { era: Era(1), ..disk.entry.clone() };
+    let rewrite = |halt| registry.rewrite(&rebuilt, Listing::Listed, Precondition::Halt(halt));
+    assert!(matches!(rewrite(overtaken).await, Err(Error::RecoveryOvertaken)));
+    rewrite(halt).await.unwrap();
+    registry.finish_recovery(halt, &Default::default(), Era(1)).await.unwrap();
+
+    let now = registry.get(DiskId(1)).await.unwrap().revision;
+    assert!(registry.swap(now, &disk.entry).await.unwrap().is_err());
+    assert!(registry.swap(now, &rebuilt).await.unwrap().is_ok());
+}
+
+#[tokio::test]
+async fn a_client_that_founded_a_cluster_and_has_seen_no_disk_gives_way_to_another() {
+    let etcd = Etcd::start(1);
+    let (founder, other) = (etcd.registry(), etcd.registry());
+    founder.enter(None, Default::default()).await.unwrap();
+    delete_everything(&etcd).await;
+    create(&other, 1).await;
+    founder.serve(RegistryOp::Get(DiskId(1))).await;
+    founder.serve(RegistryOp::Get(DiskId(1))).await;
+    in_time("the founder giving way", founder.until_free_to_rejoin()).await;
 }

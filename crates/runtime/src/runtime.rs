@@ -10,6 +10,7 @@ use socket2::{Domain, Socket, Type};
 use tandem_array::{ArrayClient, ClientOptions};
 use tandem_frontend::{Frontends, Relay, SocketStore};
 use tandem_log::FlashId;
+use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Event, FlashFailure, Host, HostConfig, Identity, Incarnation};
 use tokio::sync::watch;
 
@@ -50,6 +51,7 @@ pub enum Error {
 pub struct Runtime {
     settings: Settings,
     config: HostConfig,
+    ledger: HostLedger,
     poll: mio::Poll,
     bell: Arc<Doorbell>,
     flash: Flash,
@@ -70,7 +72,7 @@ impl Runtime {
         let bell = Doorbell::new(poll.registry(), WAKE)?;
 
         let path = settings.flash.path.clone();
-        let ((Superblock { flash, geometry, .. }, device), flash_failure) =
+        let ((Superblock { flash, geometry, .. }, ledger, device), flash_failure) =
             match open_flash(&settings, &poll, &bell) {
                 Ok(opened) => (opened, None),
                 Err(error) if error.is_device_failure() => {
@@ -90,6 +92,7 @@ impl Runtime {
         let (mail, inbox) = bell.channel();
         let (publish, addresses) = watch::channel(Addresses::new());
         Ok(Self {
+            ledger: HostLedger::from_flash(identity, geometry, &ledger),
             config: HostConfig {
                 identity,
                 geometry,
@@ -122,6 +125,11 @@ impl Runtime {
     /// Whether the flash could be opened. If not, the identity's flash id names no device.
     pub fn has_flash(&self) -> bool {
         self.config.flash_failure.is_none()
+    }
+
+    /// The ledger as the last run left it, which says what cluster this host may join.
+    pub fn ledger(&self) -> HostLedger {
+        self.ledger.clone()
     }
 
     /// The way in for other threads. What they send before [`Runtime::run`] waits for it.
@@ -171,25 +179,32 @@ impl Runtime {
     }
 }
 
+/// Its superblock, the bytes of its ledger, and the device.
+type OpenedFlash = (Superblock, Vec<u8>, Box<dyn Device>);
+
 fn open_flash(
     settings: &Settings,
     poll: &mio::Poll,
     bell: &Arc<Doorbell>,
-) -> Result<(Superblock, Box<dyn Device>), FlashError> {
+) -> Result<OpenedFlash, FlashError> {
     let (host, flash) = (settings.name, settings.flash.clone());
     let (registry, bell) = (poll.registry().try_clone()?, bell.clone());
     deadline::run(OPEN_STEP_LIMIT, move |progress| {
         let medium = Medium::open(host, &flash, progress)?;
-        Ok((medium.superblock, device::choose(medium, &registry, WAKE, &bell)?))
+        Ok((
+            medium.superblock,
+            medium.read_ledger(),
+            device::choose(medium, &registry, WAKE, &bell)?,
+        ))
     })
 }
 
 /// Its id is new, so that no other host takes it for flash that holds records.
-fn stand_in_for_flash(settings: &Settings) -> io::Result<(Superblock, Box<dyn Device>)> {
+fn stand_in_for_flash(settings: &Settings) -> io::Result<OpenedFlash> {
     const NOMINAL_BYTES: u64 = 32 << 20;
     let (flash, sector_bytes) = (FlashId(crate::random()?), settings.flash.sector_bytes);
     let superblock = Superblock::new(flash, settings.name, NOMINAL_BYTES, sector_bytes);
-    Ok((superblock, Box::new(Missing::default())))
+    Ok((superblock, Vec::new(), Box::new(Missing::default())))
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

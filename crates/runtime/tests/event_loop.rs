@@ -71,6 +71,7 @@ fn answer(call: RegistryCall) -> Option<Event> {
         RegistryCall::Op { op, request } => {
             let reply = match request {
                 RegistryOp::Get(disk) => RegistryReply::Current(absent(disk).into()),
+                RegistryOp::Halt { reason, .. } => panic!("{reason}"),
                 RegistryOp::Scan(_) => RegistryReply::Found(Vec::new()),
                 RegistryOp::Swap { .. } => RegistryReply::Unknown,
             };

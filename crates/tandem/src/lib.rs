@@ -12,6 +12,7 @@ mod inspect;
 mod libvirt;
 pub mod manual;
 mod operate;
+mod recover;
 mod tables;
 mod top;
 
@@ -47,6 +48,8 @@ enum Command {
     /// Run a host, or take one out of service
     #[command(subcommand)]
     Host(host::Command),
+    /// Rebuild etcd from the hosts' flash and the array, after it was lost or restored
+    Recover(recover::Args),
     /// Make or renew the certificates of everything in the config
     Certs,
     /// Check the config, and print it with its defaults filled in
@@ -70,6 +73,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         }
         Command::Disk(command) => disk::run(&global, command),
         Command::Host(command) => host::run(&global, command),
+        Command::Recover(args) => recover::run(&global, args),
         Command::Top => top::run(&global),
         Command::Manual(command) => manual::run::<Cli>(command),
         Command::Certs => certs::run(&global),

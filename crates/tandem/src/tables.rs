@@ -87,7 +87,8 @@ pub fn notes(view: &ClusterView) -> Vec<String> {
     let etcd = view.etcd_trouble.iter();
     let etcd = etcd.map(|why| format!("etcd is down ({why}); only what hosts report is shown"));
     let hosts = view.hosts.iter().filter(|host| host.retired != Some(true));
-    let disks = view.disks.iter().filter_map(|disk| {
+    let etcd = etcd.chain(view.halted.clone());
+    let disks = view.disks.iter().filter(|disk| disk.detail != view.halted).filter_map(|disk| {
         let (name, detail) = (&disk.name, disk.detail.as_deref());
         match disk.waiting_for.is_empty() {
             true => Some(format!("{name}: {}", detail?)),

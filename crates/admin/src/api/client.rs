@@ -8,10 +8,11 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::HostId;
+use tandem_protocol::Era;
 use tandem_tls::{Credentials, Role, dial};
 use tokio::time::timeout;
 
-use super::{HostStatus, LatencyReport, Overrides, Problem, Verb};
+use super::{HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Verb};
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 const MAX_ANSWER_BYTES: usize = 32 << 20;
@@ -49,6 +50,11 @@ impl HostClient {
     /// How long its guests have waited since it started.
     pub async fn latencies(&self) -> Result<LatencyReport, CallError> {
         self.call(Method::GET, "/v1/latencies").await
+    }
+
+    /// The host's ledger. From then on it acts on no further entry from before the era `freeze`.
+    pub async fn ledger(&self, freeze: Era) -> Result<LedgerAnswer, CallError> {
+        self.call(Method::POST, &format!("/v1/ledger?freeze={}", freeze.0)).await
     }
 
     /// Has the host carry out a command, however long that takes.

@@ -8,6 +8,7 @@ mod metrics;
 mod openapi;
 mod routes;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 pub use client::{CallError, HostClient};
@@ -16,7 +17,9 @@ pub use listener::serve;
 pub use routes::{Daemon, openapi};
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, HostId};
+use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, HostReport};
+use tandem_registry::HostRecord;
 use utoipa::{IntoParams, ToSchema};
 
 /// A host's answer to `GET /v1/status`.
@@ -32,6 +35,17 @@ pub struct HostStatus {
     pub evacuating: Vec<HostId>,
     /// Its view of itself and its disks.
     pub report: HostReport,
+}
+
+/// A host's answer to `POST /v1/ledger`: all that it can give to rebuild etcd.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedgerAnswer {
+    /// The entries that it knows.
+    pub ledger: HostLedger,
+    /// Its own record, as it would register it.
+    pub record: HostRecord,
+    /// Every host's record as it last saw them, which is none if it has not joined.
+    pub fleet: BTreeMap<HostId, HostRecord>,
 }
 
 /// Where a guest finds a disk on one host.

@@ -11,8 +11,9 @@ use axum::{Extension, Json, Router};
 use serde::Serialize;
 use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::HostId;
-use tandem_protocol::{Command, HostReport, Outcome, Refusal};
-use tandem_registry::{Fleet, Registry};
+use tandem_protocol::recovery::HostLedger;
+use tandem_protocol::{Command, Era, HostReport, Outcome, Refusal};
+use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{Handle, Stopped};
 use tandem_tls::Role;
 use tokio::sync::watch;
@@ -22,7 +23,10 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::openapi::Preamble;
-use super::{HostStatus, LatencyReport, Overrides, Problem, ProblemCode, Sockets, Verb, metrics};
+use super::{
+    HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, ProblemCode, Sockets, Verb,
+    metrics,
+};
 
 const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
 const REPORT_PATIENCE: Duration = Duration::from_secs(5);
@@ -39,6 +43,16 @@ pub struct Daemon {
     pub registry: Registry,
     /// The fleet as its data path was last told of it. Empty until the host has joined.
     pub fleet: watch::Receiver<Fleet>,
+    /// What it registers about itself.
+    pub record: HostRecord,
+    /// What its flash held. Nothing changes that until the host has joined.
+    pub ledger_at_start: HostLedger,
+}
+
+#[derive(Default, serde::Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct LedgerQuery {
+    freeze: u64,
 }
 
 type Answer<T> = Result<T, Problem>;
@@ -61,6 +75,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(describe))
         .routes(routes!(status))
         .routes(routes!(latencies))
+        .routes(routes!(ledger))
         .routes(routes!(command))
 }
 
@@ -113,6 +128,38 @@ async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
     let fleet = daemon.fleet.borrow().clone();
     let text = metrics::render(status, latencies, fleet);
     Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())
+}
+
+/// The newest entry that this host knows of each disk, for `tandem recover`
+///
+/// It answers even while the host waits for etcd. Its body is for the same version of `tandem` only.
+#[utoipa::path(
+    post,
+    path = "/v1/ledger",
+    params(("freeze" = Option<u64>, Query, description = "From now on, act on no further entry from before this era.")),
+    responses(
+        (status = OK, description = "The ledger, and the hosts' records.", body = Object),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn ledger(
+    State(daemon): State<Arc<Daemon>>,
+    Extension(caller): Extension<Role>,
+    Query(LedgerQuery { freeze }): Query<LedgerQuery>,
+) -> Answer<Json<LedgerAnswer>> {
+    // Entries hold the volumes' passwords.
+    if caller != Role::Admin {
+        tracing::warn!(%caller, "refused the ledger to a caller who is not an operator");
+        return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
+    }
+    let read = daemon.handle.command(Command::ReadLedger { freeze: Era(freeze) });
+    let ledger = match daemon.ask(read).await?.transpose()? {
+        Some(Outcome::Ledger(ledger)) => ledger,
+        _ => daemon.ledger_at_start.clone(),
+    };
+    let fleet = daemon.fleet.borrow().iter().map(|(host, it)| (*host, it.record.clone())).collect();
+    Ok(Json(LedgerAnswer { ledger, record: daemon.record.clone(), fleet }))
 }
 
 /// Have this host carry out a command

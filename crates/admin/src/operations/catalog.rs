@@ -155,6 +155,9 @@ impl Operator {
             if disk.entry.attachment.is_some() || !disk.entry.is_at_rest() {
                 return Err(Error::InUse(name.to_owned()));
             }
+            if let Some(reason) = disk.entry.stopped {
+                return Err(Error::Stopped { name: name.to_owned(), reason });
+            }
             if !keep_fence {
                 // An epoch of our own outranks every old owner, and yields to an attach that races.
                 disk.entry.epoch.0 += 1;
@@ -194,6 +197,8 @@ impl Operator {
         size_bytes: Option<u64>,
         mut prepare: impl AsyncFnMut() -> Result<Entry>,
     ) -> Result<DiskSpec> {
+        // Nothing is done to a volume on the word of an etcd that has lost data.
+        self.patiently(|| self.registry.cluster()).await?.era()?;
         loop {
             if let Some(existing) = self.find(&new.name).await? {
                 return new.accept(existing.entry.spec, uri, size_bytes);
@@ -212,7 +217,7 @@ impl Operator {
     }
 
     /// Repeats a call to the array until it is answered.
-    async fn ask_array<T, F>(&self, call: impl Fn() -> F) -> Result<T>
+    pub(super) async fn ask_array<T, F>(&self, call: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = std::result::Result<T, AdminError>>,
     {
@@ -240,7 +245,7 @@ impl Operator {
         Ok(volume.parse()?)
     }
 
-    fn array(&self) -> ArrayAdmin {
+    pub(super) fn array(&self) -> ArrayAdmin {
         let credentials = self.credentials.clone();
         ArrayAdmin::new(ClientOptions { credentials, ..ClientOptions::default() })
     }

@@ -6,12 +6,14 @@ mod catalog;
 mod maintenance;
 mod migration;
 mod pursuit;
+mod recovery;
 mod survey;
 
 use std::cell::Cell;
 use std::time::Duration;
 
 pub use catalog::{AddRisks, Limits, NewDisk};
+pub use recovery::{DiskPlan, RecoveryOptions, RecoveryPlan, Remedy};
 use tandem_log::HostId;
 use tandem_registry::{Disk, Registry};
 use tandem_tls::{Credentials, Role};
@@ -116,6 +118,11 @@ impl Operator {
     }
 
     async fn disk(&self, name: &str) -> Result<Disk> {
-        self.find(name).await?.ok_or_else(|| Error::NoSuchDisk(name.to_owned()))
+        if let Some(disk) = self.find(name).await? {
+            return Ok(disk);
+        }
+        // An etcd that has lost data cannot say that there is no such disk.
+        self.patiently(|| self.registry.cluster()).await?.era()?;
+        Err(Error::NoSuchDisk(name.to_owned()))
     }
 }

@@ -41,6 +41,11 @@ impl Operator {
         overrides: Overrides,
         route: impl AsyncFn(&Disk) -> Result<Step>,
     ) -> Result<()> {
+        // A restored entry may say that the disk is drained when it is not.
+        self.patiently(|| self.registry.cluster()).await?.era()?;
+        if let Some(reason) = self.disk(name).await?.entry.stopped {
+            return Err(Error::Stopped { name: name.to_owned(), reason });
+        }
         let next_step = async || route(&self.disk(name).await?).await;
         let mut step = next_step().await?;
         while step != Step::Done {
@@ -75,6 +80,7 @@ impl Operator {
         overrides: Overrides,
     ) -> Result<T> {
         let client = self.client(host).await?;
+        self.patiently(|| self.registry.cluster()).await?.era()?;
         self.note(format!("{host} has not answered"));
         loop {
             let error = tokio::select! {

@@ -33,7 +33,8 @@ impl Operator {
         let registered = registered.shared();
         let entries = async {
             registered.clone().await?;
-            Some(self.registry.disks().await)
+            let (disks, halted) = tokio::join!(self.registry.disks(), self.halt());
+            Some(disks.map(|disks| (disks, halted)))
         };
         let unlisted = async {
             let fleet = registered.clone().await.unwrap_or_default();
@@ -49,12 +50,17 @@ impl Operator {
         let mut hosts: Vec<_> = answers.iter().map(view).collect();
         hosts.sort_by_key(|host| (host.name.as_str().len(), host.name));
 
-        let claims = newest_claims(&answers);
+        let mut claims = newest_claims(&answers);
+        let mut halted = None;
         let (mut disks, etcd_trouble): (Vec<_>, _) = match entries {
-            Some(Ok(disks)) => {
-                let view =
-                    |entry: &Entry| DiskView::new(entry, claims.get(&entry.spec.id).copied());
-                (disks.iter().map(|disk| view(&disk.entry)).collect(), None)
+            Some(Ok((disks, halt))) => {
+                halted = halt;
+                let view = |entry: &Entry| DiskView::new(entry, claims.remove(&entry.spec.id));
+                let mut views: Vec<_> = disks.iter().map(|disk| &disk.entry).map(view).collect();
+                if halted.is_some() {
+                    views.extend(claims.into_values().map(|it| DiskView::default().with_claim(it)));
+                }
+                (views.into_iter().map(|view| view.with_halt(halted.as_ref())).collect(), None)
             }
             failed => {
                 let why = failed.and_then(|it| it.err()).map(|error| error.to_string());
@@ -64,7 +70,7 @@ impl Operator {
             }
         };
         disks.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(ClusterView { hosts, disks, etcd_trouble })
+        Ok(ClusterView { hosts, disks, etcd_trouble, halted })
     }
 
     /// One disk.
@@ -77,8 +83,15 @@ impl Operator {
             claimant(&entry).filter(|_| !entry.is_at_rest() || entry.attachment.is_some());
         // The fleet is needed only to learn how long to wait for a host that is slow to answer.
         let fleet = sleep(POLL).then(|()| self.registry.fleet()).map(|fleet| fleet.ok());
-        let answers = self.ask_all(speaker, fleet.shared()).await;
-        Ok(DiskView::new(&entry, newest_claims(&answers).remove(&entry.spec.id)))
+        let (answers, halt) = tokio::join!(self.ask_all(speaker, fleet.shared()), self.halt());
+        let claim = newest_claims(&answers).remove(&entry.spec.id);
+        Ok(DiskView::new(&entry, claim).with_halt(halt.as_ref()))
+    }
+
+    /// Why etcd takes no changes, if it answers and says so.
+    async fn halt(&self) -> Option<String> {
+        let cluster = timeout(self.patience.get(), self.registry.cluster()).await.ok()?.ok()?;
+        cluster.era().err().map(|error| error.to_string())
     }
 
     /// The latency histograms of those of `hosts` that answer.

@@ -46,6 +46,9 @@ impl Slot {
             Err(fault @ (Fault::Fenced | Fault::WrongLun { .. })) => {
                 return Err(fault.to_array_error(lun));
             }
+            Err(Fault::TokenUsed) if matches!(op, ArrayOp::Fence) => {
+                return Err(ArrayError::TokenUsed);
+            }
             Err(fault) => return Err(ArrayError::Broken(format!("cannot use {lun}: {fault}"))),
         };
         wire::check_range(&op, tenure.limits.size_bytes)?;

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::{Token, Volume};
 use tokio::task::{LocalSet, spawn_blocking};
@@ -63,6 +64,27 @@ pub(crate) async fn read_spare(
         let is_free = is_zeros(&session.insist(&Command::read(offset, SECTOR_BYTES)).await?)
             || mark::read(&session, offset).await?.is_some();
         Ok((ring, (!is_free).then_some(offset)))
+    })
+    .await
+}
+
+/// The epoch of the LUN's fence, and the bytes of `extent`. A reservation stops only writes.
+pub(crate) async fn peek(
+    lun: Lun,
+    extent: Option<Range<u64>>,
+) -> Result<(Epoch, Bytes), AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let session = login(lun).await?;
+        let mut bytes = Bytes::new();
+        if let Some(Range { start, end }) = extent {
+            bytes = session.insist(&Command::read(start, end - start)).await?;
+        }
+        let mut keys = Registrar { session: &session, abort: false }.keys().await?;
+        if let Some(sector) = lun.mark_sector {
+            keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);
+        }
+        let fence = keys.into_iter().max().map(Key::token).transpose()?.unwrap_or_default();
+        Ok((fence.epoch, bytes))
     })
     .await
 }

@@ -79,7 +79,7 @@ pub fn a_host_can_fence_its_own_old_connection(array: &impl Array) {
 pub fn a_token_cannot_move_to_another_connection(array: &impl Array) {
     let (mut first, mut second) = (array.host(), array.host());
     first.fence(token(1, 0));
-    assert!(is_broken(&second.run(token(1, 0), ArrayOp::Fence)));
+    assert_eq!(second.run(token(1, 0), ArrayOp::Fence), Err(ArrayError::TokenUsed));
     assert!(is_broken(&second.run(token(1, 0), ArrayOp::Flush)));
 }
 

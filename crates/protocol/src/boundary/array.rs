@@ -70,4 +70,8 @@ pub enum ArrayError {
     /// Anything else. The request may have landed, or may land until the next fence.
     #[error("{0}")]
     Broken(String),
+    /// The fence is this very token, and another connection put it there. No host fences twice with
+    /// one token, so the registry has given out an epoch twice.
+    #[error("another connection has used this token")]
+    TokenUsed,
 }

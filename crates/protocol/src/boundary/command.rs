@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
-use crate::{FlashState, Generation, Policy};
+use crate::recovery::HostLedger;
+use crate::{Era, FlashState, Generation, Policy};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -33,6 +34,9 @@ pub enum Command {
     RollCall,
     /// Describe this host, and the disks that it owns or is taking over. Waits for nothing.
     Report,
+    /// Return the newest entry that this host knows of each disk, and from now on act on no
+    /// further entry from before the era `freeze`, so that the answer stays true.
+    ReadLedger { freeze: Era },
     /// Close every epoch that this host owns, so that its next start waits for nobody. Requests
     /// from guests wait from now on. The driver exits when this is done, or tires of waiting.
     Shutdown,
@@ -47,6 +51,8 @@ pub enum Outcome {
     Exported(Generation),
     /// The answer to [`Command::Report`].
     Report(HostReport),
+    /// The answer to [`Command::ReadLedger`].
+    Ledger(HostLedger),
 }
 
 /// Why a command was not carried out.
@@ -78,6 +84,9 @@ pub enum Refusal {
     /// Waiting will not bring the data back.
     #[error("acknowledged data is lost ({0}): attach with --accept-loss to open what is left")]
     DataLost(String),
+    /// The registry's entry cannot be trusted.
+    #[error("the disk is stopped, because {0}: run `tandem recover`")]
+    Stopped(String),
 }
 
 /// A host's view of itself.
@@ -156,6 +165,8 @@ pub enum DiskState {
     WriteThrough,
     /// Held for a host that is silent.
     Caretaker,
+    /// The registry has gone back in time. Guests wait until `tandem recover` has run.
+    Stopped,
 }
 
 /// A disk as its owner or taker sees it. A figure that can't be known now is `None`.

@@ -17,7 +17,7 @@ pub use flash::*;
 pub use guest::*;
 pub use registry::*;
 use serde::{Deserialize, Serialize};
-use tandem_log::{DiskId, HostId};
+use tandem_log::{ClusterId, DiskId, HostId};
 
 use crate::{Generation, Identity, Lane, Message, Volume};
 
@@ -80,6 +80,8 @@ pub enum Event {
     Entry(Stored),
     /// Every host that the registry knows, this one included: at the start and after changes.
     Fleet(Vec<HostInfo>),
+    /// The cluster that this host has joined, before anything else from the registry.
+    Joined(ClusterId),
     /// An operator asks for something. It is tried until it is done, refused or abandoned.
     Command { id: CommandId, command: Command },
     /// Nobody waits for this command any more. What it has set in motion goes on.

@@ -16,7 +16,7 @@ pub struct Stored {
     pub disk: DiskId,
     /// When the entry last changed or, if there is none, when that was seen.
     pub revision: Revision,
-    /// `None` if the disk does not exist.
+    /// `None` if the registry has no key for the disk. A removed disk has a tombstone.
     pub entry: Option<Entry>,
 }
 
@@ -27,9 +27,15 @@ pub enum RegistryOp {
     /// Read an entry. Answered with `Current`.
     Get(DiskId),
     /// Replace an entry if it is still at `expected`. Answered with `Swapped`, or else `Current`.
+    /// While the registry is halted, or in another era than the entry, it is `Unknown`.
     Swap { expected: Revision, entry: Box<Entry> },
-    /// Read every entry that [concerns](Entry::concerns) any of these hosts. Answered with `Found`.
+    /// Read every entry that [concerns](Entry::concerns) any of these hosts. Answered with `Found`,
+    /// or else `Halted`.
     Scan(Vec<HostId>),
+    /// Refuse every host's swaps until `tandem recover` has run, because `seen` proves that the
+    /// registry has gone back in time. It does nothing if that entry has changed since. Answered
+    /// with `Current`.
+    Halt { seen: Box<Stored>, reason: String },
 }
 
 /// The registry's answer, which a driver gives within a few seconds.
@@ -41,6 +47,8 @@ pub enum RegistryReply {
     Swapped(Revision),
     /// The result of a scan.
     Found(Vec<Stored>),
+    /// A scan was not made, because the registry is halted and its entries may be out of date.
+    Halted,
     /// There was no answer. A swap may have landed, or may land until the revision changes.
     Unknown,
 }

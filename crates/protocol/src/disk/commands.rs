@@ -1,13 +1,15 @@
 //! The operator's commands.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 
 use super::Disk;
 use crate::fullness::Fullness;
 use crate::node::{Node, Stage};
 use crate::owner::Owner;
+use crate::recovery::HostLedger;
 use crate::task::{OnDrop, unless};
 use crate::*;
 
@@ -18,6 +20,9 @@ pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal>
             return Ok(Outcome::Done);
         }
         Command::Report => return Ok(Outcome::Report(report(node))),
+        Command::ReadLedger { freeze } => {
+            return Ok(Outcome::Ledger(read_ledger(node, freeze).await));
+        }
         Command::Shutdown => return Ok(shut_down(node).await),
         Command::Attach { disk, .. }
         | Command::PrepareMigration(disk)
@@ -29,7 +34,10 @@ pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal>
     node.reached(Stage::Running).await;
     let disk = Disk::follow(node, id);
     let _watched = disk.in_use();
-    disk.refresh().await?;
+    // This host may never have seen the later entries that another has halted the registry for.
+    let (entry, scanned) = join(disk.refresh(), super::roles::scan(node, Vec::new())).await;
+    entry?;
+    scanned.map_err(|_| Refusal::Stopped("etcd is halted".into()))?;
     match command {
         Command::Attach { force, accept_loss, .. } => {
             attach(&disk, force, accept_loss).await?;
@@ -45,7 +53,9 @@ pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal>
         }
         Command::Drain(_) => drain(&disk).await,
         Command::Detach { force, .. } => detach(&disk, force).await,
-        Command::RollCall | Command::Report | Command::Shutdown => Ok(()),
+        Command::RollCall | Command::Report | Command::ReadLedger { .. } | Command::Shutdown => {
+            Ok(())
+        }
     }
     .map(|()| Outcome::Done)
 }
@@ -62,6 +72,8 @@ async fn owner(disk: &Disk) -> Result<Rc<Owner>, Refusal> {
         let claim = disk.claim();
         if let Some(owner) = disk.serving() {
             return Ok(owner);
+        } else if let Some(reason) = disk.stopped() {
+            return Err(Refusal::Stopped(reason));
         } else if claim.is_none() && disk.attached().is_none() {
             return Err(Refusal::NotOwner);
         } else if let Some(loss) = claim.and_then(|owner| owner.loss())
@@ -181,9 +193,26 @@ async fn shut_down(node: &Node) -> Outcome {
     Outcome::Done
 }
 
+/// What this host has accepted since its ledger last worked is as good as the ledger itself.
+async fn read_ledger(node: &Rc<Node>, freeze: Era) -> HostLedger {
+    node.ledger.first_read().await;
+    let frozen_until = node.ledger.frozen_until();
+    if freeze > frozen_until {
+        node.ledger.freeze(freeze);
+        node.spawn(Urgency::Background, super::find_roles_after_recovery(node.clone()));
+    }
+    let disks = node.disks.borrow();
+    let records =
+        node.ledger.records().into_iter().chain(disks.values().filter_map(|it| it.known()));
+    let newest: BTreeMap<_, _> = records.map(|record| (record.entry.spec.id, record)).collect();
+    let records = newest.into_values().map(Rc::unwrap_or_clone).collect();
+    HostLedger { identity: node.me, cluster: node.ledger.cluster(), records, frozen_until }
+}
+
 fn report(node: &Node) -> HostReport {
     let (claims, store) = (node.claims(), node.store.borrow());
-    let disks: Vec<_> = claims.iter().map(|owner| owner.report()).collect();
+    let mut disks: Vec<_> = claims.iter().map(|owner| owner.report()).collect();
+    disks.extend(node.disks.borrow().values().filter_map(|disk| disk.report_if_stopped()));
     let drains = disks.iter().map(|disk| disk.figures.as_ref()?.seconds_to_drain);
     let slow_from = (node.geometry.bytes() as f64 * Fullness::SLOW.fraction()) as u64;
     let readable = u64::from(node.flash_state().is_readable());

@@ -9,14 +9,22 @@ use crate::{Action, migration, takeover};
 
 pub async fn keep(disk: Rc<Disk>) {
     let node = &disk.node;
-    if disk.revision.get().is_some() {
+    if disk.has_heard() {
         // What was seen before the last watch ended may be long out of date.
         let _ = disk.refresh().await;
     }
-    disk.changed.until(|| disk.revision.get().is_some()).await;
+    disk.changed.until(|| disk.has_heard()).await;
 
-    while let Some(entry) = disk.entry().filter(|_| disk.is_of_interest()) {
+    while disk.is_of_interest() {
         let changed = disk.changed.next();
+        if let Some((claim, reason)) = disk.outdated_claim.take() {
+            disk.stop_if_newest(claim, reason).await;
+            continue;
+        }
+        let Ok(entry) = disk.usable_entry() else {
+            changed.await;
+            continue;
+        };
         let arrived = disk.incoming().filter(|intent| disk.arrived.get() == Some(*intent));
         if node.stage.get() == Stage::Stopping {
             changed.await;
@@ -46,7 +54,7 @@ pub async fn keep(disk: Rc<Disk>) {
 
     disk.watched.set(false);
     node.act(Action::Unwatch(disk.id));
-    if disk.entry().is_none() {
+    if disk.entry().is_none() && disk.is_settled() {
         node.disks.borrow_mut().remove(&disk.id);
     }
 }
@@ -54,6 +62,7 @@ pub async fn keep(disk: Rc<Disk>) {
 impl Disk {
     fn is_of_interest(self: &Rc<Self>) -> bool {
         self.entry().is_some_and(|entry| entry.concerns(self.node.me.host))
+            || self.is_stopped()
             || self.export.borrow().is_some()
             || self.node.store.borrow().holds_any(self.id)
             || self.is_orphan()

@@ -64,6 +64,9 @@ impl Disk {
                 self.waiting.borrow_mut().push((request, doubt));
                 self.arrive(intent);
             }
+        } else if request.generation > entry.generation {
+            // The entry is older than the guest's attachment, so the registry has gone back in time.
+            self.waiting.borrow_mut().push((request, doubt));
         } else if !is_read && !holds(Rule::Intent) {
             let right = Attachment { host: self.node.me.host, generation: request.generation };
             let disk = self.clone();
@@ -107,6 +110,10 @@ impl Disk {
     /// After a disk moves away its export stays, with a dead stamp, so that a stale guest gets
     /// errors rather than a socket that it would wait on for ever.
     pub(super) fn update_export(&self) {
+        // The sockets of a later attachment, which the registry has lost, must stay as they are.
+        if self.entry().is_some_and(|entry| entry.generation < self.former_export.get()) {
+            return;
+        }
         let entry = self.entry().filter(|entry| entry.attachment.is_some());
         let Some(entry) = entry else { return self.withdraw() };
         let Some(right) = self.attached().or(self.incoming()) else { return };

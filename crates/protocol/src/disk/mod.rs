@@ -4,17 +4,20 @@ mod caretaker;
 mod clients;
 mod commands;
 mod duty;
+mod entries;
 mod guests;
+mod roles;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tandem_log::{DiskId, Epoch, Seq};
+use tandem_log::{DiskId, Epoch};
 
 pub use self::caretaker::seek_orphans;
 pub use self::clients::settle_former_export;
 pub use self::commands::obey;
+pub use self::roles::{find_roles, find_roles_after_recovery};
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
 use crate::takeover::ClaimRate;
@@ -31,17 +34,21 @@ pub struct Disk {
     pub changed: Signal,
     /// The newest entry seen. It is kept even when nobody watches it, because it is the seal.
     entry: RefCell<Option<Rc<Entry>>>,
-    revision: Cell<Option<Revision>>,
+    entries: entries::Entries,
     watched: Cell<bool>,
     /// Commands and peers' requests in progress.
     users: Cell<u32>,
     pub claim: RefCell<Option<Rc<Owner>>>,
     pub claim_rate: RefCell<ClaimRate>,
+    /// A claim of this host that the array has shown to be behind, and how.
+    pub outdated_claim: RefCell<Option<(Epoch, String)>>,
 
     /// Since when it has needed a caretaker, and in which epoch.
     orphan_since: Cell<Option<(Option<Epoch>, Time)>>,
 
     export: RefCell<Option<Export>>,
+    /// The generation that an earlier run of this host exported.
+    pub former_export: Cell<Generation>,
     clients: Cell<Option<Clients>>,
     /// Guests' requests that wait for this host to own the disk.
     waiting: RefCell<Vec<(GuestRequest, Option<InDoubt>)>>,
@@ -58,12 +65,17 @@ pub struct Disk {
 impl Disk {
     /// The disk with this id, whose entry is watched from now until this host has no use for it.
     pub fn follow(node: &Rc<Node>, id: DiskId) -> Rc<Self> {
-        let disk = node.disks.borrow_mut().entry(id).or_insert_with(|| Self::new(node, id)).clone();
+        let disk = Self::get(node, id);
         if !disk.watched.replace(true) {
             node.act(Action::Watch(id));
             node.spawn(Urgency::Guest, duty::keep(disk.clone()));
         }
         disk
+    }
+
+    /// The disk with this id, whether or not its entry is watched.
+    pub fn get(node: &Rc<Node>, id: DiskId) -> Rc<Self> {
+        node.disks.borrow_mut().entry(id).or_insert_with(|| Self::new(node, id)).clone()
     }
 
     fn new(node: &Rc<Node>, id: DiskId) -> Rc<Self> {
@@ -72,13 +84,15 @@ impl Disk {
             node: node.clone(),
             changed: Signal::default(),
             entry: RefCell::default(),
-            revision: Cell::default(),
+            entries: Default::default(),
             watched: Cell::default(),
             users: Cell::default(),
             claim: RefCell::default(),
             claim_rate: RefCell::default(),
+            outdated_claim: RefCell::default(),
             orphan_since: Cell::default(),
             export: RefCell::default(),
+            former_export: Cell::default(),
             clients: Cell::default(),
             waiting: RefCell::default(),
             arrived: Cell::default(),
@@ -116,61 +130,24 @@ impl Disk {
         self.entry()?.migration.filter(|right| right.host == self.node.me.host)
     }
 
-    /// Takes in a version of the entry. A superseded claim ends before anything else can happen.
-    pub fn observe(self: &Rc<Self>, stored: Stored) {
-        if self.revision.get() >= Some(stored.revision) {
-            return;
-        }
-        self.revision.set(Some(stored.revision));
-        let entry = stored.entry.map(Rc::new);
-        self.entry.replace(entry.clone());
-
-        match (self.claim(), &entry) {
-            (Some(owner), Some(entry)) => owner.observe(entry.clone()),
-            (Some(owner), None) => owner.end("the disk was removed"),
-            (None, _) => {}
-        }
-        // An event can be on its way when the watch ends, and still give this host a role.
-        if entry.as_ref().is_some_and(|entry| entry.concerns(self.node.me.host)) {
-            Self::follow(&self.node, self.id);
-        }
-        self.resubmit();
-        self.update_export();
-        let freed = |entry: Rc<Entry>| match rules::holds(rules::Rule::FreeBelowWatermark) {
-            true => entry.watermark,
-            false => entry.committed,
-        };
-        let watermark = entry.map_or(Seq::LIMIT, freed);
-        let will_be_read = self.export.borrow().is_some();
-        self.node.store.borrow_mut().release(self.id, watermark, will_be_read);
-        self.changed.notify();
-    }
-
-    /// Reads the entry, however long the registry takes to answer.
-    pub async fn refresh(self: &Rc<Self>) -> Result<Rc<Entry>, Refusal> {
-        loop {
-            if let RegistryReply::Current(stored) =
-                self.node.registry(RegistryOp::Get(self.id)).await
-            {
-                self.observe(*stored);
-                return self.entry().ok_or(Refusal::NoSuchDisk);
+    /// Replaces the entry as it is known now. `false` does not mean that the swap will not land.
+    pub async fn swap(self: &Rc<Self>, mut entry: Entry) -> bool {
+        let expected = self.revision();
+        self.entry().inspect(|old| entry.set_version_after(old));
+        let request = RegistryOp::Swap { expected, entry: entry.clone().into() };
+        let (stored, landed) = match self.node.registry(request).await {
+            RegistryReply::Swapped(revision) => {
+                (Some(Stored { disk: self.id, revision, entry: Some(entry) }), Some(revision))
             }
+            RegistryReply::Current(stored) => (Some(*stored), None),
+            _ => (None, None),
+        };
+        stored.into_iter().for_each(|stored| self.observe(stored));
+        self.settled().await;
+        if self.revision() == expected {
             self.node.clock.sleep(REGISTRY_RETRY).await;
         }
-    }
-
-    /// Replaces the entry as it is known now. `false` does not mean that the swap will not land.
-    pub async fn swap(self: &Rc<Self>, entry: Entry) -> bool {
-        let expected = self.revision.get().unwrap_or_default();
-        match self.node.registry(RegistryOp::Swap { expected, entry: entry.clone().into() }).await {
-            RegistryReply::Swapped(revision) => {
-                self.observe(Stored { disk: self.id, revision, entry: Some(entry) });
-                return true;
-            }
-            RegistryReply::Current(stored) => self.observe(*stored),
-            _ => self.node.clock.sleep(REGISTRY_RETRY).await,
-        }
-        false
+        landed.is_some_and(|revision| self.revision() >= revision)
     }
 
     /// Applies a change to the entry, over again until it lands or is refused. `change` may be
@@ -180,7 +157,7 @@ impl Disk {
         mut change: impl FnMut(&mut Entry) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
         loop {
-            let old = self.entry().ok_or(Refusal::NoSuchDisk)?;
+            let old = self.usable_entry()?;
             let mut new = Entry::clone(&old);
             let result = change(&mut new)?;
             if new == *old || self.swap(new).await {

@@ -24,7 +24,7 @@ use tandem_log::{DiskId, Epoch, HostId, Seq};
 pub use self::append::{Stream, Then};
 pub use self::copy::{CopyPace, MAX_PAUSE};
 pub use self::device::Device;
-pub use self::flash::{Examinations, Waiter, monitor_flash};
+pub use self::flash::{Examinations, FlashError, Waiter, monitor_flash};
 pub use self::recovery::{recover, scrub};
 pub use self::store::Store;
 use crate::calls::Answer;
@@ -39,7 +39,7 @@ const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Disk {
     fn obeys(&self, host: HostId, epoch: Epoch) -> bool {
-        self.entry().is_some_and(|entry| {
+        self.entry().filter(|_| !self.is_stopped()).is_some_and(|entry| {
             (entry.epoch == epoch && entry.taker == Some(host))
                 || (!holds(Rule::Seal) && entry.epoch > epoch)
         })
@@ -67,13 +67,19 @@ pub fn append(node: &Rc<Node>, from: HostId, asked: Asked, record: Option<Bytes>
         return;
     }
     let disk = Disk::follow(node, asked.disk);
-    if disk.has_seen(asked.epoch) {
+    // A lease needs no more than the claim. A record counts only if a recovery could place it.
+    let is_lease = record.is_none();
+    let is_ready = move |disk: &Disk| {
+        disk.has_seen(asked.epoch) && (is_lease || disk.has_recorded_opening(asked.epoch))
+    };
+    if is_ready(&disk) {
         return accept(&disk, from, asked, record);
     }
     let watched = disk.in_use();
     node.spawn(Urgency::Guest, async move {
         let _watched = watched;
-        if disk.await_claim(asked.epoch).await.is_some() {
+        let ready = disk.changed.until(|| is_ready(&disk));
+        if disk.node.clock.within(CLAIM_PATIENCE, ready).await.is_some() {
             accept(&disk, from, asked, record);
         }
     });

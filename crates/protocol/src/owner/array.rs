@@ -126,7 +126,17 @@ impl Owner {
                         backoff = Backoff::default();
                     }
                 }
-                Err(ArrayError::Fenced) => return self.end("fenced by the array"),
+                Err(ArrayError::Fenced | ArrayError::TokenUsed)
+                    if !holds(Rule::NeverClimbFence) =>
+                {
+                    return self.end("fenced by the array");
+                }
+                Err(ArrayError::Fenced | ArrayError::TokenUsed) => {
+                    return self.end_as_outdated(format!(
+                        "its volume is fenced by another owner, at or above epoch {}, which is the newest in etcd",
+                        self.epoch
+                    ));
+                }
                 Err(error) => {
                     let why = error.to_string();
                     if array.trouble.replace(Some(why.clone())).is_none() {
@@ -193,6 +203,7 @@ impl Owner {
         self.fenced().await;
         let token = self.token();
         let (charged, expected_bytes) = match &request {
+            ArrayOp::Write { offset, .. } if self.is_in_superblock(*offset) => (0, 0),
             ArrayOp::Write { data, .. } => {
                 ((data.len() as u64).div_ceil(OPERATION_SECTORS * SECTOR_BYTES), 0)
             }
@@ -222,9 +233,10 @@ impl Owner {
                 self.node.counters.borrow_mut().array_rejections += 1;
                 Failure::Rejected
             }
-            ArrayError::Fenced | ArrayError::WrongVolume { .. } | ArrayError::Broken(_) => {
-                Failure::Disconnected
-            }
+            ArrayError::Fenced
+            | ArrayError::TokenUsed
+            | ArrayError::WrongVolume { .. }
+            | ArrayError::Broken(_) => Failure::Disconnected,
         };
         let is_current = token == self.token() && self.array.fenced.get();
         if *error != ArrayError::Fenced && (is_current || failure != Failure::Disconnected) {

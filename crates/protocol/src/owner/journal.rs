@@ -62,6 +62,8 @@ impl Owner {
 
     /// Appends one frame. Only one is ever in flight, so a torn frame is always the last.
     async fn append_frame(&self, records: &[Record]) {
+        // A recovery must find this frame's epoch, and a head that the frame does not overwrite.
+        self.write_superblock().await;
         let position = self.journal.borrow().tail();
         let mut bytes = frame::encode(position, records);
         self.node.counters.borrow_mut().journal_bytes += bytes.len() as u64;

@@ -16,6 +16,7 @@ mod reopen;
 mod repair;
 mod report;
 mod steward;
+mod superblock;
 mod sweep;
 mod through;
 mod write;
@@ -30,6 +31,7 @@ use tandem_log::{Epoch, HostId, Sector, Seq};
 pub use self::inventory::Testimony;
 pub use self::journal::JournalDamage;
 pub use self::lease::LEASE_WAIT;
+pub use self::superblock::JournalSuperblock;
 use crate::disk::Disk;
 use crate::journal::Journal;
 use crate::migration::Follower;
@@ -70,6 +72,7 @@ pub struct Owner {
     replica_map: RefCell<ReplicaMap>,
     pub journal: RefCell<Journal>,
     pub journal_damage: Cell<JournalDamage>,
+    superblock: superblock::Progress,
     array: array::Connection,
     locks: RefCell<locks::Locks>,
     lease: lease::Lease,
@@ -95,7 +98,8 @@ impl Owner {
     /// Takes up a claim that this host has just made, unless it is already superseded.
     pub fn claim(disk: &Rc<Disk>, epoch: Epoch) -> Option<Rc<Self>> {
         let stopping = disk.node.stage.get() == node::Stage::Stopping;
-        let entry = disk.entry().filter(|entry| entry.epoch == epoch && !stopping)?;
+        let may_claim = !stopping && !disk.is_stopped();
+        let entry = disk.entry().filter(|entry| entry.epoch == epoch && may_claim)?;
         let owner = Rc::new(Self {
             node: disk.node.clone(),
             disk: disk.clone(),
@@ -111,6 +115,7 @@ impl Owner {
             journal: Journal::new(entry.spec.journal_ring(), entry.journal_head).into(),
             journal_damage: Cell::default(),
             array: array::Connection::new(&entry.spec.volume, disk.node.tuning.array_deadline),
+            superblock: Default::default(),
             locks: RefCell::default(),
             lease: Default::default(),
             sweeps: RefCell::default(),
@@ -129,6 +134,7 @@ impl Owner {
         disk.node.store.borrow_mut().drop_fills(disk.id);
         disk.node.greet_strangers();
         owner.spawn(Urgency::Guest, Self::keep_fenced);
+        owner.spawn(Urgency::Guest, Self::keep_superblock);
         Some(owner)
     }
 
@@ -191,6 +197,8 @@ impl Owner {
             self.quiesce().await;
             if drained {
                 self.drain().await;
+                // No host keeps the entry of a detached disk for ever.
+                self.write_superblock().await;
             }
             self.close_at_commit_point(also).await;
         };

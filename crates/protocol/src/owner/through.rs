@@ -72,6 +72,13 @@ impl Owner {
                 write.await
             };
 
+            // Without a note, only the watermark and the voids keep old records from a replay.
+            while stored == Stored::InPlace
+                && !self.is_logged(&part)
+                && !self.is_entry_recoverable()
+            {
+                self.make_entry_recoverable().await;
+            }
             if stored == Stored::InLog {
                 // Its own records supersede the older ones.
             } else if self.is_logged(&part) && holds(Rule::Supersede) {

@@ -22,6 +22,7 @@ use self::cramped::destage_instead;
 pub use self::verdict::Trouble;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
+use crate::entry::SKIP_AFTER_LOSS_SECTORS;
 use crate::owner::{JournalDamage, LEASE_WAIT, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::{breathe, either, unless};
@@ -33,8 +34,6 @@ const RETRY: Duration = Duration::from_millis(100);
 const STRAGGLER_GRACE: Duration = Duration::from_millis(20);
 /// How long a takeover waits for partners to answer before it opens without mirrors.
 const PARTNER_GRACE: Duration = Duration::from_millis(300);
-/// After a loss nobody knows how far the old log reached. This is further than any flash holds.
-const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
 
 /// Step 1: claim the log. Nothing else changes, so a takeover that dies can be run again.
 ///
@@ -68,6 +67,7 @@ async fn take_over(owner: Rc<Owner>) {
     // Step 2, at the array: fence it, and only then read its journal.
     owner.fenced().await;
     let (journaled, journal_committed) = owner.load_journal().await;
+    owner.superblock_checked().await;
 
     let mut cramped = false;
     loop {
@@ -78,6 +78,7 @@ async fn take_over(owner: Rc<Owner>) {
         }
         node.clock.sleep(RETRY).await;
     }
+    owner.write_superblock().await;
     owner.serve();
     node.counters.borrow_mut().takeovers += 1;
     tracing::info!(

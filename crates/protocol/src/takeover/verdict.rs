@@ -100,7 +100,8 @@ impl Evidence {
         let end =
             expected.iter().find_map(|seqs| found.gaps(seqs).next()).map_or(limit, |gap| gap.start);
 
-        let trouble = self.out_of_sight(entry, fleet, end.max(committed)).or_else(|| {
+        let trouble = self.out_of_sight(entry, fleet, end.max(committed));
+        let trouble = trouble.or_else(|| self.unlisted_mirrors(entry, fleet)).or_else(|| {
             (end < committed && holds(Rule::ReachCommitted))
                 .then(|| self.missing(entry, fleet, &found, committed))
         });
@@ -153,6 +154,20 @@ impl Evidence {
         let members =
             entry.counted_members().iter().filter(|it| self.may_return(fleet, it.host, it.flash));
         Some(Trouble { what, waiting_for: members.map(|it| it.host).collect() })
+    }
+
+    /// A rebuilt entry may lack the owner's last changes to the write set, so any holder may have
+    /// been a member. Only the owner's own run knows better.
+    fn unlisted_mirrors(&self, entry: &Entry, fleet: &Fleet) -> Option<Trouble> {
+        if !entry.rebuilt || self.owner_has_stopped(entry) {
+            return None;
+        }
+        let is_member = |host| entry.write_set.iter().any(|member| member.host == host);
+        let others = entry.holders.iter().filter(|holder| !is_member(holder.host));
+        let silent = others.filter(|it| self.may_return(fleet, it.host, it.flash));
+        let waiting_for: Vec<_> = silent.map(|holder| holder.host).collect();
+        let what = "they may have become mirrors in a change that etcd has lost".into();
+        (!waiting_for.is_empty()).then_some(Trouble { what, waiting_for })
     }
 
     /// Whether waiting may yet bring a holder's records: its host is silent or its device has

@@ -1,8 +1,8 @@
 //! What a flash device says about itself.
 //!
 //! ```text
-//! | superblock | reserved | segment 0 | segment 1 | ... | unused | superblock |
-//! 0                       64 KiB                          the last whole 4 KiB
+//! | superblock | reserved | segment 0 | segment 1 | ... | ledger | unused | superblock |
+//! 0                       64 KiB                                   the last whole 4 KiB
 //! ```
 //!
 //! It never changes after formatting. There are two copies, so that one bad sector does not make
@@ -26,7 +26,7 @@ pub const MIN_FLASH_BYTES: u64 = 4 << 20;
 
 const COPY_BYTES: u64 = 4096;
 const MAGIC: [u8; 8] = *b"TANDEMFL";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// One sector, so that it cannot be torn. Every version keeps `magic`, `version` and `checksum`
 /// where they are, so that a newer format is never mistaken for damage.
@@ -126,8 +126,10 @@ impl Superblock {
         if raw.magic != MAGIC || raw.checksum.get() != raw.expected_checksum() {
             return Ok(None);
         }
-        if raw.version.get() != VERSION {
-            return Err(FlashError::UnknownVersion(raw.version.get()));
+        match raw.version.get() {
+            VERSION => {}
+            1 => return Err(FlashError::WithoutLedger),
+            other => return Err(FlashError::UnknownVersion(other)),
         }
         let geometry = Geometry {
             sector_bytes: raw.sector_bytes.get(),
@@ -138,7 +140,7 @@ impl Superblock {
         let sound = matches!(geometry.sector_bytes, 512 | 4096)
             && geometry.segment_bytes.is_power_of_two()
             && (64 << 10..=1 << 30).contains(&geometry.segment_bytes)
-            && SEGMENTS_OFFSET + geometry.bytes() <= last_copy_offset(size_bytes);
+            && SEGMENTS_OFFSET + geometry.ledger().end <= last_copy_offset(size_bytes);
         let host = String::from_utf8_lossy(&raw.host).trim_end_matches('\0').parse().ok();
         Ok(host.filter(|_| sound).map(|host| Self { flash, host, size_bytes, geometry }))
     }
@@ -174,8 +176,15 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_rather_than_taken_for_damage() {
-        let mut raw = Raw { version: 2.into(), ..sample().encode() };
+        let mut raw = Raw { version: 3.into(), ..sample().encode() };
         raw.checksum = raw.expected_checksum().into();
-        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(2))));
+        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(3))));
+    }
+
+    #[test]
+    fn flash_without_a_ledger_is_refused() {
+        let mut raw = Raw { version: 1.into(), ..sample().encode() };
+        raw.checksum = raw.expected_checksum().into();
+        assert!(matches!(Superblock::decode(&raw), Err(FlashError::WithoutLedger)));
     }
 }

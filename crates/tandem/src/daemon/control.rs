@@ -7,6 +7,7 @@ use std::time::Duration;
 use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
 use tandem_log::HostId;
+use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, Event};
 use tandem_registry::{Fleet, HostRecord, Registry, Run, Watches};
 use tandem_runtime::{Handle, RegistryCall};
@@ -30,6 +31,7 @@ pub struct Control {
     pub record: HostRecord,
     pub run: Run,
     pub socket_dir: PathBuf,
+    pub ledger: HostLedger,
     pub handle: Handle,
     pub registry: Registry,
     pub watches: Watches,
@@ -77,8 +79,12 @@ impl Control {
             handle: control.handle.clone(),
             registry: control.registry.clone(),
             fleet: told.subscribe(),
+            record: control.record.clone(),
+            ledger_at_start: control.ledger.clone(),
         });
         let membership = async {
+            let (bound, newest) = (control.ledger.cluster, control.ledger.position());
+            control.handle.deliver(Event::Joined(control.registry.enter(bound, newest).await?));
             control.registry.join(control.host, &control.record, &control.run).await?;
             let thread = tokio::runtime::Handle::current();
             joined.send(Gateway { thread, control: control.clone() }).ok();
@@ -122,6 +128,7 @@ impl Control {
         };
         tokio::select! {
             _ = following => {}
+            reason = self.registry.until_free_to_rejoin() => return Err(reason),
             displaced = liveness => return Err(displaced),
             () = self.tell_of_fleet(latest.subscribe(), &addresses, told) => {}
         }

@@ -15,9 +15,9 @@ use std::sync::mpsc;
 
 use anyhow::Context;
 pub use process::{prepare_process, raise_file_limit};
-use tandem_admin::config::{HostSection, listen_address};
+use tandem_admin::config::listen_address;
 use tandem_log::HostId;
-use tandem_registry::{HostRecord, Run, Watches};
+use tandem_registry::{Run, Watches};
 use tandem_runtime::{FlashSettings, Runtime, Settings};
 use tandem_tls::Role;
 
@@ -54,11 +54,14 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let listener = TcpListener::bind(address).with_context(|| {
         format!("cannot listen on {address}; free it, or change hosts.{host}.admin")
     })?;
+    let mut record = section.record(host, runtime.identity().flash);
+    record.flashes.retain(|_| runtime.has_flash());
     let control = Control {
         host,
-        record: record(host, section, &runtime),
+        record,
         run: Run { incarnation: runtime.identity().incarnation, port: port::describe(listen) },
         socket_dir: section.socket_dir.clone(),
+        ledger: runtime.ledger(),
         handle: runtime.handle(),
         registry: config.registry(credentials.clone()),
         watches: Watches::default(),
@@ -82,18 +85,5 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
         Some(tandem_registry::Error::NameInUse { .. }) => MISCONFIGURED.into(),
         _ => ExitCode::FAILURE,
-    }
-}
-
-fn record(host: HostId, section: &HostSection, runtime: &Runtime) -> HostRecord {
-    let flash = runtime.identity().flash;
-    HostRecord {
-        domain: section.domain.clone().unwrap_or_else(|| host.to_string()),
-        flash,
-        flashes: runtime.has_flash().then_some(flash).into_iter().collect(),
-        peer: section.peer.clone(),
-        admin: section.admin.clone(),
-        evacuating: false,
-        retired: Vec::new(),
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tandem_log::DiskId;
-use tandem_protocol::{Entry, Generation, GuestError, GuestId};
+use tandem_protocol::{Attachment, Entry, Generation, GuestError, GuestId};
 
 use super::{Promise, Promises, Request, Tick, Verdict, ensure};
 use crate::stamp::{Content, ORIGIN};
@@ -20,7 +20,7 @@ pub(crate) struct Ownership {
 #[derive(Default)]
 struct Rights {
     /// The attachment and the migration intent, as the registry has them now.
-    live: [Option<Generation>; 2],
+    live: [Option<Attachment>; 2],
     /// Every generation that has been the attachment.
     attached: BTreeSet<Generation>,
     /// The newest that a guest or the operator has seen being served.
@@ -30,8 +30,14 @@ struct Rights {
 impl Ownership {
     pub fn entry_changed(&mut self, entry: &Entry) {
         let rights = self.disks.entry(entry.spec.id).or_default();
-        rights.live = [entry.attachment, entry.migration].map(|right| Some(right?.generation));
-        rights.attached.extend(rights.live[0]);
+        rights.live = [entry.attachment, entry.migration];
+        rights.attached.extend(entry.attachment.map(|right| right.generation));
+    }
+
+    /// A restored entry has been changed, so hosts may disagree on which attachment is live until
+    /// the recovery. Either may then be refused.
+    pub fn split(&mut self, disk: DiskId) {
+        self.disks.entry(disk).or_default().live = [None; 2];
     }
 
     /// Returns whether this is news.
@@ -63,7 +69,10 @@ impl Ownership {
         let rights = self.disks.entry(disk).or_default();
         let right = match (error, &request.ask) {
             (Some(GuestError::Invalid), _) => false,
-            (Some(GuestError::Moved), _) => !rights.live.contains(&Some(generation)),
+            (Some(GuestError::Moved), _) => {
+                // A restored registry can give one generation to two hosts.
+                !rights.live.contains(&Some(Attachment { host: process.node.id(), generation }))
+            }
             (Some(GuestError::Damaged), _) | (None, Ask::Flush | Ask::Arrive) => true,
             (None, Ask::Read(_)) => !request.stale,
             (None, Ask::Write(_) | Ask::Zero(_)) => {

@@ -14,10 +14,15 @@ use tracing::info;
 use traffic::Traffic;
 
 use crate::dice::{Dice, ms, secs};
+use crate::promises::ensure;
 use crate::{Fault, Node, Promise, Totals, Verdict, World};
 
 /// Far more than any sound run takes.
 const STEP_LIMIT: u64 = 5_000_000;
+
+/// How the names of the faults start that can leave a ledger missing or behind.
+const LOSE_LEDGERS: [&str; 6] =
+    ["Twin", "BadFlashSectors", "Wiped", "RolledBack", "Destroyed", "Flash"];
 
 /// Plays one seed.
 pub fn play(seed: u64) -> (Totals, Verdict) {
@@ -52,8 +57,25 @@ fn storm(world: &mut World, rng: &mut Rng) -> Verdict {
         nemesis.strike(world)?;
     }
     world.run_for(rng.span(ms(1)..secs(4)))?;
+    if world.needs_recovery() {
+        recover(world)?;
+    }
     if rng.one_in(16) && !nemesis.harms.any_hidden(world)? {
         disaster(world, rng)?;
+    }
+    Ok(())
+}
+
+/// A recovery may be in doubt only if some ledger has been lost too. The operator then goes ahead.
+fn recover(world: &mut World) -> Verdict {
+    for (disk, doubt) in world.recover(true)? {
+        let faults = world.totals().faults;
+        let is_excused =
+            faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)));
+        ensure!(is_excused, Promise::Protection, "d{} cannot be recovered: {doubt}", disk.0);
+        world.allow_loss();
+        let now = world.promises.tick();
+        world.promises.history(disk).forgive(now);
     }
     Ok(())
 }

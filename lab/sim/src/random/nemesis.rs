@@ -36,6 +36,8 @@ enum Move {
     Reweigh,
     Evacuate,
     Retire,
+    /// The registry loses data, and the operator recovers it some moves later.
+    LoseRegistry(Fault),
 }
 
 const MOVES: &[Move] = &[
@@ -89,6 +91,8 @@ const MOVES: &[Move] = &[
     Move::Reweigh,
     Move::Evacuate,
     Move::Retire,
+    Move::LoseRegistry(Fault::RegistryEmptied),
+    Move::LoseRegistry(Fault::RegistryRestored),
 ];
 
 const BAITS: &[fn(&Action) -> bool] = &[
@@ -136,6 +140,11 @@ impl Nemesis {
             self.longest_gap / 16..self.longest_gap
         };
         world.run_for(self.rng.span(gaps))?;
+        if world.needs_recovery() && self.rng.one_in(3) {
+            super::recover(world)?;
+        } else if self.rng.one_in(6) {
+            world.snapshot_registry();
+        }
         let disk = self.rng.pick(&world.disks());
         self.tend(world, disk);
         if self.rng.bool() {
@@ -177,6 +186,7 @@ impl Nemesis {
             Move::Reweigh => world.set_weight(disk, self.rng.u32(1..8)),
             Move::Evacuate => world.set_evacuating(node, self.rng.bool()),
             Move::Retire => super::retire_the_destroyed(world),
+            Move::LoseRegistry(fault) => world.inject_for(fault, Duration::ZERO),
         }
         Ok(())
     }

@@ -22,6 +22,8 @@ pub(crate) struct Array {
     pub volumes: BTreeMap<DiskId, Volume>,
     /// The operations charged to the budget for writes.
     pub write_ops: u64,
+    /// The registry has been restored, so it may have given one epoch to two hosts.
+    pub epochs_may_repeat: bool,
     names: BTreeMap<String, DiskId>,
     connections: BTreeMap<(DiskId, Token), Connection>,
     in_flight: BTreeMap<u64, Request>,
@@ -83,6 +85,7 @@ impl Array {
         Self {
             volumes: disks.iter().map(|disk| (disk.spec.id, Volume::new(disk))).collect(),
             write_ops: 0,
+            epochs_may_repeat: false,
             names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
             connections: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -115,6 +118,12 @@ impl Array {
         let fresh = Connection { opener: by, broken: !matches!(request.what, ArrayOp::Fence) };
         let connection = self.connections.entry((disk, token)).or_insert(fresh);
         let opener = connection.opener;
+        if opener != by && self.epochs_may_repeat {
+            // An array takes a token only from the connection that first used it.
+            let (op, result) = (request.op.expect("it is new"), Err(ArrayError::TokenUsed));
+            agenda.after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));
+            return Ok(());
+        }
         ensure!(opener == by, Promise::OneOwner, "{by:?} and {opener:?} both used {token:?}");
         // Without this rule a host would connect again under the same token.
         connection.broken &= holds(Rule::FenceOwnConnection);

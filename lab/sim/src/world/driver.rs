@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
-use tandem_log::{DiskId, FlashId};
+use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
     Action, Event, Export, FlashFailure, Generation, Host, HostConfig, Identity, Incarnation, Time,
 };
@@ -120,6 +120,7 @@ impl World {
             inbox: former
                 .into_iter()
                 .map(|(disk, generation)| Event::FormerExport { disk, generation })
+                .chain([Event::Joined(ClusterId(1))])
                 .collect(),
             interrupted: None,
             wake: None,

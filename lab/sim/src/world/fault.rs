@@ -85,6 +85,10 @@ pub enum Fault {
     WatchStalls(Node),
     /// Nobody can reach the registry.
     RegistryDown,
+    /// The registry loses every entry, once. Only [`World::recover`] mends that.
+    RegistryEmptied,
+    /// The registry goes back to [`World::snapshot_registry`], once. The same holds.
+    RegistryRestored,
 }
 
 impl Fault {
@@ -147,6 +151,12 @@ impl World {
             Fault::UnreadableSectors(disk)
             | Fault::UnreadableJournal(disk)
             | Fault::UnwritableSectors(disk) => self.spoil_some_sectors(disk, fault),
+            Fault::RegistryEmptied => self.registry.empty(&mut self.agenda),
+            Fault::RegistryRestored => {
+                self.mislead_pending_commands();
+                self.array.epochs_may_repeat = true;
+                self.registry.restore(&mut self.agenda);
+            }
             Fault::ArrayDown => self.array.stop(false, &mut self.agenda),
             Fault::ArrayPowerLoss => self.array.stop(true, &mut self.agenda),
             _ => {}

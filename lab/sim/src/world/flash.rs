@@ -52,7 +52,7 @@ impl Flash {
         };
         let aligned = (offset | len) % self.geometry.sector_bytes == 0;
         ensure!(
-            aligned && offset + len <= self.geometry.bytes(),
+            aligned && offset + len <= self.geometry.ledger().end,
             Promise::Boundary,
             "{by:?} used {len} bytes of flash at {offset}"
         );

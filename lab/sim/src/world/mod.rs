@@ -11,6 +11,7 @@ mod guests;
 mod medium;
 mod network;
 mod operator;
+mod recovery;
 mod registry;
 mod twin;
 mod volume;

@@ -31,6 +31,8 @@ struct Pending {
     to: Process,
     command: Command,
     began: Tick,
+    /// It may have read a restored registry that no host had yet halted, and been misled.
+    is_misled: bool,
 }
 
 impl Pending {
@@ -54,7 +56,8 @@ impl World {
 
     fn register(&mut self, node: Node, command: Command) -> Option<(CommandId, Process)> {
         let to = self.daemon(node)?.process;
-        let pending = Pending { to, command, began: self.promises.tick() };
+        let is_misled = self.registry.is_damaged && self.registry.era.is_some();
+        let pending = Pending { to, command, began: self.promises.tick(), is_misled };
         if let Some(disk) = pending.barrier() {
             self.promises.history(disk).begin_look(pending.began);
         }
@@ -131,9 +134,11 @@ impl World {
     /// Changes a disk's weight, which makes any swap that a host has on its way fail.
     pub fn set_weight(&mut self, disk: DiskId, weight: u32) {
         info!("operator: d{} gets weight {weight}", disk.0);
-        let mut entry = self.entry(disk).clone();
+        let Some(mut entry) = self.registry.stored(disk).entry else { return };
         entry.spec.weight = weight;
-        self.registry.put(entry, &mut self.agenda);
+        if self.registry.era == Some(entry.era) {
+            self.registry.put(entry, &mut self.agenda);
+        }
     }
 
     /// Takes a host out of service, or puts it back.
@@ -177,6 +182,10 @@ impl World {
         self.require(node, attach(true))
     }
 
+    pub(super) fn mislead_pending_commands(&mut self) {
+        self.operator.pending.values_mut().for_each(|pending| pending.is_misled = true);
+    }
+
     fn close(&mut self, id: CommandId) -> Option<Pending> {
         let pending = self.operator.pending.remove(&id)?;
         if let Some(disk) = pending.barrier() {
@@ -203,7 +212,7 @@ impl World {
             "{id:?} was done twice"
         );
         let Some(pending) = self.close(id) else { return Ok(()) };
-        if pending.command != Command::Report {
+        if !matches!(pending.command, Command::Report | Command::ReadLedger { .. }) {
             info!("operator: command {}: {result:?}", id.0);
         }
         match &result {
@@ -219,7 +228,7 @@ impl World {
 
     fn carried_out(&mut self, pending: &Pending) -> Verdict {
         let node = pending.to.node;
-        if let Some(disk) = pending.barrier() {
+        if let Some(disk) = pending.barrier().filter(|_| !pending.is_misled) {
             self.totals.barriers += 1;
             self.promises.check_image(disk, &self.array.volumes[&disk].durable, pending.began)?;
         }

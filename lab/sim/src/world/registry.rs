@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, FlashId};
 use tandem_protocol::{
-    Entry, Event, HostInfo, OpId, RegistryOp, RegistryReply, Revision, Stored, Time,
+    Entry, Era, Event, HostInfo, OpId, RegistryOp, RegistryReply, Revision, Stored, Time,
 };
 use tracing::debug;
 
@@ -39,11 +39,20 @@ impl RegistryStep {
         }
     }
 }
+type Entries = BTreeMap<DiskId, (Revision, Entry)>;
 
 pub(crate) struct Registry {
     /// How many swaps have taken place.
     pub swaps: u64,
-    entries: BTreeMap<DiskId, (Revision, Entry)>,
+    /// The era in which entries can be swapped, or `None` while the registry is halted.
+    pub era: Option<Era>,
+    /// It has lost data, and has not been recovered yet.
+    pub is_damaged: bool,
+    /// It shows no entries. They are kept for the simulator's own use.
+    is_empty: bool,
+    revision: Revision,
+    entries: Entries,
+    snapshot: (Option<Era>, Revision, Entries),
     watchers: BTreeMap<DiskId, BTreeSet<Process>>,
     hosts: Vec<Registration>,
 }
@@ -71,9 +80,17 @@ impl Registry {
         };
         let specs = layout.disks.iter().map(|disk| &disk.spec);
         agenda.after(RENEWAL, Step::Registry(RegistryStep::Expire));
+        let (era, revision) = (Some(Era(0)), Revision(1));
+        let entries: Entries =
+            specs.map(|spec| (spec.id, (revision, Entry::new(spec.clone())))).collect();
         Self {
             swaps: 0,
-            entries: specs.map(|spec| (spec.id, (Revision(1), Entry::new(spec.clone())))).collect(),
+            era,
+            is_damaged: false,
+            is_empty: false,
+            revision,
+            snapshot: (era, revision, entries.clone()),
+            entries,
             watchers: BTreeMap::new(),
             hosts: layout.nodes().map(register).collect(),
         }
@@ -98,9 +115,47 @@ impl Registry {
         })
     }
 
-    fn stored(&self, disk: DiskId) -> Stored {
-        let (revision, entry) = self.entries.get(&disk).cloned().unzip();
+    pub fn stored(&self, disk: DiskId) -> Stored {
+        let (revision, entry) = self.entries.get(&disk).filter(|_| !self.is_empty).cloned().unzip();
         Stored { disk, revision: revision.unwrap_or_default(), entry }
+    }
+
+    pub fn take_snapshot(&mut self) {
+        if !self.is_damaged {
+            self.snapshot = (self.era, self.revision, self.entries.clone());
+        }
+    }
+
+    /// Goes back to the snapshot. Revisions climb again from there, and may soon be past the old ones.
+    pub fn restore(&mut self, agenda: &mut Agenda) {
+        (self.era, self.revision, self.entries) = self.snapshot.clone();
+        self.revision.0 += agenda.rng.pick(&[0, 0, 3, 1000]);
+        (self.is_damaged, self.is_empty) = (true, false);
+        self.reconnect_watches(agenda);
+    }
+
+    /// Loses every entry. Hosts read on, as they would if nothing told them that it is another etcd.
+    pub fn empty(&mut self, agenda: &mut Agenda) {
+        (self.era, self.revision) = (None, Revision(0));
+        (self.is_damaged, self.is_empty) = (true, true);
+        self.reconnect_watches(agenda);
+    }
+
+    /// Ends a recovery: all entries are replaced, and can be swapped in `era`.
+    pub fn rebuild(&mut self, era: Era, entries: Vec<Entry>, agenda: &mut Agenda) {
+        (self.era, self.is_damaged, self.is_empty) = (Some(era), false, false);
+        for entry in entries {
+            debug!("registry: recovery sets {}", describe(&entry));
+            self.put(entry, agenda);
+        }
+    }
+
+    fn reconnect_watches(&mut self, agenda: &mut Agenda) {
+        for (&disk, watchers) in &self.watchers {
+            for &to in watchers {
+                send(RegistryStep::Notify { to, disk, stored: None }, agenda);
+            }
+        }
     }
 
     pub fn submit(&mut self, by: Process, op: OpId, request: RegistryOp, agenda: &mut Agenda) {
@@ -175,7 +230,7 @@ impl Registry {
                 agenda.park(fault, Step::Registry(step));
             }
             RegistryStep::Notify { to, disk, stored } => {
-                let latest = self.entries.get(&disk).map(|(revision, _)| *revision);
+                let latest = Some(self.stored(disk).revision);
                 let stored = stored.map_or_else(|| self.stored(disk), |stored| *stored);
                 let skipped = Some(stored.revision) < latest && agenda.rng.bool();
                 return (!skipped).then_some((to, Event::Entry(stored)));
@@ -198,15 +253,28 @@ impl Registry {
         promises: &mut Promises,
     ) -> RegistryReply {
         match request {
+            RegistryOp::Swap { entry, .. } if self.era != Some(entry.era) => RegistryReply::Unknown,
+            RegistryOp::Halt { seen, reason } => {
+                let current = self.stored(seen.disk);
+                if current == *seen {
+                    debug!("registry: {by:?} halts it: {reason}");
+                    self.era = None;
+                }
+                RegistryReply::Current(current.into())
+            }
             RegistryOp::Swap { expected, entry } if self.entries[&entry.spec.id].0 == expected => {
                 debug!("registry: {by:?} sets {}", describe(&entry));
                 promises.entry_changed(self.entry(entry.spec.id), &entry);
+                if self.is_damaged {
+                    promises.ownership.split(entry.spec.id);
+                }
                 RegistryReply::Swapped(self.put(*entry, agenda))
             }
             RegistryOp::Swap { entry, .. } => {
                 RegistryReply::Current(self.stored(entry.spec.id).into())
             }
             RegistryOp::Get(disk) => RegistryReply::Current(self.stored(disk).into()),
+            RegistryOp::Scan(_) if self.era.is_none() => RegistryReply::Halted,
             RegistryOp::Scan(hosts) => {
                 let found =
                     self.entries().filter(|entry| hosts.iter().any(|host| entry.concerns(*host)));
@@ -217,7 +285,8 @@ impl Registry {
 
     pub fn put(&mut self, entry: Entry, agenda: &mut Agenda) -> Revision {
         self.swaps += 1;
-        let (disk, revision) = (entry.spec.id, Revision(self.swaps + 1));
+        self.revision.0 += 1;
+        let (disk, revision) = (entry.spec.id, self.revision);
         self.entries.insert(disk, (revision, entry));
         for &to in self.watchers.get(&disk).into_iter().flatten() {
             let stored = Some(Box::new(self.stored(disk)));

@@ -3,8 +3,10 @@
 //! Each test takes one rule away and plays seeds until a promise is broken. The same seed must then
 //! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
 
+mod lost_registry;
 mod stories;
 
+use lost_registry::*;
 use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
@@ -83,4 +85,12 @@ needed! {
         RepeatBeforeReads, unanswered_writes_are_adopted => LatestRead;
     a_drain_that_skips_leaves_a_hole:
         DrainSkipsNothing, a_block_is_overwritten_during_a_drain => Drain;
+    a_restored_entry_loses_later_writes: DetectRollback, hosts_restart_on_a_restored_registry => LatestRead;
+    an_epoch_that_no_ledger_has_cannot_be_recovered:
+        LedgerBeforeAcknowledging, only_the_owner_hears_that_its_epoch_is_open => Protection;
+    a_recovery_replays_over_a_write_through:
+        SuperblockBeforeWriteThrough, only_the_owner_hears_of_the_watermark => OneOwner;
+    a_takeover_from_a_restored_entry_replays_an_old_log:
+        CheckSuperblock, a_mirror_that_was_away_takes_a_restored_entry => OneOwner;
+    claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;
 }

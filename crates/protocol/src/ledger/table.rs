@@ -1,0 +1,316 @@
+//! The ledger's records, and the flash writes that make them durable. It does no I/O itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry};
+
+use super::LedgerRecord;
+use super::frame::Frame;
+use crate::FlashOp;
+
+/// The disks that are in use leave no room for another record.
+#[derive(Debug, PartialEq, Eq)]
+pub struct LedgerFull;
+
+pub struct Table {
+    flash: FlashId,
+    geometry: Geometry,
+    cluster: Option<ClusterId>,
+    rows: BTreeMap<DiskId, Row>,
+    used_bytes: u64,
+    /// The rows that have changed since the last write began.
+    unwritten: BTreeSet<DiskId>,
+    serial: u64,
+    /// The half that has the newest durable snapshot.
+    half: u64,
+    /// Where in that half the next update goes, or `None` if a snapshot must come next.
+    tail: Option<u64>,
+    in_flight: Option<Write>,
+}
+
+struct Row {
+    latest: Rc<LedgerRecord>,
+    encoded: Bytes,
+    durable: Option<Rc<LedgerRecord>>,
+    /// The serial of the last frame before it changed, which orders evictions.
+    changed_at: u64,
+}
+
+struct Write {
+    records: Vec<Rc<LedgerRecord>>,
+    half: u64,
+    end: u64,
+}
+
+fn encode(record: &LedgerRecord) -> Bytes {
+    serde_json::to_vec(record).expect("an entry has no maps").into()
+}
+
+impl Table {
+    /// Reads the ledger's whole region. Flash that was never written gives an empty table.
+    pub fn load(flash: FlashId, geometry: Geometry, region: &[u8]) -> Self {
+        let starts = (0..region.len()).step_by(geometry.sector_bytes as usize);
+        let frames = starts.filter_map(|at| Some((at, Frame::decode(&region[at..], flash)?)));
+        let frames: BTreeMap<_, _> = frames.map(|(at, it)| (it.serial, (at, it))).collect();
+        let snapshot = frames.values().rfind(|(_, frame)| frame.is_snapshot);
+        let mut table = Self {
+            flash,
+            geometry,
+            cluster: None,
+            rows: BTreeMap::new(),
+            used_bytes: 0,
+            unwritten: BTreeSet::new(),
+            serial: frames.keys().last().copied().unwrap_or(0),
+            half: snapshot.map_or(1, |(at, _)| u64::from(*at >= region.len() / 2)),
+            // Whatever follows the last whole frame may be torn, so nothing is appended to it.
+            tail: None,
+            in_flight: None,
+        };
+        let mut newest = BTreeMap::new();
+        for (_, frame) in frames.range(snapshot.map_or(0, |(_, it)| it.serial)..).map(|it| it.1) {
+            table.cluster = frame.cluster;
+            for encoded in &frame.records {
+                if let Ok(record) = serde_json::from_slice::<LedgerRecord>(encoded) {
+                    newest.insert(record.entry.spec.id, (Rc::new(record), encoded, frame.serial));
+                }
+            }
+        }
+        for (disk, (latest, encoded, changed_at)) in newest {
+            table.used_bytes += encoded.len() as u64;
+            let (durable, encoded) = (Some(latest.clone()), encoded.clone());
+            table.rows.insert(disk, Row { latest, encoded, durable, changed_at });
+        }
+        table
+    }
+
+    /// Both copies of some frames may have been unreadable. So no record is known to be the last
+    /// that its host relied on, and new frames must outrank those if they become readable again.
+    pub fn allow_for_lost_frames(&mut self) {
+        self.serial += 1 << 32;
+        for row in self.rows.values_mut() {
+            Rc::make_mut(&mut row.latest).owned = Epoch(0);
+            row.encoded = encode(&row.latest);
+        }
+        self.used_bytes = self.rows.values().map(|row| row.encoded.len() as u64).sum();
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster
+    }
+
+    pub fn set_cluster(&mut self, cluster: ClusterId) {
+        if self.cluster.replace(cluster) != Some(cluster) {
+            self.tail = None;
+        }
+    }
+
+    /// The newest record of every disk, durable or not.
+    pub fn records(&self) -> impl Iterator<Item = &Rc<LedgerRecord>> {
+        self.rows.values().map(|row| &row.latest)
+    }
+
+    /// The newest record of a disk that flash may have.
+    pub fn latest(&self, disk: DiskId) -> Option<&Rc<LedgerRecord>> {
+        Some(&self.rows.get(&disk)?.latest)
+    }
+
+    /// The newest record of a disk that flash is known to have.
+    pub fn durable(&self, disk: DiskId) -> Option<&Rc<LedgerRecord>> {
+        self.rows.get(&disk)?.durable.as_ref()
+    }
+
+    fn half_bytes(&self) -> u64 {
+        (self.geometry.ledger().end - self.geometry.ledger().start) / 2
+    }
+
+    /// Replaces a disk's record, evicting those of disks that are not `in_use` if need be.
+    pub fn put(
+        &mut self,
+        record: Rc<LedgerRecord>,
+        in_use: impl Fn(DiskId) -> bool,
+    ) -> Result<(), LedgerFull> {
+        let disk = record.entry.spec.id;
+        let encoded = encode(&record);
+        let old_bytes = self.rows.get(&disk).map_or(0, |row| row.encoded.len() as u64);
+        // Both copies of a snapshot leave room for updates. Disks that are here already may grow
+        // further than new ones are let in, since their records are freed only through this ledger.
+        let limit = self.half_bytes() / if old_bytes == 0 { 4 } else { 3 };
+        while self.used_bytes - old_bytes + encoded.len() as u64 > limit {
+            self.evict(|other| other != disk && !in_use(other))?;
+        }
+        self.used_bytes = self.used_bytes - old_bytes + encoded.len() as u64;
+        let durable = self.rows.remove(&disk).and_then(|row| row.durable);
+        self.rows.insert(disk, Row { latest: record, encoded, durable, changed_at: self.serial });
+        self.unwritten.insert(disk);
+        Ok(())
+    }
+
+    /// A detached disk goes last, since no host has a role in it that would keep its entry.
+    fn evict(&mut self, may_go: impl Fn(DiskId) -> bool) -> Result<(), LedgerFull> {
+        let rank = |row: &Row| {
+            let entry = &row.latest.entry;
+            (entry.attachment.is_none() && !entry.removed, row.changed_at)
+        };
+        let candidates = self.rows.iter().filter(|(disk, _)| may_go(**disk));
+        let (&disk, row) = candidates.min_by_key(|(_, row)| rank(row)).ok_or(LedgerFull)?;
+        self.used_bytes -= row.encoded.len() as u64;
+        self.rows.remove(&disk);
+        self.unwritten.remove(&disk);
+        // Otherwise the next start would find it again, and might then exceed the limit.
+        self.tail = None;
+        Ok(())
+    }
+
+    pub fn needs_write(&self) -> bool {
+        !self.unwritten.is_empty() || (self.tail.is_none() && self.cluster.is_some())
+    }
+
+    /// The next write. It must be [finished](Self::finish_write) before another is begun.
+    pub fn begin_write(&mut self) -> FlashOp {
+        assert!(self.in_flight.is_none(), "a torn frame must be the last");
+        self.serial += 1;
+        let changed: Vec<_> = std::mem::take(&mut self.unwritten).into_iter().collect();
+        let update = self.tail.map(|tail| (self.half, tail, self.frame(&changed, false), changed));
+        let fits =
+            |(_, tail, data, _): &(_, u64, Bytes, _)| tail + data.len() as u64 <= self.half_bytes();
+        let (half, start, data, disks) = update.filter(fits).unwrap_or_else(|| {
+            let all: Vec<_> = self.rows.keys().copied().collect();
+            (1 - self.half, 0, self.frame(&all, true), all)
+        });
+        let end = start + data.len() as u64;
+        assert!(end <= self.half_bytes(), "the limit on records leaves room for a snapshot");
+        let records = disks.iter().map(|disk| self.rows[disk].latest.clone()).collect();
+        self.in_flight = Some(Write { records, half, end });
+        self.tail = Some(end);
+        let offset = self.geometry.ledger().start + half * self.half_bytes() + start;
+        FlashOp::Write { offset, data }
+    }
+
+    fn frame(&self, disks: &[DiskId], is_snapshot: bool) -> Bytes {
+        let records = disks.iter().map(|disk| self.rows[disk].encoded.clone()).collect();
+        Frame { cluster: self.cluster, serial: self.serial, is_snapshot, records }
+            .encode(self.flash, self.geometry.sector_bytes)
+    }
+
+    pub fn finish_write(&mut self, succeeded: bool) {
+        let Write { records, half, end } = self.in_flight.take().expect("a write was begun");
+        self.tail = self.tail.and(Some(end)).filter(|_| succeeded);
+        if succeeded {
+            self.half = half;
+        }
+        for record in records {
+            let disk = record.entry.spec.id;
+            match self.rows.get_mut(&disk) {
+                Some(row) if succeeded => row.durable = Some(record),
+                Some(_) => drop(self.unwritten.insert(disk)),
+                None => {}
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recovery::tests::attached_entry;
+    use crate::{Entry, Revision};
+
+    const FLASH: FlashId = FlashId(7);
+    const GEOMETRY: Geometry = Geometry { sector_bytes: 512, segment_bytes: 1 << 16, segments: 0 };
+
+    fn blank() -> Vec<u8> {
+        vec![0; GEOMETRY.ledger().end as usize]
+    }
+
+    fn record(disk: u64, revision: u64) -> Rc<LedgerRecord> {
+        let mut entry = attached_entry();
+        entry.spec.id = DiskId(disk);
+        Rc::new(LedgerRecord { revision: Revision(revision), entry, owned: Epoch(0) })
+    }
+
+    fn next_write(table: &mut Table) -> (usize, Bytes) {
+        let FlashOp::Write { offset, data } = table.begin_write() else { panic!("not a write") };
+        (offset as usize, data)
+    }
+
+    fn write(table: &mut Table, region: &mut [u8]) {
+        let (offset, data) = next_write(table);
+        region[offset..][..data.len()].copy_from_slice(&data);
+        table.finish_write(true);
+    }
+
+    fn revision_on_flash(region: &[u8], disk: u64) -> Option<u64> {
+        Some(Table::load(FLASH, GEOMETRY, region).durable(DiskId(disk))?.revision.0)
+    }
+
+    #[test]
+    fn no_torn_write_and_no_restart_loses_a_durable_record() {
+        let (mut rng, mut region) = (fastrand::Rng::with_seed(1), blank());
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        let mut durable = BTreeMap::new();
+        for revision in 1..1500 {
+            let disk = rng.u64(..5);
+            table.put(record(disk, revision), |_| true).unwrap();
+            if rng.u32(..64) > 0 {
+                write(&mut table, &mut region);
+                durable.insert(disk, revision);
+                continue;
+            }
+            let (offset, data) = next_write(&mut table);
+            for (sector, new) in region[offset..].chunks_mut(512).zip(data.chunks(512)) {
+                if rng.bool() { sector.copy_from_slice(new) } else { rng.fill(sector) }
+            }
+            table.finish_write(false);
+            if rng.bool() {
+                table = Table::load(FLASH, GEOMETRY, &region);
+            }
+            for (disk, revision) in &durable {
+                assert!(revision_on_flash(&region, *disk) >= Some(*revision));
+            }
+        }
+    }
+
+    #[test]
+    fn no_single_bad_sector_loses_a_record() {
+        let mut region = blank();
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        for (disk, revision) in [(1, 1), (2, 2), (1, 3)] {
+            table.put(record(disk, revision), |_| true).unwrap();
+            write(&mut table, &mut region);
+        }
+        for sector in 0..32 {
+            let mut damaged = region.clone();
+            damaged[sector * 512 + 20] ^= 1;
+            assert_eq!([1, 2].map(|disk| revision_on_flash(&damaged, disk)), [Some(3), Some(2)]);
+        }
+    }
+
+    #[test]
+    fn a_ledger_from_before_formatting_is_ignored() {
+        let mut region = blank();
+        let mut table = Table::load(FlashId(8), GEOMETRY, &region);
+        table.set_cluster(ClusterId(1));
+        table.put(record(1, 1), |_| true).unwrap();
+        write(&mut table, &mut region);
+        assert_eq!(Table::load(FlashId(8), GEOMETRY, &region).cluster(), Some(ClusterId(1)));
+        assert_eq!(Table::load(FLASH, GEOMETRY, &region).cluster(), None);
+        assert_eq!(revision_on_flash(&region, 1), None);
+    }
+
+    #[test]
+    fn a_full_ledger_evicts_detached_disks_last_and_disks_in_use_never() {
+        let mut region = blank();
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        let entry = Entry { attachment: None, ..record(0, 1).entry.clone() };
+        table.put(Rc::new(LedgerRecord { entry, ..(*record(0, 1)).clone() }), |_| true).unwrap();
+        let refused = (1..).find(|disk| table.put(record(*disk, 1), |_| true).is_err()).unwrap();
+        assert_eq!(table.put(record(1, 1000), |_| true), Ok(()), "a disk that is here can change");
+
+        table.put(record(refused, 1), |disk| ![0, 2].contains(&disk.0)).unwrap();
+        write(&mut table, &mut region);
+        let kept = [0, 1, 2, refused].map(|disk| revision_on_flash(&region, disk));
+        assert_eq!(kept, [Some(1), Some(1000), None, Some(1)]);
+    }
+}

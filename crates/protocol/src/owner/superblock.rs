@@ -1,0 +1,249 @@
+//! The journal's superblock: a copy of the disk's entry on its own volume, under the same fence.
+//!
+//! A write-through below the watermark leaves no note, and holders still have records that are
+//! destaged or void. A recovery from an older entry would replay those over it. So nothing is
+//! acknowledged on the array's word until the entry is here too. It also shows a takeover that its
+//! entry is out of date, even when every host that knows better is away.
+//!
+//! It is written when an epoch opens or the write set changes, and otherwise only when a
+//! write-through or the journal needs it. Write-back never waits for it.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tandem_log::{SECTOR_BYTES, checksum};
+
+use super::Owner;
+use super::array::{Backoff, MediumError};
+use crate::rules::{Rule, holds};
+use crate::task::{Signal, either};
+use crate::{ArrayOp, DiskSpec, Entry, LogVersion};
+
+const MAGIC: [u8; 4] = *b"TDE1";
+/// The magic, the checksum of the entry and its length.
+const HEADER_BYTES: usize = 12;
+/// Room for an entry with every host as a holder, and several hundred voids.
+const SLOT_BYTES: u64 = 32 << 10;
+
+/// What the last [`JournalSuperblock::BYTES`] of a volume's journal hold. There are two slots, which
+/// are written in turn, so that a torn write leaves the entry before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct JournalSuperblock {
+    slots: [Option<Entry>; 2],
+}
+
+impl JournalSuperblock {
+    /// Its size.
+    pub const BYTES: u64 = 2 * SLOT_BYTES;
+
+    /// Where it is on a disk's volume, or `None` if that has no journal.
+    pub fn extent(spec: &DiskSpec) -> Option<Range<u64>> {
+        let end = spec.size_bytes + spec.volume.journal_bytes;
+        (spec.volume.journal_bytes >= Self::BYTES).then(|| end - Self::BYTES..end)
+    }
+
+    /// Whether a sector is the first of a slot that has been written.
+    pub fn starts_slot(sector: &[u8]) -> bool {
+        sector.starts_with(&MAGIC)
+    }
+
+    /// Reads both slots. One that is damaged or was never written counts as empty.
+    pub fn decode(bytes: &[u8]) -> Self {
+        let slot = |index: usize| {
+            let bytes = bytes.get(index * SLOT_BYTES as usize..)?;
+            let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+            let [magic, sum, len] = header.as_chunks().0 else { return None };
+            let json = rest.get(..u32::from_le_bytes(*len) as usize)?;
+            let intact = *magic == MAGIC && u32::from_le_bytes(*sum) == checksum(json);
+            serde_json::from_slice(intact.then_some(json)?).ok()
+        };
+        Self { slots: [slot(0), slot(1)] }
+    }
+
+    /// The newest entry of this disk, and its slot. An earlier disk on the volume may have left others.
+    fn newest_slot(&self, spec: &DiskSpec) -> Option<(u64, &Entry)> {
+        let entries = (0..).zip(&self.slots).filter_map(|(slot, it)| Some((slot, it.as_ref()?)));
+        entries.filter(|(_, it)| it.spec.id == spec.id).max_by_key(|(_, it)| it.log)
+    }
+
+    /// The newest entry of this disk.
+    pub fn entry(&self, spec: &DiskSpec) -> Option<Entry> {
+        let mut entry = self.newest_slot(spec)?.1.clone();
+        entry.spec.volume.uri.clone_from(&spec.volume.uri);
+        Some(entry)
+    }
+
+    fn encode(entry: &Entry) -> Bytes {
+        let mut entry = entry.clone();
+        // It may hold a password.
+        entry.spec.volume.uri.clear();
+        let json = loop {
+            let json = serde_json::to_vec(&entry).expect("an entry has no maps");
+            if HEADER_BYTES + json.len() <= SLOT_BYTES as usize {
+                break json;
+            }
+            // A takeover from such an entry finds a gap in the log, and says so.
+            assert!(!entry.voids.is_empty() || !entry.holders.is_empty(), "the rest is small");
+            match entry.voids.len() {
+                0 => entry.holders.truncate(entry.holders.len() / 2),
+                voids => entry.voids.truncate(voids / 2),
+            }
+        };
+        let (sum, len) = (checksum(&json).to_le_bytes(), (json.len() as u32).to_le_bytes());
+        let mut bytes = [&MAGIC[..], &sum, &len, &json].concat();
+        bytes.resize(bytes.len().next_multiple_of(SECTOR_BYTES as usize), 0);
+        bytes.into()
+    }
+}
+
+/// How far one claim has got with the superblock.
+#[derive(Default)]
+pub struct Progress {
+    checked: Cell<bool>,
+    written: Cell<Option<LogVersion>>,
+    wanted: Cell<Option<LogVersion>>,
+    changed: Signal,
+}
+
+impl Owner {
+    /// Ends a claim that the array has shown to be behind, and has the disk stopped unless the
+    /// registry has a newer claim.
+    pub(super) fn end_as_outdated(&self, reason: String) {
+        self.disk.outdated_claim.replace(Some((self.epoch, reason)));
+        self.end("the array knows of a newer owner");
+    }
+
+    pub(super) fn is_in_superblock(&self, offset: u64) -> bool {
+        JournalSuperblock::extent(&self.entry.borrow().spec).is_some_and(|it| it.contains(&offset))
+    }
+
+    /// Checks the entry against the superblock once the volume is fenced, and then keeps that current.
+    pub(super) async fn keep_superblock(self: Rc<Self>) {
+        let (progress, spec) = (&self.superblock, self.entry().spec.clone());
+        let Some(extent) = JournalSuperblock::extent(&spec) else {
+            progress.checked.set(true);
+            return progress.changed.notify();
+        };
+        let read = async |slot| {
+            let read = ArrayOp::Read { offset: extent.start + slot * SLOT_BYTES, len: SLOT_BYTES };
+            // A bad sector must not keep the disk closed, and the next write mends it.
+            let bytes = self.retry_unless_medium_error(read).await;
+            bytes.unwrap_or_else(|MediumError| vec![0; SLOT_BYTES as usize].into())
+        };
+        let found = JournalSuperblock::decode(&join_all([0, 1].map(read)).await.concat());
+        let newest = found.newest_slot(&spec);
+        if let Some((_, ahead)) = newest.filter(|(_, it)| !self.entry().log.descends_from(it.log))
+            && holds(Rule::CheckSuperblock)
+        {
+            return self.end_as_outdated(format!(
+                "etcd has gone back in time: the volume has a later entry, of epoch {}",
+                ahead.log.opened
+            ));
+        }
+        progress.checked.set(true);
+        progress.changed.notify();
+
+        let (mut slot, mut write_set) = (newest.map_or(1, |(slot, _)| slot), Vec::new());
+        let mut backoff = Backoff::default();
+        loop {
+            let entry = self.entry();
+            let has_new_members = entry.log.opened == self.epoch && entry.write_set != write_set;
+            if !has_new_members && progress.wanted.get() <= progress.written.get() {
+                either(self.changed.next(), progress.changed.next()).await;
+                continue;
+            }
+            slot = 1 - slot;
+            let (offset, data) =
+                (extent.start + slot * SLOT_BYTES, JournalSuperblock::encode(&entry));
+            let write = ArrayOp::Write { offset, data, durable: true };
+            if let Err(MediumError) = self.retry_unless_medium_error(write).await {
+                // The other slot is next. With one slot left, a torn write leaves none.
+                self.back_off(&mut backoff).await;
+                continue;
+            }
+            backoff = Backoff::default();
+            write_set.clone_from(&entry.write_set);
+            progress.written.set(Some(entry.log));
+            progress.changed.notify();
+        }
+    }
+
+    /// Waits until the entry is known not to be behind the superblock.
+    pub async fn superblock_checked(&self) {
+        self.superblock.changed.until(|| self.superblock.checked.get()).await;
+    }
+
+    /// Waits until the superblock, if the volume has one, has the entry as it is now.
+    pub async fn write_superblock(&self) {
+        let (progress, entry) = (&self.superblock, self.entry());
+        if JournalSuperblock::extent(&entry.spec).is_some() && !self.is_entry_recoverable() {
+            progress.wanted.set(Some(entry.log));
+            progress.changed.notify();
+            progress.changed.until(|| progress.written.get() >= Some(entry.log)).await;
+        }
+    }
+
+    /// Whether a recovery would find the entry as it is now, or else know that it cannot.
+    pub(super) fn is_entry_recoverable(&self) -> bool {
+        let (entry, ledger) = (self.entry.borrow(), &self.node.ledger);
+        if !holds(Rule::SuperblockBeforeWriteThrough) {
+            return true;
+        }
+        if JournalSuperblock::extent(&entry.spec).is_some() {
+            return self.superblock.written.get() >= Some(entry.log);
+        }
+        // If the ledger has nothing of this claim, the array's fence shows that it is incomplete.
+        ledger.durable(self.disk.id).is_some_and(|it| it.entry.log >= entry.log)
+            || ledger.latest(self.disk.id).is_none_or(|it| it.entry.epoch < self.epoch)
+    }
+
+    /// On a volume without a journal, an owner whose ledger has stopped in mid-epoch begins another.
+    pub(super) async fn make_entry_recoverable(&self) {
+        if JournalSuperblock::extent(&self.entry().spec).is_some() {
+            return self.write_superblock().await;
+        }
+        // There is no way back from here, so it must not begin while the registry is down.
+        let _ = self.disk.refresh().await;
+        if !self.is_entry_recoverable() {
+            self.end("its ledger is behind, and its volume has no journal");
+            std::future::pending::<()>().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::{DiskId, Seq};
+
+    use super::*;
+    use crate::recovery::tests::{after, attached_entry};
+
+    fn slots(first: &Entry, second: &Entry) -> Vec<u8> {
+        let mut bytes = JournalSuperblock::encode(first).to_vec();
+        bytes.resize(SLOT_BYTES as usize, 0);
+        [bytes, JournalSuperblock::encode(second).to_vec()].concat()
+    }
+
+    #[test]
+    fn the_newest_intact_slot_of_the_disk_counts() {
+        let old = attached_entry();
+        let new = after(&old, |entry| entry.raise_watermark(Seq(8)));
+        let mut bytes = slots(&new, &old);
+        assert_eq!(JournalSuperblock::decode(&bytes).entry(&old.spec), Some(new));
+        bytes[100] ^= 1;
+        assert_eq!(JournalSuperblock::decode(&bytes).entry(&old.spec).as_ref(), Some(&old));
+        let other = DiskSpec { id: DiskId(99), ..old.spec };
+        assert_eq!(JournalSuperblock::decode(&bytes).entry(&other), None);
+    }
+
+    #[test]
+    fn an_entry_too_large_for_a_slot_keeps_its_watermark() {
+        let mut entry = after(&attached_entry(), |entry| entry.raise_watermark(Seq(8)));
+        entry.voids = (1..5000).map(|at| Seq(at * 100)..Seq(at * 100 + 1)).collect();
+        let read = JournalSuperblock::decode(&slots(&entry, &entry)).entry(&entry.spec).unwrap();
+        assert_eq!(read.watermark, Seq(8));
+    }
+}

@@ -1,0 +1,130 @@
+//! Scenes in which the registry loses data. Each passes while every rule holds.
+
+use tandem_log::DiskId;
+use tandem_protocol::{Action, ArrayOp, Command};
+use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Trap, Verdict, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+
+/// The owner and its one mirror have a dirty block, and the registry's snapshot is taken.
+fn scene(seed: u64, hosts: u16, has_journal: bool) -> Verdict<(World, Node)> {
+    let mut layout = Layout::plain(hosts);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
+    }
+    layout.disks[0].spec.volume.journal_bytes *= u64::from(has_journal);
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.snapshot_registry();
+    let mirror = Node::of(world.entry(DISK).write_set[1].host);
+    Ok((world, mirror))
+}
+
+/// Asks if the host exports the disk, and gives it some time. It may rightly get no answer.
+fn try_at(world: &mut World, node: Node, ask: Ask) -> Verdict {
+    let Some(connection) = world.connect(node, DISK) else { return Ok(()) };
+    let id = world.ask(connection, ask);
+    world.succeeds(id, secs(2)).map(drop)
+}
+
+fn recover_and_read(world: &mut World, heir: Node) -> Verdict {
+    world.heal();
+    assert_eq!(world.recover(false)?, []);
+    world.retire(OWNER);
+    world.attach(heir, DISK)?;
+    world.read_back(heir, DISK)
+}
+
+/// The block is destaged and then written through. The mirror knows of neither.
+fn write_through_behind(world: &mut World, mirror: Node) -> Verdict {
+    world.inject(Fault::Down(mirror));
+    world.run_for(secs(2))?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.write(OWNER, DISK, 0..8)
+}
+
+/// The epoch is the same, and there is no journal, so only the owner's ledger knows better.
+pub fn hosts_restart_on_a_restored_registry(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 2, false)?;
+    write_through_behind(&mut world, mirror)?;
+    world.inject(Fault::Down(OWNER));
+    world.inject(Fault::RegistryRestored);
+    world.heal();
+    world.run_for(secs(5))?;
+    try_at(&mut world, OWNER, Ask::Read(0..8))?;
+    assert_eq!(world.recover(false)?, []);
+    world.read_back(OWNER, DISK)
+}
+
+pub fn only_the_owner_hears_of_the_watermark(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 2, true)?;
+    write_through_behind(&mut world, mirror)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::RegistryEmptied);
+    recover_and_read(&mut world, mirror)
+}
+
+/// A restarted owner has sealed its mirror, which then hears no more from the registry.
+pub fn only_the_owner_hears_that_its_epoch_is_open(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 2, false)?;
+    world.inject_for(Fault::Down(OWNER), ms(10));
+    let flushes = |action: &Action| matches!(action, Action::Array { request: ArrayOp::Flush, .. });
+    world.set_trap(Trap {
+        bait: flushes,
+        before: false,
+        fault: Fault::ArrayStalls,
+        lasts: ms(200),
+    });
+    world.run_for(ms(100))?;
+    world.inject_for(Fault::WatchStalls(mirror), PATIENCE);
+    world.run_for(secs(2))?;
+    try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::Down(mirror));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    world.recover(true)?;
+    world.retire(OWNER);
+    world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    world.read_back(mirror, DISK)
+}
+
+/// No host that runs knows better, and the new claim is above the fence.
+pub fn a_mirror_that_was_away_takes_a_restored_entry(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 2, true)?;
+    write_through_behind(&mut world, mirror)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::RegistryRestored);
+    world.heal();
+    world.retire(OWNER);
+    world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    try_at(&mut world, mirror, Ask::Read(0..8))?;
+    recover_and_read(&mut world, mirror)
+}
+
+/// The old owner shut down just before the snapshot, and now every other host is. There is no journal.
+pub fn an_old_owner_finds_its_entry_restored(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 3, false)?;
+    let third = Node(3 - mirror.0);
+    world.inject(Fault::ShutDown(OWNER));
+    world.run_for(secs(1))?;
+    world.snapshot_registry();
+    world.attach(mirror, DISK)?;
+    world.attach(third, DISK)?;
+    world.write(third, DISK, 0..8)?;
+    world.require(third, Command::Drain(DISK))?;
+    world.inject(Fault::Down(mirror));
+    world.inject(Fault::Down(third));
+    world.inject(Fault::RegistryRestored);
+    world.lift(Fault::ShutDown(OWNER));
+    world.run_for(secs(30))?;
+    try_at(&mut world, OWNER, Ask::Read(0..8))?;
+    world.heal();
+    assert_eq!(world.recover(false)?, []);
+    world.read_back(third, DISK)
+}
