@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tandem_cluster::harness::{FileMode, FlashSnapshot, TwinFlash, VolumeFault};
+use tandem_cluster::harness::{EtcdSnapshot, FileMode, FlashSnapshot, TwinFlash, VolumeFault};
 
 use crate::check::Check::NothingAcknowledgedIsLost as NothingLost;
 use crate::scenarios::migration::{STEPS, Victim, disturb};
@@ -24,7 +24,7 @@ const KINDS: [&[&str]; 4] = [&[], &[], &["--copies", "3"], &["--policy", "write-
 type Episode = fn(&mut Storm<'_>) -> Result<()>;
 
 /// Each with its weight.
-const EPISODES: [(usize, Episode); 17] = [
+const EPISODES: [(usize, Episode); 18] = [
     (4, |storm| storm.outage()),
     (3, |storm| storm.overlapping_outages()),
     (1, |storm| storm.blackout()),
@@ -37,6 +37,7 @@ const EPISODES: [(usize, Episode); 17] = [
     (2, |storm| storm.bad_sectors()),
     (2, |storm| storm.lost_commands()),
     (2, |storm| storm.twin()),
+    (2, |storm| storm.etcd_loss()),
     (4, |storm| storm.fail_over()),
     (2, |storm| storm.migration()),
     (4, |storm| storm.disturbed_migration()),
@@ -66,7 +67,8 @@ pub fn run(shape: Shape, options: &Options) -> Result<Report> {
             trial.add_disk(host, flags)?;
         }
         let menu: Vec<_> = EPISODES.iter().flat_map(|(weight, it)| vec![*it; *weight]).collect();
-        let mut storm = Storm { trial, netns, old_flash: None };
+        let old_etcd = trial.cluster.snapshot_etcd()?;
+        let mut storm = Storm { trial, netns, old_flash: None, old_etcd };
         let started = Instant::now();
         while started.elapsed() < duration {
             storm.pick(&menu)?(&mut storm)?;
@@ -81,6 +83,8 @@ struct Storm<'a> {
     netns: bool,
     /// A copy from some earlier episode, for the next roll-back.
     old_flash: Option<(String, FlashSnapshot)>,
+    /// A copy from before the last loss of etcd, or from the start.
+    old_etcd: EtcdSnapshot,
 }
 
 impl Storm<'_> {
@@ -278,6 +282,22 @@ impl Storm<'_> {
             true => self.trial.refused_twin(&host, flash),
             false => self.trial.displace(&host, flash),
         }
+    }
+
+    /// etcd is deleted or restored, perhaps with other processes down, and is then recovered.
+    fn etcd_loss(&mut self) -> Result<()> {
+        let old = std::mem::replace(&mut self.old_etcd, self.trial.cluster.snapshot_etcd()?);
+        for host in self.trial.cluster.hosts() {
+            if self.trial.rng.u8(..3) == 0 {
+                self.trial.kill(&[&host])?;
+            }
+        }
+        let snapshot = self.trial.rng.bool().then_some(&old);
+        self.trial.lose_etcd(snapshot)?;
+        self.linger();
+        self.trial.mend()?;
+        self.linger();
+        self.trial.recover_etcd()
     }
 
     fn fail_over(&mut self) -> Result<()> {

@@ -60,6 +60,9 @@ mod promises_hold_when {
         no_journal
         write_through_policy
         etcd_down
+        etcd_deleted
+        etcd_restored
+        etcd_deleted_owner_wiped
         array_restarted
         array_has_bad_sectors
         array_loses_commands

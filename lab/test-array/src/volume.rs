@@ -73,7 +73,9 @@ impl Volume {
         }
         match self.stored_fence()? {
             Some(fence) if claim.token < fence => return Err(ArrayError::Fenced),
-            Some(fence) if claim.token == fence => return self.tenure_of(claim).map(drop),
+            Some(fence) if claim.token == fence => {
+                return self.tenure_of(claim).map(drop).map_err(|_| ArrayError::TokenUsed);
+            }
             _ => {}
         }
         // Opened anew, in case the operator has replaced or grown the file between two disks.

@@ -1,5 +1,6 @@
 //! Named faults. Each strikes under load, shows that it bit, and ends in [`Trial`]'s calm.
 
+mod etcd_loss;
 mod flash;
 mod interface;
 mod loss;
@@ -44,6 +45,9 @@ const FOUR: Setup = Setup::PLAIN.hosts(4);
 const SLOW_IOPS: u64 = 400;
 const CRAMPED: Setup = Setup { flash_bytes: 32 << 20, ..THREE.array_iops(SLOW_IOPS) };
 
+const CROWDED: Setup =
+    Setup { flash_bytes: 256 << 20, holds_dirty_data: true, ..FOUR.array_iops(20_000) };
+
 /// Every scenario.
 #[rustfmt::skip]
 pub const SCENARIOS: &[Scenario] = &[
@@ -74,6 +78,9 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("no-journal", THREE.netns(), write_through::no_journal),
     scenario("write-through-policy", THREE, write_through::policy),
     scenario("etcd-down", THREE, services::etcd_down),
+    scenario("etcd-deleted", CROWDED, etcd_loss::deleted),
+    scenario("etcd-restored", CROWDED, etcd_loss::restored),
+    scenario("etcd-deleted-owner-wiped", CROWDED, etcd_loss::deleted_and_owner_wiped),
     scenario("array-restarted", THREE, services::array_restarted),
     scenario("array-has-bad-sectors", THREE, services::array_has_bad_sectors),
     scenario("array-loses-commands", Setup { short_array_deadline: true, ..THREE }, services::array_loses_commands),

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{
-    FaultyFile, FileMode, FlashSnapshot, TwinFlash, TwinStart, VolumeFault, wait_until,
+    EtcdSnapshot, FaultyFile, FileMode, FlashSnapshot, TwinFlash, TwinStart, VolumeFault,
+    wait_until,
 };
 use tandem_cluster::roster::Roster;
 
@@ -101,6 +102,26 @@ impl Trial {
         self.kill(&[host])?;
         self.inject("roll-back", host);
         self.cluster.roll_back_flash(host, snapshot)
+    }
+
+    /// Restarts etcd on the data of a snapshot, or else on none.
+    pub fn lose_etcd(&mut self, snapshot: Option<&EtcdSnapshot>) -> Result<()> {
+        self.kill(&["etcd"])?;
+        self.inject(if snapshot.is_some() { "restore" } else { "deletion" }, "etcd");
+        self.cluster.replace_etcd_data(snapshot)?;
+        self.restart("etcd")
+    }
+
+    /// `tandem recover --yes`, once every host answers. It must leave no disk stopped.
+    pub fn recover_etcd(&mut self) -> Result<()> {
+        self.wait_for("every host to give its ledger", || {
+            let plan = self.cluster.command(&["--json", "recover"]).output()?.stdout;
+            let plan: serde_json::Value = serde_json::from_slice(&plan)?;
+            ensure!(plan["waiting_for"] == serde_json::json!({}), "{}", plan["waiting_for"]);
+            Ok(())
+        })?;
+        self.say(self.cluster.run(&["recover", "--yes"])?);
+        Ok(())
     }
 
     /// Starts a second daemon under a running host's name, which must be refused.

@@ -67,6 +67,8 @@ pub struct Setup {
     pub short_array_deadline: bool,
     /// Whether a late mirror has a standby to take its writes.
     pub standbys: bool,
+    /// Nothing is destaged unasked while there is space, so idle disks stay dirty.
+    pub holds_dirty_data: bool,
 }
 
 impl Setup {
@@ -77,6 +79,7 @@ impl Setup {
         array_iops: 1000,
         short_array_deadline: false,
         standbys: true,
+        holds_dirty_data: false,
     };
 
     pub const fn hosts(self, hosts: usize) -> Self {
@@ -191,6 +194,7 @@ impl Trial {
             false => builder,
         };
         let builder = if setup.standbys { builder } else { builder.set("standbys", "0") };
+        let builder = if setup.holds_dirty_data { builder.set("hold", "1h") } else { builder };
         let judge = Judge(Arc::new(Mutex::new(Checker::new(Duration::ZERO))));
         Ok(Self {
             disks: Vec::new(),

@@ -16,6 +16,7 @@
 mod builder;
 mod child;
 mod commands;
+mod etcd_loss;
 mod faults;
 mod faulty_file;
 mod frozen;
@@ -34,6 +35,7 @@ use anyhow::{Context, Result};
 pub use builder::Builder;
 pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
+pub use etcd_loss::EtcdSnapshot;
 pub use faults::FlashSnapshot;
 pub use faulty_file::{FaultyFile, FileMode};
 pub use frozen::FrozenThread;

@@ -1,0 +1,46 @@
+//! Losing etcd's data, or some of it.
+
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use tempfile::TempDir;
+
+use super::{Cluster, run_tool};
+
+const ETCD: &str = "etcd";
+
+/// A copy of etcd's data, deleted when dropped.
+#[derive(Debug)]
+pub struct EtcdSnapshot(TempDir);
+
+impl Cluster {
+    fn etcd_data(&self) -> PathBuf {
+        self.dir.join(ETCD)
+    }
+
+    /// Copies etcd's data as it is at one instant. If it is running, it is paused meanwhile.
+    pub fn snapshot_etcd(&self) -> Result<EtcdSnapshot> {
+        let snapshot = TempDir::new_in(&self.dir)?;
+        let is_running = self.is_alive(ETCD);
+        if is_running {
+            self.pause(ETCD)?;
+        }
+        let copied =
+            run_tool(Command::new("cp").arg("-a").arg(self.etcd_data()).arg(snapshot.path()));
+        if is_running {
+            self.resume(ETCD)?;
+        }
+        copied.map(|_| EtcdSnapshot(snapshot))
+    }
+
+    /// Gives a dead etcd the data of a snapshot, or else none.
+    pub fn replace_etcd_data(&self, snapshot: Option<&EtcdSnapshot>) -> Result<()> {
+        ensure!(!self.is_alive(ETCD), "etcd is running: kill it before replacing its data");
+        std::fs::remove_dir_all(self.etcd_data())?;
+        if let Some(EtcdSnapshot(copy)) = snapshot {
+            run_tool(Command::new("cp").arg("-a").arg(copy.path().join(ETCD)).arg(&self.dir))?;
+        }
+        Ok(())
+    }
+}

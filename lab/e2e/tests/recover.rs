@@ -1,0 +1,147 @@
+//! What the operator sees and can do when etcd has lost data. The scenarios `etcd-*` check the data.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tandem_cluster::harness::{Cluster, EtcdSnapshot, run_tool, wait_for};
+
+const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
+
+fn cluster(hosts: usize) -> Result<Cluster> {
+    Cluster::builder(TANDEM).hosts(hosts).flash_size("64M").set("hold", "1h").up()
+}
+
+/// Runs one command of `qemu-io`, which fails if a read finds another pattern.
+fn io(uri: &str, command: &str) -> Result<()> {
+    let run = |command| run_tool(Command::new("qemu-io").args(["-f", "raw", uri, "-c", command]));
+    wait_for("the disk to be served", || run("read 0 512"))?;
+    run(command).map(drop)
+}
+
+fn restart_etcd(cluster: &Cluster, data: Option<&EtcdSnapshot>) -> Result<()> {
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(data)?;
+    cluster.start("etcd")
+}
+
+fn disk_names(cluster: &Cluster) -> Result<Vec<String>> {
+    let status = cluster.status()?;
+    let disks = status["disks"].as_array().into_iter().flatten();
+    Ok(disks.filter_map(|disk| Some(disk["name"].as_str()?.to_owned())).collect())
+}
+
+fn wait_for_status(cluster: &Cluster, text: &str) -> Result<()> {
+    wait_for(text, || {
+        let status = cluster.run(&["status"])?;
+        ensure!(status.contains(text), "{status}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_host_that_starts_on_an_empty_etcd_keeps_its_records_and_joins_when_the_real_one_is_back()
+-> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.create_disk("vm", "8M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    io(&uri, "write -P 1 0 1M")?;
+    cluster.kill_together(&["h2", "etcd"])?;
+    let real = cluster.snapshot_etcd()?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    cluster.start("h2")?;
+    wait_for("h2 to say why it waits", || {
+        let host = cluster.status()?["hosts"][1].take();
+        ensure!(host["detail"].to_string().contains("does not hold cluster"), "{host}");
+        Ok(())
+    })?;
+    ensure!(cluster.refusal(&["disk", "create", "vm", "--size", "8M"])?.contains("tandem recover"));
+
+    restart_etcd(&cluster, Some(&real))?;
+    cluster.wait_for_disk("vm", "to write back", |view| view.state == "write-back")?;
+    io(&uri, "write -P 2 1M 1M")?;
+    cluster.kill("h1")?;
+    cluster.wipe_flash("h1")?;
+    let uri = cluster.force_attach("vm", "h2")?.nbd;
+    io(&uri, "read -P 1 0 1M")?;
+    io(&uri, "read -P 2 1M 1M")
+}
+
+#[test]
+fn a_restored_etcd_stops_every_change_until_the_plan_is_confirmed() -> Result<()> {
+    let cluster = cluster(3)?;
+    cluster.create_disk("vm", "8M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    io(&uri, "write -P 1 0 1M")?;
+    let old = cluster.snapshot_etcd()?;
+    io(&uri, "write -P 2 0 1M")?;
+    cluster.drain("vm")?;
+    restart_etcd(&cluster, Some(&old))?;
+
+    let view = cluster.wait_for_disk("vm", "to stop", |view| view.state == "stopped")?;
+    ensure!(view.detail.is_some_and(|it| it.contains("tandem recover")));
+    wait_for_status(&cluster, "no disk's entry can change")?;
+    for command in
+        [&["disk", "drain", "vm"][..], &["disk", "attach", "vm", "--host", "h2", "--force"]]
+    {
+        ensure!(cluster.refusal(command)?.contains("tandem recover"));
+    }
+    ensure!(cluster.refusal(&["recover"])?.contains("--yes"));
+    ensure!(cluster.show("vm")?.state == "stopped");
+    ensure!(cluster.refusal(&["recover", "--yes", "--gone", "h3"])?.contains("not gone"));
+
+    cluster.run(&["recover", "--yes"])?;
+    io(&uri, "read -P 2 0 1M")?;
+    io(&uri, "write -P 3 0 1M")?;
+    cluster.drain("vm")
+}
+
+#[test]
+fn detached_disks_come_back_and_a_name_goes_to_the_last_disk_that_had_it() -> Result<()> {
+    let cluster = cluster(2)?;
+    let volume = cluster.array_path("first").display().to_string();
+    for name in ["first", "kept"] {
+        cluster.create_disk(name, "8M")?;
+        io(&cluster.attach(name, "h1")?.nbd, "write -P 1 0 1M")?;
+        wait_for("the client to go", || cluster.detach(name))?;
+    }
+    cluster.run(&["disk", "remove", "first"])?;
+    cluster.run(&["disk", "add", "second", "--volume", &volume, "--size", "8M"])?;
+    let uri = cluster.attach("second", "h2")?.nbd;
+    io(&uri, "write -P 2 0 1M")?;
+
+    restart_etcd(&cluster, None)?;
+    cluster.run(&["recover", "--yes"])?;
+    ensure!(disk_names(&cluster)? == ["kept", "second"]);
+    io(&uri, "read -P 2 0 1M")?;
+    io(&cluster.attach("kept", "h2")?.nbd, "read -P 1 0 1M")
+}
+
+#[test]
+fn a_disk_without_a_journal_stays_stopped_if_its_owner_is_gone_until_the_risk_is_accepted()
+-> Result<()> {
+    let cluster = cluster(3)?;
+    let path = cluster.array_path("bare");
+    std::fs::File::create_new(&path)?.set_len(8 << 20)?;
+    cluster.run(&["disk", "add", "bare", "--volume", &path.display().to_string()])?;
+    cluster.create_disk("vm", "8M")?;
+    for name in ["bare", "vm"] {
+        io(&cluster.attach(name, "h1")?.nbd, "write -P 1 0 1M")?;
+    }
+    cluster.kill("h1")?;
+    restart_etcd(&cluster, None)?;
+
+    ensure!(cluster.refusal(&["recover", "--yes"])?.contains("--gone"));
+    ensure!(
+        cluster.refusal(&["recover", "--yes", "--gone", "h1"])?.contains("1 disk(s) stay stopped")
+    );
+    io(&cluster.force_attach("vm", "h2")?.nbd, "read -P 1 0 1M")?;
+    let refusal = cluster.refusal(&["disk", "attach", "bare", "--host", "h2", "--force"])?;
+    ensure!(refusal.contains("no journal"), "{refusal}");
+
+    let epoch = cluster.show("vm")?.epoch;
+    let plan: Value = cluster.json(&["recover", "--yes", "--accept-loss", "bare"])?;
+    ensure!(plan["applied"] == true && cluster.show("vm")?.epoch == epoch, "{plan}");
+    io(&cluster.force_attach("bare", "h2")?.nbd, "read -P 1 0 1M")
+}
