@@ -35,6 +35,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.
 - [volume-identity.md](volume-identity.md): knowing a volume by what it is, and what `disk add` may overwrite.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
+- [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.
 - [two-programs.md](two-programs.md): keeping the test tools out of the daemon, and why the simulator keeps its own stamps.
 
 ## Checking it

@@ -59,6 +59,7 @@ tests:
       - { series: 'tandem_host_time_to_full_seconds{host="h1"}', values: 600x30 }
       - { series: 'tandem_disk_state{host="h1",disk="a",state="waiting"}', values: 1x30 }
       - { series: 'tandem_disk_state{host="h1",disk="b",state="lost"}', values: 1x30 }
+      - { series: 'tandem_disk_state{host="h1",disk="e",state="stopped"}', values: 1x30 }
       - { series: 'tandem_disk_state{host="h1",disk="c",state="throttled"}', values: 1x30 }
       - { series: 'tandem_disk_state{host="h1",disk="d",state="write-through"}', values: 1x30 }
       - { series: 'tandem_disk_write_back_wanted{host="h1",disk="d"}', values: 1x30 }
@@ -77,6 +78,7 @@ tests:
           - { labels: '{alertname="TandemFlashFillingUp"}', value: 1 }
           - { labels: '{alertname="TandemDiskWaiting"}', value: 1 }
           - { labels: '{alertname="TandemDataLost"}', value: 1 }
+          - { labels: '{alertname="TandemDiskStopped"}', value: 1 }
           - { labels: '{alertname="TandemDiskThrottled"}', value: 1 }
           - { labels: '{alertname="TandemWritingThrough"}', value: 1 }
           - { labels: '{alertname="TandemWritesSlow"}', value: 1 }

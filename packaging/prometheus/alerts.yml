@@ -29,6 +29,12 @@ groups:
         annotations:
           summary: "Disk {{ $labels.disk }} has lost acknowledged writes"
 
+      - alert: TandemDiskStopped
+        expr: max by (disk) (tandem_disk_state{state="stopped"})
+        labels: { severity: critical }
+        annotations:
+          summary: "Disk {{ $labels.disk }} waits for `tandem recover`, because etcd has lost data"
+
       - alert: TandemHostDown
         expr: max by (peer) (tandem_peer_absent)
         for: 30s

@@ -1,0 +1,91 @@
+# When etcd loses data
+
+## The problem
+
+Version 0.2.0 took etcd's word for everything. Scripts that emptied etcd or restored it from a snapshot showed three ways to lose data:
+
+- A missing key was taken for a removed disk. A host that started on an empty etcd freed all its records, and from then on
+  acknowledged new ones without storing them, even when the real etcd was back.
+- After a restore, a host whose fence was refused claimed the next epoch, and so on until the array let it in. It then replayed an old log over newer data.
+- Once etcd was gone, nothing could tell which records on flash still counted.
+
+The third is hard because the records cannot tell either. Flash also holds records that are destaged or void, and a write-through
+below the watermark leaves no note. A replay of "everything that is there" undoes such writes.
+
+## What is kept outside etcd
+
+| option | cost | why not, or why |
+| --- | --- | --- |
+| Work it out from the records | none | Records do not know the watermark, the voids or the attachment. |
+| A note for every write-through | a second array write for each, and no write-through at all without a journal | It still gives no voids and no attachment. |
+| The entry on the volume alone, before every change takes effect | an array round trip (4 ms) in every change of mirror and every handover | A mirror could not be replaced while the array is down, and some volumes have no room. |
+| **The entry in a ledger on each host's flash, and on the volume when the array's word is relied on** | one flash write for each version that a host sees; one array write for each epoch and change of write set | Chosen. |
+
+Keeping whole entries makes recovery small. It picks the newest, and an ordinary takeover does the rest, under the rules that the simulator already checks.
+
+**The ledger** is a log in two halves, with every frame written twice. Fixed slots were simpler, but an entry has no bounded size.
+Records are JSON, so that a field added to the entry needs no new flash format. A host waits for the ledger before it applies a version. If the write fails or
+takes over 250 ms, it applies the version anyway, and holds back only what a recovery depends on: it frees no records, and acknowledges
+as a mirror only in epochs that the ledger shows open.
+
+**The journal's superblock** was first meant to be written only when a write-through needs it. It is also written when an epoch opens
+and when the write set changes, because it is the only witness that every takeover must meet. With two copies and no standby, a takeover
+needs one member's answer, and that can be a mirror which was dropped while it was down and knows nothing. A takeover now waits for that one
+array write. A handover and a change of mirror do not.
+
+On a volume with no journal, the owner's ledger is the only copy of the watermark. If that ledger stops in mid-epoch, the owner opens
+another epoch before it writes through. The fence is then above anything in its ledger, which is how a recovery knows that the ledger is incomplete.
+
+## Which entry is the newest
+
+Neither revisions nor epochs will do. Both climb again on a restored entry, as hosts claim it. So the entry has a *log version*: the last epoch opened, a
+count of changes to the log's state, and that count when the epoch was opened. Claims and attachments leave it alone. The third number shows an epoch that was opened from an
+old entry. Among entries with one log version, the latest attachment wins.
+
+## Noticing
+
+| evidence | noticed by | effect |
+| --- | --- | --- |
+| etcd lacks the cluster id that is on the flash | every new connection, read and swap | etcd counts as down, and running disks carry on |
+| etcd's revision is below one that the host has seen | every new connection | etcd is halted |
+| a fresh read does not descend from the ledger's entry | any host that has had the disk, a holder that is asked to be sealed included | the disk stops there, and etcd is halted |
+| the fence is above the newest claim or equal to it, or the superblock is ahead of the entry | the taker | the entry is marked as stopped |
+
+The first plan had holders report their ledger's position when they are sealed. That proved needless. A holder obeys only a claim that it has accepted, and
+it does not accept one made on an old entry.
+
+A halt is one key that every swap compares. It stops the whole cluster's swaps because a restore takes all entries back together, while only
+some hosts can tell. The array's evidence stops just one disk, because another cluster using the same LUN looks the same. It is written into the entry, or else each restart of the daemon would claim one epoch more.
+
+A late watch event looks like a roll-back, so only a read that began after the newer version was known counts as proof.
+
+## Recovering
+
+`tandem recover` halts etcd, freezes and reads every ledger, reads the volumes, and writes all entries in a new *era*. A swap names its era, so none from before can land on a rebuilt
+entry that happens to have the same revision. It skips 1,024 epochs and generations, and 2^36 log positions.
+
+It opens nothing while a host is silent. Disks whose owner has answered could often be proved without the others. But any mistake in that
+argument would lose data in silence, and the operator has `--gone` for a host that will not return.
+
+A removed disk leaves a tombstone, which is its last entry with a watermark above every record. So there is one rule for freeing.
+
+## What the simulator found
+
+The random runs empty or restore the registry, go on with other faults, and recover it later with the same function as the command.
+
+- A host that had started with blank flash on the damaged registry never learned that the recovery had given it a disk. Hosts now look for their roles again when a halt ends.
+- A second recovery could choose an era below the one that hosts had been frozen for by the first, if none had yet seen an entry of it. Hosts now report their freeze.
+- A host that had never had a disk answered `drain` from a restored entry that was at rest, although another had halted etcd. Commands now check for the halt.
+- The first version added every host that knew of the open epoch to the write set, in case the lost owner had listed it. Two former mirrors with dead flash
+  then made a disk `lost` that was not. They are now only holders, for which the takeover waits.
+- A blank host that started on a restored entry offered its old attachment, and so gave errors to the guest of a later one. A guest's generation
+  that the entry has not reached is now taken as a sign that the entry is old, and the guest waits.
+- A long run of bad sectors made a ledger count as unreadable for ever, so a host whose flash otherwise worked never freed anything. Only a failed device does that now.
+- The first test for descent demanded the same taker within an epoch. A caretaker clears that field when it has finished, so a healthy cluster halted
+  itself, in 2 of 1,000 seeds. A false halt is the risk of this design: any new kind of change to an entry must keep `Entry::descends_from` true.
+
+## What is left
+
+A restored etcd is believed until a host that knows better reaches it, which normally takes one reconnection. In that time a stale owner could list new mirrors
+and acknowledge writes without touching the array. Closing that gap would take an array round trip in every change of mirror, and so would end write-back
+whenever the array and one mirror are down together. The runbook says to start etcd empty, which has no such gap.
