@@ -263,7 +263,9 @@ impl Owner {
                 .pieces(block.clone())
                 .find(|it| it.version.is_dirty() && it.version.seq() < before)
         };
-        if oldest_piece().is_some() {
+        // A block that a guest has overwritten meanwhile needs no new record, but the volume then has
+        // neither version, so a drain is not over.
+        if self.index.borrow().pieces(block.clone()).any(|it| it.version.is_dirty()) {
             pass.unwritable_blocks.set(pass.unwritable_blocks.get() + 1);
         }
         loop {
