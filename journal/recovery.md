@@ -30,8 +30,11 @@ as a mirror only in epochs that the ledger shows open.
 
 **The journal's superblock** was first meant to be written only when a write-through needs it. It is also written when an epoch opens
 and when the write set changes, because it is the only witness that every takeover must meet. With two copies and no standby, a takeover
-needs one member's answer, and that can be a mirror which was dropped while it was down and knows nothing. A takeover now waits for that one
-array write. A handover and a change of mirror do not.
+needs one member's answer, and that can be a mirror which was dropped while it was down and knows nothing.
+
+At first a takeover waited for that write, and the write went straight to the array. In the storm that kills one of 28 hosts, with the array's
+budget divided by 1,000, the last disk then had an owner only after 161 s, because those writes queued behind one another. Now nothing
+waits for it unless it relies on it, and it takes its turn in the host's window like destage.
 
 On a volume with no journal, the owner's ledger is the only copy of the watermark. If that ledger stops in mid-epoch, the owner opens
 another epoch before it writes through. The fence is then above anything in its ledger, which is how a recovery knows that the ledger is incomplete.

@@ -5,8 +5,8 @@
 //! acknowledged on the array's word until the entry is here too. It also shows a takeover that its
 //! entry is out of date, even when every host that knows better is away.
 //!
-//! It is written when an epoch opens or the write set changes, and otherwise only when a
-//! write-through or the journal needs it. Write-back never waits for it.
+//! It is written in the background when an epoch opens or the write set changes, and otherwise only
+//! when a write-through or the journal needs it. Write-back and takeovers never wait for that.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -19,7 +19,8 @@ use tandem_log::{SECTOR_BYTES, checksum};
 use super::Owner;
 use super::array::{Backoff, MediumError};
 use crate::rules::{Rule, holds};
-use crate::task::{Signal, either};
+use crate::share::{Permit, Turn};
+use crate::task::{Signal, either, unless};
 use crate::{ArrayOp, DiskSpec, Entry, LogVersion};
 
 const MAGIC: [u8; 4] = *b"TDE1";
@@ -106,6 +107,7 @@ pub struct Progress {
     written: Cell<Option<LogVersion>>,
     wanted: Cell<Option<LogVersion>>,
     changed: Signal,
+    turn: Turn,
 }
 
 impl Owner {
@@ -127,13 +129,7 @@ impl Owner {
             progress.checked.set(true);
             return progress.changed.notify();
         };
-        let read = async |slot| {
-            let read = ArrayOp::Read { offset: extent.start + slot * SLOT_BYTES, len: SLOT_BYTES };
-            // A bad sector must not keep the disk closed, and the next write mends it.
-            let bytes = self.retry_unless_medium_error(read).await;
-            bytes.unwrap_or_else(|MediumError| vec![0; SLOT_BYTES as usize].into())
-        };
-        let found = JournalSuperblock::decode(&join_all([0, 1].map(read)).await.concat());
+        let found = self.read_superblock(extent.start).await;
         let newest = found.newest_slot(&spec);
         if let Some((_, ahead)) = newest.filter(|(_, it)| !self.entry().log.descends_from(it.log))
             && holds(Rule::CheckSuperblock)
@@ -151,15 +147,24 @@ impl Owner {
         loop {
             let entry = self.entry();
             let has_new_members = entry.log.opened == self.epoch && entry.write_set != write_set;
-            if !has_new_members && progress.wanted.get() <= progress.written.get() {
+            let is_wanted = || progress.wanted.get() > progress.written.get();
+            if !has_new_members && !is_wanted() {
                 either(self.changed.next(), progress.changed.next()).await;
                 continue;
             }
+            // Unless a guest waits for it, it takes its turn at the array like destage.
+            let permit = unless(progress.changed.until(is_wanted), self.superblock_turn()).await;
+            let entry = self.entry();
             slot = 1 - slot;
             let (offset, data) =
                 (extent.start + slot * SLOT_BYTES, JournalSuperblock::encode(&entry));
             let write = ArrayOp::Write { offset, data, durable: true };
-            if let Err(MediumError) = self.retry_unless_medium_error(write).await {
+            let write = self.retry_unless_medium_error(write);
+            let written = match permit {
+                Some(permit) => self.on_permit(permit, write).await,
+                None => write.await,
+            };
+            if let Err(MediumError) = written {
                 // The other slot is next. With one slot left, a torn write leaves none.
                 self.back_off(&mut backoff).await;
                 continue;
@@ -169,6 +174,23 @@ impl Owner {
             progress.written.set(Some(entry.log));
             progress.changed.notify();
         }
+    }
+
+    async fn superblock_turn(&self) -> Permit {
+        self.fenced().await;
+        self.node.share.permit(&self.superblock.turn, self.weight()).await
+    }
+
+    /// A bad sector must not keep the disk closed. Its slot counts as empty until it is written again.
+    async fn read_superblock(&self, offset: u64) -> JournalSuperblock {
+        let read = |offset, len| self.retry_unless_medium_error(ArrayOp::Read { offset, len });
+        if let Ok(bytes) = read(offset, JournalSuperblock::BYTES).await {
+            return JournalSuperblock::decode(&bytes);
+        }
+        let slots = join_all([offset, offset + SLOT_BYTES].map(|at| read(at, SLOT_BYTES))).await;
+        let slots =
+            slots.into_iter().map(|it| it.unwrap_or_else(|_| vec![0; SLOT_BYTES as usize].into()));
+        JournalSuperblock::decode(&slots.collect::<Vec<_>>().concat())
     }
 
     /// Waits until the entry is known not to be behind the superblock.

@@ -78,7 +78,6 @@ async fn take_over(owner: Rc<Owner>) {
         }
         node.clock.sleep(RETRY).await;
     }
-    owner.write_superblock().await;
     owner.serve();
     node.counters.borrow_mut().takeovers += 1;
     tracing::info!(
