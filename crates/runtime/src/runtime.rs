@@ -25,7 +25,7 @@ use crate::handle::{Handle, Mail, RegistryCall};
 use crate::mailroom::Mailroom;
 use crate::network::Network;
 use crate::pacing::scheduler;
-use crate::peers::{Addresses, Local, Peers};
+use crate::peers::{self, Addresses, Local, Peers};
 
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;
@@ -152,7 +152,8 @@ impl Runtime {
         let local = Local { identity: config.identity, source, sector_bytes, credentials };
         let sockets = mio::Poll::new()?;
         let tokens = (sockets.registry().try_clone()?, mio::Token(0));
-        let peers = Peers::new(local, self.listener, self.addresses, tokens, &bell)?;
+        let endpoint = peers::listen(local, self.listener, self.addresses, 1)?.remove(0);
+        let peers = Peers::new(endpoint, tokens, &bell);
         let tokens = (poll.registry().try_clone()?, NETWORK);
         let network =
             Network::new(peers, sockets, tokens, &bell, &array, scheduler::cores_are_spare)?;

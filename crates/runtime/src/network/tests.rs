@@ -7,7 +7,7 @@ use tandem_protocol::{Identity, Incarnation};
 use tokio::sync::watch;
 
 use super::*;
-use crate::peers::{Addresses, Local};
+use crate::peers::{Addresses, Local, listen};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -32,11 +32,11 @@ impl Node {
         let bell = Doorbell::new(outer.registry(), Token(0)).unwrap();
         let tokens = |poll: &Poll| (poll.registry().try_clone().unwrap(), Token(1));
         let addresses = watch::Sender::default();
-        let peers = Peers::new(local, listener, addresses.subscribe(), tokens(&inner), &bell);
+        let endpoint = listen(local, listener, addresses.subscribe(), 1).unwrap().remove(0);
+        let peers = Peers::new(endpoint, tokens(&inner), &bell);
         let options = ClientOptions { credentials: None, source: None };
         let array = ArrayClient::start(options, |_, _| ()).unwrap();
-        let network =
-            Network::new(peers.unwrap(), inner, tokens(&outer), &bell, &array, core_is_spare);
+        let network = Network::new(peers, inner, tokens(&outer), &bell, &array, core_is_spare);
         let network = network.unwrap();
         Self { network, addresses, place, received: vec![], received_while_lent: 0, _array: array }
     }

@@ -8,6 +8,7 @@ use mio::net::TcpStream;
 use tandem_protocol::{Identity, Lane};
 
 use super::frame::{self, KEPT_BYTES, Payload};
+use super::handshake::ShardIndex;
 
 /// About what a queued message costs beyond its contents.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
@@ -43,6 +44,8 @@ impl<M: Payload> Queue<M> {
 
 pub struct Connection {
     pub peer: Identity,
+    /// The shard that dialled, at whichever end.
+    pub caller: ShardIndex,
     pub lane: Lane,
     pub socket: TcpStream,
     tls: Option<rustls::Connection>,
@@ -59,6 +62,7 @@ impl Connection {
     /// Takes over a socket whose handshake is complete.
     pub fn new(
         peer: Identity,
+        caller: ShardIndex,
         lane: Lane,
         socket: TcpStream,
         mut tls: Option<rustls::Connection>,
@@ -66,7 +70,18 @@ impl Connection {
         // `send` encrypts one batch at a time, which is limit enough.
         tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
         let (reader, output) = (frame::Reader::default(), Vec::new());
-        Self { peer, lane, socket, tls, reader, output, sent: 0, closing: false, writable: true }
+        Self {
+            peer,
+            caller,
+            lane,
+            socket,
+            tls,
+            reader,
+            output,
+            sent: 0,
+            closing: false,
+            writable: true,
+        }
     }
 
     /// Takes note of an event for its socket. Returns whether there may be something to receive.

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tandem_log::HostId;
-use tandem_protocol::Lane;
+use tandem_protocol::{Identity, Lane};
 use tokio::net::TcpListener;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use super::connection::Connection;
-use super::handshake::{HandshakeError, Local};
+use super::handshake::{HandshakeError, Local, ShardIndex};
 use crate::doorbell;
 
 /// The most callers that have yet to prove who they are. The oldest makes way for a new one, so
@@ -28,16 +28,19 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 pub type Addresses = BTreeMap<HostId, SocketAddr>;
 
 /// A request for a connection. A link has at most one outstanding.
-pub struct Dial {
-    pub to: HostId,
-    pub lane: Lane,
-    pub after: Duration,
+struct Dial {
+    shard: ShardIndex,
+    to: HostId,
+    lane: Lane,
+    after: Duration,
 }
 
-/// What the thread tells the loop.
+/// What the thread tells a shard.
 pub enum Report {
     Accepted(Box<Connection>),
-    /// Answers a [`Dial`].
+    /// Another shard has been connected to this run of a peer.
+    Running(Identity),
+    /// Answers [`Dialler::dial`].
     Dialled {
         to: HostId,
         lane: Lane,
@@ -48,49 +51,110 @@ pub enum Report {
 struct Connector {
     local: Local,
     addresses: watch::Receiver<Addresses>,
-    reports: doorbell::Sender<Report>,
+    /// One for each shard.
+    reports: Vec<doorbell::Sender<Report>>,
 }
 
-/// Starts the thread, which ends when the returned sender is dropped.
-pub fn spawn(
+/// One shard's share of the daemon's peer port, from which its thread makes its
+/// [`Peers`](super::Peers).
+pub struct Endpoint {
+    pub(super) host: HostId,
+    dialler: Dialler,
+    attach: oneshot::Sender<doorbell::Sender<Report>>,
+}
+
+impl Endpoint {
+    /// Has the shard's connections sent to `reports`.
+    pub(super) fn attach(self, reports: doorbell::Sender<Report>) -> Dialler {
+        // If the thread has ended, another shard failed to start, and the daemon is ending too.
+        let _ = self.attach.send(reports);
+        self.dialler
+    }
+}
+
+/// How a shard asks for connections.
+pub struct Dialler {
+    shard: ShardIndex,
+    dials: mpsc::UnboundedSender<Dial>,
+}
+
+impl Dialler {
+    /// Returns whether a [`Report::Dialled`] will follow.
+    pub fn dial(&self, to: HostId, lane: Lane, after: Duration) -> bool {
+        self.dials.send(Dial { shard: self.shard, to, lane, after }).is_ok()
+    }
+}
+
+/// Starts the thread, and returns an endpoint for each of `shards`. The thread begins to connect
+/// once every endpoint has become a `Peers`, and ends when all of those have been dropped.
+pub fn listen(
     local: Local,
     listener: std::net::TcpListener,
     addresses: watch::Receiver<Addresses>,
-    reports: doorbell::Sender<Report>,
-) -> io::Result<mpsc::UnboundedSender<Dial>> {
+    shards: usize,
+) -> io::Result<Vec<Endpoint>> {
+    let last_shard = shards.checked_sub(1).and_then(|last| ShardIndex::try_from(last).ok());
+    let last_shard = last_shard.expect("a daemon has from 1 to 256 shards");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     listener.set_nonblocking(true)?;
     let listener = {
         let _context = runtime.enter();
         TcpListener::from_std(listener)?
     };
-    let connector = Arc::new(Connector { local, addresses, reports });
     let (dials, mut requests) = mpsc::unbounded_channel();
-    runtime.spawn(connector.clone().listen(listener));
+    let (endpoints, attachments): (Vec<_>, Vec<_>) = (0..=last_shard)
+        .map(|shard| {
+            let (attach, attachment) = oneshot::channel();
+            let dialler = Dialler { shard, dials: dials.clone() };
+            (Endpoint { host: local.identity.host, dialler, attach }, attachment)
+        })
+        .unzip();
     std::thread::Builder::new().name("connector".into()).spawn(move || {
         runtime.block_on(async {
+            let mut reports = Vec::new();
+            for attachment in attachments {
+                let Ok(shard) = attachment.await else { return };
+                reports.push(shard);
+            }
+            let connector = Arc::new(Connector { local, addresses, reports });
+            tokio::spawn(connector.clone().accept(listener));
             while let Some(dial) = requests.recv().await {
                 tokio::spawn(connector.clone().dial(dial));
             }
         });
     })?;
-    Ok(dials)
+    Ok(endpoints)
 }
 
 impl Connector {
-    async fn dial(self: Arc<Self>, Dial { to, lane, after }: Dial) {
+    async fn dial(self: Arc<Self>, Dial { shard, to, lane, after }: Dial) {
         if !after.is_zero() {
             sleep(after).await;
         }
         let address = self.addresses.borrow().get(&to).copied();
         let result = match address {
-            Some(address) => self.local.dial(to, lane, address).await.map(Box::new),
+            Some(address) => self.local.dial(shard, to, lane, address).await.map(Box::new),
             None => Err(HandshakeError::NoAddress),
         };
-        self.reports.send(Report::Dialled { to, lane, result });
+        if let Ok(connection) = &result {
+            self.tell_other_shards(shard.into(), connection.peer);
+        }
+        self.reports[usize::from(shard)].send(Report::Dialled { to, lane, result });
     }
 
-    async fn listen(self: Arc<Self>, listener: TcpListener) {
+    fn hand_over(&self, connection: Connection) {
+        let shard = usize::from(connection.caller) % self.reports.len();
+        self.tell_other_shards(shard, connection.peer);
+        self.reports[shard].send(Report::Accepted(Box::new(connection)));
+    }
+
+    /// So that they drop their connections to the peer's earlier runs.
+    fn tell_other_shards(&self, shard: usize, peer: Identity) {
+        let others = self.reports.iter().enumerate().filter(|(other, _)| *other != shard);
+        others.for_each(|(_, reports)| reports.send(Report::Running(peer)));
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener) {
         let mut strangers: VecDeque<JoinHandle<()>> = VecDeque::new();
         loop {
             let Ok((socket, caller)) = listener.accept().await else {
@@ -104,7 +168,7 @@ impl Connector {
             let this = self.clone();
             strangers.push_back(tokio::spawn(async move {
                 match this.local.accept(socket).await {
-                    Ok(connection) => this.reports.send(Report::Accepted(Box::new(connection))),
+                    Ok(connection) => this.hand_over(connection),
                     // Anybody can cause these, and must not be able to fill the log.
                     Err(
                         error @ (HandshakeError::Io(_)

@@ -53,12 +53,17 @@ pub enum HandshakeError {
     Misdirected { from: HostId, to: HostId },
 }
 
+/// A shard's number within its daemon.
+pub type ShardIndex = u8;
+
 #[derive(Serialize, Deserialize)]
 struct Hello {
     from: Identity,
     to: HostId,
     lane: Lane,
     sector_bytes: u64,
+    /// The shard that made the call. The answer repeats it.
+    caller: ShardIndex,
 }
 
 /// This host, as it presents itself to others.
@@ -71,9 +76,10 @@ pub struct Local {
 }
 
 impl Local {
-    /// Calls `to` at `address`.
+    /// Calls `to` at `address`, for the shard `caller`.
     pub async fn dial(
         &self,
+        caller: ShardIndex,
         to: HostId,
         lane: Lane,
         address: SocketAddr,
@@ -86,15 +92,15 @@ impl Local {
         configure(&socket)?;
         let handshake = async {
             let Some(credentials) = &self.credentials else {
-                let peer = self.introduce(&mut socket, to, lane).await?;
-                return finish(peer, lane, socket, None);
+                let peer = self.introduce(&mut socket, caller, to, lane).await?;
+                return finish(peer, caller, lane, socket, None);
             };
             let name = Role::Host(to).server_name().map_err(io::Error::other)?;
             let connector = TlsConnector::from(credentials.client_config());
             let mut stream = connector.connect(name, socket).await?;
-            let peer = self.introduce(&mut stream, to, lane).await?;
+            let peer = self.introduce(&mut stream, caller, to, lane).await?;
             let (socket, tls) = stream.into_inner();
-            finish(peer, lane, socket, Some(tls.into()))
+            finish(peer, caller, lane, socket, Some(tls.into()))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -105,13 +111,13 @@ impl Local {
         let handshake = async {
             let Some(credentials) = &self.credentials else {
                 let hello = self.welcome(&mut socket, |_| true).await?;
-                return finish(hello.from, hello.lane, socket, None);
+                return finish(hello.from, hello.caller, hello.lane, socket, None);
             };
             let mut stream = TlsAcceptor::from(credentials.server_config()).accept(socket).await?;
             let role = Role::of_peer(stream.get_ref().1);
             let hello = self.welcome(&mut stream, |host| role == Some(Role::Host(host))).await?;
             let (socket, tls) = stream.into_inner();
-            finish(hello.from, hello.lane, socket, Some(tls.into()))
+            finish(hello.from, hello.caller, hello.lane, socket, Some(tls.into()))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -119,10 +125,11 @@ impl Local {
     async fn introduce(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        caller: ShardIndex,
         to: HostId,
         lane: Lane,
     ) -> Result<Identity, HandshakeError> {
-        self.write_hello(stream, to, lane).await?;
+        self.write_hello(stream, caller, to, lane).await?;
         let Hello { from, .. } = self.read_hello(stream).await?;
         if from.host != to {
             return Err(HandshakeError::WrongHost(from.host));
@@ -139,17 +146,19 @@ impl Local {
         if !is_certified(hello.from.host) {
             return Err(HandshakeError::Impostor(hello.from.host));
         }
-        self.write_hello(stream, hello.from.host, hello.lane).await?;
+        self.write_hello(stream, hello.caller, hello.from.host, hello.lane).await?;
         Ok(hello)
     }
 
     async fn write_hello(
         &self,
         stream: &mut (impl AsyncWrite + Unpin),
+        caller: ShardIndex,
         to: HostId,
         lane: Lane,
     ) -> io::Result<()> {
-        let hello = Hello { from: self.identity, to, lane, sector_bytes: self.sector_bytes };
+        let hello =
+            Hello { from: self.identity, to, lane, sector_bytes: self.sector_bytes, caller };
         let body = postcard::to_stdvec(&hello).map_err(io::Error::other)?;
         let len = u8::try_from(body.len()).map_err(io::Error::other)?;
         stream
@@ -195,9 +204,10 @@ fn configure(socket: &TcpStream) -> io::Result<()> {
 
 fn finish(
     peer: Identity,
+    caller: ShardIndex,
     lane: Lane,
     socket: TcpStream,
     tls: Option<rustls::Connection>,
 ) -> Result<Connection, HandshakeError> {
-    Ok(Connection::new(peer, lane, mio::net::TcpStream::from_std(socket.into_std()?), tls))
+    Ok(Connection::new(peer, caller, lane, mio::net::TcpStream::from_std(socket.into_std()?), tls))
 }

@@ -1,11 +1,13 @@
-//! What this host has of one lane to one peer.
+//! What one shard has of one lane to one peer.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tandem_log::HostId;
 use tandem_protocol::Lane;
 
 use super::connection::Queue;
+use super::handshake::ShardIndex;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
@@ -17,44 +19,61 @@ pub type LinkKey = (HostId, Lane);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Origin {
     Dialled,
-    Accepted,
+    /// From this shard of the peer.
+    Accepted(ShardIndex),
 }
 
 /// A link normally has one connection. If both hosts dial at once it has two, and keeps both,
-/// because closing either could lose messages that are already on their way.
+/// because closing either could lose messages that are already on their way. A peer with more
+/// shards than this host has may call from several of them.
 pub struct Link<M> {
     pub queue: Queue<M>,
-    /// The keys of its connections, by [`Origin`].
-    connections: [Option<usize>; 2],
+    /// The keys of its connections.
+    dialled: Option<usize>,
+    accepted: BTreeMap<ShardIndex, usize>,
     pub dialling: bool,
     failures: u32,
 }
 
 impl<M> Default for Link<M> {
     fn default() -> Self {
-        Self { queue: Queue::default(), connections: [None; 2], dialling: false, failures: 0 }
+        Self {
+            queue: Queue::default(),
+            dialled: None,
+            accepted: BTreeMap::new(),
+            dialling: false,
+            failures: 0,
+        }
     }
 }
 
 impl<M> Link<M> {
     /// The connection to send on. Both hosts choose the one that the lower name dialled, so that
-    /// TCP's acknowledgements ride on the replies.
+    /// TCP's acknowledgements ride on the replies. Of the peer's shards that call this one, the
+    /// lowest has this shard's own number, and so the most disks in common with it.
     pub fn sender(&self, local: HostId, peer: HostId) -> Option<usize> {
-        let [dialled, accepted] = self.connections;
+        let (dialled, accepted) = (self.dialled, self.accepted.values().next().copied());
         if local < peer { dialled.or(accepted) } else { accepted.or(dialled) }
     }
 
     pub fn connection(&self, origin: Origin) -> Option<usize> {
-        self.connections[origin as usize]
+        match origin {
+            Origin::Dialled => self.dialled,
+            Origin::Accepted(caller) => self.accepted.get(&caller).copied(),
+        }
     }
 
     pub fn attach(&mut self, origin: Origin, key: usize) {
-        self.connections[origin as usize] = Some(key);
+        match origin {
+            Origin::Dialled => self.dialled = Some(key),
+            Origin::Accepted(caller) => drop(self.accepted.insert(caller, key)),
+        }
         self.failures = 0;
     }
 
     pub fn detach(&mut self, key: usize) {
-        self.connections = self.connections.map(|held| held.filter(|&held| held != key));
+        self.dialled.take_if(|held| *held == key);
+        self.accepted.retain(|_, held| *held != key);
     }
 
     /// Counts a failed dial. Returns how many have failed in a row.

@@ -2,6 +2,10 @@
 //!
 //! A link promises nothing but to try. When it may have lost messages it says so, and the
 //! protocol sends again what still matters.
+//!
+//! Each shard of a daemon has links of its own, behind one port ([`listen`]). A call from shard `i`
+//! reaches the peer's shard `i % count`, so hosts with equally many shards pair them off. Otherwise
+//! a message may arrive at any shard of its host.
 
 mod connection;
 mod connector;
@@ -13,22 +17,18 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::fmt::Display;
-use std::io;
-use std::net::TcpListener;
 use std::sync::{Arc, mpsc};
 
-pub use connector::Addresses;
+pub use connector::{Addresses, Endpoint, listen};
 use foldhash::HashMap;
 pub use handshake::Local;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 use tandem_log::HostId;
 use tandem_protocol::{Identity, Lane};
-use tokio::sync::mpsc::UnboundedSender;
-use tokio::sync::watch;
 
 use self::connection::{Connection, Queue};
-use self::connector::{Dial, Report};
+use self::connector::{Dialler, Report};
 use self::frame::Payload;
 use self::link::{Link, LinkKey, Origin};
 use crate::doorbell::Doorbell;
@@ -66,7 +66,7 @@ fn schedule<T: PartialEq>(queue: &mut VecDeque<T>, item: T) {
     }
 }
 
-/// Every link of one host.
+/// Every link of one shard.
 pub struct Peers<M> {
     local: HostId,
     registry: Registry,
@@ -74,7 +74,7 @@ pub struct Peers<M> {
     links: HashMap<LinkKey, Link<M>>,
     connections: Slab<Connection>,
     agendas: [Agenda; 2],
-    dials: UnboundedSender<Dial>,
+    dialler: Dialler,
     reports: mpsc::Receiver<Report>,
     news: VecDeque<News<M>>,
     scratch: Vec<u8>,
@@ -82,28 +82,26 @@ pub struct Peers<M> {
 }
 
 impl<M: Payload> Peers<M> {
-    /// Starts to accept peers. Its connections use tokens from `first_token` upwards.
+    /// Its connections use tokens from `first_token` upwards.
     pub fn new(
-        local: Local,
-        listener: TcpListener,
-        addresses: watch::Receiver<Addresses>,
+        endpoint: Endpoint,
         (registry, first_token): (Registry, Token),
         bell: &Arc<Doorbell>,
-    ) -> io::Result<Self> {
+    ) -> Self {
         let (report, reports) = bell.channel();
-        Ok(Self {
-            local: local.identity.host,
+        Self {
+            local: endpoint.host,
             registry,
             first_token,
             links: HashMap::default(),
             connections: Slab::new(),
             agendas: Default::default(),
-            dials: connector::spawn(local, listener, addresses, report)?,
+            dialler: endpoint.attach(report),
             reports,
             news: VecDeque::new(),
             scratch: vec![0; step_bytes(Lane::Fast)],
             received: Vec::new(),
-        })
+        }
     }
 
     /// Takes note of an event with one of its tokens.
@@ -190,7 +188,7 @@ impl<M: Payload> Peers<M> {
         let link = self.links.entry((to, lane)).or_default();
         let Some(key) = link.sender(self.local, to) else {
             if link.queue.bytes() > 0 && !link.dialling {
-                link.dialling = self.dials.send(Dial { to, lane, after: link.backoff() }).is_ok();
+                link.dialling = self.dialler.dial(to, lane, link.backoff());
             }
             return true;
         };
@@ -209,7 +207,11 @@ impl<M: Payload> Peers<M> {
 
     fn take_report(&mut self, report: Report) {
         let (to, lane, result) = match report {
-            Report::Accepted(connection) => return self.adopt(*connection, Origin::Accepted),
+            Report::Accepted(connection) => {
+                let origin = Origin::Accepted(connection.caller);
+                return self.adopt(*connection, origin);
+            }
+            Report::Running(peer) => return self.close_earlier_runs(peer),
             Report::Dialled { to, lane, result } => (to, lane, result),
         };
         let link = self.links.entry((to, lane)).or_default();
@@ -229,14 +231,9 @@ impl<M: Payload> Peers<M> {
 
     fn adopt(&mut self, mut connection: Connection, origin: Origin) {
         let (peer, lane) = (connection.peer, connection.lane);
-        // A peer calls again only when it has given up on its last call. And what led to its
-        // earlier run is dead, even if the network has not said so.
-        let replaced = self.links.entry((peer.host, lane)).or_default().connection(origin);
-        let is_stale = |(key, old): &(usize, &Connection)| {
-            Some(*key) == replaced || (old.peer.host == peer.host && old.peer != peer)
-        };
-        let stale: Vec<_> = self.connections.iter().filter(is_stale).map(|(key, _)| key).collect();
-        for key in stale {
+        self.close_earlier_runs(peer);
+        // A shard calls again only when it has given up on its last call.
+        if let Some(key) = self.links.entry((peer.host, lane)).or_default().connection(origin) {
             self.close(key, "a newer connection has replaced it");
         }
 
@@ -252,6 +249,16 @@ impl<M: Payload> Peers<M> {
         let agenda = &mut self.agendas[lane as usize];
         schedule(&mut agenda.receive, key);
         schedule(&mut agenda.send, (peer.host, lane));
+    }
+
+    /// What led to an earlier run of `peer` is dead, even if the network has not said so.
+    fn close_earlier_runs(&mut self, peer: Identity) {
+        let is_stale =
+            |(_, old): &(usize, &Connection)| old.peer.host == peer.host && old.peer != peer;
+        let stale: Vec<_> = self.connections.iter().filter(is_stale).map(|(key, _)| key).collect();
+        for key in stale {
+            self.close(key, "the peer has restarted");
+        }
     }
 
     fn close(&mut self, key: usize, reason: impl Display) {

@@ -1,5 +1,5 @@
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
@@ -8,6 +8,7 @@ use tandem_log::FlashId;
 use tandem_protocol::{Incarnation, WIRE_VERSION};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
+use tokio::sync::watch;
 
 use super::*;
 
@@ -27,7 +28,7 @@ fn certificates() -> [Option<Credentials>; 3] {
     })
 }
 
-/// One host's links, with just enough of a loop to drive them.
+/// One shard's links, with just enough of a loop to drive them.
 struct Node {
     peers: Peers<Vec<u8>>,
     poll: Poll,
@@ -44,16 +45,38 @@ impl Node {
     }
 
     fn with_sectors(name: &str, credentials: Option<Credentials>, sector_bytes: u64) -> Self {
+        Self::shards(name, credentials, sector_bytes, 1).remove(0)
+    }
+
+    fn shards(
+        name: &str,
+        credentials: Option<Credentials>,
+        sector_bytes: u64,
+        count: usize,
+    ) -> Vec<Self> {
         let incarnation = Incarnation(fastrand::u64(..));
         let identity = Identity { host: host(name), incarnation, flash: FlashId(1) };
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let local = Local { identity, source: Some(address.ip()), sector_bytes, credentials };
-        let (poll, addresses) = (Poll::new().unwrap(), watch::Sender::default());
-        let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
-        let tokens = (poll.registry().try_clone().unwrap(), Token(1));
-        let peers = Peers::new(local, listener, addresses.subscribe(), tokens, &bell).unwrap();
-        Self { peers, poll, identity, address, addresses, messages: vec![], unreachable: vec![] }
+        let addresses = watch::Sender::default();
+        let endpoints = listen(local, listener, addresses.subscribe(), count).unwrap();
+        let start = |endpoint| {
+            let (poll, addresses) = (Poll::new().unwrap(), addresses.clone());
+            let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
+            let tokens = (poll.registry().try_clone().unwrap(), Token(1));
+            let peers = Peers::new(endpoint, tokens, &bell);
+            Self {
+                peers,
+                poll,
+                identity,
+                address,
+                addresses,
+                messages: vec![],
+                unreachable: vec![],
+            }
+        };
+        endpoints.into_iter().map(start).collect()
     }
 
     fn send(&mut self, to: &Self, lane: Lane, message: Vec<u8>) {
@@ -139,6 +162,52 @@ fn hosts_that_dial_each_other_at_once_lose_nothing() {
     assert_eq!((a.unreachable, b.unreachable), (vec![], vec![]));
 }
 
+#[track_caller]
+fn run_shards_until(a: &mut [Node], b: &mut [Node], done: impl Fn(&[Node], &[Node]) -> bool) {
+    let started = Instant::now();
+    while !done(a, b) {
+        assert!(started.elapsed() < PATIENCE, "it never happened");
+        a.iter_mut().chain(&mut *b).for_each(Node::turn);
+    }
+}
+
+fn received(shards: &[Node]) -> usize {
+    shards.iter().map(|shard| shard.messages.len()).sum()
+}
+
+#[test]
+fn a_call_reaches_the_callers_number_modulo_the_shards_and_replaces_no_other_shards_call() {
+    for (callers, called) in [(3, 3), (5, 2), (2, 3)] {
+        let mut a = Node::shards("a", None, 512, callers);
+        let mut b = Node::shards("b", None, 512, called);
+        for round in 1..=2 {
+            for (index, shard) in a.iter_mut().enumerate() {
+                shard.send(&b[0], Lane::Fast, vec![index as u8]);
+            }
+            run_shards_until(&mut a, &mut b, |_, b| received(b) == round * callers);
+        }
+        for (index, shard) in b.iter_mut().enumerate() {
+            assert!(shard.messages.iter().all(|it| usize::from(it.2[0]) % called == index));
+            shard.send(&a[0], Lane::Fast, vec![index as u8]);
+        }
+        run_shards_until(&mut a, &mut b, |a, _| received(a) == called);
+        for (index, shard) in a.iter().enumerate() {
+            assert!(shard.messages.iter().all(|it| usize::from(it.2[0]) % callers == index));
+        }
+        assert!(a.iter().chain(&b).all(|shard| shard.unreachable.is_empty()));
+    }
+}
+
+#[test]
+fn every_shard_drops_its_connections_to_a_peer_that_has_restarted() {
+    let (mut a, mut old) = (Node::shards("a", None, 512, 2), [Node::new("b", None)]);
+    a[1].send(&old[0], Lane::Fast, vec![1]);
+    run_shards_until(&mut a, &mut old, |_, old| received(old) == 1);
+    let mut new = [Node::new("b", None)];
+    new[0].send(&a[0], Lane::Fast, vec![2]);
+    run_shards_until(&mut a, &mut new, |a, _| a[1].unreachable == [host("b")]);
+}
+
 #[test]
 fn a_dead_peer_is_reported_for_the_broken_connection_and_for_each_refusal() {
     let (mut a, b) = connected();
@@ -219,7 +288,7 @@ fn nothing_is_taken_from_a_caller_that_is_not_what_it_should_be() {
 #[test]
 fn a_caller_of_another_version_gets_no_answer() {
     let (a, b) = (Node::new("a", None), Node::new("b", None));
-    let body = postcard::to_stdvec(&(a.identity, host("b"), Lane::Fast, 512_u64)).unwrap();
+    let body = postcard::to_stdvec(&(a.identity, host("b"), Lane::Fast, 512_u64, 0_u8)).unwrap();
     let is_answered = |version: u16| {
         let mut caller = TcpStream::connect(b.address).unwrap();
         let hello = [&b"TANDEM"[..], &version.to_le_bytes(), &[body.len() as u8], &body].concat();
