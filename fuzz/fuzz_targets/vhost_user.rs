@@ -13,7 +13,7 @@ use std::time::Duration;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use mio::{Events, Poll, Token};
 use rustix::fs::{MemfdFlags, memfd_create};
-use tandem_frontend::{Addresses, Frontends, Relay, SocketStore};
+use tandem_frontend::{Addresses, Frontends, Relay, SocketDirectory, SocketStore};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest, MAX_REQUEST_BYTES};
 use vhost::vhost_user::message::FrontendReq::{self, *};
@@ -131,12 +131,13 @@ impl Host {
     fn start(relayed: bool) -> Self {
         let (poll, dir) = (Poll::new().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
         let registry = poll.registry().try_clone().unwrap();
-        let mut frontends =
-            Frontends::new(registry, Token(0), dir.path().into(), SocketStore::default()).unwrap();
+        let directory =
+            SocketDirectory::open(dir.path().into(), SocketStore::default(), 1).unwrap();
         if relayed {
             let launch = |to| thread::Builder::new().spawn(|| Relay::serve(to).unwrap()).map(drop);
-            frontends.set_relay(Relay::start(launch).unwrap());
+            directory.set_relay(Relay::start(launch).unwrap());
         }
+        let mut frontends = Frontends::new(registry, Token(0), directory, |_| true).unwrap();
         frontends.export(&export()).unwrap();
         Self { poll, frontends, waiting: Vec::new(), dir }
     }

@@ -31,21 +31,29 @@ impl Tally {
     }
 }
 
-/// What all disks share.
-#[derive(Debug, Default)]
+/// What all the disks of one shard share.
+#[derive(Debug)]
 pub struct HostBudget {
+    limit_bytes: u64,
     held_bytes: Tally,
 }
 
 impl HostBudget {
+    /// One shard's part of the host's limit.
+    pub fn share(shards: usize) -> Self {
+        Self { limit_bytes: HOST_LIMIT_BYTES / shards as u64, held_bytes: Tally::default() }
+    }
+
     pub fn open_disk(&self) -> DiskBudget {
-        DiskBudget { host_held_bytes: self.held_bytes.clone(), ..DiskBudget::default() }
+        let (host_limit_bytes, host_held_bytes) = (self.limit_bytes, self.held_bytes.clone());
+        DiskBudget { host_limit_bytes, host_held_bytes, ..DiskBudget::default() }
     }
 }
 
 /// What all connections to one disk share.
 #[derive(Clone, Debug, Default)]
 pub struct DiskBudget {
+    host_limit_bytes: u64,
     host_held_bytes: Tally,
     held_bytes: Tally,
     /// Unanswered writes whose connection has gone.
@@ -61,7 +69,7 @@ impl DiskBudget {
         let wanted_bytes = self.held_bytes.get() + bytes;
         let reserved = self.held_bytes.get() == 0 || wanted_bytes <= DISK_RESERVE_BYTES;
         let shared = wanted_bytes <= DISK_LIMIT_BYTES
-            && self.host_held_bytes.get() + bytes <= HOST_LIMIT_BYTES;
+            && self.host_held_bytes.get() + bytes <= self.host_limit_bytes;
         reserved || shared
     }
 }
@@ -164,7 +172,7 @@ mod tests {
 
     #[test]
     fn more_connections_do_not_get_a_disk_more_memory() {
-        let disk = HostBudget::default().open_disk();
+        let disk = HostBudget::share(1).open_disk();
         let permits = hoard(&disk);
         assert_eq!(permits.len() as u64, DISK_LIMIT_BYTES >> 20);
         drop(permits);
@@ -173,7 +181,7 @@ mod tests {
 
     #[test]
     fn a_disk_is_served_when_its_neighbours_hold_all_that_they_can() {
-        let host = HostBudget::default();
+        let host = HostBudget::share(1);
         let _hoards: Vec<_> = (0..20).map(|_| hoard(&host.open_disk())).collect();
         assert!(host.held_bytes.get() <= HOST_LIMIT_BYTES + 20 * DISK_RESERVE_BYTES);
 
@@ -185,7 +193,7 @@ mod tests {
 
     #[test]
     fn writes_wait_for_those_that_a_closed_connection_left_behind() {
-        let disk = HostBudget::default().open_disk();
+        let disk = HostBudget::share(1).open_disk();
         let left_behind = disk.open_connection().admit(4096, Effect::Writes);
         let next = disk.open_connection();
         assert!(next.admit(4096, Effect::Writes).is_none());

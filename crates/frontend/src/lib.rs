@@ -1,12 +1,13 @@
 //! The servers that guests connect to: NBD and vhost-user-blk, with sockets for each attachment.
 //!
-//! [`Frontends`] lives on the data-path thread, inside its `mio` loop, and never blocks. One turn
+//! [`Frontends`] lives on one shard's thread, inside its `mio` loop, and never blocks. One turn
 //! of that loop is: `ready` for each event, `poll`, `answer` for whatever has finished, `flush`;
 //! and `prepare_to_sleep` before any wait that is not zero.
 
 mod address;
 mod budget;
 mod connection;
+mod directory;
 mod frontends;
 mod listener;
 pub mod nbd;
@@ -16,6 +17,7 @@ mod store;
 mod vhost_user;
 
 pub use address::{Addresses, shortcut};
+pub use directory::SocketDirectory;
 pub use frontends::Frontends;
 pub use process::until_next_tick;
 pub use store::SocketStore;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use socket2::{Domain, Socket, Type};
 use tandem_array::{ArrayClient, ClientOptions};
-use tandem_frontend::{Frontends, Relay, SocketStore};
+use tandem_frontend::{Frontends, Relay, SocketDirectory, SocketStore};
 use tandem_log::FlashId;
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Event, FlashFailure, Host, HostConfig, Identity, Incarnation};
@@ -160,12 +160,12 @@ impl Runtime {
         let mailroom = Mailroom::new(self.inbox, array, Box::new(registry));
 
         let tokens = poll.registry().try_clone()?;
-        let mut frontends =
-            Frontends::new(tokens, FIRST_GUEST, socket_dir.clone(), self.kept_sockets)
-                .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
+        let directory = SocketDirectory::open(socket_dir.clone(), self.kept_sockets, 1)
+            .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
         if let Some(relay) = self.relay {
-            frontends.set_relay(relay);
+            directory.set_relay(relay);
         }
+        let frontends = Frontends::new(tokens, FIRST_GUEST, directory, |_| true)?;
         let former_exports = frontends.former_exports();
 
         let alarm = Alarm::new(poll.registry(), WAKE)?;

@@ -48,7 +48,8 @@ impl Frontends {
         }
         let process = process::behind(socket)?;
         let (name, pid) = (&offer.export.name, process.pid);
-        match self.log.standing(&offer.export, process.started) {
+        let standing = self.directory.lock().log.standing(&offer.export, process.started);
+        match standing {
             Standing::Younger => Ok(offer.export.generation),
             Standing::Stale => {
                 if offer.complaints.worth_logging() {
@@ -77,7 +78,9 @@ impl Frontends {
     ) -> io::Result<()> {
         let generation = self.stamp(&socket, disk, scope)?;
         self.make_room(disk, generation, protocol)?;
-        if let (Protocol::VhostUser, Some(relay)) = (protocol, &mut self.relay) {
+        if protocol == Protocol::VhostUser
+            && let Some(relay) = &mut self.directory.lock().relay
+        {
             socket = UnixStream::from_std(relay.interpose(disk, generation, socket.into())?);
         }
         let key = self.endpoints.vacant_key();
@@ -118,7 +121,7 @@ impl Frontends {
             .map(|it| (it.session.key, it.connection.is_established()));
         // Half of the descriptors are left for peers, the array and the reserves.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let plenty = (self.endpoints.len() as u64) < descriptors / 2;
+        let plenty = ((self.endpoints.len() * self.directory.shards()) as u64) < descriptors / 2;
         let limit = if plenty { protocol.connection_limit() } else { RESERVED_CONNECTIONS };
         if rivals.clone().count() < limit {
             return Ok(());

@@ -16,6 +16,7 @@ use tandem_protocol::{Export, Generation};
 use super::{Frontends, Role};
 use crate::budget::DiskBudget;
 use crate::connection::Complaints;
+use crate::directory::Directory;
 use crate::listener::{self, Protocol, Scope};
 use crate::process::Tick;
 use crate::store::label;
@@ -48,48 +49,75 @@ impl Frontends {
     /// The disks that earlier runs offered, each with its last generation. Their addresses stay
     /// shut until the disk is exported or withdrawn. Call it before either.
     pub fn former_exports(&self) -> BTreeMap<DiskId, Generation> {
-        self.log.exports().map(|export| (export.disk, export.generation)).collect()
+        let dir = self.directory.lock();
+        let own = dir.log.exports().filter(|export| (self.serves)(export.disk));
+        own.map(|export| (export.disk, export.generation)).collect()
     }
 
     /// Offers an attachment. The connections and addresses of earlier ones keep their generation.
     /// After an error, call it again.
     pub fn export(&mut self, export: &Export) -> io::Result<()> {
-        listener::create_directory(&self.socket_dir)?;
-        let noted = self.log.note(export, Tick::now());
-        // A removed disk of the same name has the fixed addresses, and a record to clear away.
-        let is_namesake = |it: &&Export| it.name == export.name && it.disk != export.disk;
-        let namesakes: Vec<_> = self.log.exports().filter(is_namesake).map(|it| it.disk).collect();
-        for disk in namesakes {
-            self.stop_listening(disk, Scope::Fixed);
-            self.end_last_attachment(disk);
-        }
-        let listening = self.open(export).and_then(|()| self.listen(export.disk, Scope::Fixed));
-        self.store.discard_inherited(export.disk);
-        self.recount.insert(export.disk);
-        self.expire(Instant::now());
-        listening.and(noted)
+        assert!((self.serves)(export.disk), "the disk is another shard's");
+        self.with_directory(|this, dir| {
+            listener::create_directory(&dir.path)?;
+            let noted = dir.log.note(export, Tick::now());
+            // A removed disk of the same name has the fixed addresses, and a record to clear away.
+            dir.supersede_namesakes(export);
+            this.end_superseded(dir);
+            let listening =
+                this.open(dir, export).and_then(|()| this.listen(dir, export.disk, Scope::Fixed));
+            dir.store.discard_inherited(export.disk);
+            this.recount.insert(export.disk);
+            this.close_expired(dir, Instant::now());
+            listening.and(noted)
+        })
     }
 
     /// Declares every attachment of a disk over. Its sockets go at once, unless a guest is
     /// connected or may be trying to reconnect.
     pub fn withdraw(&mut self, disk: DiskId) {
+        assert!((self.serves)(disk), "the disk is another shard's");
+        self.with_directory(|this, dir| this.end_attachments(dir, disk));
+    }
+
+    fn end_attachments(&mut self, dir: &mut Directory, disk: DiskId) {
         if self.offers.get(&disk).is_some_and(|offer| offer.clients.is_empty()) {
-            self.close(disk);
-        } else if let Some(last) = self.end_last_attachment(disk) {
-            let is_taken = |it: &Export| it.name == last.name && it.disk != disk;
-            if !self.log.exports().any(is_taken)
-                && let Err(error) = self.listen(disk, Scope::Fixed)
-            {
-                tracing::warn!(disk = last.name, %error, "a stale guest may wait for ever");
-            }
+            self.close(dir, disk);
+        } else if let Some(last) = self.end_last_attachment(dir, disk)
+            && dir.namesakes(&last).is_empty()
+            && let Err(error) = self.listen(dir, disk, Scope::Fixed)
+        {
+            tracing::warn!(disk = last.name, %error, "a stale guest may wait for ever");
         }
-        self.store.discard_inherited(disk);
-        self.expire(Instant::now());
+        dir.store.discard_inherited(disk);
+        self.close_expired(dir, Instant::now());
     }
 
     /// Closes the addresses of attachments that ended long before `now` and have no client. It runs
     /// whenever another attachment begins or ends, so that they cannot pile up.
     pub fn expire(&mut self, now: Instant) {
+        self.with_directory(|this, dir| this.close_expired(dir, now));
+    }
+
+    /// Locks the directory, and catches up with what other shards have done there before `change`.
+    pub(super) fn with_directory<T>(
+        &mut self,
+        change: impl FnOnce(&mut Self, &mut Directory) -> T,
+    ) -> T {
+        let directory = self.directory.clone();
+        let dir = &mut *directory.lock();
+        self.end_superseded(dir);
+        change(self, dir)
+    }
+
+    fn end_superseded(&mut self, dir: &mut Directory) {
+        for disk in dir.take_superseded(&self.serves) {
+            self.stop_listening(dir, disk, Scope::Fixed);
+            self.end_last_attachment(dir, disk);
+        }
+    }
+
+    fn close_expired(&mut self, dir: &mut Directory, now: Instant) {
         let mut expired = Vec::new();
         for (&disk, offer) in &self.offers {
             let old = offer.ended.iter().filter(|(_, ended)| now > **ended + LINGER);
@@ -99,18 +127,18 @@ impl Frontends {
             let Some(offer) = self.offers.get(&disk) else { continue };
             if generation == offer.export.generation {
                 if offer.clients.is_empty() {
-                    self.close(disk);
+                    self.close(dir, disk);
                 }
             } else if self.clients(disk).all(|client| client.generation() != generation) {
-                self.stop_listening(disk, Scope::Attachment(generation));
-                self.log.forget(disk, generation);
+                self.stop_listening(dir, disk, Scope::Attachment(generation));
+                dir.log.forget(disk, generation);
                 self.offer(disk).ended.remove(&generation);
             }
         }
     }
 
     /// Makes `export` its disk's latest, and listens at its addresses and at the earlier ones'.
-    fn open(&mut self, export: &Export) -> io::Result<()> {
+    fn open(&mut self, dir: &mut Directory, export: &Export) -> io::Result<()> {
         let offer = self.offers.entry(export.disk).or_insert_with(|| Offer {
             export: export.clone(),
             ended: BTreeMap::new(),
@@ -121,22 +149,22 @@ impl Frontends {
         });
         offer.export.clone_from(export);
         offer.ended.remove(&export.generation);
-        for earlier in self.generations(export.disk) {
+        for earlier in generations(dir, export.disk) {
             if earlier < export.generation {
                 self.offer(export.disk).ended.entry(earlier).or_insert_with(Instant::now);
-                if let Err(error) = self.listen(export.disk, Scope::Attachment(earlier)) {
+                if let Err(error) = self.listen(dir, export.disk, Scope::Attachment(earlier)) {
                     tracing::warn!(disk = export.name, %error, "a stale guest may wait for ever");
                 }
             }
         }
-        self.listen(export.disk, Scope::Attachment(export.generation))
+        self.listen(dir, export.disk, Scope::Attachment(export.generation))
     }
 
     /// Marks the last attachment on record as ended, and returns it.
-    fn end_last_attachment(&mut self, disk: DiskId) -> Option<Export> {
-        let last = self.log.exports().filter(|export| export.disk == disk).last()?.clone();
+    fn end_last_attachment(&mut self, dir: &mut Directory, disk: DiskId) -> Option<Export> {
+        let last = dir.log.exports().filter(|export| export.disk == disk).last()?.clone();
         if !self.offers.contains_key(&disk)
-            && let Err(error) = self.open(&last)
+            && let Err(error) = self.open(dir, &last)
         {
             tracing::warn!(disk = last.name, %error, "a stale guest may wait for ever");
         }
@@ -146,60 +174,58 @@ impl Frontends {
     }
 
     /// Removes all trace of a disk that has no clients.
-    fn close(&mut self, disk: DiskId) {
-        self.stop_listening(disk, Scope::Fixed);
-        for generation in self.generations(disk) {
-            self.stop_listening(disk, Scope::Attachment(generation));
-            self.log.forget(disk, generation);
+    fn close(&mut self, dir: &mut Directory, disk: DiskId) {
+        self.stop_listening(dir, disk, Scope::Fixed);
+        for generation in generations(dir, disk) {
+            self.stop_listening(dir, disk, Scope::Attachment(generation));
+            dir.log.forget(disk, generation);
         }
         let offer = self.offers.remove(&disk).expect("only a disk on offer is closed");
         assert!(offer.clients.is_empty() && offer.listeners.is_empty());
-        self.store.discard_inherited(disk);
+        dir.store.discard_inherited(disk);
     }
 
     /// Listens for both protocols at one of a disk's addresses, unless it does already.
-    fn listen(&mut self, disk: DiskId, scope: Scope) -> io::Result<()> {
+    fn listen(&mut self, dir: &mut Directory, disk: DiskId, scope: Scope) -> io::Result<()> {
         for protocol in Protocol::ALL {
-            let path = protocol.path(&self.socket_dir, &self.offers[&disk].export, scope);
+            let path = protocol.path(&dir.path, &self.offers[&disk].export, scope);
             // The file may have been deleted, or replaced by a link to an attachment's own socket.
             let in_place = fs::symlink_metadata(&path).is_ok_and(|file| !file.is_symlink());
             match self.listener(disk, scope, protocol) {
                 Some(_) if in_place => continue,
-                Some(key) => self.close_listener(key),
+                Some(key) => self.close_listener(dir, key),
                 None => {}
             }
             let label = label(disk, scope, protocol);
-            let inherited = self.store.take(&label, &path);
-            let socket = inherited.map_or_else(|| listener::bind(&self.socket_dir, &path), Ok)?;
+            let socket = dir.listen(disk, &path, &label)?;
             socket.set_nonblocking(true)?;
             let mut socket = UnixListener::from_std(socket);
             let key = self.endpoints.vacant_key();
             self.registry.register(&mut socket, self.token(key), Interest::READABLE)?;
-            self.store.keep(&label, &socket);
+            dir.store.keep(&label, &socket);
             self.offer(disk).listeners.push(key);
             self.insert(Role::Listener(Listener { socket, path, disk, scope, protocol }));
         }
         Ok(())
     }
 
-    fn stop_listening(&mut self, disk: DiskId, scope: Scope) {
+    fn stop_listening(&mut self, dir: &mut Directory, disk: DiskId, scope: Scope) {
         for protocol in Protocol::ALL {
             if let Some(key) = self.listener(disk, scope, protocol) {
-                self.close_listener(key);
+                self.close_listener(dir, key);
             }
         }
     }
 
-    fn close_listener(&mut self, key: usize) {
+    fn close_listener(&mut self, dir: &mut Directory, key: usize) {
         let Role::Listener(mut listener) = self.remove(key) else {
             unreachable!("an offer lists a client as a listener");
         };
         self.offer(listener.disk).listeners.retain(|&other| other != key);
         // systemd's copy would keep the registration alive.
         let _ = self.registry.deregister(&mut listener.socket);
-        self.store.forget(&label(listener.disk, listener.scope, listener.protocol));
-        // If it stays, it refuses connections, and the next listener there replaces it.
-        let _ = fs::remove_file(&listener.path);
+        dir.store.forget(&label(listener.disk, listener.scope, listener.protocol));
+        dir.unlink(listener.disk, &listener.path);
     }
 
     fn listener(&self, disk: DiskId, scope: Scope, protocol: Protocol) -> Option<usize> {
@@ -209,11 +235,11 @@ impl Frontends {
         })
     }
 
-    fn generations(&self, disk: DiskId) -> Vec<Generation> {
-        self.log.exports().filter(|it| it.disk == disk).map(|it| it.generation).collect()
-    }
-
     fn offer(&mut self, disk: DiskId) -> &mut Offer {
         self.offers.get_mut(&disk).expect("the disk is on offer")
     }
+}
+
+fn generations(dir: &Directory, disk: DiskId) -> Vec<Generation> {
+    dir.log.exports().filter(|it| it.disk == disk).map(|it| it.generation).collect()
 }

@@ -4,33 +4,36 @@ mod admission;
 mod exports;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
 use std::{io, mem};
 
 use bytes::Bytes;
 use exports::{Listener, Offer};
-use mio::{Registry, Token};
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
 use slab::Slab;
 use tandem_log::DiskId;
 use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest};
 
 use crate::budget::HostBudget;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
-use crate::listener::{self, Protocol};
-use crate::offer_log::OfferLog;
-use crate::store::SocketStore;
-use crate::vhost_user::Relay;
+use crate::directory::SocketDirectory;
+use crate::listener::Protocol;
 
-/// Every export of one host, with its connections. It stays on the thread that made it.
+/// Every export of one shard, with its connections. It stays on the thread that made it.
 pub struct Frontends {
     registry: Rc<Registry>,
-    /// Wakes the loop and means nothing more. The endpoints' tokens follow it.
+    /// Wakes the loop and means nothing more.
     wake_token: Token,
-    socket_dir: PathBuf,
-    store: SocketStore,
-    log: OfferLog,
-    relay: Option<Relay>,
+    /// Says that another shard has changed the directory. The endpoints' tokens follow it.
+    watch_token: Token,
+    _watcher: Arc<OwnedFd>,
+    directory_changed: bool,
+    directory: SocketDirectory,
+    serves: Box<dyn Fn(DiskId) -> bool>,
     budget: HostBudget,
     offers: BTreeMap<DiskId, Offer>,
     /// The disks whose clients have come or gone since the host was last told.
@@ -66,22 +69,25 @@ impl Client {
 }
 
 impl Frontends {
-    /// Creates `socket_dir` if need be. Every token from `first_token` upwards belongs to this.
+    /// The front ends of the disks that `serves` accepts. No other [`Frontends`] of `directory` may
+    /// accept any of those. Every token from `first_token` upwards belongs to this.
     pub fn new(
         registry: Registry,
         first_token: Token,
-        socket_dir: PathBuf,
-        store: SocketStore,
+        directory: SocketDirectory,
+        serves: impl Fn(DiskId) -> bool + 'static,
     ) -> io::Result<Self> {
-        listener::create_directory(&socket_dir)?;
+        let (watcher, watch_token) = (directory.lock().watch()?, Token(first_token.0 + 1));
+        registry.register(&mut SourceFd(&watcher.as_raw_fd()), watch_token, Interest::READABLE)?;
         Ok(Self {
             registry: Rc::new(registry),
             wake_token: first_token,
-            log: OfferLog::open(&socket_dir)?,
-            socket_dir,
-            store,
-            relay: None,
-            budget: HostBudget::default(),
+            watch_token,
+            _watcher: watcher,
+            directory_changed: true,
+            budget: HostBudget::share(directory.shards()),
+            directory,
+            serves: Box::new(serves),
             offers: BTreeMap::new(),
             recount: BTreeSet::new(),
             endpoints: Slab::new(),
@@ -91,16 +97,11 @@ impl Frontends {
         })
     }
 
-    /// Has every vhost-user connection go through `relay`. Without one, a guest that is migrating
-    /// as the front ends stop can arrive with wrong memory.
-    pub fn set_relay(&mut self, relay: Relay) {
-        self.relay = Some(relay);
-    }
-
     /// Takes note of an event with one of its tokens. Pass on all the events of one wait before
     /// calling anything else, because tokens are reused.
     pub fn ready(&mut self, event: &mio::event::Event) {
         self.stirred = true;
+        self.directory_changed |= event.token() == self.watch_token;
         let Some(key) = event.token().0.checked_sub(self.token(0).0) else { return };
         if let Some(client) = self.client(key) {
             client.connection.ready(event);
@@ -112,6 +113,9 @@ impl Frontends {
     /// whether anything happened or is left to do, in which case the loop should keep polling.
     pub fn poll(&mut self, requests: &mut Vec<GuestRequest>) -> bool {
         let stirred_before = mem::take(&mut self.stirred);
+        if mem::take(&mut self.directory_changed) {
+            self.expire(Instant::now());
+        }
         self.for_each_active(|this, key| match &mut this.endpoints[key].role {
             Role::Listener(_) => Ok(this.accept(key)),
             Role::Client(client) => {
@@ -236,6 +240,6 @@ impl Frontends {
     }
 
     fn token(&self, key: usize) -> Token {
-        Token(self.wake_token.0 + 1 + key)
+        Token(self.watch_token.0 + 1 + key)
     }
 }

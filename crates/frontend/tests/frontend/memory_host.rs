@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
-use tandem_frontend::{Addresses, Frontends, Relay, SocketStore};
+use tandem_frontend::{Addresses, Frontends, Relay, SocketDirectory, SocketStore};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest};
 
@@ -88,11 +88,18 @@ impl MemoryHost {
     }
 
     pub fn start_empty(socket_dir: &Path, store: SocketStore) -> Self {
+        Self::start_shard(socket_dir, open_directory(socket_dir, store, 1), |_| true)
+    }
+
+    pub fn start_shard(
+        socket_dir: &Path,
+        directory: SocketDirectory,
+        serves: fn(DiskId) -> bool,
+    ) -> Self {
         let poll = Poll::new().unwrap();
         let waker = Waker::new(poll.registry(), Token(0)).unwrap();
         let (sender, errands) = mpsc::channel();
-        let dir = socket_dir.to_owned();
-        let thread = Some(thread::spawn(move || run(poll, dir, store, &errands)));
+        let thread = Some(thread::spawn(move || run(poll, directory, serves, &errands)));
         Self { socket_dir: socket_dir.into(), errands: Some(sender), waker, thread }
     }
 
@@ -109,7 +116,10 @@ impl MemoryHost {
     }
 
     pub fn export(&self, name: &str, generation: u64) {
-        let export = export(name, generation);
+        self.export_disk(export(name, generation));
+    }
+
+    pub fn export_disk(&self, export: Export) {
         self.with(move |state| {
             let blank = || (export.generation, vec![0; DISK_BYTES as usize]);
             state.disks.entry(export.disk).or_insert_with(blank).0 = export.generation;
@@ -150,12 +160,22 @@ impl Drop for MemoryHost {
     }
 }
 
-fn run(mut poll: Poll, socket_dir: PathBuf, store: SocketStore, errands: &mpsc::Receiver<Errand>) {
-    let registry = poll.registry().try_clone().unwrap();
-    let mut frontends = Frontends::new(registry, Token(1), socket_dir, store).unwrap();
+pub fn open_directory(socket_dir: &Path, store: SocketStore, shards: usize) -> SocketDirectory {
+    let directory = SocketDirectory::open(socket_dir.into(), store, shards).unwrap();
     // Like the daemon's relay, this one outlives its host.
     let relay = |socket| thread::Builder::new().spawn(|| Relay::serve(socket).unwrap()).map(drop);
-    frontends.set_relay(Relay::start(relay).unwrap());
+    directory.set_relay(Relay::start(relay).unwrap());
+    directory
+}
+
+fn run(
+    mut poll: Poll,
+    directory: SocketDirectory,
+    serves: fn(DiskId) -> bool,
+    errands: &mpsc::Receiver<Errand>,
+) {
+    let registry = poll.registry().try_clone().unwrap();
+    let frontends = Frontends::new(registry, Token(1), directory, serves).unwrap();
     let disks = HashMap::new();
     let mut state = State { frontends, waiting: Vec::new(), stalled: None, arrivals: 0, disks };
     let mut events = Events::with_capacity(64);

@@ -8,9 +8,11 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use tandem_frontend::{Addresses, SocketStore, until_next_tick};
+use tandem_log::DiskId;
+use tandem_protocol::Export;
 use tempfile::tempdir;
 
-use crate::memory_host::{MemoryHost, addresses, wait_until};
+use crate::memory_host::{MemoryHost, addresses, export, open_directory, wait_until};
 use crate::raw_nbd::RawNbd;
 
 const EIO: u32 = 5;
@@ -135,4 +137,52 @@ fn a_flood_of_silent_connections_displaces_only_itself() {
     assert!(flood[0].is_closed());
     assert_eq!(established.write(0, &[1; 512]), 0);
     assert_eq!(RawNbd::open(&host, "a").read(0, 512), [1; 512]);
+}
+
+/// The shards of the odd and of the even disks. `a` is odd, and `b` is even.
+fn two_shards(dir: &Path) -> [MemoryHost; 2] {
+    let directory = open_directory(dir, SocketStore::default(), 2);
+    let shards: [fn(DiskId) -> bool; 2] = [|disk| disk.0 % 2 == 1, |disk| disk.0 % 2 == 0];
+    shards.map(|serves| MemoryHost::start_shard(dir, directory.clone(), serves))
+}
+
+#[test]
+fn after_a_restart_each_shard_knows_only_its_own_former_exports() {
+    let dir = tempdir().unwrap();
+    MemoryHost::start(dir.path()).export("b", 1);
+    let former = two_shards(dir.path()).map(|shard| {
+        shard.with(|state| Vec::from_iter(state.frontends.former_exports().into_keys()))
+    });
+    assert_eq!(former, ["a", "b"].map(|name| vec![export(name, 1).disk]));
+}
+
+#[test]
+fn a_removed_disk_leaves_the_fixed_address_to_its_namesake_on_another_shard() {
+    for is_withdrawn in [false, true] {
+        let dir = tempdir().unwrap();
+        let [old, new] = two_shards(dir.path());
+        old.export("a", 1);
+        new.export_disk(Export { disk: DiskId(2), ..export("a", 1) });
+        assert_eq!(RawNbd::open_at(&Addresses::fixed(dir.path(), "a")).write(0, &[1; 512]), EIO);
+        if is_withdrawn {
+            old.withdraw("a");
+        }
+        wait_until("the removed disk's addresses are closed", || {
+            old.with(|state| state.frontends.expire(Instant::now() + Duration::from_secs(3600)));
+            !addresses(dir.path(), "a", 1).nbd_socket.exists()
+        });
+        assert!(a_new_process_can_write(dir.path()));
+    }
+}
+
+#[test]
+fn a_shard_that_sleeps_hears_that_its_former_export_has_a_namesake() {
+    let dir = tempdir().unwrap();
+    drop(MemoryHost::start(dir.path()));
+    let [old, new] = two_shards(dir.path());
+    old.with(|_| ());
+    new.export_disk(Export { disk: DiskId(2), ..export("a", 1) });
+    let stale = addresses(dir.path(), "a", 1);
+    wait_until("it listens", || UnixStream::connect(&stale.nbd_socket).is_ok());
+    assert_eq!(RawNbd::open_at(&stale).write(0, &[1; 512]), EIO);
 }
