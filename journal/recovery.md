@@ -65,7 +65,7 @@ A late watch event looks like a roll-back, so only a read that began after the n
 ## Recovering
 
 `tandem recover` halts etcd, freezes and reads every ledger, reads the volumes, and writes all entries in a new *era*. A swap names its era, so none from before can land on a rebuilt
-entry that happens to have the same revision. It skips 1,024 epochs and generations, and 2^36 log positions.
+entry that happens to have the same revision. It skips 1,024 epochs and generations times the number of the era, and 2^36 log positions.
 
 It opens nothing while a host is silent. Disks whose owner has answered could often be proved without the others. But any mistake in that
 argument would lose data in silence, and the operator has `--gone` for a host that will not return.
@@ -84,6 +84,7 @@ The random runs empty or restore the registry, go on with other faults, and reco
 - A blank host that started on a restored entry offered its old attachment, and so gave errors to the guest of a later one. A guest's generation
   that the entry has not reached is now taken as a sign that the entry is old, and the guest waits.
 - A long run of bad sectors made a ledger count as unreadable for ever, so a host whose flash otherwise worked never freed anything. Only a failed device does that now.
+- Two recoveries from one entry chose the same epoch, when only a host that was then destroyed had seen the first. The skip now grows with the era.
 - The first test for descent demanded the same taker within an epoch. A caretaker clears that field when it has finished, so a healthy cluster halted
   itself, in 2 of 1,000 seeds. A false halt is the risk of this design: any new kind of change to an entry must keep `Entry::descends_from` true.
 

@@ -220,3 +220,24 @@ fn a_medium_error_fails_one_read_and_stops_nothing_else() -> Result<()> {
     assert!(reads_as(&mut guest, 1)?);
     Ok(())
 }
+
+/// Only the LUN knows the watermark that the write-throughs were made under.
+#[test]
+fn a_recovery_reads_the_fence_and_the_superblock_of_a_lun() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let cluster = cluster()?;
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    write_image(&mut guest, 1)?;
+    cluster.kill_together(&["h2", "h3"])?;
+    cluster.drain("vm")?;
+    write_image(&mut guest, 2)?;
+
+    cluster.kill_together(&["h1", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h2", "h3"].iter().try_for_each(|name| cluster.start(name))?;
+    cluster.run(&["recover", "--yes", "--gone", "h1"])?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    assert!(reads_as(&mut guest, 2)?);
+    Ok(())
+}

@@ -18,7 +18,7 @@ pub use crate::owner::JournalSuperblock;
 use crate::{Entry, Era, Generation, Holder, Identity, LedgerRecord, Revision, Stored};
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
-/// this many of each.
+/// this many of each, times the number of its era.
 const SKIPPED: u64 = 1024;
 
 /// One host's answer to `tandem recover`.
@@ -113,7 +113,11 @@ impl Finding {
 
     /// The entry that opens the disk again. Its attachment is the newest, so that guest carries on.
     pub fn rebuilt(&self, era: Era) -> Entry {
-        Entry { era, ..self.rebuilt.clone() }
+        // An earlier recovery may have started from the same entry, and be known to nobody now.
+        let skipped = SKIPPED * era.0.max(1);
+        let Entry { epoch, generation, .. } = self.rebuilt;
+        let (epoch, generation) = (Epoch(epoch.0 + skipped), Generation(generation.0 + skipped));
+        Entry { era, epoch, generation, ..self.rebuilt.clone() }
     }
 
     /// The entry that keeps the disk stopped, and that a later recovery can start from.
@@ -197,9 +201,9 @@ impl Survey {
         if entry.removed {
             return entry;
         }
-        entry.epoch = Epoch(all.iter().map(|it| it.epoch).fold(fence, Epoch::max).0 + SKIPPED);
+        entry.epoch = all.iter().map(|it| it.epoch).fold(fence, Epoch::max);
         entry.generation =
-            Generation(all.iter().map(|it| it.generation.0).fold(0, u64::max) + SKIPPED);
+            all.iter().map(|it| it.generation).fold(Generation::NONE, Generation::max);
         entry.log.changes = all.iter().map(|it| it.log.changes).fold(0, u64::max) + 1;
         (entry.taker, entry.rebuilt) = (None, true);
         let still_runs = |owner: &Identity| self.ledgers.iter().any(|it| it.identity == *owner);

@@ -163,3 +163,9 @@ fn a_tombstone_in_any_ledger_keeps_a_disk_removed() {
     let survey = survey(&[(1, &detached), (2, &detached.tombstone())], &[]);
     assert!(survey.examine(DISK, Some(&detached), Err("gone")).unwrap().rebuilt(Era(1)).removed);
 }
+
+#[test]
+fn two_recoveries_from_one_entry_do_not_share_epochs() {
+    let finding = examine(&survey(&[(2, &attached_entry())], &[1]), None, 1);
+    assert!(finding.rebuilt(Era(2)).epoch.0 > finding.rebuilt(Era(1)).epoch.0 + 100);
+}

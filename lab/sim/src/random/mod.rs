@@ -9,6 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fastrand::Rng;
 use nemesis::Nemesis;
+use tandem_protocol::recovery::Doubt;
 use tandem_protocol::{Command, DiskState};
 use tracing::info;
 use traffic::Traffic;
@@ -66,13 +67,22 @@ fn storm(world: &mut World, rng: &mut Rng) -> Verdict {
     Ok(())
 }
 
-/// A recovery may be in doubt only if some ledger has been lost too. The operator then goes ahead.
+/// A recovery may be in doubt only if some ledger has been lost too, or if a restored entry was
+/// opened before anybody noticed. The operator then goes ahead.
 fn recover(world: &mut World) -> Verdict {
     for (disk, doubt) in world.recover(true)? {
         let faults = world.totals().faults;
         let is_excused =
             faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)));
-        ensure!(is_excused, Promise::Protection, "d{} cannot be recovered: {doubt}", disk.0);
+        // See docs/promises.md: a restored registry is believed until some host knows better.
+        let has_forked =
+            matches!(doubt, Doubt::TwoHistories(..)) && faults.contains_key("RegistryRestored");
+        ensure!(
+            is_excused || has_forked,
+            Promise::Protection,
+            "d{} cannot be recovered: {doubt}",
+            disk.0
+        );
         world.allow_loss();
         let now = world.promises.tick();
         world.promises.history(disk).forgive(now);
