@@ -160,6 +160,14 @@ impl<'a> Plan<'a> {
         self
     }
 
+    /// Doubles the flash, but not the dirty data, so that the other hosts can hold one host's share.
+    /// In a full cache an open loop's requests wait without bound, whatever else is being measured.
+    pub fn with_room_to_lose_a_flash(mut self) -> Self {
+        self.dirty_bytes = Some(self.dirty_bytes());
+        self.flash_bytes = Some(self.args.flash_size.unwrap_or(2 * self.flash_bytes()));
+        self
+    }
+
     /// Changes the rate, and keeps the flash that the present one needs.
     pub fn overloaded_by(mut self, factor: f64) -> Self {
         self.flash_bytes = Some(self.flash_bytes());

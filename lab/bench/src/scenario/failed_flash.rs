@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{FileMode, PATIENCE};
+use tandem_cluster::harness::{Cluster, FileMode, PATIENCE};
 
 use crate::args::Args;
 use crate::load::Control;
@@ -74,7 +74,7 @@ pub fn dead_mirror(args: &Args, subject: &Subject) -> Result<Report> {
 
 /// At peak, the busiest host's flash hangs for good. Its disks then drain at the array's budget.
 pub fn hung_owner(args: &Args, subject: &Subject) -> Result<Report> {
-    let plan = Plan::new(args, Defaults { seconds: 12.0, ..DEFAULTS })?;
+    let plan = Plan::new(args, Defaults { seconds: 12.0, ..DEFAULTS })?.with_room_to_lose_a_flash();
     let mut trial = Trial::start(plan, subject)?;
     let (cluster, plan) = (trial.cluster()?, trial.plan.clone());
     let device = trial.restart_on_faulty_flash(0)?;
@@ -88,6 +88,7 @@ pub fn hung_owner(args: &Args, subject: &Subject) -> Result<Report> {
     let (record, ()) = trial.run(|seat| plan.job(seat), script)?;
     ensure!(device.hung_operations() > 0, "nothing hung");
     let figures = &mut trial.report.figures;
+    figures.set("fullest_flash_share", fullest_flash(&cluster)?);
     figures.set("longest_request_us", Summary::of_samples(record.all()).max);
     let elsewhere = Summary::of_samples(record.of(|seat| seat.host != 0));
     figures.set("longest_request_on_other_hosts_us", elsewhere.max);
@@ -99,4 +100,13 @@ pub fn hung_owner(args: &Args, subject: &Subject) -> Result<Report> {
         figures.set("drain_seconds", started.elapsed().as_secs_f64());
     }
     trial.finish("longest_request_us")
+}
+
+/// From 0.8 on, writers are slowed for want of space, and the run measures that instead.
+fn fullest_flash(cluster: &Cluster) -> Result<Option<f64>> {
+    let status = cluster.status()?;
+    let hosts = status["hosts"].as_array().into_iter().flatten();
+    let shares =
+        hosts.filter_map(|it| Some(it["held_bytes"].as_f64()? / it["flash_bytes"].as_f64()?));
+    Ok(shares.reduce(f64::max))
 }
