@@ -30,6 +30,7 @@ pub fn dead_mirror(args: &Args, subject: &Subject) -> Result<Report> {
         disks: 1,
         seconds: 1.0,
         dirty_bytes: Some(800 << 20),
+        flash_bytes: Some(2560 << 20),
         ..DEFAULTS
     };
     let plan = Plan::new(&args, defaults)?;
