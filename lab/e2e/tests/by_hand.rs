@@ -87,6 +87,13 @@ fn hosts_known_only_by_name_find_each_other_and_mirror() -> Result<()> {
     let ensemble = Ensemble { members: vec![member], certs: Some(dir.join("certs")) };
     daemons.start(&mut ensemble.command(0), dir.join("etcd.log"))?;
 
+    // Until a host has founded the cluster in etcd, commands are refused.
+    let is_ready = || {
+        let log = fs::read_to_string(dir.join("east.log"))?;
+        ensure!(log.contains(" ready "), "{log}");
+        Ok(())
+    };
+    wait_guarded("the first host", || daemons.check_alive(), is_ready)?;
     daemons.ask(dir, "disk create vm --size 8M")?;
     let sockets = daemons.ask(dir, "disk attach vm --host east")?;
     let mut guest = Client::connect(sockets["nbd"].as_str().unwrap_or_default(), PATIENCE)?;
