@@ -1,5 +1,6 @@
 //! What a VMM sees when its daemon goes, at each stage of a live migration.
 
+use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::thread;
@@ -11,7 +12,7 @@ use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use virtio_bindings::virtio_blk::*;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::{MemoryHost, wait_until};
+use crate::memory_host::{MemoryHost, PATIENCE, wait_until};
 use crate::raw_vhost::*;
 
 /// Where the relay marks a queue that does not use event indexes.
@@ -132,6 +133,20 @@ fn a_source_whose_migration_ended_without_a_relay_runs_on_unmarked() {
     guest.start_rings(&mut vmm);
     assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
     assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
+}
+
+#[test]
+fn the_relay_waits_for_no_acknowledgement_that_the_daemon_will_not_send() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut vmm = UnixStream::connect(host.addresses("a").vhost_user).unwrap();
+    let (need_reply, reply_ack) = (1 | 8, 8);
+    let too_early = [FrontendReq::SET_PROTOCOL_FEATURES.into(), need_reply, 8, reply_ack, 0];
+    let get_features = [FrontendReq::GET_FEATURES.into(), 1, 0];
+    vmm.write_all(too_early.map(u32::to_ne_bytes).as_flattened()).unwrap();
+    vmm.write_all(get_features.map(u32::to_ne_bytes).as_flattened()).unwrap();
+    vmm.set_read_timeout(Some(PATIENCE)).unwrap();
+    vmm.read_exact(&mut [0; 20]).unwrap();
 }
 
 #[test]

@@ -42,7 +42,9 @@ struct Queue {
 #[derive(Debug, Default)]
 pub struct VmmState {
     phase: Phase,
-    acks: bool,
+    /// The daemon acknowledges messages only once both of these hold.
+    has_features: bool,
+    wants_acks: bool,
     event_index: bool,
     status: u64,
     memory: Memory,
@@ -85,9 +87,10 @@ impl VmmState {
                 }
             }
             FrontendReq::GET_INFLIGHT_FD => self.is_first_start = true,
+            FrontendReq::GET_FEATURES => self.has_features = true,
             FrontendReq::SET_PROTOCOL_FEATURES => {
                 let features: u64 = message.field(0)?;
-                self.acks = features & VhostUserProtocolFeatures::REPLY_ACK.bits() != 0;
+                self.wants_acks = features & VhostUserProtocolFeatures::REPLY_ACK.bits() != 0;
             }
             FrontendReq::GET_VRING_BASE => self.phase = Phase::Stopped,
             FrontendReq::SET_VRING_KICK => self.phase = Phase::Started,
@@ -221,7 +224,7 @@ impl VmmState {
     }
 
     pub fn awaits_reply_to(&self, message: &Message) -> bool {
-        message.expects_reply(self.acks)
+        message.expects_reply(self.has_features && self.wants_acks)
     }
 
     /// What the daemon would have replied, or `None` if only a daemon can say.
