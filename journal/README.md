@@ -15,6 +15,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [event-loop.md](event-loop.md): polling, sleeping or adapting, and how the loop reaches flash and peers.
 - [real-disk.md](real-disk.md): flash on a real disk: unwritten extents, and one sync for many writes.
 - [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
+- [vhost-migration.md](vhost-migration.md): keeping a migrating guest's memory and rings right when its daemon dies, without completing in order.
 - [addresses.md](addresses.md): keeping a forced-out guest out when it reconnects, and refusing to detach under a live one.
 
 ## Destage, repair and recovery

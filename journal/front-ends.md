@@ -71,7 +71,8 @@ and the bad request would be recovered and refused again each time.
 
 Not solved: a hostile VMM can make the write to its interrupt eventfd block, by filling the counter
 and clearing `O_NONBLOCK`, which is shared. Signalling through Linux AIO would close that hole, but not
-those of FUSE-backed memory or of a lingering socket passed as a descriptor.
+those of FUSE-backed memory or of a lingering socket passed as a descriptor. [vhost-migration.md](vhost-migration.md)
+tells how these were closed later.
 
 ## Can the guest tests fail?
 

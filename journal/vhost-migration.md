@@ -1,0 +1,90 @@
+# Migrating a vhost-user guest while its daemon dies
+
+## The problem
+
+Three faults showed with real guests on QEMU 7.2, each when a daemon stopped near a live migration. QEMU's source
+(7.2.22, 10.0.2 and 10.1.0) explains them.
+
+| fault | cause |
+| --- | --- |
+| The source's daemon restarts, and the guest's memory is wrong afterwards, with no error | When the socket closes, QEMU marks the device stopped before it cleans up, and it collects no dirty log from a stopped device. It collects once in each pass over memory, so a pass's worth of disk reads is never sent. Before 10.1 it then completes the migration |
+| The guest leaves a dead daemon, and requests are repeated and skipped | With no back end to ask, QEMU restarts each ring at its used index. That is right only if requests completed in order. The in-flight region knows better, but stays behind |
+| The destination's daemon restarts while its QEMU waits, and the disk hangs | Before 9.1, QEMU removes its socket's handlers on a disconnection, and puts them back only if the device was running. It reconnects, but never negotiates, and never notices a disconnection again |
+
+## Unfinished requests
+
+| option | cost |
+| --- | --- |
+| Complete in order | A small write waits behind every read miss on its queue. See below |
+| The destination refuses | A guest could never leave a host whose daemon will not start |
+| Compare the two rings at the destination | Cannot work. Each holds only the last 128 entries, and more than that can overtake one 4 ms read |
+| Note heads in the used ring's unpublished entries | Stays in the device's own memory. But publishing an entry overwrites its note, and we found no order of stores that survives a crash there |
+| **Reorder the available ring** | Two 2-byte stores for a request that overtakes another, in place of the in-flight region's five for every request |
+
+`tandem-lab bench --workload mixed --owners 1`, at 8,333 writes a second over 21 disks, with the two builds in turn:
+
+| completion | small writes' median, µs: the median of three runs (and the worst) |
+| --- | --- |
+| in any order | 253 (270) |
+| in order | 2,460 (3,934) |
+
+The machine had a load of 75 to 100 on 32 cores. That put p99 at tens of milliseconds for both, so only the medians say anything.
+
+The available ring now always holds exactly the unfinished requests, from the used index on, which makes QEMU's guess right.
+The virtio specification gives that ring to the driver, so this steps outside it. It is safe for any driver that does not read its old
+entries back to learn what it offered. Only Linux guests were run.
+
+A crash between the store to the available ring and the used index leaves one head there twice. No driver can cause that, so it is
+the sign to take the replaced head from the used entry, which was written first. A property test crashes at that point.
+
+## The dirty log
+
+| option | what is left |
+| --- | --- |
+| Mark all memory dirty on reconnecting | Wrong memory whenever the switch-over comes before the reconnection |
+| Complete a read only once QEMU has collected its pages | Every read in a migration takes a pass over memory |
+| The destination refuses | The source's QEMU has said `completed` by then, and whoever quits it on that word loses the guest. It would happen at every upgrade that meets a migration |
+| Keep the connection in systemd's descriptor store | Nothing without systemd, and the switch-over freezes the guest until the daemon is back |
+| Serve QEMU 7.2's unnegotiated connection | Mends only the third fault, and only until the next restart, which that QEMU no longer notices |
+| **A relay process that holds the socket** | The relay itself can be killed |
+
+All three faults come from the moment at which the socket closes, so we chose to control that moment. We first meant to give a second
+process only a copy of the socket. It could not have known whether the daemon had died between reading a message and replying. A relay
+through which every message passes does know, and learns the rings and the log with no protocol of its own.
+
+The first and third options are kept for a relay that is killed. The mark that the destination looks for is in whichever of the used
+ring's two kick-suppression fields the driver must ignore. To hold the guest, the destination needs QEMU to be waiting for a reply after it
+has named its rings. QEMU 7.2 waits for none there unless the back end offers `VHOST_USER_PROTOCOL_F_STATUS`, so the relay offers it.
+
+The price is that a guest whose daemon restarts in mid-migration has no disk for up to two passes over its memory: one for the log, and one
+for the clearing of the mark. The relay could instead replay the device's set-up to the new daemon, and QEMU would then never see a
+disconnection. That needs a way to prove to the new daemon which attachment a connection belongs to, and was not built.
+
+## A VMM that blocks the data thread
+
+The relay also checks each descriptor, where a check that blocks holds up one connection only. That leaves a full call eventfd, whose
+`O_NONBLOCK` the VMM can clear. The kernel's own signalling never blocks, so an interrupt is now a no-op on an io_uring with that eventfd
+registered. A million of each took 265 to 269 ns of CPU time as a `write`, and 467 to 487 ns as a no-op.
+
+## Can the tests fail?
+
+The guest used to check each read buffer 64 reads later. It now also keeps 16 MiB of buffers for 4,096 rounds, checks them all the while,
+and reads every sector before it overwrites it.
+
+| left out | what failed, on QEMU 7.2 |
+| --- | --- |
+| the relay | Both tests of pages read in mid-migration, with wrong bytes, and the test of a restarted destination, with a hang. In `make migrations`, all four vhost-user guests, within seven migrations between them: two with wrong bytes and two with hangs |
+| the reordering | The guest that leaves a dead daemon, with `id 1 is not a head!` and an I/O error |
+| the io_uring | The test with a full eventfd, which hangs |
+
+`make migrations`, with seed 1, moves four guests over vhost-user and one over NBD, 20 times each:
+
+| QEMU | completed at once | daemons killed or stopped | switch-overs with the source's daemon dead | with the destination's dead | errors, hangs, wrong bytes |
+| --- | --- | --- | --- | --- | --- |
+| 7.2.22 | 100 | 119 | 40 | 23 | 0 |
+| 10.0.2 | 100 | 118 | 31 | 20 | 0 |
+
+The guests ran under emulation, not KVM.
+
+The fuzz target `vhost_user` found one fault in its first three minutes. A VMM that asked for acknowledgements before it had asked for the
+features got none from the daemon, and the relay waited for one for ever. That stalled only its own connection.
