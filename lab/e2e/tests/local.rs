@@ -136,7 +136,13 @@ fn each_process_has_its_own_namespace_until_down() -> Result<()> {
     for name in EVERYONE {
         let process = cluster.process(name)?;
         let pids = run_tool(Command::new("ip").args(["netns", "pids", &namespace_of(name)]))?;
-        assert_eq!(pids.trim(), process.pid.to_string());
+        let is_its_relay = |pid: &&str| {
+            let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+            status.contains("Name:\ttandem-relay\n")
+                && status.contains(&format!("PPid:\t{}\n", process.pid))
+        };
+        let pids: Vec<_> = pids.lines().filter(|pid| !is_its_relay(pid)).collect();
+        assert_eq!(pids, [process.pid.to_string()]);
         let show = ["-n", &namespace_of(name), "-oneline", "address", "show", "scope", "global"];
         let addresses = run_tool(Command::new("ip").args(show))?;
         assert_eq!(addresses.lines().count(), 1, "{addresses}");
