@@ -88,3 +88,4 @@ The guests ran under emulation, not KVM.
 
 The fuzz target `vhost_user` found one fault in its first three minutes. A VMM that asked for acknowledgements before it had asked for the
 features got none from the daemon, and the relay waited for one for ever. That stalled only its own connection.
+With that mended, it was clean for 21 core-minutes, or 200,802 inputs.
