@@ -167,3 +167,20 @@ fn a_takeover_that_cannot_read_what_a_holder_listed_says_why_it_waits() -> Verdi
     world.heal();
     world.read_back(heir, DISK)
 }
+
+#[test]
+fn what_is_written_after_damage_was_found_survives_a_restart() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let (mut world, mirror) = (World::new(layout, 1), Node(1));
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::FlashErased(mirror));
+    world.run_for(secs(2))?;
+    assert_eq!(figures(&mut world)?.underprotected_bytes, 0);
+    world.write(OWNER, DISK, 8..16)?;
+    world.inject_for(Fault::Down(mirror), ms(1));
+    world.inject_for(Fault::Wiped(OWNER), ms(1));
+    world.read_back(OWNER, DISK)
+}

@@ -233,6 +233,16 @@ impl Node {
         }
     }
 
+    /// Puts no more records in a segment, and gives it its summary.
+    pub(super) fn close_segment(self: &Rc<Self>, id: SegmentId) {
+        let mut store = self.store.borrow_mut();
+        if store.segment(id).writer.as_ref().is_some_and(|writer| !writer.closing) {
+            store.stop_filling(id);
+            drop(store);
+            self.close_if_ready(id);
+        }
+    }
+
     fn close_if_ready(self: &Rc<Self>, id: SegmentId) {
         let mut store = self.store.borrow_mut();
         let segment = store.segment(id);

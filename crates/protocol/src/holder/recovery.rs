@@ -148,7 +148,7 @@ impl Node {
 
     /// Compares a segment with what it should hold. Owners see the holder's damage count rise,
     /// ask it again what it has, and repair the rest.
-    async fn check(&self, id: SegmentId, pacer: Option<&Pacer>) {
+    async fn check(self: &Rc<Self>, id: SegmentId, pacer: Option<&Pacer>) {
         let (disk, life, expected) = {
             let mut store = self.store.borrow_mut();
             let segment = store.segment(id);
@@ -173,6 +173,10 @@ impl Node {
             store.damage += 1;
             self.counters.borrow_mut().damaged_segments += 1;
             self.fleet_changed.notify();
+            // A start knows an open segment by its first record. If that is gone, whatever were
+            // added from now on would be gone with it.
+            drop(store);
+            self.close_segment(id);
         }
     }
 }
