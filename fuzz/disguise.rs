@@ -1,6 +1,6 @@
 //! Gets fuzzed bytes past the magic numbers and checksums, which a fuzzer cannot guess.
 
-use tandem_log::record::{Header, Kind, Outline, Record};
+use tandem_log::record::{Header, Kind, RecordMeta, Record};
 use tandem_log::segment::{NoSummary, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, Sector, Seq, Span};
 
@@ -15,10 +15,10 @@ pub const DISK: DiskId = DiskId(1);
 /// A true run of records, one of each kind.
 pub fn sample() -> Vec<Record> {
     let record = |(seq, kind, data): (u64, Kind, &[u8])| {
-        let outline = Outline::new(Seq(seq), kind, Sector(8)..Sector(9), GEOMETRY.sector_bytes);
-        Record::new(Header { disk: DISK, epoch: Epoch(1), committed: Seq(0), outline }, data)
+        let meta = RecordMeta::new(Seq(seq), kind, Sector(8)..Sector(9), GEOMETRY.sector_bytes);
+        Record::new(Header { disk: DISK, epoch: Epoch(1), committed: Seq(0), meta }, data)
     };
-    [(0, Kind::Zero, &[][..]), (1, Kind::Note, &[]), (2, Kind::Data, &[7; SECTOR])]
+    [(0, Kind::Zero, &[][..]), (1, Kind::Invalidate, &[]), (2, Kind::Data, &[7; SECTOR])]
         .map(record)
         .into()
 }
@@ -42,7 +42,7 @@ pub fn trailer(bytes: &mut [u8]) {
 pub fn records(bytes: &mut [u8]) {
     for at in (0..bytes.len()).step_by(SECTOR).rev() {
         let Ok(header) = Header::peek(&bytes[at..]) else { continue };
-        if let Some(record) = bytes[at..].get_mut(..header.outline.seqs.bytes() as usize) {
+        if let Some(record) = bytes[at..].get_mut(..header.meta.seqs.bytes() as usize) {
             let sum = crc_fast::crc32_iscsi(&record[8..]);
             record[4..8].copy_from_slice(&sum.to_le_bytes());
         }

@@ -13,11 +13,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let run = Record::parse_run(first.header().disk, &bytes);
     assert!(bytes.starts_with(&Record::join(&run)));
     for record in run {
-        let outline = record.outline();
-        let data = record.data(&outline.range).unwrap_or_default();
+        let meta = record.meta();
+        let data = record.data(&meta.range).unwrap_or_default();
         assert_eq!(
             data.len() as u64,
-            if outline.kind == Kind::Data { outline.range.bytes() } else { 0 }
+            if meta.kind == Kind::Data { meta.range.bytes() } else { 0 }
         );
         let again = Record::new(record.header().clone(), &data);
         assert_eq!(Record::parse(again.bytes()).unwrap().header(), record.header());

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tandem_fuzz::GEOMETRY;
-use tandem_log::record::{Header, Outline, Record};
+use tandem_log::record::{Header, RecordMeta, Record};
 use tandem_log::segment::Summary;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     tandem_fuzz::summary(&mut bytes);
     if let Ok(summary) = Summary::decode(&bytes, &GEOMETRY) {
         // These go into the index, which trusts them.
-        assert!(summary.outlines(&GEOMETRY).iter().all(Outline::is_sound));
+        assert!(summary.metas(&GEOMETRY).iter().all(RecordMeta::is_sound));
         assert_eq!(Summary::decode(&summary.encode(&GEOMETRY), &GEOMETRY), Ok(summary));
     }
 
@@ -20,6 +20,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Ok(first) = Header::peek(&bytes) else { return };
     let mut scanned = Summary::new(first.disk);
     scanned.scan(&Bytes::from(bytes), 0, usize::MAX);
-    assert!(scanned.outlines(&GEOMETRY).iter().all(Outline::is_sound));
+    assert!(scanned.metas(&GEOMETRY).iter().all(RecordMeta::is_sound));
     assert_eq!(Summary::decode(&scanned.encode(&GEOMETRY), &GEOMETRY), Ok(scanned));
 });

@@ -56,7 +56,7 @@ pub(crate) fn foreign_sectors(ring: &[u8]) -> impl Iterator<Item = u64> {
 
 #[cfg(test)]
 mod tests {
-    use tandem_log::record::{Header, Kind, Outline, Record};
+    use tandem_log::record::{Header, Kind, Record, RecordMeta};
     use tandem_log::{DiskId, Epoch, Sector, Seq};
 
     use super::*;
@@ -65,8 +65,8 @@ mod tests {
 
     /// A ring through which this many bytes of frames have gone.
     fn journal(used_bytes: usize) -> Vec<u8> {
-        let outline = Outline::new(Seq(0), Kind::Data, Sector(0)..Sector(61), SECTOR_BYTES);
-        let header = Header { disk: DiskId(7), epoch: Epoch(1), committed: Seq(0), outline };
+        let meta = RecordMeta::new(Seq(0), Kind::Data, Sector(0)..Sector(61), SECTOR_BYTES);
+        let header = Header { disk: DiskId(7), epoch: Epoch(1), committed: Seq(0), meta };
         let records = vec![Record::new(header, &[9; 61 * 512]); 7];
         let (mut ring, mut position) = (vec![0; RING_BYTES], 0);
         while position < used_bytes {

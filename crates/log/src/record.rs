@@ -38,18 +38,18 @@ pub enum Kind {
     /// It reads as zeros.
     Zero = 1,
     /// It was written in place on the array, and earlier records no longer count for it.
-    Note = 2,
+    Invalidate = 2,
 }
 
 impl Kind {
     pub(crate) fn from_code(code: u64) -> Option<Self> {
-        [Self::Data, Self::Zero, Self::Note].into_iter().find(|kind| *kind as u64 == code)
+        [Self::Data, Self::Zero, Self::Invalidate].into_iter().find(|kind| *kind as u64 == code)
     }
 }
 
 /// A record without its data: all that the index needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outline {
+pub struct RecordMeta {
     /// The record's own positions in the log.
     pub seqs: Range<Seq>,
     /// What it says.
@@ -58,7 +58,7 @@ pub struct Outline {
     pub range: Range<Sector>,
 }
 
-impl Outline {
+impl RecordMeta {
     /// Lays out a record that starts at `seq`, for flash with sectors of `align_bytes`.
     pub fn new(seq: Seq, kind: Kind, range: Range<Sector>, align_bytes: u64) -> Self {
         let data = if kind == Kind::Data { range.sectors() } else { 0 };
@@ -87,7 +87,7 @@ pub struct Header {
     /// The owner's commit point when it was written.
     pub committed: Seq,
     /// Where it is and what it says.
-    pub outline: Outline,
+    pub meta: RecordMeta,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -114,16 +114,16 @@ impl Header {
             return Err(BadRecord::NoHeader);
         }
         let (seq, start) = (Seq(raw.seq.get()), Sector(raw.start.get()));
-        let outline = Outline {
+        let meta = RecordMeta {
             seqs: seq..seq + u64::from(raw.record_sectors.get()),
             kind: Kind::from_code(raw.kind.get().into()).ok_or(BadRecord::NoHeader)?,
             range: start..start + u64::from(raw.range_sectors.get()),
         };
-        if !outline.is_sound() {
+        if !meta.is_sound() {
             return Err(BadRecord::NoHeader);
         }
         let (disk, epoch) = (DiskId(raw.disk.get()), Epoch(raw.epoch.get()));
-        Ok(Self { disk, epoch, committed: Seq(raw.committed.get()), outline })
+        Ok(Self { disk, epoch, committed: Seq(raw.committed.get()), meta })
     }
 }
 
@@ -151,8 +151,8 @@ pub struct Record {
 impl Record {
     /// Builds a record. `data` covers the header's range, or is empty for kinds without data.
     pub fn new(header: Header, data: &[u8]) -> Self {
-        let Outline { seqs, kind, range } = &header.outline;
-        assert!(header.outline.is_sound());
+        let RecordMeta { seqs, kind, range } = &header.meta;
+        assert!(header.meta.is_sound());
         assert_eq!(data.len() as u64, if *kind == Kind::Data { range.bytes() } else { 0 });
         let raw = RawHeader {
             magic: MAGIC,
@@ -179,7 +179,7 @@ impl Record {
     /// Verifies the record at the start of `bytes`.
     pub fn parse(bytes: &Bytes) -> Result<Self, BadRecord> {
         let header = Header::peek(bytes)?;
-        let whole = bytes.get(..header.outline.seqs.bytes() as usize).ok_or(BadRecord::Short)?;
+        let whole = bytes.get(..header.meta.seqs.bytes() as usize).ok_or(BadRecord::Short)?;
         if whole[MAGIC.len()..CHECKED_FROM] != checksum(&whole[CHECKED_FROM..]).to_le_bytes() {
             return Err(BadRecord::Checksum);
         }
@@ -216,13 +216,13 @@ impl Record {
     }
 
     /// Where it is and what it says.
-    pub fn outline(&self) -> &Outline {
-        &self.header.outline
+    pub fn meta(&self) -> &RecordMeta {
+        &self.header.meta
     }
 
     /// Its positions in the log.
     pub fn seqs(&self) -> Range<Seq> {
-        self.header.outline.seqs.clone()
+        self.header.meta.seqs.clone()
     }
 
     /// All of it, as stored.
@@ -232,7 +232,7 @@ impl Record {
 
     /// Its data for `part` of the disk, if it has all of that.
     pub fn data(&self, part: &Range<Sector>) -> Option<Bytes> {
-        let Outline { kind, range, .. } = self.outline();
+        let RecordMeta { kind, range, .. } = self.meta();
         (*kind == Kind::Data && range.overlap(part).as_ref() == Some(part)).then(|| {
             let from = SECTOR + (range.start..part.start).bytes() as usize;
             self.bytes.slice(from..from + part.bytes() as usize)
@@ -245,9 +245,9 @@ pub(crate) mod tests {
     use super::*;
 
     pub fn sample(seq: u64, sectors: u64) -> Record {
-        let outline = Outline::new(Seq(seq), Kind::Data, Sector(3)..Sector(3 + sectors), 512);
+        let meta = RecordMeta::new(Seq(seq), Kind::Data, Sector(3)..Sector(3 + sectors), 512);
         let data: Vec<u8> = (0..sectors * 512).map(|i| (i / 512) as u8).collect();
-        Record::new(Header { disk: DiskId(7), epoch: Epoch(2), committed: Seq(1), outline }, &data)
+        Record::new(Header { disk: DiskId(7), epoch: Epoch(2), committed: Seq(1), meta }, &data)
     }
 
     #[test]

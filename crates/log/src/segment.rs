@@ -1,7 +1,7 @@
 //! The segment: the unit in which flash is handed out and taken back.
 //!
 //! ```text
-//! | record | record | ... | unused | summary: outlines, trailer |
+//! | record | record | ... | unused | summary: record metadata, trailer |
 //! ```
 //!
 //! A segment holds records of one disk. It has no header, because its first record says whose it
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::record::{Header, Kind, Outline, Record};
+use crate::record::{Header, Kind, Record, RecordMeta};
 use crate::{DiskId, SECTOR_BYTES, Sector, Seq, Span, checksum};
 
 /// How a flash device is divided. Segment `n` starts at byte `n * segment_bytes`.
@@ -128,7 +128,7 @@ impl Summary {
 
     /// Adds a record that starts `offset` bytes into the segment.
     pub fn push(&mut self, header: &Header, offset: u64) {
-        let Outline { seqs, kind, range } = &header.outline;
+        let RecordMeta { seqs, kind, range } = &header.meta;
         match self.runs.last_mut() {
             Some(run) if run.seqs.end == seqs.start && run.offset + run.seqs.bytes() == offset => {
                 run.seqs.end = seqs.end;
@@ -140,25 +140,25 @@ impl Summary {
     }
 
     /// The records that it lists.
-    pub fn outlines(&self, geometry: &Geometry) -> Vec<Outline> {
+    pub fn metas(&self, geometry: &Geometry) -> Vec<RecordMeta> {
         let mut words = self.packed.iter();
-        let mut outlines = Vec::with_capacity(self.packed.len());
+        let mut metas = Vec::with_capacity(self.packed.len());
         for run in &self.runs {
             let mut seq = run.seqs.start;
             while seq < run.seqs.end {
-                let Some(word) = words.next() else { return outlines };
-                let Some(kind) = Kind::from_code(word & 3) else { return outlines };
+                let Some(word) = words.next() else { return metas };
+                let Some(kind) = Kind::from_code(word & 3) else { return metas };
                 let start = Sector(word >> 24);
                 let range = start..start + (word >> 2 & 0x3f_ffff);
-                let outline = Outline::new(seq, kind, range, geometry.sector_bytes);
-                if !outline.is_sound() {
-                    return outlines;
+                let meta = RecordMeta::new(seq, kind, range, geometry.sector_bytes);
+                if !meta.is_sound() {
+                    return metas;
                 }
-                seq = outline.seqs.end;
-                outlines.push(outline);
+                seq = meta.seqs.end;
+                metas.push(meta);
             }
         }
-        outlines
+        metas
     }
 
     /// The bytes that go at the very end of the segment.
@@ -269,8 +269,8 @@ mod tests {
         assert_eq!(summary.runs.len(), 2);
         let encoded = summary.encode(&GEOMETRY);
         assert_eq!(Summary::decode(&encoded[512..], &GEOMETRY), Err(NoSummary::Longer(1024)));
-        let outlines = Summary::decode(&encoded, &GEOMETRY).unwrap().outlines(&GEOMETRY);
-        assert!(outlines.iter().eq(records.iter().map(Record::outline)));
+        let metas = Summary::decode(&encoded, &GEOMETRY).unwrap().metas(&GEOMETRY);
+        assert!(metas.iter().eq(records.iter().map(Record::meta)));
     }
 
     #[test]
@@ -288,7 +288,7 @@ mod tests {
         let carrier = Record::new(sample(0, 8).header().clone(), imitation.bytes());
         let mut bytes = Record::join(&[carrier, sample(9, 8)]).to_vec();
         bytes[0] ^= 1;
-        let found = scanned(bytes).outlines(&GEOMETRY);
-        assert_eq!(found, [sample(9, 8).outline().clone()]);
+        let found = scanned(bytes).metas(&GEOMETRY);
+        assert_eq!(found, [sample(9, 8).meta().clone()]);
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tandem_log::index::{BLOCK_SECTORS, Index};
-use tandem_log::record::{Header, Kind, Outline, Record};
+use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::segment::Summary;
 use tandem_log::{DiskId, Epoch, FlashId, Geometry, HostId, SECTOR_BYTES, Sector, Seq};
 use tandem_protocol::*;
@@ -31,9 +31,9 @@ fn main() {
     }
 }
 
-fn random_write(seq: Seq, rng: &mut fastrand::Rng) -> Outline {
+fn random_write(seq: Seq, rng: &mut fastrand::Rng) -> RecordMeta {
     let start = Sector(rng.u64(..DISK_BLOCKS) * BLOCK_SECTORS);
-    Outline::new(seq, Kind::Data, start..start + BLOCK_SECTORS, SECTOR_BYTES)
+    RecordMeta::new(seq, Kind::Data, start..start + BLOCK_SECTORS, SECTOR_BYTES)
 }
 
 /// A line of `/proc/self/status`, in bytes.
@@ -66,9 +66,9 @@ fn grow_some(seed: u64) -> (Vec<Index>, BTreeMap<u128, u64>) {
     while blocks(&indexes) < FLASH_BYTES / BLOCK_BYTES / THREADS {
         let before = cpu_time();
         for _ in 0..WRITES_TIMED_TOGETHER {
-            let (outline, disk) = (random_write(seq, &mut rng), rng.usize(..indexes.len()));
-            indexes[disk].apply(&outline);
-            seq = outline.seqs.end;
+            let (meta, disk) = (random_write(seq, &mut rng), rng.usize(..indexes.len()));
+            indexes[disk].apply(&meta);
+            seq = meta.seqs.end;
         }
         *times.entry((cpu_time() - before).as_micros()).or_default() += 1;
     }
@@ -119,9 +119,9 @@ impl Wreck {
             let (mut summary, mut head) = (Summary::new(disk), None);
             for _ in 0..RECORDS_IN_A_SEGMENT {
                 let committed = entry.committed;
-                let outline = random_write(committed, &mut rng);
-                entry.committed = outline.seqs.end;
-                let header = Header { disk, epoch: entry.epoch, committed, outline };
+                let meta = random_write(committed, &mut rng);
+                entry.committed = meta.seqs.end;
+                let header = Header { disk, epoch: entry.epoch, committed, meta };
                 summary.push(&header, (committed - first) * SECTOR_BYTES);
                 head.get_or_insert_with(|| Record::new(header, &[0; BLOCK_BYTES as usize]));
             }
@@ -162,7 +162,7 @@ impl Wreck {
             RegistryOp::Scan(_) => {
                 RegistryReply::Found((1..=DISKS).map(|n| self.stored(DiskId(n))).collect())
             }
-            RegistryOp::Swap { expected, entry } => {
+            RegistryOp::CompareAndSwap { expected, entry } => {
                 let (slot, revision) = (entry.spec.id.0 as usize - 1, Revision(expected.0 + 1));
                 self.entries[slot] = (revision, *entry);
                 RegistryReply::Swapped(revision)

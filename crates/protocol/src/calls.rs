@@ -75,13 +75,13 @@ impl Calls {
 }
 
 impl Node {
-    /// Asks a peer, once. Gives up when the peer is found to be down, or when patience runs out,
+    /// Asks a peer, once. Gives up when the peer is found to be down, or when time limit runs out,
     /// which counts from when the request is sent.
     pub async fn call(
         &self,
         to: HostId,
         urgency: Urgency,
-        patience: Duration,
+        time_limit: Duration,
         disk: DiskId,
         request: Request,
     ) -> Option<Answer> {
@@ -100,6 +100,6 @@ impl Node {
             None => None,
         };
         self.send(to, urgency.into(), Body::Request { call, urgency, disk, request });
-        self.clock.within(patience, receiver).await?.ok()
+        self.clock.within(time_limit, receiver).await?.ok()
     }
 }

@@ -25,7 +25,7 @@ const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
 /// How long after a ping was sent its answer shows that the peer is alive. It spans three
 /// heartbeats, so that one lost ping changes nothing.
 const PROOF_OF_LIFE_LASTS: Duration = HEARTBEAT.saturating_mul(3);
-const ROLL_CALL_POLL: Duration = Duration::from_millis(1);
+const PROBE_POLL: Duration = Duration::from_millis(1);
 
 pub struct Fleet {
     me: HostId,
@@ -254,7 +254,7 @@ impl Node {
     }
 
     /// Pings the hosts of interest that are not known to be up, ahead of the next heartbeat.
-    pub fn greet_strangers(&self) {
+    pub fn probe_unknown_peers(&self) {
         for host in self.hosts_of_interest() {
             if self.fleet.borrow().up(host).is_none() {
                 self.send(host, Lane::Fast, Body::Ping(self.now()));
@@ -263,7 +263,7 @@ impl Node {
     }
 
     /// Returns when every holder of this host's disks has been heard from, or is not prompt.
-    pub async fn call_the_roll(&self) {
+    pub async fn probe_replicas(&self) {
         let asked = self.now();
         let mut silent = BTreeSet::new();
         for owner in self.claims() {
@@ -272,7 +272,7 @@ impl Node {
         silent.retain(|host| self.fleet.borrow().is_prompt(*host));
         silent.iter().for_each(|host| self.send(*host, Lane::Fast, Body::Ping(self.now())));
         while !silent.is_empty() {
-            self.clock.sleep(ROLL_CALL_POLL).await;
+            self.clock.sleep(PROBE_POLL).await;
             let fleet = self.fleet.borrow();
             silent.retain(|host| {
                 fleet.is_prompt(*host) && fleet.peers[host].last_heard <= Some(asked)

@@ -86,7 +86,7 @@ impl Host {
             }
             Event::Fleet(hosts) => {
                 node.fleet.borrow_mut().register(hosts);
-                node.greet_strangers();
+                node.probe_unknown_peers();
                 node.fleet_changed.notify();
             }
             Event::Joined(cluster) => node.ledger.join(cluster),
@@ -101,7 +101,7 @@ impl Host {
         self.commands.insert(id, sender);
         let node = self.node.clone();
         self.node.spawn(Urgency::Guest, async move {
-            if let Some(result) = unless(abandoned, disk::obey(&node, command)).await {
+            if let Some(result) = unless(abandoned, disk::execute(&node, command)).await {
                 node.act(Action::CommandDone { id, result });
             }
         });

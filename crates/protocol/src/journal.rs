@@ -160,7 +160,7 @@ pub fn one_frame<'a>(records: impl Iterator<Item = &'a Record>, room_bytes: u64)
 
 #[cfg(test)]
 mod tests {
-    use tandem_log::record::{Header, Kind, Outline};
+    use tandem_log::record::{Header, Kind, RecordMeta};
     use tandem_log::{DiskId, Epoch, Sector};
 
     use super::*;
@@ -172,8 +172,8 @@ mod tests {
     fn journal_with(frames: u64) -> Journal {
         let mut journal = Journal::new(START..START + RING_BYTES, 0);
         for seq in 0..frames {
-            let outline = Outline::new(Seq(seq), Kind::Zero, Sector(0)..Sector(8), 512);
-            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), outline };
+            let meta = RecordMeta::new(Seq(seq), Kind::Zero, Sector(0)..Sector(8), 512);
+            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
             journal.push(&[Record::new(header, &[])]);
         }
         journal

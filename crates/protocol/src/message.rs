@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::index::Piece;
-use tandem_log::record::Outline;
+use tandem_log::record::RecordMeta;
 use tandem_log::{DiskId, Epoch, HostId, Sector, Seq};
 
 use crate::fullness::Fullness;
@@ -61,7 +61,7 @@ impl Message {
                 reply: Reply::Bytes(bytes) | Reply::Lent { records: bytes, .. }, ..
             } => bytes.len(),
             Body::Reply { reply: Reply::Inventory(inventory), .. } => inventory.have.len() * 10,
-            Body::Reply { reply: Reply::Outlines(outlines), .. } => outlines.len() * 20,
+            Body::Reply { reply: Reply::RecordMetas(metas), .. } => metas.len() * 20,
             Body::Reply { reply: Reply::Changes(changes), .. } => {
                 changes.patches.iter().map(|patch| (1 + patch.pieces.len()) * 18).sum()
             }
@@ -93,16 +93,16 @@ pub(crate) enum Body {
     Remind(DiskId),
     /// From an owner to a member of its write set: make this record durable.
     Append {
-        asked: Asked,
+        asked: AppendContext,
         record: Bytes,
     },
     /// The same without a record, for the lease alone.
     Renew {
-        asked: Asked,
+        asked: AppendContext,
     },
     /// These positions are durable, and the sender had not been sealed when it said so.
     Ack {
-        asked: Asked,
+        asked: AppendContext,
         seqs: Range<Seq>,
         health: Health,
     },
@@ -121,7 +121,7 @@ pub(crate) enum Body {
 
 /// Echoed in an acknowledgement, so that the lease counts from when the owner asked.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Asked {
+pub(crate) struct AppendContext {
     pub disk: DiskId,
     pub epoch: Epoch,
     pub at: Time,
@@ -151,8 +151,8 @@ pub(crate) enum HolderRequest {
     /// Refuse older epochs from now on, and only then say what is durable here, from this
     /// position on.
     Seal(Seq),
-    /// Outline the records from the first that starts in this range, as far as is convenient.
-    Outlines(Range<Seq>),
+    /// Send the metadata of the records from the first that starts in this range, as far as is convenient.
+    RecordMetas(Range<Seq>),
     /// Send the records that lie in this range, from the one at its start.
     Fetch(Range<Seq>),
     /// Make these records durable.
@@ -178,7 +178,7 @@ pub(crate) enum Reply {
     Damaged,
     Bytes(Bytes),
     Inventory(Inventory),
-    Outlines(Vec<Outline>),
+    RecordMetas(Vec<RecordMeta>),
     Changes(Changes),
     Lent { records: Bytes, pause: Duration },
     Copied { until: Seq, pause: Duration },

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::open_era;
 use crate::keys::{decode, encode, reads_of, revision_of};
-use crate::link::{PATIENCE, RETRY_PAUSE};
+use crate::link::{RETRY_PAUSE, TIMEOUT};
 use crate::{Error, Registry, Result};
 
 /// A halt lasts until an operator acts, and every owner has a swap that it keeps trying.
@@ -83,10 +83,10 @@ fn hosts_with_a_role(entry: &Entry) -> BTreeSet<HostId> {
 impl Registry {
     /// Carries out a host's request. A swap is sent at most once.
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
-        // A little over one call's patience, so that a silent connection is found out and replaced.
+        // A little over one call's time limit, so that a silent connection is found out and replaced.
         let calls =
             if matches!(request, RegistryOp::Scan(_) | RegistryOp::Halt { .. }) { 3 } else { 1 };
-        match timeout(calls * PATIENCE + RETRY_PAUSE, self.attempt(request)).await {
+        match timeout(calls * TIMEOUT + RETRY_PAUSE, self.attempt(request)).await {
             Ok(Ok(reply)) => return reply,
             Ok(Err(error @ Error::Unreadable { .. })) => tracing::error!(%error),
             Ok(Err(Error::Halted(_) | Error::NoCluster)) => sleep(HALTED_PAUSE).await,
@@ -101,13 +101,15 @@ impl Registry {
     async fn attempt(&self, request: RegistryOp) -> Result<RegistryReply> {
         Ok(match request {
             RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
-            RegistryOp::Swap { expected, entry } => match self.swap(expected, &entry).await? {
-                Ok(revision) => {
-                    self.note_version(entry.era, revision);
-                    RegistryReply::Swapped(revision)
+            RegistryOp::CompareAndSwap { expected, entry } => {
+                match self.swap(expected, &entry).await? {
+                    Ok(revision) => {
+                        self.note_version(entry.era, revision);
+                        RegistryReply::Swapped(revision)
+                    }
+                    Err(current) => RegistryReply::Current(Box::new(current)),
                 }
-                Err(current) => RegistryReply::Current(Box::new(current)),
-            },
+            }
             RegistryOp::Halt { seen, reason } => {
                 self.halt(&seen, reason).await?;
                 RegistryReply::Current(Box::new(self.get(seen.disk).await?))

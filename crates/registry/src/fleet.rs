@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use crate::follow::next_response;
 use crate::keys::{Keys, decode, host_of};
-use crate::link::{Link, PATIENCE};
+use crate::link::{EtcdConnection, TIMEOUT};
 use crate::scan::NOW;
 use crate::{Fleet, HostRecord, Member, Registry, Result};
 
@@ -62,12 +62,12 @@ impl Registry {
         Ok((folder, read_at))
     }
 
-    async fn watch_fleet(&self, link: Link, latest: &watch::Sender<Fleet>) -> Result<()> {
+    async fn watch_fleet(&self, link: EtcdConnection, latest: &watch::Sender<Fleet>) -> Result<()> {
         let (mut folder, read_at) = self.read_fleet().await?;
         let options = WatchOptions::new().with_prefix().with_start_revision(read_at + 1);
         let mut client = link.client.clone();
         let opening = client.watch(self.keys().fleet(), Some(options));
-        let (_requests, mut responses) = link.expect(PATIENCE, opening).await?.split();
+        let (_requests, mut responses) = link.expect(TIMEOUT, opening).await?.split();
         loop {
             let fleet = folder.fleet();
             latest.send_if_modified(|known| std::mem::replace(known, fleet) != *known);

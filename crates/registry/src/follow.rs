@@ -17,7 +17,7 @@ use tandem_protocol::{Revision, Stored};
 use tokio::sync::Notify;
 
 use crate::disks::stored;
-use crate::link::{Link, PATIENCE};
+use crate::link::{EtcdConnection, TIMEOUT};
 use crate::scan::NOW;
 use crate::{Error, Registry, Result};
 
@@ -97,7 +97,7 @@ impl Registry {
 
     async fn watch_disks(
         &self,
-        link: Link,
+        link: EtcdConnection,
         watches: &Watches,
         report: impl Fn(Stored),
     ) -> Result<()> {
@@ -106,7 +106,7 @@ impl Registry {
         // A stream opens with a watch. This one, whose id is 0, is on a key that is never written.
         let mut client = link.client.clone();
         let opening = client.watch(self.keys().disks(), None);
-        let (requests, responses) = link.expect(PATIENCE, opening).await?.split();
+        let (requests, responses) = link.expect(TIMEOUT, opening).await?.split();
         tokio::select! {
             ended = self.request_watches(requests, watches) => ended,
             ended = self.report_changes(responses, watches, report) => ended,

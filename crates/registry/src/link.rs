@@ -22,13 +22,13 @@ use crate::keys::Keys;
 use crate::{Error, Result};
 
 /// How long a call waits for a connection and an answer.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between attempts, so that an outage costs little CPU.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long a member has to answer before the next one is tried as well.
 const HEAD_START: Duration = Duration::from_millis(150);
 /// Long enough for a handshake on a busy machine; short enough to notice a healed partition.
-const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Where the registry is.
 #[derive(Clone, Debug)]
@@ -51,7 +51,7 @@ struct Shared {
     keys: Keys,
     addresses: Vec<String>,
     credentials: Option<Credentials>,
-    link: tokio::sync::Mutex<Option<Link>>,
+    link: tokio::sync::Mutex<Option<EtcdConnection>>,
     /// Why there is no connection, while there is none.
     trouble: Mutex<Option<String>>,
     /// The run that this client acts for, once it has joined.
@@ -62,20 +62,20 @@ struct Shared {
 }
 
 #[derive(Clone)]
-pub(crate) struct Link {
+pub(crate) struct EtcdConnection {
     pub client: Client,
     /// Whoever finds the connection wanting says so here, and all its users move on.
     pub broken: CancellationToken,
 }
 
-impl Link {
-    /// Gives up on the connection unless `call` succeeds within `patience`.
+impl EtcdConnection {
+    /// Gives up on the connection unless `call` succeeds within `time limit`.
     pub async fn expect<T>(
         &self,
-        patience: Duration,
+        time_limit: Duration,
         call: impl Future<Output = std::result::Result<T, etcd_client::Error>>,
     ) -> Result<T> {
-        let answer = timeout(patience, call).await.map_err(|_| silence());
+        let answer = timeout(time_limit, call).await.map_err(|_| silence());
         answer.and_then(|answer| Ok(answer?)).inspect_err(|_| self.broken.cancel())
     }
 }
@@ -137,14 +137,17 @@ impl Registry {
     where
         F: Future<Output = std::result::Result<T, etcd_client::Error>>,
     {
-        let link = timeout(PATIENCE, self.link()).await;
+        let link = timeout(TIMEOUT, self.link()).await;
         let link = link.map_err(|_| self.trouble().map_or_else(silence, Error::Unavailable))?;
-        link.expect(PATIENCE, request(link.client.clone())).await
+        link.expect(TIMEOUT, request(link.client.clone())).await
     }
 
     /// Runs `session` on one connection after another, for ever.
-    pub(crate) async fn persist<F>(&self, purpose: &str, mut session: impl FnMut(Link) -> F)
-    where
+    pub(crate) async fn persist<F>(
+        &self,
+        purpose: &str,
+        mut session: impl FnMut(EtcdConnection) -> F,
+    ) where
         F: Future<Output = Result<()>>,
     {
         loop {
@@ -158,7 +161,7 @@ impl Registry {
     }
 
     /// Waits for a connection to a member that can reach the leader.
-    pub(crate) async fn link(&self) -> Link {
+    pub(crate) async fn link(&self) -> EtcdConnection {
         let mut slot = self.0.link.lock().await;
         let mut was_other_cluster = false;
         loop {
@@ -170,7 +173,7 @@ impl Registry {
                     if self.0.trouble.lock().take().is_some() {
                         tracing::info!("etcd answers again");
                     }
-                    *slot = Some(Link { client, broken: CancellationToken::new() });
+                    *slot = Some(EtcdConnection { client, broken: CancellationToken::new() });
                 }
                 Err(trouble) => {
                     // An etcd that answers, but is the wrong one, is news even after an outage.
@@ -201,7 +204,7 @@ impl Registry {
                 if rank > 0 {
                     sleep(HEAD_START * rank).await;
                 }
-                let attempt = timeout(CONNECT_PATIENCE, self.connect(address)).await;
+                let attempt = timeout(CONNECT_TIMEOUT, self.connect(address)).await;
                 attempt.unwrap_or_else(|_| Err(silence())).map_err(|error| NoMember {
                     is_other_cluster: matches!(error, Error::OtherCluster(_)),
                     message: match error {

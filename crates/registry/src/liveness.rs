@@ -10,13 +10,13 @@ use tokio::time::sleep;
 
 use crate::join::Registration;
 use crate::keys::encode;
-use crate::link::{Link, RETRY_PAUSE};
+use crate::link::{EtcdConnection, RETRY_PAUSE};
 use crate::{Error, Registry, Result};
 
 const LEASE_SECONDS: i64 = 3;
-/// With [`RENEWAL_PATIENCE`], leaves time to find another member before the lease lapses.
+/// With [`RENEWAL_TIMEOUT`], leaves time to find another member before the lease lapses.
 const RENEWAL_PERIOD: Duration = Duration::from_millis(600);
-const RENEWAL_PATIENCE: Duration = Duration::from_millis(1200);
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(1200);
 
 impl Registry {
     /// Keeps the host that this client has [joined](Self::join) as live, for as long as this is
@@ -71,9 +71,9 @@ impl Registry {
 }
 
 /// Returns when the lease has lapsed, as it does during a pause.
-async fn renew(link: &Link, lease: i64) -> Result<()> {
+async fn renew(link: &EtcdConnection, lease: i64) -> Result<()> {
     let mut client = link.client.clone();
-    let opened = link.expect(RENEWAL_PATIENCE, async {
+    let opened = link.expect(RENEWAL_TIMEOUT, async {
         match client.lease_keep_alive(lease).await {
             Err(etcd_client::Error::LeaseKeepAliveError(_)) => Ok(None),
             other => other.map(Some),
@@ -82,7 +82,7 @@ async fn renew(link: &Link, lease: i64) -> Result<()> {
     let Some((mut keeper, mut answers)) = opened.await? else { return Ok(()) };
     loop {
         sleep(RENEWAL_PERIOD).await;
-        let renewal = link.expect(RENEWAL_PATIENCE, async {
+        let renewal = link.expect(RENEWAL_TIMEOUT, async {
             keeper.keep_alive().await?;
             answers.message().await
         });

@@ -17,7 +17,7 @@ use crate::handle::RegistryCall;
 use crate::mailroom::{Errand, Mailroom};
 use crate::network::Network;
 use crate::pacing::{Load, Lulls, Poller};
-use crate::peers::News;
+use crate::peers::PeerEvent;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
@@ -220,8 +220,8 @@ impl EventLoop {
                 self.poller.guest_is_active(clock::now());
             }
             let event = match news {
-                News::Message { from, message, .. } => Event::Message { from, message },
-                News::Unreachable(host) => Event::Unreachable(host),
+                PeerEvent::Message { from, message, .. } => Event::Message { from, message },
+                PeerEvent::Unreachable(host) => Event::Unreachable(host),
             };
             self.tell(event);
             any = true;

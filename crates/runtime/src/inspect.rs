@@ -129,7 +129,7 @@ impl Inspection {
         let first = Header::peek(bytes).ok();
         // A summary that disagrees with the first record is left from the segment's previous use.
         let summary = Summary::decode(bytes, &geometry).ok().filter(|summary| {
-            first.as_ref().is_none_or(|it| summary.starts_with(it.disk, it.outline.seqs.start))
+            first.as_ref().is_none_or(|it| summary.starts_with(it.disk, it.meta.seqs.start))
         });
         let never_used = bytes[..SECTOR_BYTES as usize].iter().all(|&byte| byte == 0);
         let (records, problem) = match (summary, first) {
@@ -157,18 +157,17 @@ fn verify_closed(
     summary: &Summary,
     geometry: &Geometry,
 ) -> (Vec<Record>, Option<String>) {
-    let mut outlines = summary.outlines(geometry).into_iter();
+    let mut metas = summary.metas(geometry).into_iter();
     let mut records = Vec::new();
     for run in &summary.runs {
         let mut at = run.offset as usize;
         while at < (run.offset + run.seqs.bytes()) as usize
-            && let Some(outline) = outlines.next()
+            && let Some(meta) = metas.next()
         {
             let found = Record::parse(&bytes.slice(at..)).ok();
-            at += outline.seqs.bytes() as usize;
-            records.extend(
-                found.filter(|it| it.header().disk == summary.disk && *it.outline() == outline),
-            );
+            at += meta.seqs.bytes() as usize;
+            records
+                .extend(found.filter(|it| it.header().disk == summary.disk && *it.meta() == meta));
         }
     }
     let (listed, bad) = (summary.records(), summary.records() - records.len());
@@ -229,7 +228,7 @@ impl DiskRecords {
 #[cfg(test)]
 mod tests {
     use tandem_log::Sector;
-    use tandem_log::record::{Kind, Outline};
+    use tandem_log::record::{Kind, RecordMeta};
 
     use super::*;
     use crate::flash::tests::Scratch;
@@ -243,8 +242,8 @@ mod tests {
         let start = move |segment| SEGMENTS_OFFSET + segment * geometry.segment_bytes;
         let mut summary = Summary::new(DiskId(7));
         for i in 0..15 {
-            let outline = Outline::new(Seq(9 * i), Kind::Data, Sector(0)..Sector(8), 512);
-            let header = Header { disk: DiskId(7), epoch: Epoch(2), committed: Seq(9), outline };
+            let meta = RecordMeta::new(Seq(9 * i), Kind::Data, Sector(0)..Sector(8), 512);
+            let header = Header { disk: DiskId(7), epoch: Epoch(2), committed: Seq(9), meta };
             let record = Record::new(header, &[1; 4096]);
             let offset = i % 10 * RECORD_BYTES;
             if i < 10 {

@@ -13,7 +13,7 @@ use tandem_runtime::{FlashSettings, Handle, Polling, RegistryCall, Runtime, Sett
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Daemon {
     identity: Identity,
@@ -73,7 +73,7 @@ fn answer(call: RegistryCall) -> Option<Event> {
                 RegistryOp::Get(disk) => RegistryReply::Current(absent(disk).into()),
                 RegistryOp::Halt { reason, .. } => panic!("{reason}"),
                 RegistryOp::Scan(_) => RegistryReply::Found(Vec::new()),
-                RegistryOp::Swap { .. } => RegistryReply::Unknown,
+                RegistryOp::CompareAndSwap { .. } => RegistryReply::Unknown,
             };
             Some(Event::RegistryDone { op, reply })
         }
@@ -87,9 +87,9 @@ async fn a_host_reads_its_flash_and_answers_commands_however_it_waits() {
     for polling in [Polling::Always, Polling::Never, Polling::Adaptive] {
         let dir = TempDir::new().unwrap();
         let daemon = Daemon::start(dir.path(), polling);
-        timeout(PATIENCE, daemon.until_ready()).await.unwrap();
+        timeout(TIMEOUT, daemon.until_ready()).await.unwrap();
         let attach = Command::Attach { disk: DiskId(1), force: false, accept_loss: false };
-        let result = timeout(PATIENCE, daemon.handle.command(attach)).await.unwrap();
+        let result = timeout(TIMEOUT, daemon.handle.command(attach)).await.unwrap();
         assert_eq!(result, Ok(Err(Refusal::NoSuchDisk)));
         assert!(daemon.handle.latencies().await.unwrap().write.is_empty());
         daemon.stop();

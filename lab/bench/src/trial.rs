@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use tandem_cluster::cores;
-use tandem_cluster::harness::{Cluster, FaultyFile, FileMode, PATIENCE};
+use tandem_cluster::harness::{Cluster, FaultyFile, FileMode, TIMEOUT};
 use tandem_guest::Client;
 
 use crate::destage::Reading;
@@ -88,7 +88,7 @@ impl<'a> Trial<'a> {
                 (Servers::Cluster(Arc::new(cluster)), clients, Expect::Everything)
             }
             Subject::Uris => {
-                let connect = |uri: &String| Ok(Client::connect(uri, PATIENCE)?);
+                let connect = |uri: &String| Ok(Client::connect(uri, TIMEOUT)?);
                 (Servers::Elsewhere, parallel::map(&plan.args.uris, connect)?, Expect::OwnWrites)
             }
             peer => {

@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{
-    Attachment, Cluster, KillOnDrop, PATIENCE, run_tool, wait_for, wait_until,
+    Attachment, Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until,
 };
 use tandem_guest::Client;
 
@@ -33,7 +33,7 @@ impl QemuIo {
         let options = format!(
             "driver=nbd,server.type=unix,server.path={},reconnect-delay={}",
             socket.display(),
-            PATIENCE.as_secs()
+            TIMEOUT.as_secs()
         );
         let mut command = Command::new("qemu-io");
         command.args(["--image-opts", &options]).stdin(Stdio::piped()).stdout(Stdio::piped());
@@ -49,7 +49,7 @@ impl QemuIo {
             self.0.stdout.as_mut().context("it is piped")?.read_exact(&mut byte)?;
             output.push(byte[0].into());
         }
-        ensure!(asked.elapsed() < PATIENCE, "QEMU gave up reconnecting");
+        ensure!(asked.elapsed() < TIMEOUT, "QEMU gave up reconnecting");
         Ok(output.contains("wrote"))
     }
 }
@@ -93,7 +93,7 @@ fn a_new_disk_with_an_old_name_serves_none_of_the_old_disks_clients() -> Result<
     cluster.kill("h1")?;
     cluster.start("h1")?;
     assert!(!at_fixed.writes()?);
-    assert!(Client::connect(&printed.nbd, PATIENCE)?.write(0, &[1; 512]).is_err());
+    assert!(Client::connect(&printed.nbd, TIMEOUT)?.write(0, &[1; 512]).is_err());
     assert!(QemuIo::start(&printed.fixed("vm")?)?.writes()?);
     Ok(())
 }
@@ -107,8 +107,8 @@ fn with_the_socket_directory_wiped_an_older_process_needs_the_printed_address() 
     cluster.kill("h1")?;
     fs::remove_dir_all(cluster.dir().join("sockets/h1"))?;
     cluster.start("h1")?;
-    wait_for("the printed address", || Ok(Client::connect(&printed.nbd, PATIENCE)?))?;
-    assert!(Client::connect(&fixed.nbd, PATIENCE).is_err());
+    wait_for("the printed address", || Ok(Client::connect(&printed.nbd, TIMEOUT)?))?;
+    assert!(Client::connect(&fixed.nbd, TIMEOUT).is_err());
 
     // The guest is turned away, which is no error, until the operator vouches for it.
     let turned_away = format!("process {} started before", guest.0.id());

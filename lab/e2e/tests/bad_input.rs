@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 
 use anyhow::{Context, Result};
 use tandem_admin::Config;
-use tandem_cluster::harness::{Cluster, PATIENCE, wait_for};
+use tandem_cluster::harness::{Cluster, TIMEOUT, wait_for};
 use tandem_guest::{Address, Client, Error, Request};
 
 const DISK_BYTES: u64 = 16 << 20;
@@ -25,7 +25,7 @@ impl Scene {
         let cluster = builder.args(flags.iter().copied()).up()?;
         cluster.create_disk("vm", &DISK_BYTES.to_string())?;
         let uri = cluster.attach("vm", "h1")?.nbd;
-        let mut disk = Client::connect(&uri, PATIENCE)?;
+        let mut disk = Client::connect(&uri, TIMEOUT)?;
         disk.write(0, &DATA)?;
         Ok(Self { cluster, uri, disk })
     }
@@ -65,7 +65,7 @@ fn garbage() -> Vec<Vec<u8>> {
 fn connect(uri: &str) -> Result<UnixStream> {
     let Address::NbdUnix { socket, .. } = uri.parse()? else { anyhow::bail!("{uri} is remote") };
     let stream = UnixStream::connect(socket)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
     Ok(stream)
 }
 
@@ -132,7 +132,7 @@ fn garbage_on_every_port_harms_nothing_with_or_without_tls() -> Result<()> {
         for address in hosts.chain([&config.array()?.address]) {
             for bytes in garbage() {
                 let mut stream = TcpStream::connect(address)?;
-                stream.set_write_timeout(Some(PATIENCE))?;
+                stream.set_write_timeout(Some(TIMEOUT))?;
                 let _ = stream.write_all(&bytes);
                 left_open.push(stream);
             }
@@ -195,7 +195,7 @@ fn a_second_daemon_does_not_get_the_first_ones_files() -> Result<()> {
     std::fs::write(&other_ports, text.replace(":7410", ":7420").replace(":7411", ":7421"))?;
     let line = format!("host run h1 --config {}", other_ports.display());
     scene.expect_refusal(&line, "h1.flash")?;
-    Client::connect(&scene.uri, PATIENCE)?;
+    Client::connect(&scene.uri, TIMEOUT)?;
     scene.assert_unharmed()
 }
 

@@ -8,7 +8,7 @@ use std::process::Command;
 use anyhow::{Result, bail, ensure};
 use serde_json::Value;
 use tandem_cluster::etcd::{Ensemble, Member};
-use tandem_cluster::harness::{KillOnDrop, PATIENCE, run_tool, wait_guarded};
+use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool, wait_guarded};
 use tandem_guest::Client;
 
 /// Processes that must all keep running.
@@ -96,7 +96,7 @@ fn hosts_known_only_by_name_find_each_other_and_mirror() -> Result<()> {
     wait_guarded("the first host", || daemons.check_alive(), is_ready)?;
     daemons.ask(dir, "disk create vm --size 8M")?;
     let sockets = daemons.ask(dir, "disk attach vm --host east")?;
-    let mut guest = Client::connect(sockets["nbd"].as_str().unwrap_or_default(), PATIENCE)?;
+    let mut guest = Client::connect(sockets["nbd"].as_str().unwrap_or_default(), TIMEOUT)?;
     wait_guarded(
         "a mirror",
         || daemons.check_alive(),

@@ -12,7 +12,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tandem_admin::Config;
-use tandem_cluster::harness::{Cluster, PATIENCE};
+use tandem_cluster::harness::{Cluster, TIMEOUT};
 use tandem_guest::Client;
 use tandem_tls::{Authority, Credentials, Role};
 
@@ -37,11 +37,11 @@ enum Door {
 }
 
 impl Door {
-    fn open(&self, patience: Duration) -> Result<Box<dyn Stream>> {
+    fn open(&self, time_limit: Duration) -> Result<Box<dyn Stream>> {
         let connect = |address| -> io::Result<_> {
             let socket = TcpStream::connect(address)?;
-            socket.set_read_timeout(Some(patience))?;
-            socket.set_write_timeout(Some(patience))?;
+            socket.set_read_timeout(Some(time_limit))?;
+            socket.set_write_timeout(Some(time_limit))?;
             Ok(socket)
         };
         Ok(match self {
@@ -52,7 +52,7 @@ impl Door {
             }
             Self::Socket(path) => {
                 let socket = UnixStream::connect(path)?;
-                socket.set_write_timeout(Some(patience))?;
+                socket.set_write_timeout(Some(time_limit))?;
                 Box::new(socket)
             }
         })
@@ -60,7 +60,7 @@ impl Door {
 
     /// All that comes back before the other side hangs up.
     fn ask(&self, request: &[u8]) -> Result<Vec<u8>> {
-        let (mut stream, mut answer) = (self.open(PATIENCE)?, Vec::new());
+        let (mut stream, mut answer) = (self.open(TIMEOUT)?, Vec::new());
         let _ = stream.write_all(request);
         let ended = stream.read_to_end(&mut answer).map_err(|error| error.kind());
         assert_ne!(ended, Err(io::ErrorKind::WouldBlock), "{self:?} never hung up");
@@ -133,7 +133,7 @@ fn a_client_without_a_valid_certificate_gets_nothing_from_any_port() -> Result<(
         assert!(answer.first().is_none_or(|kind| *kind == TLS_ALERT), "{address} said {answer:?}");
         for stranger in strangers.iter().flatten() {
             // An alert, and not mere silence, shows that it was the certificate that was refused.
-            let mut stream = Door::Tls(address.clone(), stranger.clone(), server).open(PATIENCE)?;
+            let mut stream = Door::Tls(address.clone(), stranger.clone(), server).open(TIMEOUT)?;
             let refusal = stream.read(&mut [0]).expect_err("a stranger was let in").to_string();
             assert!(refusal.contains("received fatal alert"), "{address}: {refusal}");
         }
@@ -185,7 +185,7 @@ fn garbage_oversized_and_slow_input_leave_daemons_up_and_other_disks_served() ->
     let mut round = 0;
     let mut assert_served = || -> Result<()> {
         round += 1;
-        let mut guest = Client::connect(&neighbour, PATIENCE)?;
+        let mut guest = Client::connect(&neighbour, TIMEOUT)?;
         guest.write(0, &[round; 4096])?;
         assert_eq!(guest.read(0, 4096)?, [round; 4096]);
         cluster.drain("neighbour")
@@ -220,7 +220,7 @@ fn garbage_oversized_and_slow_input_leave_daemons_up_and_other_disks_served() ->
         let growth = site.peak_memory_bytes(process)? - before;
         assert!(growth < MAX_GROWTH_BYTES, "{process} grew by {growth} bytes");
     }
-    Ok(Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(0, &[1; 512])?)
+    Ok(Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 512])?)
 }
 
 /// Opens many connections, feeds each a byte at a time, and leaves each a byte short.

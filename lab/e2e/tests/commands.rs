@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tandem_cluster::harness::{Builder, Cluster, PATIENCE, wait_for, wait_until};
+use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, wait_for, wait_until};
 use tandem_guest::{Client, Error};
 
 const DATA: [u8; 4096] = [7; 4096];
@@ -29,7 +29,7 @@ fn assert_refused(cluster: &Cluster, line: &str, hint: &str) -> Result<()> {
 /// Makes the disk `vm`, with one dirty block, on h1.
 fn dirty_disk(cluster: &Cluster) -> Result<Client> {
     cluster.create_disk("vm", "16M")?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     guest.write(0, &DATA)?;
     Ok(guest)
 }
@@ -101,7 +101,7 @@ fn a_removed_disks_volume_can_be_added_again_with_its_data() -> Result<()> {
         run(&cluster, "disk add old --volume vm.raw --size 16M")?["journal_bytes"],
         64 << 20
     );
-    let mut guest = Client::connect(&cluster.attach("old", "h2")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("old", "h2")?.nbd, TIMEOUT)?;
     assert_eq!(guest.read(0, 4096)?, DATA);
     Ok(())
 }
@@ -129,7 +129,7 @@ fn detach_under_a_client_is_refused_unless_forced() -> Result<()> {
 
     // The stale connection is still open, and is no reason to refuse.
     let socket = cluster.attach("vm", "h1")?.vhost_user.expect("there is a vhost-user socket");
-    let vhost_guest = Client::connect(&format!("vhost-user:{}", socket.display()), PATIENCE)?;
+    let vhost_guest = Client::connect(&format!("vhost-user:{}", socket.display()), TIMEOUT)?;
     assert_refused(&cluster, "disk detach vm", "1 open connection")?;
     drop(vhost_guest);
     cluster.detach("vm")
@@ -178,7 +178,7 @@ fn figures_that_no_host_can_give_are_null() -> Result<()> {
 fn a_migration_is_aborted_even_if_its_destination_is_paused() -> Result<()> {
     let cluster = cluster().up()?;
     let mut source = dirty_disk(&cluster)?;
-    let mut destination = Client::connect(&cluster.migrate("vm", "h2")?.nbd, PATIENCE)?;
+    let mut destination = Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?;
     run(&cluster, "disk migrate vm --abort")?;
     assert!(destination.read(0, 4096).is_err());
     assert_refused(&cluster, "disk migrate vm --finish", "not migrating")?;
@@ -209,7 +209,7 @@ fn evacuation_names_attached_disks_and_leaves_nothing_on_the_host() -> Result<()
 
     // With h1 off, the disk must still survive its owner's death.
     cluster.kill_together(&["h1", "h2"])?;
-    let mut guest = Client::connect(&cluster.force_attach("vm", "h3")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h3")?.nbd, TIMEOUT)?;
     assert_eq!(guest.read(0, 4096)?, DATA);
 
     cluster.start("h1")?;
@@ -244,7 +244,7 @@ fn a_host_started_while_etcd_is_down_waits_for_it() -> Result<()> {
     cluster.start("h1")?;
     wait_to_hear_that_h1_lacks_etcd(&cluster)?;
     cluster.start("etcd")?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     assert_eq!(guest.read(0, 4096)?, DATA);
     Ok(())
 }

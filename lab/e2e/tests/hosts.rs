@@ -7,7 +7,7 @@ use std::sync::mpsc;
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use tandem_cluster::harness::{
-    Cluster, FaultyFile, FileMode, FrozenThread, KillOnDrop, PATIENCE, TwinFlash, TwinStart,
+    Cluster, FaultyFile, FileMode, FrozenThread, KillOnDrop, TIMEOUT, TwinFlash, TwinStart,
     wait_for, wait_until,
 };
 use tandem_guest::Client;
@@ -19,14 +19,14 @@ const BLOCK: [u8; 4096] = [7; 4096];
 fn dirty_cluster() -> Result<(Cluster, Client)> {
     let cluster = Cluster::builder(TANDEM).flash_size("32M").set("hold", "1h").up()?;
     cluster.create_disk("vm", "16M")?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     cluster.wait_for_disk("vm", "a mirror and a standby", |view| view.holders.len() == 3)?;
     guest.write(0, &BLOCK)?;
     Ok((cluster, guest))
 }
 
 fn reads_back(cluster: &Cluster) -> Result<()> {
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     ensure!(guest.read(0, 4096)? == BLOCK[..], "the write is gone");
     Ok(())
 }
@@ -110,7 +110,7 @@ fn retiring_a_host_retires_the_flash_that_it_had_before_its_last() -> Result<()>
 /// h1 has just been started without its flash. Returns once it has served a read and a write.
 fn serves_without_flash(cluster: &Cluster) -> Result<()> {
     reads_back(cluster)?;
-    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(4096, &BLOCK)?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(4096, &BLOCK)?;
     ensure!(cluster.log("h1")?.contains("starting without flash"));
     let status = cluster.status()?.to_string();
     ensure!(status.contains("could not be opened when the daemon started"), "{status}");
@@ -130,7 +130,7 @@ fn a_host_whose_device_is_absent_serves_its_guest_and_takes_the_device_back_late
     cluster.kill("h1")?;
     std::fs::rename(&aside, &flash)?;
     cluster.start("h1")?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     assert!(guest.read(0, 8192)? == [BLOCK, BLOCK].concat());
     assert_eq!(cluster.log("h1")?.matches("formatting flash").count(), 1);
     Ok(())
@@ -163,7 +163,7 @@ impl Supervised {
 
     /// Fails if the daemon first asks to be restarted.
     fn wait_for(&self, wanted: &str) -> Result<()> {
-        let deadline = std::time::Instant::now() + PATIENCE;
+        let deadline = std::time::Instant::now() + TIMEOUT;
         loop {
             let left = deadline.saturating_duration_since(std::time::Instant::now());
             match self.messages.recv_timeout(left).with_context(|| format!("no {wanted}"))? {
@@ -234,7 +234,7 @@ fn a_pause_of_the_whole_daemon_brings_no_restart() -> Result<()> {
 fn etcd_and_an_array_that_hang_bring_no_restart() -> Result<()> {
     let (cluster, _guest) = dirty_cluster()?;
     let h1 = Supervised::restart_h1(&cluster)?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     cluster.pause("etcd")?;
     cluster.pause("array")?;
     let miss = std::thread::spawn(move || guest.read(1 << 20, 4096).map(drop));
@@ -253,7 +253,7 @@ fn hung_flash(cluster: &Cluster) -> Result<(FaultyFile, Supervised)> {
     })?;
     reads_back(cluster)?;
     device.set(FileMode::Hung);
-    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(4096, &BLOCK)?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(4096, &BLOCK)?;
     wait_until("an operation to hang", || device.hung_operations() > 0)?;
     Ok((device, h1.context("h1 did not start")?))
 }

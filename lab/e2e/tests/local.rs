@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
-use tandem_cluster::harness::{Builder, Cluster, PATIENCE, run_tool, wait_for};
+use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
@@ -20,12 +20,12 @@ fn small() -> Builder {
 fn write_a_block(cluster: &Cluster) -> Result<String> {
     cluster.create_disk("vm", "16M")?;
     let uri = cluster.attach("vm", "h1")?.nbd;
-    Client::connect(&uri, PATIENCE)?.write(0, &DATA)?;
+    Client::connect(&uri, TIMEOUT)?.write(0, &DATA)?;
     Ok(uri)
 }
 
 fn read_the_block(uri: &str) -> Result<Vec<u8>> {
-    let mut disk = wait_for("the disk to be served", || Ok(Client::connect(uri, PATIENCE)?))?;
+    let mut disk = wait_for("the disk to be served", || Ok(Client::connect(uri, TIMEOUT)?))?;
     Ok(disk.read(0, 4096)?)
 }
 

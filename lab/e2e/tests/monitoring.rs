@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tandem_admin::Config;
-use tandem_cluster::harness::{Cluster, KillOnDrop, PATIENCE, run_tool, wait_for};
+use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 const UNDERPROTECTED: &str = r#"ALERTS{alertname="TandemDataUnderprotected",alertstate="firing"}"#;
@@ -103,7 +103,7 @@ fn killing_a_host_fires_the_alert_for_underprotected_data() -> Result<()> {
     let cluster = builder.array_iops(5).up()?;
     let prometheus = Prometheus::scraping(&cluster)?;
     cluster.create_disk("vm", "1G")?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     for block in 0..4000 {
         guest.write(block * (256 << 10), &[1; 4096])?;
     }
@@ -123,7 +123,7 @@ fn slow_writes_show_in_the_percentiles_and_raise_their_alert() -> Result<()> {
     let cluster = builder.flash_latency("3ms").up()?;
     let prometheus = Prometheus::scraping(&cluster)?;
     cluster.create_disk("vm", "8M")?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     let p99 = panel_query("Write p99, worst host")?;
     wait_for("the dashboard and the alert to see slow writes", || {
         guest.write(0, &[1; 4096])?;

@@ -4,7 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use tandem_cluster::harness::{Cluster, PATIENCE, San, Valve, wait_until};
+use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, wait_until};
 use tandem_guest::{Client, Stamp};
 
 const DISK_BYTES: usize = 16 << 20;
@@ -43,17 +43,17 @@ fn fail_over_migrate_and_drain(mut san: San, flags: &[&str]) -> Result<()> {
     OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&image(1), 0)?;
     let cluster = cluster()?;
     cluster.run(&add(&san.uri(), flags))?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     assert!(reads_as(&mut guest, 1)?);
     write_image(&mut guest, 2)?;
 
     cluster.kill("h1")?;
-    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert!(reads_as(&mut guest, 2)?);
     cluster.start("h1")?;
     write_image(&mut guest, 3)?;
 
-    let mut moved = Client::connect(&cluster.migrate("vm", "h3")?.nbd, PATIENCE)?;
+    let mut moved = Client::connect(&cluster.migrate("vm", "h3")?.nbd, TIMEOUT)?;
     cluster.finish_migration("vm")?;
     assert!(reads_as(&mut moved, 3)?);
     assert!(guest.write(0, &[0; 512]).is_err());
@@ -89,7 +89,7 @@ fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Re
     let valve = Valve::new(san.portal())?;
     let uri = san.uri().replace(&san.portal().to_string(), &valve.address().to_string());
     cluster.run(&add(&uri, &[]))?;
-    let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     stale.read(0, 512)?;
     // The valve keeps the owner's writes on their way for as long as it is paused.
     valve.allow(0);
@@ -100,7 +100,7 @@ fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Re
     drain.kill().and_then(|()| drain.wait())?;
     valve.spare_new_connections();
 
-    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert!(reads_as(&mut guest, 1)?);
     write_image(&mut guest, 2)?;
     drop(guest);
@@ -135,7 +135,7 @@ fn a_target_without_abort_needs_the_flag_and_the_risk_is_told() -> Result<()> {
 fn a_removed_disks_lun_is_free_to_be_added_again() -> Result<()> {
     let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
-    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(0, &[7; 4096])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
     cluster.detach("vm")?;
     let uri = san.uri();
     let again = ["disk", "add", "other", "--volume", &uri, WITHOUT_ABORT];
@@ -143,7 +143,7 @@ fn a_removed_disks_lun_is_free_to_be_added_again() -> Result<()> {
 
     cluster.run(&["disk", "remove", "vm"])?;
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h2")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert_eq!(guest.read(0, 4096)?, [7; 4096]);
     Ok(())
 }
@@ -170,7 +170,7 @@ fn another_lun_at_a_disks_address_is_never_written() -> Result<()> {
     let cluster = builder.set("hold", "1h").up()?;
     san.restart_as(1)?;
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     guest.write(0, &[7; 4096])?;
     let before = fs::read(san.lun_path())?;
 
@@ -206,7 +206,7 @@ fn a_size_that_puts_the_journal_or_the_fence_over_data_needs_force() -> Result<(
 fn a_medium_error_fails_one_read_and_stops_nothing_else() -> Result<()> {
     let (san, cluster) = (San::tgt(DISK_BYTES as u64)?, cluster()?);
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     let last = DISK_BYTES as u64 - 512;
     OpenOptions::new().write(true).open(san.lun_path())?.set_len(last)?;
     assert!(guest.read(last, 512).is_err());
@@ -216,7 +216,7 @@ fn a_medium_error_fails_one_read_and_stops_nothing_else() -> Result<()> {
     write_image(&mut guest, 1)?;
     cluster.drain("vm")?;
     assert!(lun_holds(&san, 1)?);
-    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert!(reads_as(&mut guest, 1)?);
     Ok(())
 }
@@ -227,7 +227,7 @@ fn a_recovery_reads_the_fence_and_the_superblock_of_a_lun() -> Result<()> {
     let san = San::tgt(LUN_BYTES)?;
     let cluster = cluster()?;
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     write_image(&mut guest, 1)?;
     cluster.kill_together(&["h2", "h3"])?;
     cluster.drain("vm")?;
@@ -237,7 +237,7 @@ fn a_recovery_reads_the_fence_and_the_superblock_of_a_lun() -> Result<()> {
     cluster.replace_etcd_data(None)?;
     ["etcd", "h2", "h3"].iter().try_for_each(|name| cluster.start(name))?;
     cluster.run(&["recover", "--yes", "--gone", "h1"])?;
-    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert!(reads_as(&mut guest, 2)?);
     Ok(())
 }

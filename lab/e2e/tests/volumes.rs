@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 
 use anyhow::Result;
-use tandem_cluster::harness::{Cluster, PATIENCE, wait_until};
+use tandem_cluster::harness::{Cluster, TIMEOUT, wait_until};
 use tandem_guest::Client;
 
 fn cluster() -> Result<Cluster> {
@@ -35,7 +35,7 @@ fn a_link_that_is_pointed_at_another_volume_is_never_written_through() -> Result
     let link = cluster.array_path("link");
     symlink("ours.raw", &link)?;
     cluster.run(&["disk", "add", "vm", "--volume", "link.raw"])?;
-    Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?.write(0, &[7; 512])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 512])?;
 
     cluster.kill("array")?;
     fs::remove_file(&link).and_then(|()| symlink("theirs.raw", &link))?;
@@ -56,7 +56,7 @@ fn a_volume_with_an_old_journal_is_added_again_at_its_size_and_no_smaller() -> R
     const DISK_BYTES: u64 = 8 << 20;
     let cluster = cluster()?;
     cluster.create_disk("vm", "8M")?;
-    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
     guest.write(DISK_BYTES - 4096, &[7; 4096])?;
     // With its mirror gone, the next write commits through the journal.
     cluster.pause("h2")?;

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tandem_cluster::harness::{Builder, Cluster, PATIENCE, wait_until};
+use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, wait_until};
 use tandem_guest::{Client, Request, Stamp};
 
 const OFFSET: u64 = 1 << 20;
@@ -17,7 +17,7 @@ fn small() -> Builder {
 
 fn open_disk(cluster: &Cluster, flags: &[&str]) -> Result<Client> {
     cluster.run(&[&["disk", "create", "vm", "--size", "256M"], flags].concat())?;
-    Ok(Client::connect(&cluster.attach("vm", "h1")?.nbd, PATIENCE)?)
+    Ok(Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?)
 }
 
 fn block(version: u64) -> Vec<u8> {
@@ -136,7 +136,7 @@ fn a_full_cache_makes_writers_wait_and_none_fails() -> Result<()> {
         while disk.in_flight() > 0 {
             disk.wait(Duration::from_millis(100));
             disk.poll(|done| assert!(done.result.is_ok(), "{done:?}"))?;
-            assert!(sent.elapsed() < PATIENCE, "write {index} hangs");
+            assert!(sent.elapsed() < TIMEOUT, "write {index} hangs");
             if array_is_paused && sent.elapsed() > Duration::from_secs(3) {
                 cluster.resume("array")?;
                 array_is_paused = false;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tandem_guest::{Client, Error, Request, Stamp, Transfer, stamp};
 
 const SIZE_BYTES: u64 = 16 << 20;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Server(Child);
 
@@ -36,9 +36,9 @@ fn over_each_front_end(test: impl Fn(Client, Server)) {
         let uri = format!("{scheme}{}/socket", dir.path().display());
         let started = Instant::now();
         let client = loop {
-            match Client::connect(&uri, PATIENCE) {
+            match Client::connect(&uri, TIMEOUT) {
                 Ok(client) => break client,
-                Err(error) => assert!(started.elapsed() < PATIENCE, "{error}"),
+                Err(error) => assert!(started.elapsed() < TIMEOUT, "{error}"),
             }
             std::thread::sleep(Duration::from_millis(20));
         };
@@ -71,7 +71,7 @@ fn transfers_move_data_between_buffers_and_the_disk_beside_other_requests() {
     over_each_front_end(|mut disk, _server| {
         let finish = |disk: &mut Client| {
             while disk.in_flight() > 0 {
-                disk.wait(PATIENCE);
+                disk.wait(TIMEOUT);
                 disk.poll(|answer| assert!(answer.result.is_ok())).unwrap();
             }
         };
@@ -100,7 +100,7 @@ fn a_full_queue_pushes_back_and_every_request_completes_once() {
     over_each_front_end(|mut disk, _server| {
         let (mut done, mut was_busy) = (Vec::new(), false);
         let mut reap = |disk: &mut Client| {
-            disk.wait(PATIENCE);
+            disk.wait(TIMEOUT);
             disk.poll(|answer| done.push(answer.result.map(|_| answer.tag).unwrap())).unwrap();
         };
         for tag in 0..3000 {

@@ -10,7 +10,7 @@ use crate::dice::secs;
 use crate::{Ask, Node, Promise, Verdict, World};
 
 /// How long anything may take in a world without faults.
-pub const PATIENCE: Duration = secs(180);
+pub const TIMEOUT: Duration = secs(180);
 
 const READ_BACK_SECTORS: u64 = 512;
 
@@ -20,7 +20,7 @@ impl World {
         let what = format!("{node:?} does not finish {command:?}");
         let id = self.command(node, command);
         let result = |world: &Self| world.result(id?).cloned();
-        self.run_until(PATIENCE, |world| Ok(result(world).is_some()))?;
+        self.run_until(TIMEOUT, |world| Ok(result(world).is_some()))?;
         result(self).ok_or_else(|| self.stuck(Promise::Drain, &what))
     }
 
@@ -71,10 +71,10 @@ impl World {
         promise: Promise,
     ) -> Verdict {
         let what = format!("{node:?} does not serve {ask:?} on d{}", disk.0);
-        self.run_until(PATIENCE, |world| Ok(world.connect(node, disk).is_some()))?;
+        self.run_until(TIMEOUT, |world| Ok(world.connect(node, disk).is_some()))?;
         if let Some(connection) = self.connect(node, disk) {
             let id = self.ask(connection, ask);
-            if self.succeeds(id, PATIENCE)? {
+            if self.succeeds(id, TIMEOUT)? {
                 return Ok(());
             }
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{Command, Counters, DiskReport, DiskState, GuestError, Policy};
 use tandem_sim::{
-    Ask, DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, Weather, World, ms, secs,
+    Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, Weather, World, ms, secs,
 };
 
 const DISK: DiskId = DiskId(1);
@@ -34,7 +34,7 @@ fn never_sweep_unasked(layout: &mut Layout) {
 /// `None` if the read is never answered.
 fn try_read(world: &mut World, sectors: Range<u64>) -> Verdict<Option<Result<(), GuestError>>> {
     let read = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(sectors));
-    world.succeeds(read, PATIENCE)?;
+    world.succeeds(read, TIMEOUT)?;
     Ok(world.answer(read).map(|(result, _)| result))
 }
 
@@ -225,7 +225,7 @@ fn a_lost_command_is_fenced_and_sent_again() -> Verdict {
     world.run_for(secs(1))?;
     world.heal();
     for write in writes {
-        assert!(world.succeeds(write, PATIENCE)?);
+        assert!(world.succeeds(write, TIMEOUT)?);
     }
     let Counters { array_timeouts, array_logins, .. } = counters(&mut world)?;
     assert!(array_timeouts > 0 && array_logins == 2);

@@ -1,7 +1,7 @@
 //! Guests that outlive their attachment, and `detach` under those that have not.
 
 use tandem_protocol::{Command, GuestError, Refusal};
-use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const OLD: Node = Node(0);
 const NEW: Node = Node(1);
@@ -24,7 +24,7 @@ fn a_guest_that_was_forced_out_while_its_daemon_was_down_gets_errors_from_the_ne
     world.heal();
     world.run_for(secs(10))?;
     let write = world.ask(world.reconnect(guest).expect("its address is open"), Ask::Write(0..8));
-    world.succeeds(write, PATIENCE)?;
+    world.succeeds(write, TIMEOUT)?;
     assert!(matches!(world.answer(write), Some((Err(GuestError::Moved), _))));
     Ok(())
 }
@@ -49,17 +49,17 @@ fn a_client_that_connects_during_the_drain_keeps_its_disk() -> Verdict {
         world.write(OLD, disk, 8..16)?;
         if comes_in_second_drain {
             world.lift(Fault::ArrayStalls(OLD));
-            world.run_until(PATIENCE, |it| Ok(it.entry(disk).watermark > before.watermark))?;
+            world.run_until(TIMEOUT, |it| Ok(it.entry(disk).watermark > before.watermark))?;
             world.inject(Fault::ArrayStalls(OLD));
             world.run_for(secs(1))?;
         }
         world.count_clients(guest, 1);
         world.heal();
-        world.run_until(PATIENCE, |world| Ok(world.result(detach).is_some()))?;
+        world.run_until(TIMEOUT, |world| Ok(world.result(detach).is_some()))?;
 
         assert_eq!(world.result(detach), Some(&Err(Refusal::ClientsConnected(1))));
         let read = world.ask(guest, Ask::Read(0..16));
-        assert!(world.succeeds(read, PATIENCE)?);
+        assert!(world.succeeds(read, TIMEOUT)?);
         assert_eq!(world.entry(disk).epoch > before.epoch, comes_in_second_drain);
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Closing an epoch, when that races with a takeover or leaves records behind.
 
 use tandem_protocol::Command;
-use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const OLD: Node = Node(0);
 const NEW: Node = Node(1);
@@ -41,7 +41,7 @@ fn a_write_caught_with_no_mirror_and_no_journal_goes_through_to_the_array() -> V
     world.write(OLD, disk, 0..8)?;
     world.inject(Fault::Isolated(OLD));
     let caught = world.ask(world.connect(OLD, disk).unwrap(), Ask::Write(4..12));
-    assert!(world.succeeds(caught, PATIENCE)?);
+    assert!(world.succeeds(caught, TIMEOUT)?);
     world.inject(Fault::Destroyed(OLD));
     world.attach(NEW, disk)?;
     world.read(NEW, disk, 0..16)

@@ -1,7 +1,7 @@
 //! A mirror that has filled up is replaced when that would help, and only then.
 
 use tandem_log::DiskId;
-use tandem_sim::{DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+use tandem_sim::{DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const DISK: DiskId = DiskId(1);
 const DISK_BYTES: u64 = 8 << 20;
@@ -85,6 +85,6 @@ fn a_full_mirror_is_not_swapped_for_a_host_that_is_nearly_full() -> Verdict {
 
     // Once that host has room to spare, the swap is worth making.
     world.lift(Fault::ArrayStalls(OTHER));
-    assert!(world.run_until(PATIENCE, |world| Ok(write_set(world) == [OWNER, OTHER]))?);
+    assert!(world.run_until(TIMEOUT, |world| Ok(write_set(world) == [OWNER, OTHER]))?);
     world.write(OWNER, DISK, 0..64)
 }

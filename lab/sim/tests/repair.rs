@@ -3,7 +3,7 @@
 use tandem_log::DiskId;
 use tandem_protocol::Command;
 use tandem_protocol::DiskState;
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, ms, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -28,7 +28,7 @@ fn mirrors(world: &World) -> Vec<Node> {
 
 fn await_protection(world: &mut World) -> Verdict {
     world.run_for(secs(15))?;
-    let protected = world.run_until(PATIENCE, |world| {
+    let protected = world.run_until(TIMEOUT, |world| {
         let figures = world.disk_report(DISK)?.and_then(|report| report.figures);
         Ok(figures.is_some_and(|it| it.underprotected_bytes == 0 && it.write_set_sound))
     })?;
@@ -82,20 +82,20 @@ fn rot_in_every_copy_fails_reads_until_the_loss_is_accepted() -> Verdict {
     }
     let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
     let read = world.ask(connection, Ask::Read(0..2048));
-    assert!(!world.succeeds(read, PATIENCE)? && world.answer(read).is_some());
+    assert!(!world.succeeds(read, TIMEOUT)? && world.answer(read).is_some());
     assert_eq!(world.state(DISK)?, Some(DiskState::Lost));
     world.accept_loss(DISK)?;
     world.read_back(OWNER, DISK)
 }
 
 #[test]
-fn a_report_after_a_roll_call_does_not_vouch_for_a_mirror_that_has_just_frozen() -> Verdict {
+fn a_report_after_a_probe_does_not_vouch_for_a_mirror_that_has_just_frozen() -> Verdict {
     let mut world = World::new(Layout::plain(3), 1);
     let (disk, owner) = (world.disks()[0], Node(0));
     world.attach(owner, disk)?;
     world.write(owner, disk, 0..8)?;
     let is_sound = |world: &mut World| -> Verdict<bool> {
-        world.require(owner, Command::RollCall)?;
+        world.require(owner, Command::ProbeReplicas)?;
         Ok(world.disk_report(disk)?.and_then(|it| it.figures).unwrap().write_set_sound)
     };
     assert!(is_sound(&mut world)?);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tandem_protocol::Command;
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, PATIENCE, Verdict, World, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const OWNER: Node = Node(0);
 
@@ -25,7 +25,7 @@ fn repair_finishes_at_a_rate_of_less_than_a_chunk_a_round() -> Verdict {
         Ok(report.disks.iter().all(|it| it.figures.as_ref().unwrap().underprotected_bytes == 0))
     };
     assert!(!protected(&mut world)?);
-    assert!(world.run_until(PATIENCE, protected)?);
+    assert!(world.run_until(TIMEOUT, protected)?);
     Ok(())
 }
 
@@ -74,7 +74,7 @@ fn a_deep_queue_of_reads_gets_through_a_slow_link() -> Verdict {
     let connection = world.connect(destination, disk).unwrap();
     let reads: Vec<_> = (0..256).map(|_| world.ask(connection, Ask::Read(0..512))).collect();
     for read in reads {
-        assert!(world.succeeds(read, PATIENCE)?);
+        assert!(world.succeeds(read, TIMEOUT)?);
     }
     Ok(())
 }
@@ -96,7 +96,7 @@ fn writes_that_queue_for_a_slow_link_are_not_sent_over_and_over() -> Verdict {
         let first = (written_bytes / 4096 + in_flight.len() as u64) % 256 * 8;
         in_flight.push_back(world.ask(connection, Ask::Write(first..first + 8)));
         if in_flight.len() == 128 {
-            assert!(world.succeeds(in_flight.pop_front().unwrap(), PATIENCE)?);
+            assert!(world.succeeds(in_flight.pop_front().unwrap(), TIMEOUT)?);
             written_bytes += 4096;
         }
     }

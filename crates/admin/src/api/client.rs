@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::{HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Verb};
 
-const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ANSWER_BYTES: usize = 32 << 20;
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
@@ -84,7 +84,7 @@ impl HostClient {
     ) -> Result<Result<T, Problem>, AnyError> {
         let role = Role::Host(self.host);
         let connecting = dial(&self.address, self.credentials.as_ref(), role, "http/1.1");
-        let stream = timeout(CONNECT_PATIENCE, connecting).await.map_err(|_| "timed out")??;
+        let stream = timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| "timed out")??;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         let request = Request::builder().method(method).uri(path);

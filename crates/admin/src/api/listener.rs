@@ -21,7 +21,7 @@ use super::routes::{Daemon, router};
 const MAX_HANDSHAKES: usize = 128;
 const MAX_CONNECTIONS: usize = 256;
 /// For the handshake, and then for each request's head. No request has a body.
-const INPUT_PATIENCE: Duration = Duration::from_secs(5);
+const INPUT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -42,7 +42,7 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
             handshakes.pop_front().inspect(JoinHandle::abort);
         }
         let (acceptor, router, places) = (acceptor.clone(), router.clone(), places.clone());
-        handshakes.push_back(tokio::spawn(timeout(INPUT_PATIENCE, async move {
+        handshakes.push_back(tokio::spawn(timeout(INPUT_TIMEOUT, async move {
             let (stream, role) = authenticate(socket, acceptor).await?;
             let place = places.acquire_owned().await.ok()?;
             tokio::spawn(async move {
@@ -68,7 +68,7 @@ async fn authenticate(
 /// A caller that hangs up drops its request's future, which abandons its command.
 async fn converse(stream: Box<dyn Stream>, router: Router) {
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(INPUT_PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    http.timer(TokioTimer::new()).header_read_timeout(INPUT_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     let service = TowerToHyperService::new(router);
     if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!(%error, "an admin connection ended");

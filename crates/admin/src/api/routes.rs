@@ -29,7 +29,7 @@ use super::{
 };
 
 const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
-const REPORT_PATIENCE: Duration = Duration::from_secs(5);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The running host that the API speaks for.
 pub struct Daemon {
@@ -216,7 +216,7 @@ impl Daemon {
             let fleet = self.fleet.borrow();
             fleet.iter().filter(|(_, it)| it.record.evacuating).map(|(host, _)| *host).collect()
         };
-        self.ask(self.handle.command(Command::RollCall)).await?;
+        self.ask(self.handle.command(Command::ProbeReplicas)).await?;
         let report = match self.ask(self.handle.command(Command::Report)).await? {
             Some(Ok(Outcome::Report(report))) => report,
             _ => HostReport::default(),
@@ -241,7 +241,7 @@ impl Daemon {
             return Ok(None);
         }
         let stuck = |_| Problem::unavailable("the data path does not answer");
-        Ok(Some(timeout(REPORT_PATIENCE, call).await.map_err(stuck)??))
+        Ok(Some(timeout(REPORT_TIMEOUT, call).await.map_err(stuck)??))
     }
 }
 

@@ -7,7 +7,7 @@ use tandem_protocol::Entry;
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
-use super::pursuit::Step;
+use super::owner_routing::Step;
 use super::{Operator, POLL};
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb};
@@ -25,7 +25,7 @@ impl Operator {
         let route = async |Disk { entry, .. }: &Disk| {
             Ok(if entry.is_at_rest() { Step::Done } else { ask_the_owner(entry) })
         };
-        self.pursue(name, Verb::Drain, Overrides::default(), route).await
+        self.route_to_owner(name, Verb::Drain, Overrides::default(), route).await
     }
 
     /// Drains a disk, and ends its attachment. Unless `force`, it refuses if a client is connected.
@@ -41,7 +41,8 @@ impl Operator {
                 Ok(host.map_or(Step::Wait, Step::Ask))
             }
         };
-        self.pursue(name, Verb::Detach, Overrides { force, ..Overrides::default() }, route).await
+        self.route_to_owner(name, Verb::Detach, Overrides { force, ..Overrides::default() }, route)
+            .await
     }
 
     async fn is_live(&self, host: HostId) -> Result<bool> {
@@ -59,7 +60,7 @@ impl Operator {
     ) -> Result<Sockets> {
         self.disk(name).await?;
         tokio::select! {
-            answer = self.insist(host, name, verb, overrides) => answer,
+            answer = self.retry(host, name, verb, overrides) => answer,
             () = self.is_gone_for_good(host) => Err(Error::Retired(host)),
         }
     }

@@ -8,14 +8,14 @@ use tandem_log::HostId;
 use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
-use super::pursuit::Step;
+use super::owner_routing::Step;
 use super::{Operator, POLL};
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb};
 use crate::error::Result;
 
 /// An abort is one swap. A host that takes longer is passed over, and asked again last.
-const ABORT_PATIENCE: Duration = Duration::from_secs(3);
+const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Operator {
     /// Records the intent to move a disk, and returns when `to` is ready for it.
@@ -34,7 +34,7 @@ impl Operator {
             }
             _ => Err(Error::NotMigrating(name.to_owned())),
         };
-        self.pursue(name, Verb::FinishMigration, Overrides::default(), route).await
+        self.route_to_owner(name, Verb::FinishMigration, Overrides::default(), route).await
     }
 
     /// Forgets the intent, if there is one. Returns the host that the disk is attached to.
@@ -51,7 +51,7 @@ impl Operator {
                     let client = self.client(host).await?;
                     let (verb, overrides) = (Verb::AbortMigration, Overrides::default());
                     let call = client.command::<IgnoredAny>(name, verb, overrides);
-                    if let Ok(Err(error)) = timeout(ABORT_PATIENCE, call).await {
+                    if let Ok(Err(error)) = timeout(ABORT_TIMEOUT, call).await {
                         self.note(error);
                     }
                 }

@@ -5,7 +5,7 @@ mod attachment;
 mod catalog;
 mod maintenance;
 mod migration;
-mod pursuit;
+mod owner_routing;
 mod recovery;
 mod survey;
 
@@ -27,7 +27,7 @@ use crate::{Config, Error};
 /// The pause before looking or asking again.
 const POLL: Duration = Duration::from_millis(100);
 /// Lets `status` answer within two seconds, whatever is silent.
-const PATIENCE: Duration = Duration::from_millis(1500);
+const TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// An operator's connection to a cluster.
 pub struct Operator {
@@ -36,7 +36,7 @@ pub struct Operator {
     registry: Registry,
     progress: watch::Sender<Progress>,
     /// How long a host or etcd has to answer before a view is made without it.
-    patience: Cell<Duration>,
+    time_limit: Cell<Duration>,
 }
 
 /// What the present operation is waiting for.
@@ -58,7 +58,7 @@ impl Operator {
             credentials,
             registry,
             progress: watch::Sender::default(),
-            patience: PATIENCE.into(),
+            time_limit: TIMEOUT.into(),
         })
     }
 
@@ -73,7 +73,7 @@ impl Operator {
         limit: Duration,
         operation: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        self.patience.set(PATIENCE.min(limit / 2));
+        self.time_limit.set(TIMEOUT.min(limit / 2));
         self.note("etcd has not answered");
         timeout(limit, operation).await.unwrap_or_else(|_| {
             let etcd = self.registry.trouble().map(tandem_registry::Error::Unavailable);

@@ -21,7 +21,7 @@ use crate::Error;
 use crate::api::LedgerAnswer;
 use crate::error::Result;
 
-const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
 const VOLUMES_AT_ONCE: usize = 16;
 
 /// What the operator gives up in order to go on.
@@ -214,7 +214,7 @@ impl Operator {
         self.note("the hosts have not given their ledgers");
         while !addresses.is_empty() {
             let ask = async |(host, client): (HostId, crate::api::HostClient)| {
-                let answer = timeout(LEDGER_PATIENCE, client.ledger(freeze)).await;
+                let answer = timeout(LEDGER_TIMEOUT, client.ledger(freeze)).await;
                 let answer = answer.map_err(|_| format!("{host} does not answer (timed out)"));
                 (host, answer.and_then(|answer| answer.map_err(|error| error.to_string())))
             };

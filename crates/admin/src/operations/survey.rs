@@ -16,7 +16,7 @@ use crate::error::Result;
 use crate::view::{Claim, ClusterView, DiskView, HostView, claimant};
 
 /// How long a host whose lease has lapsed has to answer. It is more likely gone than busy.
-const ABSENT_HOST_PATIENCE: Duration = Duration::from_millis(500);
+const ABSENT_HOST_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) type Answer = std::result::Result<HostStatus, CallError>;
 pub(super) type Answers = BTreeMap<HostId, Answer>;
@@ -90,7 +90,7 @@ impl Operator {
 
     /// Why etcd takes no changes, if it answers and says so.
     async fn halt(&self) -> Option<String> {
-        let cluster = timeout(self.patience.get(), self.registry.cluster()).await.ok()?.ok()?;
+        let cluster = timeout(self.time_limit.get(), self.registry.cluster()).await.ok()?.ok()?;
         cluster.era().err().map(|error| error.to_string())
     }
 
@@ -100,7 +100,7 @@ impl Operator {
         hosts: impl Iterator<Item = HostId>,
     ) -> BTreeMap<HostId, LatencyReport> {
         let ask = async |host| Some((host, self.client(host).await.ok()?.latencies().await.ok()?));
-        let answers = join_all(hosts.map(|host| timeout(self.patience.get(), ask(host)))).await;
+        let answers = join_all(hosts.map(|host| timeout(self.time_limit.get(), ask(host)))).await;
         answers.into_iter().flatten().flatten().collect()
     }
 
@@ -116,12 +116,12 @@ impl Operator {
             {
                 return DiskView::default().with_claim(claim);
             }
-            sleep(self.patience.get()).await;
+            sleep(self.time_limit.get()).await;
         }
     }
 
     fn etcd_seems_down(&self) -> impl Future<Output = ()> {
-        let deadline = Instant::now() + self.patience.get();
+        let deadline = Instant::now() + self.time_limit.get();
         async move {
             while self.registry.trouble().is_none() && Instant::now() < deadline {
                 sleep(POLL).await;
@@ -131,7 +131,7 @@ impl Operator {
 
     /// What keeps a host from serving, if anything does.
     pub(super) async fn trouble_of(&self, host: HostId) -> Option<String> {
-        let answer = self.ask(host, sleep(self.patience.get())).await;
+        let answer = self.ask(host, sleep(self.time_limit.get())).await;
         let ready = answer.as_ref().is_ok_and(|it| it.report.ready && it.etcd_trouble.is_none());
         HostView::new(host, None, &answer).detail.filter(|_| !ready)
     }
@@ -141,10 +141,10 @@ impl Operator {
         hosts: impl IntoIterator<Item = HostId>,
         fleet: impl Future<Output = Option<Fleet>> + Clone,
     ) -> Answers {
-        let deadline = Instant::now() + self.patience.get();
+        let deadline = Instant::now() + self.time_limit.get();
         let asks = hosts.into_iter().map(async |host| {
             let absent = async {
-                sleep(ABSENT_HOST_PATIENCE).await;
+                sleep(ABSENT_HOST_TIMEOUT).await;
                 if fleet.clone().await.is_none_or(|it| it.get(&host).is_some_and(|it| it.live)) {
                     std::future::pending::<()>().await;
                 }

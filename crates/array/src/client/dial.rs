@@ -10,7 +10,7 @@ use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::sips::Sips;
+use super::yielding_stream::YieldingStream;
 use crate::wire::{self, FrameReader, FrameWriter};
 use crate::{ClientOptions, liveness};
 
@@ -42,7 +42,7 @@ pub(crate) async fn dial<T>(
                 Box::new(TlsConnector::from(credentials.client_config()).connect(name, tcp).await?)
             }
         };
-        let sips = Sips::new(stream, socket.try_clone()?);
+        let sips = YieldingStream::new(stream, socket.try_clone()?);
         let (reader, writer) = wire::greet(Box::new(sips), true).await?;
         talk(reader, writer).await
     };

@@ -17,7 +17,7 @@ use super::dial::dial;
 use crate::wire::{self, Answer, Call, FrameReader, FrameWriter, Lane, Request, Response};
 use crate::{ClientOptions, liveness};
 
-pub(super) struct Link {
+pub(super) struct ArrayConnection {
     window: RefCell<Window>,
     /// There may be something to send.
     wake: Notify,
@@ -82,7 +82,7 @@ impl Window {
     }
 }
 
-impl Link {
+impl ArrayConnection {
     pub(super) fn spawn(address: String, options: ClientOptions, complete: Complete) -> Rc<Self> {
         let (window, wake, stuck) = Default::default();
         let link = Rc::new(Self { window, wake, stuck, complete });

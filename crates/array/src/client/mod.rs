@@ -2,7 +2,7 @@
 
 pub(crate) mod dial;
 mod link;
-mod sips;
+mod yielding_stream;
 
 use std::collections::HashMap;
 use std::io;
@@ -14,7 +14,7 @@ use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
-use self::link::Link;
+use self::link::ArrayConnection;
 use crate::iscsi::Sessions;
 use crate::{ClientOptions, VolumeUri, wire};
 
@@ -83,7 +83,7 @@ struct Router {
     options: ClientOptions,
     complete: Complete,
     /// By the array's address.
-    links: HashMap<String, Rc<Link>>,
+    links: HashMap<String, Rc<ArrayConnection>>,
     luns: Sessions,
 }
 
@@ -118,7 +118,11 @@ impl Router {
         match volume.uri.parse().map_err(|error| ArrayError::Broken(format!("{error}")))? {
             VolumeUri::Test { address, name } => {
                 let link = self.links.entry(address).or_insert_with_key(|address| {
-                    Link::spawn(address.clone(), self.options.clone(), self.complete.clone())
+                    ArrayConnection::spawn(
+                        address.clone(),
+                        self.options.clone(),
+                        self.complete.clone(),
+                    )
                 });
                 let identity =
                     volume.identity.as_ref().filter(|_| matches!(request, ArrayOp::Fence)).cloned();

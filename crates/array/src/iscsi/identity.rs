@@ -26,7 +26,7 @@ pub(super) async fn check(session: &Session, expected: Option<&VolumeId>) -> Res
 }
 
 async fn read_all(session: &Session) -> Result<Vec<VolumeId>, Fault> {
-    match session.insist(&Command::device_identification()).await {
+    match session.retry(&Command::device_identification()).await {
         Err(Fault::Unsupported(_)) => Ok(Vec::new()),
         page => designators(&page?),
     }

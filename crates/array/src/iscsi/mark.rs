@@ -15,7 +15,7 @@ const MAGIC: &[u8; 8] = b"TNDMFNC1";
 
 /// The key in the sector at `offset`, or `None` if it holds anything else.
 pub(super) async fn read(session: &Session, offset: u64) -> Result<Option<Key>, Fault> {
-    let sector = match session.insist(&Command::read(offset, SECTOR_BYTES)).await {
+    let sector = match session.retry(&Command::read(offset, SECTOR_BYTES)).await {
         // Overwriting it would heal it, and might let an old owner in.
         Err(Fault::Medium(_)) => {
             return Err(Fault::Unusable(format!(

@@ -53,7 +53,7 @@ pub(crate) async fn read_spare(
         let mut ring = Vec::new();
         for offset in journal.clone().step_by(most as usize) {
             let len = most.min(journal.end - offset);
-            ring.extend_from_slice(&session.insist(&Command::read(offset, len)).await?);
+            ring.extend_from_slice(&session.retry(&Command::read(offset, len)).await?);
         }
         if ring.len() as u64 != journal.end - journal.start {
             return Err(Fault::Short);
@@ -61,7 +61,7 @@ pub(crate) async fn read_spare(
         let Some(offset) = lun.mark_sector.map(|sector| sector * SECTOR_BYTES) else {
             return Ok((ring, None));
         };
-        let is_free = is_zeros(&session.insist(&Command::read(offset, SECTOR_BYTES)).await?)
+        let is_free = is_zeros(&session.retry(&Command::read(offset, SECTOR_BYTES)).await?)
             || mark::read(&session, offset).await?.is_some();
         Ok((ring, (!is_free).then_some(offset)))
     })
@@ -77,7 +77,7 @@ pub(crate) async fn peek(
         let session = login(lun).await?;
         let mut bytes = Bytes::new();
         if let Some(Range { start, end }) = extent {
-            bytes = session.insist(&Command::read(start, end - start)).await?;
+            bytes = session.retry(&Command::read(start, end - start)).await?;
         }
         let mut keys = Registrar { session: &session, abort: false }.keys().await?;
         if let Some(sector) = lun.mark_sector {
@@ -180,7 +180,7 @@ async fn try_fencing(lun: &Lun) -> Result<Fencing, Fault> {
             taken => (taken?, true),
         };
         sessions.push(new);
-        match sessions[1].insist(&Command::synchronize_cache()).await {
+        match sessions[1].retry(&Command::synchronize_cache()).await {
             Err(fault @ (Fault::Unsupported(_) | Fault::Failed { .. })) => {
                 return Err(Fault::Unusable(format!(
                     "SYNCHRONIZE CACHE does not work ({fault}), so nothing destaged would be known \
@@ -190,8 +190,8 @@ async fn try_fencing(lun: &Lun) -> Result<Fencing, Fault> {
             flushed => flushed?,
         };
         // The bytes that are there already, in case the target lets them through.
-        let sector = sessions[1].insist(&Command::read(0, SECTOR_BYTES)).await?;
-        match sessions[0].insist(&Command::write(0, sector, false)).await {
+        let sector = sessions[1].retry(&Command::read(0, SECTOR_BYTES)).await?;
+        match sessions[0].retry(&Command::write(0, sector, false)).await {
             Err(Fault::Conflict) => Ok(Fencing { aborts, persists }),
             Err(fault) => Err(fault),
             Ok(_) => Err(Fault::Unusable(

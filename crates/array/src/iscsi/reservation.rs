@@ -116,19 +116,19 @@ impl Registrar<'_> {
         other: Key,
         persist: bool,
     ) -> Result<(), Fault> {
-        self.session.insist(&Command::change(change, own.0, other.0, persist)).await.map(drop)
+        self.session.retry(&Command::change(change, own.0, other.0, persist)).await.map(drop)
     }
 }
 
 impl Reservations for Registrar<'_> {
     async fn keys(&self) -> Result<Vec<Key>, Fault> {
-        let answer = self.session.insist(&Command::query(Query::Keys)).await?;
+        let answer = self.session.retry(&Command::query(Query::Keys)).await?;
         let count = field(&answer, 4, 4)? as usize / 8;
         (1..=count).map(|n| field(&answer, 8 * n, 8).map(Key)).collect()
     }
 
     async fn holder(&self) -> Result<Option<Key>, Fault> {
-        decode_holder(&self.session.insist(&Command::query(Query::Reservation)).await?)
+        decode_holder(&self.session.retry(&Command::query(Query::Reservation)).await?)
     }
 
     async fn register(&self, own: Key) -> Result<(), Fault> {

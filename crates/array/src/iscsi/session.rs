@@ -86,7 +86,7 @@ impl Session {
 
     /// Runs a command that is safe to send twice, whatever news the target has. When takers race,
     /// LIO aborts the commands of bystanders too.
-    pub(super) async fn insist(&self, command: &Command) -> Result<Bytes, Fault> {
+    pub(super) async fn retry(&self, command: &Command) -> Result<Bytes, Fault> {
         for _ in 0..MAX_ATTENTIONS {
             match self.run(command).await {
                 Err(Fault::Attention(_) | Fault::Aborted) => {}

@@ -47,14 +47,14 @@ pub(super) struct Limits {
 
 impl Limits {
     pub(super) async fn read(session: &Session) -> Result<Self, Fault> {
-        let capacity = session.insist(&Command::read_capacity()).await?;
+        let capacity = session.retry(&Command::read_capacity()).await?;
         let sector_bytes = field(&capacity, 8, 4)?;
         if sector_bytes != SECTOR_BYTES {
             return Err(Fault::Unusable(format!(
                 "its sectors have {sector_bytes} bytes: present it with sectors of {SECTOR_BYTES}"
             )));
         }
-        let page = match session.insist(&Command::block_limits()).await {
+        let page = match session.retry(&Command::block_limits()).await {
             Err(Fault::Unsupported(_)) => Bytes::new(),
             page => page?,
         };

@@ -14,7 +14,7 @@ use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest};
 
 pub const DISK_BYTES: u64 = 128 << 20;
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn export(name: &str, generation: u64) -> Export {
     let disk = DiskId(name.bytes().map(u64::from).sum());
@@ -27,7 +27,7 @@ pub fn addresses(socket_dir: &Path, name: &str, generation: u64) -> Addresses {
 }
 
 pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !condition() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(2));
@@ -112,7 +112,7 @@ impl MemoryHost {
         let errand = Box::new(move |state: &mut State| sender.send(errand(state)).unwrap());
         self.errands.as_ref().unwrap().send(errand).unwrap();
         self.waker.wake().unwrap();
-        outcome.recv_timeout(PATIENCE).unwrap()
+        outcome.recv_timeout(TIMEOUT).unwrap()
     }
 
     pub fn export(&self, name: &str, generation: u64) {

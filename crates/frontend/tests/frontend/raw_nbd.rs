@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use bytes::{Buf, BufMut};
 use tandem_frontend::Addresses;
 
-use crate::memory_host::{MemoryHost, PATIENCE};
+use crate::memory_host::{MemoryHost, TIMEOUT};
 
 pub const READ: u16 = 0;
 pub const WRITE: u16 = 1;
@@ -38,7 +38,7 @@ impl RawNbd {
 
     fn greet_on(socket: UnixStream) -> Self {
         let mut client = Self(socket);
-        client.0.set_read_timeout(Some(PATIENCE)).unwrap();
+        client.0.set_read_timeout(Some(TIMEOUT)).unwrap();
         assert!(client.receive(18).starts_with(b"NBDMAGIC"));
         client.send(&3u32.to_be_bytes());
         client

@@ -12,7 +12,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg}
 use tandem_frontend::SocketStore;
 use tempfile::tempdir;
 
-use crate::memory_host::{MemoryHost, PATIENCE, addresses};
+use crate::memory_host::{MemoryHost, TIMEOUT, addresses};
 use crate::raw_nbd::RawNbd;
 
 const TEST: &str =
@@ -24,12 +24,12 @@ fn a_client_that_waits_through_a_restart_is_served_only_by_its_attachment() {
     if let Ok(generation) = env::var(GENERATION) {
         let host = MemoryHost::start_empty(Path::new("."), SocketStore::from_systemd());
         host.export("a", generation.parse().unwrap());
-        return std::thread::sleep(PATIENCE);
+        return std::thread::sleep(TIMEOUT);
     }
     for (generation, errno) in [(1, 0), (2, libc::EIO as u32)] {
         let dir = tempdir().unwrap();
         let systemd = UnixDatagram::bind(dir.path().join("notify")).unwrap();
-        systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+        systemd.set_read_timeout(Some(TIMEOUT)).unwrap();
         let first = Daemon::start(dir.path(), 1, None);
         let stored = receive_socket(&systemd);
         drop(first);

@@ -12,7 +12,7 @@ use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use virtio_bindings::virtio_blk::*;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::{MemoryHost, PATIENCE, wait_until};
+use crate::memory_host::{MemoryHost, TIMEOUT, wait_until};
 use crate::raw_vhost::*;
 
 /// Where the relay marks a queue that does not use event indexes.
@@ -145,7 +145,7 @@ fn the_relay_waits_for_no_acknowledgement_that_the_daemon_will_not_send() {
     let get_features = [FrontendReq::GET_FEATURES.into(), 1, 0];
     vmm.write_all(too_early.map(u32::to_ne_bytes).as_flattened()).unwrap();
     vmm.write_all(get_features.map(u32::to_ne_bytes).as_flattened()).unwrap();
-    vmm.set_read_timeout(Some(PATIENCE)).unwrap();
+    vmm.set_read_timeout(Some(TIMEOUT)).unwrap();
     vmm.read_exact(&mut [0; 20]).unwrap();
 }
 

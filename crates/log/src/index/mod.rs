@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::blocks::{Blocks, CHUNK_BLOCKS};
 pub use self::replay::Replay;
-use crate::record::{Kind, MAX_DATA_SECTORS, Outline, SECTOR_LIMIT};
+use crate::record::{Kind, MAX_DATA_SECTORS, RecordMeta, SECTOR_LIMIT};
 use crate::{Sector, Seq, Span};
 
 /// The sectors in a 4 KiB block.
@@ -41,13 +41,13 @@ impl Version {
     const ZERO: u64 = 1 << 52;
 
     /// A note has none.
-    fn of(outline: &Outline) -> Option<Self> {
-        let Outline { seqs, kind, range } = outline;
+    fn of(meta: &RecordMeta) -> Option<Self> {
+        let RecordMeta { seqs, kind, range } = meta;
         let dirty = if seqs.start.is_fill() { 0 } else { Self::DIRTY };
         let shape = match kind {
             Kind::Data => ((range.sectors() - 1) / BLOCK_SECTORS) << Self::SIZE_SHIFT,
             Kind::Zero => Self::ZERO,
-            Kind::Note => return None,
+            Kind::Invalidate => return None,
         };
         Some(Self(seqs.start.0 | shape | dirty))
     }
@@ -127,8 +127,8 @@ fn sectors_of(blocks: Range<u64>) -> Range<Sector> {
 
 impl Index {
     /// Makes a record the latest word on its range. Log records are dirty; fills are not.
-    pub fn apply(&mut self, outline: &Outline) {
-        self.set(outline.range.clone(), Version::of(outline));
+    pub fn apply(&mut self, meta: &RecordMeta) {
+        self.set(meta.range.clone(), Version::of(meta));
     }
 
     /// Gives a range a version or, with `None`, leaves it to the array.

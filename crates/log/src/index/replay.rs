@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use super::blocks::{self, CHUNK_BLOCKS};
 use super::{BLOCK_SECTORS, Index, Version, sectors_of, whole_blocks_of};
-use crate::record::Outline;
+use crate::record::RecordMeta;
 use crate::{Sector, Seq};
 
 const REGION_CHUNKS: u64 = 256;
@@ -56,8 +56,8 @@ impl Hasher for RegionHasher {
 
 impl Replay {
     /// Takes the next record of the log.
-    pub fn push(&mut self, outline: &Outline) {
-        let (seq, range, version) = (outline.seqs.start, &outline.range, Version::of(outline));
+    pub fn push(&mut self, meta: &RecordMeta) {
+        let (seq, range, version) = (meta.seqs.start, &meta.range, Version::of(meta));
         let whole = whole_blocks_of(range);
         let Some(data) = version.filter(|it| !it.is_zero() && !whole.is_empty()) else {
             return self.rest.push((seq, range.clone(), version));

@@ -3,8 +3,8 @@ use proptest::prelude::*;
 
 use super::*;
 
-fn outline(seq: u64, kind: Kind, range: Range<u64>) -> Outline {
-    Outline::new(Seq(seq), kind, Sector(range.start)..Sector(range.end), 512)
+fn meta(seq: u64, kind: Kind, range: Range<u64>) -> RecordMeta {
+    RecordMeta::new(Seq(seq), kind, Sector(range.start)..Sector(range.end), 512)
 }
 
 proptest! {
@@ -20,10 +20,10 @@ proptest! {
         for (seq, (kind, start, len, aligned)) in (0..).step_by(100).zip(writes) {
             let (start, len) = if aligned { (start & !7, len.next_multiple_of(8)) } else { (start, len) };
             let kind = Kind::from_code(kind).unwrap();
-            let outline = outline(seq, kind, base + start..base + start + len);
-            index.apply(&outline);
-            replay.push(&outline);
-            let said = (kind != Kind::Note).then_some((Seq(seq), kind == Kind::Zero));
+            let meta = meta(seq, kind, base + start..base + start + len);
+            index.apply(&meta);
+            replay.push(&meta);
+            let said = (kind != Kind::Invalidate).then_some((Seq(seq), kind == Kind::Zero));
             table[start as usize..][..len as usize].fill(said);
         }
 
@@ -61,7 +61,7 @@ fn randomly_placed_blocks_cost_under_twelve_bytes_each() {
     let mut rng = fastrand::Rng::with_seed(1);
     for seq in 0..500_000 {
         let start = rng.u64(0..25_000_000) * BLOCK_SECTORS;
-        index.apply(&outline(seq * 9, Kind::Data, start..start + BLOCK_SECTORS));
+        index.apply(&meta(seq * 9, Kind::Data, start..start + BLOCK_SECTORS));
     }
     assert!(index.memory_bytes() <= 12 * index.sectors() / BLOCK_SECTORS);
 }
@@ -69,8 +69,8 @@ fn randomly_placed_blocks_cost_under_twelve_bytes_each() {
 #[test]
 fn a_piece_is_sound_only_if_a_record_could_have_given_it() {
     let mut index = Index::default();
-    index.apply(&outline(Seq::FIRST_FILL.0 - 100, Kind::Data, 3..3 + MAX_DATA_SECTORS));
-    index.apply(&outline(0, Kind::Zero, 1000..1_000_000));
+    index.apply(&meta(Seq::FIRST_FILL.0 - 100, Kind::Data, 3..3 + MAX_DATA_SECTORS));
+    index.apply(&meta(0, Kind::Zero, 1000..1_000_000));
     let pieces: Vec<_> = index.pieces(Sector(0)..SECTOR_LIMIT).collect();
     assert!(pieces.len() == 2 && pieces.iter().all(Piece::is_sound));
 

@@ -31,7 +31,7 @@ pub enum Command {
     Detach { disk: DiskId, force: bool },
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
     /// that follows does not vouch for a peer that fell silent a moment ago.
-    RollCall,
+    ProbeReplicas,
     /// Describe this host, and the disks that it owns or is taking over. Waits for nothing.
     Report,
     /// Return the newest entry that this host knows of each disk, and from now on act on no

@@ -28,7 +28,7 @@ pub enum RegistryOp {
     Get(DiskId),
     /// Replace an entry if it is still at `expected`. Answered with `Swapped`, or else `Current`.
     /// While the registry is halted, or in another era than the entry, it is `Unknown`.
-    Swap { expected: Revision, entry: Box<Entry> },
+    CompareAndSwap { expected: Revision, entry: Box<Entry> },
     /// Read every entry that [concerns](Entry::concerns) any of these hosts. Answered with `Found`,
     /// or else `Halted`.
     Scan(Vec<HostId>),

@@ -81,7 +81,7 @@ impl Disk {
 }
 
 /// The absent hosts that this one follows closely in the ring of names.
-fn wards(node: &Node) -> Vec<HostId> {
+fn monitored_hosts(node: &Node) -> Vec<HostId> {
     let fleet = node.fleet.borrow();
     let hosts: Vec<_> = fleet.hosts().map(|info| info.host).collect();
     let (before, after) = hosts.split_at(hosts.partition_point(|host| *host < node.me.host));
@@ -98,7 +98,7 @@ pub async fn seek_orphans(node: Rc<Node>) {
     let (mut last, mut interval, mut due) = (Vec::new(), SCAN_INTERVALS.start, node.now());
     loop {
         node.clock.tick(Duration::from_secs(1)).await;
-        let absent = wards(&node);
+        let absent = monitored_hosts(&node);
         if absent != last {
             (last, interval) = (absent.clone(), SCAN_INTERVALS.start);
             due = node.now() + interval;

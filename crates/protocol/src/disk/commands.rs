@@ -13,10 +13,10 @@ use crate::recovery::HostLedger;
 use crate::task::{OnDrop, unless};
 use crate::*;
 
-pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal> {
+pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal> {
     let id = match command {
-        Command::RollCall => {
-            node.call_the_roll().await;
+        Command::ProbeReplicas => {
+            node.probe_replicas().await;
             return Ok(Outcome::Done);
         }
         Command::Report => return Ok(Outcome::Report(report(node))),
@@ -53,9 +53,10 @@ pub async fn obey(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal>
         }
         Command::Drain(_) => drain(&disk).await,
         Command::Detach { force, .. } => detach(&disk, force).await,
-        Command::RollCall | Command::Report | Command::ReadLedger { .. } | Command::Shutdown => {
-            Ok(())
-        }
+        Command::ProbeReplicas
+        | Command::Report
+        | Command::ReadLedger { .. }
+        | Command::Shutdown => Ok(()),
     }
     .map(|()| Outcome::Done)
 }

@@ -294,7 +294,7 @@ impl Disk {
             && entry.epoch == claim
         {
             let stopped = Entry { stopped: Some(reason.clone()), ..Entry::clone(&entry) };
-            self.swap(stopped).await;
+            self.compare_and_swap(stopped).await;
         }
     }
 

@@ -16,7 +16,7 @@ use tandem_log::{DiskId, Epoch};
 
 pub use self::caretaker::seek_orphans;
 pub use self::clients::settle_former_export;
-pub use self::commands::obey;
+pub use self::commands::execute;
 pub use self::roles::{find_roles, find_roles_after_recovery};
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
@@ -131,10 +131,10 @@ impl Disk {
     }
 
     /// Replaces the entry as it is known now. `false` does not mean that the swap will not land.
-    pub async fn swap(self: &Rc<Self>, mut entry: Entry) -> bool {
+    pub async fn compare_and_swap(self: &Rc<Self>, mut entry: Entry) -> bool {
         let expected = self.revision();
         self.entry().inspect(|old| entry.set_version_after(old));
-        let request = RegistryOp::Swap { expected, entry: entry.clone().into() };
+        let request = RegistryOp::CompareAndSwap { expected, entry: entry.clone().into() };
         let (stored, landed) = match self.node.registry(request).await {
             RegistryReply::Swapped(revision) => {
                 (Some(Stored { disk: self.id, revision, entry: Some(entry) }), Some(revision))
@@ -160,7 +160,7 @@ impl Disk {
             let old = self.usable_entry()?;
             let mut new = Entry::clone(&old);
             let result = change(&mut new)?;
-            if new == *old || self.swap(new).await {
+            if new == *old || self.compare_and_swap(new).await {
                 return Ok(result);
             }
         }

@@ -11,7 +11,7 @@ use tandem_log::{DiskId, Epoch, Geometry, HostId, Seq};
 use super::cache::Class;
 use super::flash::Waiter;
 use super::store::{SegmentId, Store};
-use crate::message::Asked;
+use crate::message::AppendContext;
 use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::{Action, FlashFailed, FlashOp, Urgency};
@@ -35,11 +35,11 @@ impl Stream {
 }
 
 /// What to do when a write has finished.
-pub enum Then {
+pub enum Completion {
     /// Tell the owner on this host.
     Commit(Epoch),
     /// Tell the owner on another.
-    Acknowledge(HostId, Asked),
+    Acknowledge(HostId, AppendContext),
     Tell(oneshot::Sender<bool>),
     Nothing,
 }
@@ -60,7 +60,7 @@ pub(super) struct Writer {
 struct Write {
     offset: u64,
     records: Vec<Record>,
-    then: Then,
+    then: Completion,
     succeeded: Option<bool>,
 }
 
@@ -87,7 +87,7 @@ impl Writer {
 
 impl Store {
     fn open(&mut self, disk: DiskId, stream: Stream) -> Option<SegmentId> {
-        if let Some(id) = self.shelf(disk).open[stream as usize] {
+        if let Some(id) = self.extents(disk).open[stream as usize] {
             return Some(id);
         }
         let id = self
@@ -97,7 +97,7 @@ impl Store {
         if matches!(stream, Stream::Live | Stream::Bulk) {
             segment.summary = Some(Box::new(Summary::new(disk)));
         }
-        self.shelf(disk).open[stream as usize] = Some(id);
+        self.extents(disk).open[stream as usize] = Some(id);
         Some(id)
     }
 
@@ -105,7 +105,7 @@ impl Store {
         let segment = self.segment(id);
         let disk = segment.disk;
         segment.writer.iter_mut().for_each(|writer| writer.closing = true);
-        for open in &mut self.shelf(disk).open {
+        for open in &mut self.extents(disk).open {
             open.take_if(|open| *open == id);
         }
     }
@@ -125,13 +125,13 @@ impl Store {
         }
         let mut offset = write.offset;
         for record in &write.records {
-            self.shelve(id, Run { seqs: record.seqs(), offset });
+            self.add_run(id, Run { seqs: record.seqs(), offset });
             self.segment(id)
                 .summary
                 .iter_mut()
                 .for_each(|summary| summary.push(record.header(), offset));
-            let shelf = self.shelf(record.header().disk);
-            shelf.committed = shelf.committed.max(record.header().committed);
+            let extents = self.extents(record.header().disk);
+            extents.committed = extents.committed.max(record.header().committed);
             offset += record.bytes().len() as u64;
         }
         Some((write, true))
@@ -146,7 +146,7 @@ impl Node {
         disk: DiskId,
         stream: Stream,
         records: &[Record],
-        then: Then,
+        then: Completion,
     ) -> usize {
         if !self.flash_state().is_working() {
             return 0;
@@ -185,7 +185,8 @@ impl Node {
                 continue;
             }
             let (sender, durable) = oneshot::channel();
-            records = &records[self.append(disk, Stream::Bulk, records, Then::Tell(sender))..];
+            records =
+                &records[self.append(disk, Stream::Bulk, records, Completion::Tell(sender))..];
             if durable.await != Ok(true) {
                 return false;
             }
@@ -217,18 +218,18 @@ impl Node {
         let Some(disk) = self.known_disk(disk) else { return };
         for (Write { records, then, .. }, durable) in finished {
             match then {
-                Then::Commit(epoch) => {
+                Completion::Commit(epoch) => {
                     if let Some(owner) = disk.claim().filter(|owner| owner.epoch == epoch) {
                         let result = if durable { Ok(()) } else { Err(FlashFailed) };
                         owner.write_path().stored_locally(records[0].seqs(), result);
                     }
                 }
-                Then::Acknowledge(to, asked) if durable => {
+                Completion::Acknowledge(to, asked) if durable => {
                     disk.acknowledge(to, asked, records[0].seqs())
                 }
-                Then::Acknowledge(to, _) => self.pong(to, None),
-                Then::Tell(sender) => drop(sender.send(durable)),
-                Then::Nothing => {}
+                Completion::Acknowledge(to, _) => self.pong(to, None),
+                Completion::Tell(sender) => drop(sender.send(durable)),
+                Completion::Nothing => {}
             }
         }
     }

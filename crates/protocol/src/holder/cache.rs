@@ -17,12 +17,12 @@ pub(super) enum Class {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Ticket(Class, u64);
+pub(super) struct CachePosition(Class, u64);
 
 #[derive(Default)]
 pub(super) struct Cache {
     queues: [BTreeMap<u64, SegmentId>; 4],
-    tickets: u64,
+    insertions: u64,
 }
 
 /// A segment earns protection with one read for this much of its size, and one more.
@@ -31,15 +31,16 @@ const BYTES_PER_HIT: u64 = 512 << 10;
 const MAX_PROMOTIONS: usize = 64;
 
 impl Cache {
-    pub fn insert(&mut self, segment: SegmentId, class: Class) -> Ticket {
-        self.tickets += 1;
+    pub fn insert(&mut self, segment: SegmentId, class: Class) -> CachePosition {
+        self.insertions += 1;
         // The newest spare goes first: its pages or blocks are the likeliest to be mapped.
-        let place = if class == Class::Spare { u64::MAX - self.tickets } else { self.tickets };
+        let place =
+            if class == Class::Spare { u64::MAX - self.insertions } else { self.insertions };
         self.queues[class as usize].insert(place, segment);
-        Ticket(class, place)
+        CachePosition(class, place)
     }
 
-    pub fn remove(&mut self, Ticket(class, place): Ticket) {
+    pub fn remove(&mut self, CachePosition(class, place): CachePosition) {
         self.queues[class as usize].remove(&place);
     }
 
@@ -74,9 +75,10 @@ impl Store {
             let queues = self.cache.order().map(|class| &self.cache.queues[class as usize]);
             let id = *queues.iter().find_map(|queue| queue.values().find(idle))?;
             let segment = self.segment(id);
-            let (ticket, hits) = (segment.ticket.take()?, std::mem::take(&mut segment.hits));
-            self.cache.remove(ticket);
-            if ticket.0 == Class::Spare || hits < earned || promotions == MAX_PROMOTIONS {
+            let (cache_position, hits) =
+                (segment.cache_position.take()?, std::mem::take(&mut segment.hits));
+            self.cache.remove(cache_position);
+            if cache_position.0 == Class::Spare || hits < earned || promotions == MAX_PROMOTIONS {
                 return Some(id);
             }
             self.offer(id, Class::Protected);

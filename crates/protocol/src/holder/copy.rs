@@ -22,7 +22,7 @@ use crate::{Time, Urgency};
 const CHUNK_SECTORS: u64 = 2 * MAX_RECORD_SECTORS;
 /// How long one request goes on copying.
 const SLICE: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// Whatever a peer asks for.
 pub const MAX_PAUSE: Duration = Duration::from_secs(30);
 /// Copies made only for speed get this fraction of the repair rate.
@@ -92,7 +92,7 @@ impl Disk {
         needed: bool,
     ) -> Option<(Vec<Record>, Time)> {
         let (node, start) = (&self.node, seqs.start);
-        let answer = node.call(lender, Urgency::Background, PATIENCE, self.id, Request::Lend(seqs));
+        let answer = node.call(lender, Urgency::Background, TIMEOUT, self.id, Request::Lend(seqs));
         let Reply::Lent { records, pause } = answer.await?.reply else { return None };
         let records = Record::parse_run(self.id, &records);
         let seqs = records.first()?.seqs().start..records.last()?.seqs().end;

@@ -150,7 +150,7 @@ impl Node {
             let read = self.submit(Urgency::Background, FlashOp::Read { offset, len }).await;
             let header = Header::peek(&read.unwrap_or_default());
             let right =
-                header.is_ok_and(|it| it.disk == disk && it.outline.seqs.start == run.seqs.start);
+                header.is_ok_and(|it| it.disk == disk && it.meta.seqs.start == run.seqs.start);
             let (disk_now, run_now) = self.store.borrow().first_run(id)?;
             (!right && disk_now == disk && run_now.seqs.start == run.seqs.start).then_some(id)
         });

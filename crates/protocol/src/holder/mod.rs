@@ -21,7 +21,7 @@ use bytes::Bytes;
 use tandem_log::record::Record;
 use tandem_log::{DiskId, Epoch, HostId, Seq};
 
-pub use self::append::{Stream, Then};
+pub use self::append::{Completion, Stream};
 pub use self::copy::{CopyPace, MAX_PAUSE};
 pub use self::device::Device;
 pub use self::flash::{Examinations, FlashError, Waiter, monitor_flash};
@@ -29,16 +29,16 @@ pub use self::recovery::{recover, scrub};
 pub use self::store::Store;
 use crate::calls::Answer;
 use crate::disk::Disk;
-use crate::message::{Asked, Body, HolderRequest, Reply};
+use crate::message::{AppendContext, Body, HolderRequest, Reply};
 use crate::node::{Node, Stage};
 use crate::rules::{Rule, holds};
 use crate::{Lane, Urgency};
 
 /// How long a request waits for this host to see the claim that it is made under.
-const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
+const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Disk {
-    fn obeys(&self, host: HostId, epoch: Epoch) -> bool {
+    fn is_current_epoch(&self, host: HostId, epoch: Epoch) -> bool {
         self.entry().filter(|_| !self.is_stopped()).is_some_and(|entry| {
             (entry.epoch == epoch && entry.taker == Some(host))
                 || (!holds(Rule::Seal) && entry.epoch > epoch)
@@ -50,19 +50,19 @@ impl Disk {
     }
 
     async fn await_claim(&self, epoch: Epoch) -> Option<()> {
-        self.node.clock.within(CLAIM_PATIENCE, self.changed.until(|| self.has_seen(epoch))).await
+        self.node.clock.within(CLAIM_TIMEOUT, self.changed.until(|| self.has_seen(epoch))).await
     }
 
     /// An acknowledgement is also a lease, so the seal is checked at the moment of sending it.
-    pub fn acknowledge(&self, to: HostId, asked: Asked, seqs: Range<Seq>) {
-        if self.obeys(to, asked.epoch) {
+    pub fn acknowledge(&self, to: HostId, asked: AppendContext, seqs: Range<Seq>) {
+        if self.is_current_epoch(to, asked.epoch) {
             self.node.send(to, Lane::Fast, Body::Ack { asked, seqs, health: self.node.health() });
         }
     }
 }
 
 /// The mirror's half of the write path. Without a record, it only renews the owner's lease.
-pub fn append(node: &Rc<Node>, from: HostId, asked: Asked, record: Option<Bytes>) {
+pub fn append(node: &Rc<Node>, from: HostId, asked: AppendContext, record: Option<Bytes>) {
     if node.stage.get() == Stage::Recovering {
         return;
     }
@@ -79,13 +79,13 @@ pub fn append(node: &Rc<Node>, from: HostId, asked: Asked, record: Option<Bytes>
     node.spawn(Urgency::Guest, async move {
         let _watched = watched;
         let ready = disk.changed.until(|| is_ready(&disk));
-        if disk.node.clock.within(CLAIM_PATIENCE, ready).await.is_some() {
+        if disk.node.clock.within(CLAIM_TIMEOUT, ready).await.is_some() {
             accept(&disk, from, asked, record);
         }
     });
 }
 
-fn accept(disk: &Disk, from: HostId, asked: Asked, record: Option<Bytes>) {
+fn accept(disk: &Disk, from: HostId, asked: AppendContext, record: Option<Bytes>) {
     let Some(bytes) = record else { return disk.acknowledge(from, asked, Seq(0)..Seq(0)) };
     let node = &disk.node;
     let record = match Record::parse(&bytes) {
@@ -93,12 +93,14 @@ fn accept(disk: &Disk, from: HostId, asked: Asked, record: Option<Bytes>) {
         Ok(_) => return node.reject_record(from, &"it does not belong in this disk's log"),
         Err(why) => return node.reject_record(from, &why),
     };
-    if !disk.obeys(from, asked.epoch) {
+    if !disk.is_current_epoch(from, asked.epoch) {
         return;
     }
     if node.has_copy(disk.id, &record.seqs()) {
         disk.acknowledge(from, asked, record.seqs());
-    } else if node.append(disk.id, Stream::Live, &[record], Then::Acknowledge(from, asked)) == 0 {
+    } else if node.append(disk.id, Stream::Live, &[record], Completion::Acknowledge(from, asked))
+        == 0
+    {
         node.pong(from, None);
     }
 }
@@ -112,13 +114,13 @@ pub async fn serve(
     request: HolderRequest,
 ) -> Option<Reply> {
     disk.await_claim(epoch).await?;
-    if !disk.obeys(from, epoch) {
+    if !disk.is_current_epoch(from, epoch) {
         return None;
     }
     let node = &disk.node;
     Some(match request {
         HolderRequest::Seal(from) => Reply::Inventory(node.store.borrow().inventory(disk.id, from)),
-        HolderRequest::Outlines(seqs) => Reply::Outlines(node.outlines(disk.id, seqs).await),
+        HolderRequest::RecordMetas(seqs) => Reply::RecordMetas(node.metas(disk.id, seqs).await),
         HolderRequest::Fetch(seqs) => {
             Reply::Bytes(Record::join(&node.read_records(disk.id, seqs, urgency).await))
         }
@@ -157,12 +159,12 @@ impl Node {
 impl Disk {
     /// Whether a record from a peer belongs in this disk's log, on this host's kind of flash.
     fn fits(&self, record: &Record) -> bool {
-        let outline = record.outline();
-        let (seq, align) = (outline.seqs.start, self.node.geometry.sector_bytes);
+        let meta = record.meta();
+        let (seq, align) = (meta.seqs.start, self.node.geometry.sector_bytes);
         record.header().disk == self.id
-            && !outline.seqs.end.is_fill()
-            && *outline
-                == tandem_log::record::Outline::new(seq, outline.kind, outline.range.clone(), align)
+            && !meta.seqs.end.is_fill()
+            && *meta
+                == tandem_log::record::RecordMeta::new(seq, meta.kind, meta.range.clone(), align)
     }
 
     /// Asks one of this disk's holders, which may be this host itself.
@@ -171,13 +173,13 @@ impl Disk {
         holder: HostId,
         epoch: Epoch,
         urgency: Urgency,
-        patience: Duration,
+        time_limit: Duration,
         request: HolderRequest,
     ) -> Option<Answer> {
         let node = &self.node;
         if holder != node.me.host {
             let request = crate::message::Request::Holder(epoch, request);
-            return node.call(holder, urgency, patience, self.id, request).await;
+            return node.call(holder, urgency, time_limit, self.id, request).await;
         }
         let reply = serve(self, holder, epoch, urgency, request).await?;
         Some(Answer { from: node.me, health: node.health(), reply })

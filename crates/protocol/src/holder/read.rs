@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tandem_log::record::{Outline, Record};
+use tandem_log::record::{Record, RecordMeta};
 use tandem_log::segment::{NoSummary, Summary};
 use tandem_log::{DiskId, Seq, Span};
 
@@ -14,8 +14,8 @@ use crate::node::Node;
 use crate::{FlashOp, Urgency};
 
 const MAX_READ_BYTES: u64 = 256 << 10;
-/// A batch of outlines ends with the run that passes this many. Larger ones fall out of the CPU's cache.
-const OUTLINES_PER_BATCH: usize = 512;
+/// A batch of record metadata ends with the run that passes this many. Larger ones fall out of the CPU's cache.
+const METAS_PER_BATCH: usize = 512;
 
 /// A survey of a segment was cut short, and says nothing of it.
 pub(super) struct DeviceFailed;
@@ -107,12 +107,12 @@ impl Node {
     }
 
     /// What a segment holds, from RAM, from its summary or, if that is damaged, from its records.
-    async fn segment_outlines(&self, id: SegmentId) -> Vec<Outline> {
+    async fn segment_metas(&self, id: SegmentId) -> Vec<RecordMeta> {
         let (disk, life) = {
             let mut store = self.store.borrow_mut();
             let segment = store.segment(id);
             if let Some(summary) = &segment.summary {
-                return summary.outlines(&self.geometry);
+                return summary.metas(&self.geometry);
             }
             (segment.disk, segment.life)
         };
@@ -121,24 +121,24 @@ impl Node {
             _ => self.scan(id, Some(disk), None).await.ok().flatten(),
         };
         let unchanged = self.store.borrow_mut().segment(id).life == life;
-        summary.filter(|_| unchanged).map_or_else(Vec::new, |it| it.outlines(&self.geometry))
+        summary.filter(|_| unchanged).map_or_else(Vec::new, |it| it.metas(&self.geometry))
     }
 
-    /// Outlines of consecutive records, from the first that starts within `seqs`.
-    pub async fn outlines(self: &Rc<Self>, disk: DiskId, mut seqs: Range<Seq>) -> Vec<Outline> {
-        let mut batch: Vec<Outline> = Vec::new();
-        while !seqs.is_empty() && batch.len() < OUTLINES_PER_BATCH {
+    /// Metadata of consecutive records, from the first that starts within `seqs`.
+    pub async fn metas(self: &Rc<Self>, disk: DiskId, mut seqs: Range<Seq>) -> Vec<RecordMeta> {
+        let mut batch: Vec<RecordMeta> = Vec::new();
+        while !seqs.is_empty() && batch.len() < METAS_PER_BATCH {
             let Some((run, at)) = self.store.borrow().locate(disk, seqs.start) else { break };
-            let mut all = self.segment_outlines(at.segment).await;
+            let mut all = self.segment_metas(at.segment).await;
             if !all.is_sorted_by(|one, next| one.seqs.start < next.seqs.start) {
-                all.sort_by_key(|outline| outline.seqs.start);
+                all.sort_by_key(|meta| meta.seqs.start);
                 all.dedup();
             }
             let (mut reached, limit) = (seqs.start, run.end.min(seqs.end));
-            let from = all.partition_point(|outline| outline.seqs.end <= seqs.start);
-            let follows = |outline: &&Outline| {
-                let follows = outline.seqs.start <= reached && reached < limit;
-                reached = if follows { outline.seqs.end } else { reached };
+            let from = all.partition_point(|meta| meta.seqs.end <= seqs.start);
+            let follows = |meta: &&RecordMeta| {
+                let follows = meta.seqs.start <= reached && reached < limit;
+                reached = if follows { meta.seqs.end } else { reached };
                 follows
             };
             let found = &all[from..from + all[from..].iter().take_while(follows).count()];

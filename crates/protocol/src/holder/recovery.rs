@@ -45,10 +45,10 @@ pub async fn recover(node: Rc<Node>) {
         store.segment(id).disk = summary.disk;
         for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
             store.hold(id, run.seqs.end);
-            store.shelve(id, run.clone());
+            store.add_run(id, run.clone());
         }
-        let shelf = store.shelf(summary.disk);
-        shelf.committed = shelf.committed.max(summary.committed);
+        let extents = store.extents(summary.disk);
+        extents.committed = extents.committed.max(summary.committed);
         store.segment(id).summary = (!on_flash).then(|| Box::new(summary));
     }
     let disks = node.store.borrow().disks();
@@ -69,11 +69,11 @@ async fn identify(node: &Node, id: SegmentId) -> Result<Option<(Summary, bool)>,
         if matches!(first, Some(Ok(_))) { node.usual_summary_bytes() } else { sector };
     Ok(match (first, node.read_summary(id, guess_bytes).await?) {
         (Some(Ok(first)), Some(summary))
-            if summary.starts_with(first.disk, first.outline.seqs.start) =>
+            if summary.starts_with(first.disk, first.meta.seqs.start) =>
         {
             Some((summary, true))
         }
-        (Some(Ok(first)), _) if first.outline.seqs.start.is_fill() => None,
+        (Some(Ok(first)), _) if first.meta.seqs.start.is_fill() => None,
         (Some(Err(_)), None) if head.is_some_and(|head| head.iter().all(|byte| *byte == 0)) => None,
         _ => node.scan(id, None, None).await?.map(|summary| (summary, false)),
     })
@@ -169,7 +169,7 @@ impl Node {
             let damaged_bytes: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
             tracing::warn!(%disk, segment = id.0, damaged_bytes, "a segment's damage has changed");
             segment.holes = holes;
-            store.reshelve(id);
+            store.remap(id);
             store.damage += 1;
             self.counters.borrow_mut().damaged_segments += 1;
             self.fleet_changed.notify();
@@ -191,9 +191,9 @@ pub async fn scrub(node: Rc<Node>) {
         node.clock.tick(PAUSE_BETWEEN_SCRUBS).await;
         let disks = node.store.borrow().disks();
         for disk in disks {
-            let held: Vec<_> = node.store.borrow_mut().shelf(disk).held.iter().copied().collect();
+            let held: Vec<_> = node.store.borrow_mut().extents(disk).held.iter().copied().collect();
             for (_, id) in held {
-                let needed = node.store.borrow_mut().segment(id).ticket.is_none();
+                let needed = node.store.borrow_mut().segment(id).cache_position.is_none();
                 if needed && node.flash_state().is_readable() {
                     node.check(id, Some(&pacer)).await;
                 }

@@ -8,7 +8,7 @@ use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 
 use super::append::{Stream, Writer};
-use super::cache::{Cache, Class, Ticket};
+use super::cache::{Cache, CachePosition, Class};
 use crate::FlashState;
 use crate::fullness::Fullness;
 use crate::message::{Health, Inventory};
@@ -27,7 +27,7 @@ pub(super) struct Segment {
     /// It is needed until the watermark reaches this.
     pub end: Seq,
     /// Its place in the order of reuse, unless it is needed.
-    pub ticket: Option<Ticket>,
+    pub cache_position: Option<CachePosition>,
     /// What is durable in it.
     pub runs: Vec<Run>,
     /// The byte ranges of records in `runs` that have failed verification.
@@ -60,7 +60,7 @@ impl Location {
 
 /// What this host has of one disk.
 #[derive(Default)]
-pub(super) struct Shelf {
+pub(super) struct DiskExtents {
     pub runs: RangeMap<Seq, Location>,
     /// The segments still needed, by their ends.
     pub held: BTreeSet<(Seq, SegmentId)>,
@@ -76,7 +76,7 @@ pub(super) struct Shelf {
 pub struct Store {
     pub(super) geometry: Geometry,
     pub(super) segments: Vec<Segment>,
-    pub(super) shelves: BTreeMap<DiskId, Shelf>,
+    pub(super) extents: BTreeMap<DiskId, DiskExtents>,
     pub(super) cache: Cache,
     pub(super) damage: u64,
     /// Recovery met bad sectors, which may have held records of any disk.
@@ -88,7 +88,7 @@ impl Store {
         let mut store = Self {
             geometry,
             segments: (0..geometry.segments).map(|_| Segment::default()).collect(),
-            shelves: BTreeMap::new(),
+            extents: BTreeMap::new(),
             cache: Cache::default(),
             damage: 0,
             unreadable_at_start: false,
@@ -103,16 +103,16 @@ impl Store {
         &mut self.segments[id.0 as usize]
     }
 
-    pub(super) fn shelf(&mut self, disk: DiskId) -> &mut Shelf {
-        self.shelves.entry(disk).or_default()
+    pub(super) fn extents(&mut self, disk: DiskId) -> &mut DiskExtents {
+        self.extents.entry(disk).or_default()
     }
 
     pub fn disks(&self) -> Vec<DiskId> {
-        self.shelves.keys().copied().collect()
+        self.extents.keys().copied().collect()
     }
 
     pub fn holds_any(&self, disk: DiskId) -> bool {
-        self.shelves.get(&disk).is_some_and(|shelf| !shelf.held.is_empty())
+        self.extents.get(&disk).is_some_and(|extents| !extents.held.is_empty())
     }
 
     pub fn held_bytes(&self) -> u64 {
@@ -125,7 +125,7 @@ impl Store {
 
     /// How much of a disk's clean data has been pushed out, ever.
     pub fn evicted_sectors(&self, disk: DiskId) -> u64 {
-        self.shelves.get(&disk).map_or(0, |shelf| shelf.evicted_sectors)
+        self.extents.get(&disk).map_or(0, |extents| extents.evicted_sectors)
     }
 
     /// Flash that does not work says that it is full, which keeps everyone's writes away from it.
@@ -139,7 +139,7 @@ impl Store {
 
     /// A segment that is still needed, of a random disk.
     pub(super) fn random_held(&self, rng: &mut fastrand::Rng) -> Option<SegmentId> {
-        let holding: Vec<_> = self.shelves.values().filter(|it| !it.held.is_empty()).collect();
+        let holding: Vec<_> = self.extents.values().filter(|it| !it.held.is_empty()).collect();
         let held = &rng.choice(holding)?.held;
         let position = Seq(rng.u64(held.first()?.0.0..=held.last()?.0.0));
         held.range((position, SegmentId(0))..).next().map(|(_, id)| *id)
@@ -153,7 +153,7 @@ impl Store {
 
     /// The rest of the run that a position is in.
     pub(super) fn locate(&self, disk: DiskId, seq: Seq) -> Option<(Range<Seq>, Location)> {
-        let (run, location) = self.shelves.get(&disk)?.runs.get_key_value(&seq)?;
+        let (run, location) = self.extents.get(&disk)?.runs.get_key_value(&seq)?;
         Some((seq..run.end, *location))
     }
 
@@ -163,29 +163,29 @@ impl Store {
 
     /// Whether there is no need to store these log positions.
     pub fn has(&self, disk: DiskId, seqs: &Range<Seq>) -> bool {
-        self.shelves.get(&disk).is_some_and(|shelf| {
-            seqs.end <= shelf.watermark || shelf.runs.gaps(seqs).next().is_none()
+        self.extents.get(&disk).is_some_and(|extents| {
+            seqs.end <= extents.watermark || extents.runs.gaps(seqs).next().is_none()
         })
     }
 
     /// One page of what is here of a disk's log, starting with the run that reaches past `from`.
     pub fn inventory(&self, disk: DiskId, from: Seq) -> Inventory {
         let incomplete = self.unreadable_at_start;
-        let Some(shelf) = self.shelves.get(&disk) else {
+        let Some(extents) = self.extents.get(&disk) else {
             return Inventory { incomplete, ..Inventory::default() };
         };
-        let log = shelf.watermark.max(from).min(Seq::FIRST_FILL)..Seq::FIRST_FILL;
-        let mut runs = shelf.runs.overlapping(&log).map(|(run, _)| run.clone());
+        let log = extents.watermark.max(from).min(Seq::FIRST_FILL)..Seq::FIRST_FILL;
+        let mut runs = extents.runs.overlapping(&log).map(|(run, _)| run.clone());
         // Small flash has short pages, so that small tests need several too.
         let page = (self.segments.len() / 4).clamp(1, MAX_INVENTORY_RUNS);
         let have: RangeSet<Seq> = runs.by_ref().take(page).collect();
-        let needed = shelf.watermark..Seq::FIRST_FILL;
-        let damaged = shelf.damaged.iter().filter_map(|seqs| seqs.overlap(&needed));
-        let missing = damaged.filter_map(|seqs| shelf.runs.gaps(&seqs).last());
+        let needed = extents.watermark..Seq::FIRST_FILL;
+        let damaged = extents.damaged.iter().filter_map(|seqs| seqs.overlap(&needed));
+        let missing = damaged.filter_map(|seqs| extents.runs.gaps(&seqs).last());
         Inventory {
             have: have.into_iter().collect(),
             continues_at: runs.next().map(|run| run.start),
-            committed: shelf.committed,
+            committed: extents.committed,
             incomplete,
             damaged_until: missing.map(|seqs| seqs.end).max().unwrap_or_default(),
         }
@@ -194,42 +194,42 @@ impl Store {
     /// Keeps a segment from reuse until the watermark reaches `end`.
     pub(super) fn hold(&mut self, id: SegmentId, end: Seq) {
         let segment = &mut self.segments[id.0 as usize];
-        let shelf = self.shelves.entry(segment.disk).or_default();
-        match segment.ticket.take() {
-            Some(ticket) => self.cache.remove(ticket),
-            None => drop(shelf.held.remove(&(segment.end, id))),
+        let extents = self.extents.entry(segment.disk).or_default();
+        match segment.cache_position.take() {
+            Some(cache_position) => self.cache.remove(cache_position),
+            None => drop(extents.held.remove(&(segment.end, id))),
         }
         segment.end = segment.end.max(end);
-        shelf.held.insert((segment.end, id));
+        extents.held.insert((segment.end, id));
     }
 
     /// Lets a segment be reused. Until it is, it can still be read.
     pub(super) fn offer(&mut self, id: SegmentId, class: Class) {
-        self.segments[id.0 as usize].ticket = Some(self.cache.insert(id, class));
+        self.segments[id.0 as usize].cache_position = Some(self.cache.insert(id, class));
     }
 
     /// Frees what lies below a watermark that the registry has.
     pub fn release(&mut self, disk: DiskId, watermark: Seq, keep_as_cache: bool) {
         let class = if keep_as_cache { Class::Probation } else { Class::Spare };
-        let shelf = self.shelf(disk);
-        shelf.watermark = shelf.watermark.max(watermark);
-        while let Some(&(end, id)) = self.shelf(disk).held.first()
+        let extents = self.extents(disk);
+        extents.watermark = extents.watermark.max(watermark);
+        while let Some(&(end, id)) = self.extents(disk).held.first()
             && end <= watermark
         {
-            self.shelf(disk).held.pop_first();
+            self.extents(disk).held.pop_first();
             self.offer(id, class);
         }
     }
 
     /// Frees what a late recovery has found below a watermark that was already known.
     pub(super) fn release_again(&mut self, disk: DiskId) {
-        let watermark = self.shelf(disk).watermark;
+        let watermark = self.extents(disk).watermark;
         self.release(disk, watermark, false);
     }
 
     /// Forgets a disk's cached copies of array data.
     pub fn drop_fills(&mut self, disk: DiskId) {
-        self.shelf(disk).runs.remove(Seq::FIRST_FILL..Seq::LIMIT);
+        self.extents(disk).runs.remove(Seq::FIRST_FILL..Seq::LIMIT);
     }
 
     /// Empties the segment that is least worth keeping, and leaves it first in line for reuse.
@@ -242,11 +242,11 @@ impl Store {
         let id = self.evict()?;
         let life = self.segment(id).life + 1;
         let old = std::mem::replace(self.segment(id), Segment { disk, life, ..Segment::default() });
-        if let Some(shelf) = self.shelves.get_mut(&old.disk) {
-            shelf.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
-            shelf.shadowed.remove(&id);
+        if let Some(extents) = self.extents.get_mut(&old.disk) {
+            extents.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
+            extents.shadowed.remove(&id);
             for run in &old.runs {
-                shelf.evicted_sectors += shelf.unmap(&run.seqs, id);
+                extents.evicted_sectors += extents.unmap(&run.seqs, id);
             }
         }
         self.offer(id, class);
@@ -254,10 +254,10 @@ impl Store {
     }
 
     /// Records that a run is durable.
-    pub(super) fn shelve(&mut self, id: SegmentId, run: Run) {
+    pub(super) fn add_run(&mut self, id: SegmentId, run: Run) {
         let location = Location::of(id, &run);
         let segment = &mut self.segments[id.0 as usize];
-        self.shelves.entry(segment.disk).or_default().map(run.seqs.clone(), location);
+        self.extents.entry(segment.disk).or_default().map(run.seqs.clone(), location);
         match segment.runs.last_mut() {
             Some(last) if last.seqs.end == run.seqs.start && Location::of(id, last) == location => {
                 last.seqs.end = run.seqs.end;
@@ -268,29 +268,29 @@ impl Store {
 
     /// Maps a segment's records afresh after a change in its holes. That also brings out a good
     /// second copy that a damaged one had hidden.
-    pub(super) fn reshelve(&mut self, id: SegmentId) {
+    pub(super) fn remap(&mut self, id: SegmentId) {
         let segment = &self.segments[id.0 as usize];
-        let shelf = self.shelves.entry(segment.disk).or_default();
+        let extents = self.extents.entry(segment.disk).or_default();
         for run in &segment.runs {
-            shelf.unmap(&run.seqs, id);
+            extents.unmap(&run.seqs, id);
             let bytes = run.offset..run.offset + run.seqs.bytes();
             if !run.seqs.start.is_fill() && segment.holes.overlaps(&bytes) {
-                shelf.damaged.insert(run.seqs.clone());
+                extents.damaged.insert(run.seqs.clone());
             }
         }
-        for id in shelf.shadowed.iter().copied().chain([id]).collect::<Vec<_>>() {
+        for id in extents.shadowed.iter().copied().chain([id]).collect::<Vec<_>>() {
             let Segment { runs, holes, .. } = &self.segments[id.0 as usize];
             for run in runs {
                 let seq = |offset: u64| run.seqs.start + (offset - run.offset) / SECTOR_BYTES;
                 for good in holes.gaps(&(run.offset..run.offset + run.seqs.bytes())) {
-                    shelf.map(seq(good.start)..seq(good.end), Location::of(id, run));
+                    extents.map(seq(good.start)..seq(good.end), Location::of(id, run));
                 }
             }
         }
     }
 }
 
-impl Shelf {
+impl DiskExtents {
     fn map(&mut self, seqs: Range<Seq>, location: Location) {
         let hidden = self.runs.overlapping(&seqs).filter(|(_, other)| **other != location);
         self.shadowed.extend(hidden.filter(|_| !seqs.start.is_fill()).map(|(_, it)| it.segment));
@@ -324,7 +324,7 @@ mod tests {
         let starts = (0..500_000).map(|piece| (1 << 30) + 4 * piece);
         let pieces: Vec<_> = starts.map(|start| Seq(start)..Seq(start + 2)).collect();
         for piece in pieces.iter().cloned() {
-            store.shelf(disk).runs.insert(piece, Location { segment: SegmentId(0), origin: 0 });
+            store.extents(disk).runs.insert(piece, Location { segment: SegmentId(0), origin: 0 });
         }
         let whole = Inventory { have: pieces.clone(), ..Inventory::default() };
         assert!(encoded_bytes(whole) > MAX_MESSAGE_BYTES);

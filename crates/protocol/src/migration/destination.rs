@@ -12,13 +12,13 @@ use tandem_log::{Epoch, HostId, Sector, Span};
 use crate::disk::Disk;
 use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
 use crate::owner::Owner;
-use crate::task::{breathe, unless};
+use crate::task::{unless, yield_now};
 use crate::write::cut;
 use crate::{Attachment, GuestError, Refusal, Urgency};
 
 /// A source that is silent for this long after the guest has arrived is taken over from.
-const SOURCE_PATIENCE: Duration = Duration::from_millis(500);
-const READ_PATIENCE: Duration = Duration::from_secs(5);
+const SOURCE_TIMEOUT: Duration = Duration::from_millis(500);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
 const FORWARDED_SECTORS: u64 = 512;
 
@@ -30,11 +30,11 @@ async fn ask_source(
     disk: &Disk,
     intent: Attachment,
     urgency: Urgency,
-    patience: Duration,
+    time_limit: Duration,
     request: SourceRequest,
 ) -> Option<(HostId, Reply)> {
     let (host, request) = (source(disk)?, Request::Source(intent.generation, request));
-    let call = disk.node.call(host, urgency, patience, disk.id, request);
+    let call = disk.node.call(host, urgency, time_limit, disk.id, request);
     Some((host, unless(disk.changed.until(|| source(disk) != Some(host)), call).await??.reply))
 }
 
@@ -44,13 +44,13 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     let node = &disk.node;
     let arrived = || disk.arrived.get() == Some(intent);
     let (mut index, mut after, mut caught_up) = (Index::default(), None, false);
-    node.greet_strangers();
+    node.probe_unknown_peers();
 
     while disk.incoming() == Some(intent) {
         let hand_over = caught_up && arrived();
         let urgency = if arrived() { Urgency::Guest } else { Urgency::Background };
         let request = SourceRequest::Follow { after, hand_over };
-        match ask_source(disk, intent, urgency, SOURCE_PATIENCE, request).await {
+        match ask_source(disk, intent, urgency, SOURCE_TIMEOUT, request).await {
             Some((source, Reply::Changes(Changes { step, patches, caught_up: done, closed })))
                 if closed.as_ref().is_none_or(is_sound) =>
             {
@@ -95,7 +95,7 @@ async fn apply(index: &mut Index, patches: Vec<Patch>) {
             index.set(piece.range, Some(piece.version));
             steps += 1;
             if steps % 64 == 0 {
-                breathe().await;
+                yield_now().await;
             }
         }
     }
@@ -171,8 +171,7 @@ async fn forward_once(
         return unless(caretaker.ended(), caretaker.read(range)).await;
     }
     let len = range.bytes();
-    match ask_source(disk, intent, Urgency::Guest, READ_PATIENCE, SourceRequest::Read(range))
-        .await?
+    match ask_source(disk, intent, Urgency::Guest, READ_TIMEOUT, SourceRequest::Read(range)).await?
     {
         (_, Reply::Bytes(data)) if data.len() as u64 == len => Some(Ok(data)),
         (_, Reply::Damaged) => Some(Err(GuestError::Damaged)),

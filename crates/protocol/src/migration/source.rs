@@ -17,10 +17,10 @@ const PIECES_PER_STEP: usize = 1024;
 /// A destination asks again whenever its link breaks, while what it asked before goes on here.
 const FORWARDED_READS_AT_ONCE: u32 = 256;
 /// How long a destination has to finish a handover before the source takes the disk back.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
-const FOLLOWER_PATIENCE: Duration = Duration::from_secs(10);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request waits for this host to hear of its intent.
-const INTENT_PATIENCE: Duration = Duration::from_millis(200);
+const INTENT_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What the destination has yet to be told.
 pub struct Follower {
@@ -33,14 +33,14 @@ pub struct Follower {
 impl Follower {
     /// Changes pile up for a destination that has died. If it returns, it starts from nothing.
     pub fn has_gone_quiet(&self, now: Time) -> bool {
-        now - self.asked > FOLLOWER_PATIENCE
+        now - self.asked > FOLLOWER_TIMEOUT
     }
 }
 
 /// Serves the destination, and nobody else.
 pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) -> Option<Reply> {
     let intended = || disk.entry().is_some_and(|entry| entry.migration == Some(from));
-    disk.node.clock.within(INTENT_PATIENCE, disk.changed.until(intended)).await?;
+    disk.node.clock.within(INTENT_TIMEOUT, disk.changed.until(intended)).await?;
     match request {
         SourceRequest::Read(range) => {
             let owner = disk.serving()?;
@@ -77,7 +77,7 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     }
     if hand_over {
         owner.spawn(Urgency::Guest, |owner| async move {
-            owner.node.clock.sleep(HANDOVER_PATIENCE).await;
+            owner.node.clock.sleep(HANDOVER_TIMEOUT).await;
             owner.end("the handover stalled");
         });
         owner.quiesce().await;
@@ -112,7 +112,7 @@ fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
 
 /// The claim ends before the destination can hear of it, so there is no lease to wait out.
 fn close(owner: &Owner) -> Closed {
-    owner.disk.yielded_until.set(owner.node.now() + HANDOVER_PATIENCE);
+    owner.disk.yielded_until.set(owner.node.now() + HANDOVER_TIMEOUT);
     owner.end("handed over");
     let journal = owner.journal.borrow();
     Closed {

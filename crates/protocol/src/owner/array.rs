@@ -278,7 +278,7 @@ impl Owner {
     }
 
     /// Tries until it succeeds. If the claim ends, it never returns.
-    pub(super) async fn insist(&self, request: ArrayOp) -> Bytes {
+    pub(super) async fn retry(&self, request: ArrayOp) -> Bytes {
         let mut backoff = Backoff::default();
         loop {
             match self.retry_unless_medium_error(request.clone()).await {

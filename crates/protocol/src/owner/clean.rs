@@ -8,7 +8,7 @@ use std::rc::Rc;
 
 use futures_util::{StreamExt, stream};
 use tandem_log::index::{Piece, Version};
-use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Outline, Record};
+use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{Epoch, Sector, Seq, Span};
 
 use super::Owner;
@@ -16,9 +16,9 @@ use super::fetch::{Part, join};
 use super::locks::Mode;
 use crate::Urgency;
 use crate::fullness::Fullness;
-use crate::holder::{Stream, Then};
+use crate::holder::{Completion, Stream};
 use crate::rules::{Rule, holds};
-use crate::task::breathe;
+use crate::task::yield_now;
 use crate::write::cut;
 
 /// Reads that follow one another for this long are a scan.
@@ -90,22 +90,22 @@ impl Owner {
     /// The index names the fill at once. Until it is on flash, reads of it simply miss.
     fn fill(&self, range: &Range<Sector>, data: &[u8], stream: Stream) {
         let (seq, align) = (self.clean.next_fill.get(), self.node.geometry.sector_bytes);
-        let outline = Outline::new(seq, Kind::Data, range.clone(), align);
+        let meta = RecordMeta::new(seq, Kind::Data, range.clone(), align);
         // After a migration, the position is the source's word.
-        if !outline.is_sound() {
+        if !meta.is_sound() {
             return;
         }
-        self.clean.next_fill.set(outline.seqs.end);
-        let header = Header { disk: self.disk.id, epoch: self.epoch, committed: Seq(0), outline };
+        self.clean.next_fill.set(meta.seqs.end);
+        let header = Header { disk: self.disk.id, epoch: self.epoch, committed: Seq(0), meta };
         let record = [Record::new(header, data)];
-        if self.node.append(self.disk.id, stream, &record, Then::Nothing) > 0 {
-            self.change_index(range, |index| index.apply(record[0].outline()));
+        if self.node.append(self.disk.id, stream, &record, Completion::Nothing) > 0 {
+            self.change_index(range, |index| index.apply(record[0].meta()));
         }
     }
 
     /// The next few pieces from `from` on, which it moves past them.
     async fn stride(&self, from: &mut Sector) -> Option<Vec<Piece>> {
-        breathe().await;
+        yield_now().await;
         let index = self.index.borrow();
         let pieces: Vec<_> = index.pieces(index.window(*from)?).take(STRIDE).collect();
         *from = pieces.last()?.range.end;

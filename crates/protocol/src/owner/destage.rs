@@ -23,7 +23,7 @@ use super::fetch::{Part, join};
 use super::locks::Mode;
 use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
-use crate::task::{Signal, breathe};
+use crate::task::{Signal, yield_now};
 use crate::{ArrayOp, Token, Urgency};
 
 /// A long pass flushes as it goes, so that a broken connection costs little of its work.
@@ -129,7 +129,7 @@ impl Owner {
 
     async fn next_due(&self, mut from: Sector, due: Seq) -> Option<Sector> {
         loop {
-            breathe().await;
+            yield_now().await;
             let index = self.index.borrow();
             let window = index.window(from).filter(|_| index.dirty_sectors() > 0)?;
             from = window.end;
@@ -291,7 +291,7 @@ impl Owner {
         };
         for some in written.chunks(16) {
             some.iter().filter(|it| it.token == flushed).for_each(|it| self.settle(it));
-            breathe().await;
+            yield_now().await;
         }
         written.iter().all(|it| it.token == flushed).then_some(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tandem_log::index::Version;
-use tandem_log::record::{Outline, Record};
+use tandem_log::record::{Record, RecordMeta};
 use tandem_log::{HostId, Sector, Seq, Span};
 
 use super::Owner;
@@ -15,9 +15,9 @@ use crate::Urgency;
 use crate::calls::Answer;
 use crate::message::{HolderRequest, Reply};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 /// For clean data, the array is a good second choice.
-const PATIENCE_FOR_CLEAN_DATA: Duration = Duration::from_millis(20);
+const CLEAN_DATA_TIMEOUT: Duration = Duration::from_millis(20);
 const RECORDS_AT_ONCE: usize = 8;
 
 /// A stretch of the disk with one origin.
@@ -55,10 +55,10 @@ impl Owner {
         &self,
         host: HostId,
         urgency: Urgency,
-        patience: Duration,
+        time_limit: Duration,
         request: HolderRequest,
     ) -> Option<Answer> {
-        self.disk.ask_holder(host, self.epoch, urgency, patience, request).await
+        self.disk.ask_holder(host, self.epoch, urgency, time_limit, request).await
     }
 
     /// What the index says of a range now, with the gaps made explicit.
@@ -130,7 +130,7 @@ impl Owner {
                     self.warm_source.get().filter(|host| self.node.standing_of(*host).is_some())
                 }
             };
-            found = self.fetch_from(peer?, seqs, urgency, PATIENCE_FOR_CLEAN_DATA).await;
+            found = self.fetch_from(peer?, seqs, urgency, CLEAN_DATA_TIMEOUT).await;
         }
         found.into_iter().next().filter(|record| self.clean.trusts(record, self.epoch))
     }
@@ -138,7 +138,7 @@ impl Owner {
     /// Log records within `seqs`, from the one at its start, from any holder that has that one.
     pub async fn fetch(&self, seqs: Range<Seq>, urgency: Urgency) -> Vec<Record> {
         for host in self.sources(seqs.start) {
-            let records = self.fetch_from(host, seqs.clone(), urgency, PATIENCE).await;
+            let records = self.fetch_from(host, seqs.clone(), urgency, TIMEOUT).await;
             if !records.is_empty() {
                 return records;
             }
@@ -151,13 +151,13 @@ impl Owner {
         host: HostId,
         seqs: Range<Seq>,
         urgency: Urgency,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Vec<Record> {
         if host == self.node.me.host {
             return self.node.read_records(self.disk.id, seqs, urgency).await;
         }
         let start = seqs.start;
-        let answer = self.ask(host, urgency, patience, HolderRequest::Fetch(seqs)).await;
+        let answer = self.ask(host, urgency, time_limit, HolderRequest::Fetch(seqs)).await;
         let Some(Answer { reply: Reply::Bytes(bytes), .. }) = answer else { return Vec::new() };
         let records = Record::parse_run(self.disk.id, &bytes);
         if records.first().is_some_and(|first| first.seqs().start == start) {
@@ -167,16 +167,16 @@ impl Owner {
         }
     }
 
-    /// Outlines of consecutive records, from the first that starts within `seqs`.
-    pub async fn fetch_outlines(&self, seqs: Range<Seq>) -> Vec<Outline> {
+    /// Metadata of consecutive records, from the first that starts within `seqs`.
+    pub async fn fetch_metas(&self, seqs: Range<Seq>) -> Vec<RecordMeta> {
         for host in self.sources(seqs.start) {
-            let request = HolderRequest::Outlines(seqs.clone());
-            if let Some(answer) = self.ask(host, Urgency::Background, PATIENCE, request).await
-                && let Reply::Outlines(outlines) = answer.reply
-                && !outlines.is_empty()
-                && outlines.iter().all(|it| it.is_sound() && seqs.contains(&it.seqs.start))
+            let request = HolderRequest::RecordMetas(seqs.clone());
+            if let Some(answer) = self.ask(host, Urgency::Background, TIMEOUT, request).await
+                && let Reply::RecordMetas(metas) = answer.reply
+                && !metas.is_empty()
+                && metas.iter().all(|it| it.is_sound() && seqs.contains(&it.seqs.start))
             {
-                return outlines;
+                return metas;
             }
         }
         Vec::new()
@@ -186,7 +186,7 @@ impl Owner {
     pub async fn put(&self, host: HostId, records: &[Record]) -> bool {
         let (Some(first), Some(last)) = (records.first(), records.last()) else { return true };
         let request = HolderRequest::Put(Record::join(records));
-        let answer = self.ask(host, Urgency::Background, PATIENCE, request).await;
+        let answer = self.ask(host, Urgency::Background, TIMEOUT, request).await;
         let Some(Answer { reply: Reply::Done, from, health }) = answer else { return false };
         self.replica_map.borrow_mut().add(from, health, first.seqs().start..last.seqs().end);
         true

@@ -11,10 +11,10 @@ use crate::message::{Health, HolderRequest, Inventory, Reply};
 use crate::replica_map::{ReplicaState, short_of_copies};
 use crate::{Identity, Urgency};
 
-const INVENTORY_PATIENCE: Duration = Duration::from_secs(1);
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a sealed holder says that it has, and who and how it was when it said so.
-pub struct Testimony {
+pub struct SealReply {
     pub from: Identity,
     pub health: Health,
     pub inventory: Inventory,
@@ -27,35 +27,36 @@ impl Owner {
     }
 
     /// Seals a holder, and learns what it has.
-    pub async fn take_inventory(&self, host: HostId) -> Option<Testimony> {
-        let mut testimony = self.inventory_page(host, Seq(0)).await?;
-        if !testimony.health.flash.is_readable() {
-            return Some(Testimony { inventory: Inventory::default(), ..testimony });
+    pub async fn take_inventory(&self, host: HostId) -> Option<SealReply> {
+        let mut reply_so_far = self.inventory_page(host, Seq(0)).await?;
+        if !reply_so_far.health.flash.is_readable() {
+            return Some(SealReply { inventory: Inventory::default(), ..reply_so_far });
         }
-        while let Some(position) = testimony.inventory.continues_at {
-            let Testimony { from, health, inventory } = self.inventory_page(host, position).await?;
+        while let Some(position) = reply_so_far.inventory.continues_at {
+            let SealReply { from, health, inventory } = self.inventory_page(host, position).await?;
             // Pages add up only if nothing was lost between them.
-            let unchanged = from == testimony.from && health.damage == testimony.health.damage;
+            let unchanged =
+                from == reply_so_far.from && health.damage == reply_so_far.health.damage;
             if !unchanged || inventory.continues_at.is_some_and(|next| next <= position) {
                 return None;
             }
-            let mut have = testimony.inventory.have;
+            let mut have = reply_so_far.inventory.have;
             have.extend(inventory.have);
-            testimony.inventory = Inventory { have, ..inventory };
+            reply_so_far.inventory = Inventory { have, ..inventory };
         }
-        self.replica_map.borrow_mut().complete(testimony.from, testimony.health);
-        Some(testimony)
+        self.replica_map.borrow_mut().complete(reply_so_far.from, reply_so_far.health);
+        Some(reply_so_far)
     }
 
-    async fn inventory_page(&self, host: HostId, position: Seq) -> Option<Testimony> {
+    async fn inventory_page(&self, host: HostId, position: Seq) -> Option<SealReply> {
         let request = HolderRequest::Seal(position);
         let Answer { from, health, reply } =
-            self.ask(host, Urgency::Guest, INVENTORY_PATIENCE, request).await?;
+            self.ask(host, Urgency::Guest, INVENTORY_TIMEOUT, request).await?;
         let Reply::Inventory(mut inventory) = reply else { return None };
         inventory.have.retain(|seqs| !seqs.is_empty() && health.flash.is_readable());
         let mut replica_map = self.replica_map.borrow_mut();
         inventory.have.iter().for_each(|seqs| replica_map.add(from, health, seqs.clone()));
-        Some(Testimony { from, health, inventory })
+        Some(SealReply { from, health, inventory })
     }
 
     /// The holders that last said that they have a record, whether or not they answer now.

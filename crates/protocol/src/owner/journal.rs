@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use tandem_log::record::{Outline, Record};
+use tandem_log::record::{Record, RecordMeta};
 use tandem_log::{SECTOR_BYTES, Seq, Span, frame};
 
 use super::Owner;
@@ -70,7 +70,7 @@ impl Owner {
         let extents = self.journal.borrow().extents_of(position..position + bytes.len() as u64);
         let writes = extents.map(|at| {
             let data = bytes.split_to((at.end - at.start) as usize);
-            self.insist(ArrayOp::Write { offset: at.start, data, durable: true })
+            self.retry(ArrayOp::Write { offset: at.start, data, durable: true })
         });
         join_all(writes).await;
         self.journal.borrow_mut().push(records);
@@ -110,15 +110,15 @@ impl Owner {
         true
     }
 
-    /// Reads the journal from its head, after the fence. Returns its records' outlines, and the
+    /// Reads the journal from its head, after the fence. Returns its records' record metadata, and the
     /// highest commit point in them.
-    pub async fn load_journal(&self) -> (Vec<Outline>, Seq) {
+    pub async fn load_journal(&self) -> (Vec<RecordMeta>, Seq) {
         let (head, size) = (self.entry().journal_head, self.journal.borrow().size_bytes());
-        let (mut outlines, mut committed) = (Vec::new(), Seq(0));
+        let (mut metas, mut committed) = (Vec::new(), Seq(0));
         // What is read here will be relied on, so it must not be something that the array can forget.
-        self.insist(ArrayOp::Flush).await;
+        self.retry(ArrayOp::Flush).await;
         if size == 0 {
-            return (outlines, committed);
+            return (metas, committed);
         }
         let mut buffer = self.read_journal_prefix(head..head + frame::HEADER_BYTES).await;
         loop {
@@ -143,12 +143,12 @@ impl Owner {
             let Some(records) = frame::decode(self.disk.id, position, &buffer) else { break };
             self.journal.borrow_mut().push(&records);
             committed = records.iter().map(|it| it.header().committed).fold(committed, Seq::max);
-            outlines.extend(records.iter().map(|record| record.outline().clone()));
+            metas.extend(records.iter().map(|record| record.meta().clone()));
             buffer = buffer.slice(len as usize..);
         }
-        outlines.sort_by_key(|outline| outline.seqs.start);
-        outlines.dedup();
-        (outlines, committed)
+        metas.sort_by_key(|meta| meta.seqs.start);
+        metas.dedup();
+        (metas, committed)
     }
 
     /// Whether a takeover may go on without what follows a bad sector. If not, it notes why it waits.

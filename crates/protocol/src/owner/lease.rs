@@ -66,9 +66,9 @@ impl Owner {
                 lease.wanted.next().await;
                 continue;
             }
-            let patience = self.ask_members_for_lease();
+            let time_limit = self.ask_members_for_lease();
             let renewed = || lease.renewed.until(|| self.lease_covers(wanted));
-            if self.node.clock.within(patience, renewed()).await.is_none() {
+            if self.node.clock.within(time_limit, renewed()).await.is_none() {
                 if !lease.probing.replace(true) {
                     self.spawn(crate::Urgency::Guest, Self::probe);
                 }
@@ -79,7 +79,7 @@ impl Owner {
 
     async fn probe(self: Rc<Self>) {
         let asked = self.node.now();
-        self.insist(ArrayOp::Probe).await;
+        self.retry(ArrayOp::Probe).await;
         self.lease.array_from.set(Some(asked));
         self.lease.probing.set(false);
         self.lease.renewed.notify();

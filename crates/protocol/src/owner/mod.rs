@@ -11,11 +11,11 @@ mod inventory;
 mod journal;
 mod lease;
 mod locks;
+mod membership;
 mod read;
 mod reopen;
 mod repair;
 mod report;
-mod steward;
 mod superblock;
 mod sweep;
 mod through;
@@ -28,7 +28,7 @@ use std::rc::Rc;
 use tandem_log::index::Index;
 use tandem_log::{Epoch, HostId, Sector, Seq};
 
-pub use self::inventory::Testimony;
+pub use self::inventory::SealReply;
 pub use self::journal::JournalDamage;
 pub use self::lease::LEASE_WAIT;
 pub use self::superblock::JournalSuperblock;
@@ -39,8 +39,8 @@ use crate::node::Node;
 use crate::replica_map::ReplicaMap;
 use crate::share::Turn;
 use crate::sweeps::Sweeps;
-use crate::takeover::Trouble;
-use crate::task::{Alarm, OnDrop, Scope, Signal, breathe, unless};
+use crate::takeover::BlockedReason;
+use crate::task::{Alarm, OnDrop, Scope, Signal, unless, yield_now};
 use crate::write::commit_queue::CommitQueue;
 use crate::*;
 
@@ -90,7 +90,7 @@ pub struct Owner {
     pub follower: RefCell<Option<Follower>>,
     /// How many reads it is doing for a migration's destination.
     pub forwarded_reads: Cell<u32>,
-    pub trouble: RefCell<Option<Trouble>>,
+    pub trouble: RefCell<Option<BlockedReason>>,
     figures: RefCell<DiskFigures>,
 }
 
@@ -132,7 +132,7 @@ impl Owner {
         });
         disk.claim.replace(Some(owner.clone()));
         disk.node.store.borrow_mut().drop_fills(disk.id);
-        disk.node.greet_strangers();
+        disk.node.probe_unknown_peers();
         owner.spawn(Urgency::Guest, Self::keep_fenced);
         owner.spawn(Urgency::Guest, Self::keep_superblock);
         Some(owner)
@@ -291,8 +291,8 @@ impl Owner {
     }
 
     /// What a mirror echoes, so that a lease counts from when this owner asked.
-    fn asking(&self) -> message::Asked {
-        message::Asked { disk: self.disk.id, epoch: self.epoch, at: self.node.now() }
+    fn asking(&self) -> message::AppendContext {
+        message::AppendContext { disk: self.disk.id, epoch: self.epoch, at: self.node.now() }
     }
 
     fn watermark(&self) -> Seq {
@@ -323,7 +323,7 @@ impl Drop for Owner {
         let mut steps = self.index.take().dismantle();
         self.node.spawn(Urgency::Background, async move {
             while steps.nth(STEPS_AT_A_TIME).is_some() {
-                breathe().await;
+                yield_now().await;
             }
         });
     }

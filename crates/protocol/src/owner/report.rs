@@ -4,7 +4,7 @@ use tandem_log::{SECTOR_BYTES, Seq, Span};
 
 use super::{JournalDamage, Owner, Phase};
 use crate::fullness::Fullness;
-use crate::takeover::Trouble;
+use crate::takeover::BlockedReason;
 use crate::write::throttle::Usage;
 use crate::*;
 
@@ -41,14 +41,14 @@ impl Owner {
     }
 
     /// An owner serves what it can reach, but the operator must know of the rest.
-    fn unreachable_data(&self) -> Option<Trouble> {
+    fn unreachable_data(&self) -> Option<BlockedReason> {
         let (missing, waiting_for) = self.out_of_reach();
         let bytes: u64 = missing.iter().map(Span::bytes).sum();
         let what = format!("{bytes} bytes of the log are on no holder that answers");
-        (bytes > 0 && self.phase() > Phase::Opening).then_some(Trouble { what, waiting_for })
+        (bytes > 0 && self.phase() > Phase::Opening).then_some(BlockedReason { what, waiting_for })
     }
 
-    fn state(&self, trouble: Option<&Trouble>) -> (DiskState, Option<String>) {
+    fn state(&self, trouble: Option<&BlockedReason>) -> (DiskState, Option<String>) {
         let detail = self.array.detail(self.node.now());
         if let Some(trouble) = trouble {
             let lost = trouble.waiting_for.is_empty();

@@ -155,7 +155,7 @@ impl Owner {
         let journaled = self.journal.borrow().seqs().find(|frame| frame.contains(&nearby.start));
         match journaled {
             Some(frame) => frame.end.min(run.end),
-            None => self.fetch_outlines(nearby).await.first().map_or(run.end, |it| it.seqs.start),
+            None => self.fetch_metas(nearby).await.first().map_or(run.end, |it| it.seqs.start),
         }
     }
 }

@@ -84,7 +84,7 @@ impl Owner {
             } else if self.is_logged(&part) && holds(Rule::Supersede) {
                 self.progress.until(|| self.write_path().has_room_to_append()).await;
                 let (sender, committed) = oneshot::channel();
-                self.write_path().append(Kind::Note, part.clone(), &[], Waiter::Task(sender));
+                self.write_path().append(Kind::Invalidate, part.clone(), &[], Waiter::Task(sender));
                 let _ = committed.await;
             } else if holds(Rule::FollowWriteThroughs) {
                 self.change_index(&part, |index| index.set(part.clone(), None));

@@ -14,14 +14,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
-use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Outline, Record};
+use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, Sector, Seq, Span};
 
 use super::through::Priority;
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
-use crate::holder::{Stream, Then};
-use crate::message::{Asked, Body, Health};
+use crate::holder::{Completion, Stream};
+use crate::message::{AppendContext, Body, Health};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::write::admission::{Admission, InDoubt, WriteKey, WritePart};
@@ -202,13 +202,13 @@ impl WritePath<'_> {
     /// Numbers a record, and sends it to the mirrors and to flash at once. Returns its size.
     pub fn append(&mut self, kind: Kind, range: Range<Sector>, data: &[u8], waiter: Waiter) -> u64 {
         let (owner, WriteState { commits, replicas, .. }) = (self.owner, &mut *self.state);
-        let outline = Outline::new(commits.next(), kind, range, self.node.geometry.sector_bytes);
-        let log_bytes = outline.seqs.bytes();
+        let meta = RecordMeta::new(commits.next(), kind, range, self.node.geometry.sector_bytes);
+        let log_bytes = meta.seqs.bytes();
         if !holds(Rule::ShowOnlyCommitted) {
-            owner.index.borrow_mut().apply(&outline);
+            owner.index.borrow_mut().apply(&meta);
         }
         let (disk, epoch, committed) = (owner.disk.id, owner.epoch, commits.committed());
-        let record = Record::new(Header { disk, epoch, committed, outline }, data);
+        let record = Record::new(Header { disk, epoch, committed, meta }, data);
         let pending = commits.push(record, waiter, self.node.now());
         send_to_mirrors(owner, replicas, pending);
         store_locally(owner, pending);
@@ -227,7 +227,13 @@ impl WritePath<'_> {
     }
 
     /// A mirror has these records, if any, and was not sealed when it said so.
-    pub fn acknowledged(&mut self, from: Identity, asked: Asked, seqs: Range<Seq>, health: Health) {
+    pub fn acknowledged(
+        &mut self,
+        from: Identity,
+        asked: AppendContext,
+        seqs: Range<Seq>,
+        health: Health,
+    ) {
         let now = self.node.now();
         if asked.epoch != self.owner.epoch || asked.at > now {
             return;
@@ -253,8 +259,8 @@ impl WritePath<'_> {
         let (owner, quorum) = (self.owner, self.state.replicas.quorum(self.node));
         let before = self.state.commits.committed();
         while let Some(done) = self.state.commits.pop_committed(quorum) {
-            let outline = done.record.outline();
-            owner.change_index(&outline.range, |index| index.apply(outline));
+            let meta = done.record.meta();
+            owner.change_index(&meta.range, |index| index.apply(meta));
             self.state.replicas.keep_quickest(self.node, done.sent, done.acknowledged);
             match done.waiter {
                 Waiter::Guest(part) => self.finish(&part),
@@ -287,7 +293,7 @@ fn send_to_mirrors(owner: &Owner, replicas: &ReplicaSet, pending: &mut Pending<W
 }
 
 fn store_locally(owner: &Owner, pending: &mut Pending<Waiter>) {
-    let (record, then) = (std::slice::from_ref(&pending.record), Then::Commit(owner.epoch));
+    let (record, then) = (std::slice::from_ref(&pending.record), Completion::Commit(owner.epoch));
     if owner.node.append(owner.disk.id, Stream::Live, record, then) > 0 {
         pending.local = LocalCopy::Writing;
     }

@@ -1,8 +1,8 @@
 //! How an epoch begins without its predecessor's help. Fail-over, a restart and the caretaker all
-//! take this one path. It moves an index, and waits for the data only if it is `cramped`.
+//! take this one path. It moves an index, and waits for the data only if it is short of space.
 
 mod claim_rate;
-mod cramped;
+mod no_space;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -14,18 +14,18 @@ use futures_util::future::{join, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rangemap::RangeSet;
 use tandem_log::index::{Index, Replay};
-use tandem_log::record::{MAX_RECORD_SECTORS, Outline, Record};
+use tandem_log::record::{MAX_RECORD_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, Seq};
 
 pub use self::claim_rate::ClaimRate;
-use self::cramped::destage_instead;
-pub use self::verdict::Trouble;
+use self::no_space::destage_instead;
+pub use self::verdict::BlockedReason;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
 use crate::entry::SKIP_AFTER_LOSS_SECTORS;
 use crate::owner::{JournalDamage, LEASE_WAIT, Owner};
 use crate::rules::{Rule, holds};
-use crate::task::{breathe, either, unless};
+use crate::task::{either, unless, yield_now};
 use crate::{Identity, Refusal, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -69,12 +69,12 @@ async fn take_over(owner: Rc<Owner>) {
     let (journaled, journal_committed) = owner.load_journal().await;
     owner.superblock_checked().await;
 
-    let mut cramped = false;
+    let mut no_space = false;
     loop {
-        match attempt(&owner, &journaled, journal_committed, &mut cramped).await {
+        match attempt(&owner, &journaled, journal_committed, &mut no_space).await {
             Ok(()) => break,
-            Err(Setback::Superseded) => return owner.end("superseded"),
-            Err(Setback::Blocked(trouble)) => report(&owner, trouble),
+            Err(AttemptError::Superseded) => return owner.end("superseded"),
+            Err(AttemptError::Blocked(trouble)) => report(&owner, trouble),
         }
         node.clock.sleep(RETRY).await;
     }
@@ -92,19 +92,19 @@ async fn take_over(owner: Rc<Owner>) {
 }
 
 /// Why an attempt did not open the epoch.
-enum Setback {
-    Blocked(Trouble),
+enum AttemptError {
+    Blocked(BlockedReason),
     Superseded,
 }
 
-impl From<Trouble> for Setback {
-    fn from(trouble: Trouble) -> Self {
+impl From<BlockedReason> for AttemptError {
+    fn from(trouble: BlockedReason) -> Self {
         Self::Blocked(trouble)
     }
 }
 
 /// Shows the operator why the takeover waits. It stays shown while the next attempt runs.
-fn report(owner: &Owner, trouble: Trouble) {
+fn report(owner: &Owner, trouble: BlockedReason) {
     if owner.trouble.replace(Some(trouble.clone())) != Some(trouble.clone()) {
         tracing::warn!(disk = owner.entry().spec.name, "{}", trouble.advice());
         owner.disk.changed.notify();
@@ -113,16 +113,16 @@ fn report(owner: &Owner, trouble: Trouble) {
 
 async fn attempt(
     owner: &Rc<Owner>,
-    journaled: &[Outline],
+    journaled: &[RecordMeta],
     journal_committed: Seq,
-    cramped: &mut bool,
-) -> Result<(), Setback> {
+    no_space: &mut bool,
+) -> Result<(), AttemptError> {
     let node = &owner.node;
 
     // Step 2, at the holders; step 3, is anything out of sight; and step 4, how far does it reach.
-    let journal = journaled.iter().map(|outline| outline.seqs.clone()).collect();
+    let journal = journaled.iter().map(|meta| meta.seqs.clone()).collect();
     let mut evidence =
-        Evidence { answers: BTreeMap::new(), journal, journal_committed, cramped: *cramped };
+        Evidence { answers: BTreeMap::new(), journal, journal_committed, no_space: *no_space };
     let adoption = seal(owner, &mut evidence).await?;
     // A verdict of loss is out of date now, and would make `disk attach` refuse.
     owner.trouble.borrow_mut().take_if(|trouble| trouble.waiting_for.is_empty());
@@ -137,13 +137,13 @@ async fn attempt(
     )
     .await;
     let protected = protected?;
-    if !protected && !std::mem::replace(cramped, true) {
-        return Err(Trouble::no_room_for_tail(node).into());
+    if !protected && !std::mem::replace(no_space, true) {
+        return Err(BlockedReason::no_room_for_tail(node).into());
     }
     owner.index.replace(index?);
     node.clock.sleep_until(leases_end).await;
     if !protected && !destage_instead(owner, adoption.end).await {
-        return Err(Trouble::no_room_for_tail(node).into());
+        return Err(BlockedReason::no_room_for_tail(node).into());
     }
 
     let opened = owner.disk.update(|entry| {
@@ -165,11 +165,11 @@ async fn attempt(
         }
         Ok(())
     });
-    opened.await.map_err(|_| Setback::Superseded)
+    opened.await.map_err(|_| AttemptError::Superseded)
 }
 
 /// Seals every holder that answers, until the evidence allows a verdict.
-async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, Trouble> {
+async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, BlockedReason> {
     let (node, entry) = (&owner.node, owner.entry());
     let others =
         entry.holders.iter().map(|holder| holder.host).filter(|host| *host != node.me.host);
@@ -202,41 +202,41 @@ async fn recruit(owner: &Owner) -> Vec<Identity> {
     [vec![node.me], node.recruits(&owner.entry(), &[], &[])].concat()
 }
 
-/// Replays the log's outlines in order, from the holders' summaries. No data is read.
+/// Replays the log's record metadata in order, from the holders' summaries. No data is read.
 async fn load_index(
     owner: &Owner,
     log: &RangeSet<Seq>,
-    journaled: &[Outline],
-) -> Result<Index, Trouble> {
+    journaled: &[RecordMeta],
+) -> Result<Index, BlockedReason> {
     let mut replay = Replay::default();
     for seqs in log.iter() {
         let mut next = seqs.start;
         while next < seqs.end {
             let fetched;
-            let outlines = match journaled.binary_search_by_key(&next, |it| it.seqs.start) {
+            let metas = match journaled.binary_search_by_key(&next, |it| it.seqs.start) {
                 Ok(at) => &journaled[at..],
                 Err(_) => {
-                    fetched = owner.fetch_outlines(next..seqs.end).await;
+                    fetched = owner.fetch_metas(next..seqs.end).await;
                     &fetched[..]
                 }
             };
             let from = next;
-            for (count, outline) in outlines.iter().enumerate() {
-                if outline.seqs.start != next || next >= seqs.end {
+            for (count, meta) in metas.iter().enumerate() {
+                if meta.seqs.start != next || next >= seqs.end {
                     break;
                 }
-                replay.push(outline);
-                next = outline.seqs.end;
+                replay.push(meta);
+                next = meta.seqs.end;
                 if count % 512 == 511 {
-                    breathe().await;
+                    yield_now().await;
                 }
             }
             if next == from {
-                return Err(Trouble::unreadable(owner, "the summary of the records", next));
+                return Err(BlockedReason::unreadable(owner, "the summary of the records", next));
             }
         }
     }
-    Ok(replay.finish(breathe).await)
+    Ok(replay.finish(yield_now).await)
 }
 
 /// Reads and verifies the records past the last known commit point, and copies them to the new
@@ -245,7 +245,7 @@ async fn protect_tail(
     owner: &Owner,
     adoption: &Adoption,
     write_set: &[Identity],
-) -> Result<bool, Trouble> {
+) -> Result<bool, BlockedReason> {
     let mut tail = adoption.tail.clone();
     owner.journal.borrow().seqs().for_each(|seqs| tail.remove(seqs));
     write_set.iter().for_each(|member| owner.expect_holder(member.host));
@@ -255,8 +255,9 @@ async fn protect_tail(
         while start < end {
             let chunk = start..end.min(start + 4 * MAX_RECORD_SECTORS);
             let records = owner.fetch(chunk, Urgency::Guest).await;
-            let last =
-                records.last().ok_or_else(|| Trouble::unreadable(owner, "the record", start))?;
+            let last = records
+                .last()
+                .ok_or_else(|| BlockedReason::unreadable(owner, "the record", start))?;
             start = last.seqs().end;
             let puts = write_set.iter().map(|member| owner.put(member.host, &records));
             let made = write_set.iter().zip(join_all(puts).await).filter(|(_, durable)| *durable);

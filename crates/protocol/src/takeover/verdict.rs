@@ -7,17 +7,17 @@ use tandem_log::{FlashId, HostId, Seq, Span};
 
 use crate::fleet::Fleet;
 use crate::node::Node;
-use crate::owner::{Owner, Testimony};
+use crate::owner::{Owner, SealReply};
 use crate::rules::{Rule, holds};
 use crate::{Entry, FlashState, Identity};
 
 pub struct Evidence {
     /// From holders that have been sealed.
-    pub answers: BTreeMap<HostId, Testimony>,
+    pub answers: BTreeMap<HostId, SealReply>,
     pub journal: RangeSet<Seq>,
     pub journal_committed: Seq,
     /// There was no room to protect the whole tail, so as little as is safe should be adopted.
-    pub cramped: bool,
+    pub no_space: bool,
 }
 
 /// The log that a new epoch inherits.
@@ -34,7 +34,7 @@ pub struct Adoption {
 
 /// Why a takeover cannot go on.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Trouble {
+pub struct BlockedReason {
     pub what: String,
     /// If there is nobody to wait for, the data is lost.
     pub waiting_for: Vec<HostId>,
@@ -44,7 +44,7 @@ fn names(hosts: &[HostId]) -> String {
     hosts.iter().map(HostId::as_str).collect::<Vec<_>>().join(", ")
 }
 
-impl Trouble {
+impl BlockedReason {
     pub fn no_room_for_tail(node: &Node) -> Self {
         let what = "the last writes need another copy, and the array journal has no room".into();
         let partners = node.fleet.borrow().partners().to_vec();
@@ -87,7 +87,7 @@ impl Evidence {
         entry: &Entry,
         fleet: &Fleet,
         accept_loss: bool,
-    ) -> Result<Adoption, Trouble> {
+    ) -> Result<Adoption, BlockedReason> {
         let inventories = || self.answers.values().map(|answer| &answer.inventory);
         let mut found = self.journal.clone();
         found.extend(inventories().flat_map(|inventory| inventory.have.iter().cloned()));
@@ -106,7 +106,7 @@ impl Evidence {
                 .then(|| self.missing(entry, fleet, &found, committed))
         });
         let (end, lost) = match trouble {
-            None if self.cramped => (end.min(self.acknowledged_at_most(entry, committed)), None),
+            None if self.no_space => (end.min(self.acknowledged_at_most(entry, committed)), None),
             None => (end, None),
             Some(trouble) if accept_loss && trouble.waiting_for.is_empty() => {
                 let last =
@@ -122,7 +122,7 @@ impl Evidence {
 
     /// Step 3. An acknowledged record is on `copies` members of the write set. It is in sight if
     /// one of them is sealed and intact, or if all have answered and one still has its flash.
-    fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<Trouble> {
+    fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<BlockedReason> {
         let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
         for listed in entry.counted_members() {
             let answer = self.answers.get(&listed.host);
@@ -153,12 +153,12 @@ impl Evidence {
         };
         let members =
             entry.counted_members().iter().filter(|it| self.may_return(fleet, it.host, it.flash));
-        Some(Trouble { what, waiting_for: members.map(|it| it.host).collect() })
+        Some(BlockedReason { what, waiting_for: members.map(|it| it.host).collect() })
     }
 
     /// A rebuilt entry may lack the owner's last changes to the write set, so any holder may have
     /// been a member. Only the owner's own run knows better.
-    fn unlisted_mirrors(&self, entry: &Entry, fleet: &Fleet) -> Option<Trouble> {
+    fn unlisted_mirrors(&self, entry: &Entry, fleet: &Fleet) -> Option<BlockedReason> {
         if !entry.rebuilt || self.owner_has_stopped(entry) {
             return None;
         }
@@ -167,7 +167,7 @@ impl Evidence {
         let silent = others.filter(|it| self.may_return(fleet, it.host, it.flash));
         let waiting_for: Vec<_> = silent.map(|holder| holder.host).collect();
         let what = "they may have become mirrors in a change that etcd has lost".into();
-        (!waiting_for.is_empty()).then_some(Trouble { what, waiting_for })
+        (!waiting_for.is_empty()).then_some(BlockedReason { what, waiting_for })
     }
 
     /// Whether waiting may yet bring a holder's records: its host is silent or its device has
@@ -181,7 +181,7 @@ impl Evidence {
     /// many members are known never to have had it.
     fn acknowledged_at_most(&self, entry: &Entry, committed: Seq) -> Seq {
         let intact = |listed: &Identity| {
-            let Testimony { from, health, inventory } = self.answers.get(&listed.host)?;
+            let SealReply { from, health, inventory } = self.answers.get(&listed.host)?;
             (from == listed && health.flash.is_readable() && inventory.damaged_until <= committed)
                 .then(|| inventory.have.iter().cloned().collect::<RangeSet<_>>())
         };
@@ -203,11 +203,11 @@ impl Evidence {
         fleet: &Fleet,
         found: &RangeSet<Seq>,
         committed: Seq,
-    ) -> Trouble {
+    ) -> BlockedReason {
         let log = entry.log_until(committed);
         let bytes: u64 = log.iter().flat_map(|seqs| found.gaps(seqs)).map(|gap| gap.bytes()).sum();
         let silent = entry.holders.iter().filter(|it| self.may_return(fleet, it.host, it.flash));
-        Trouble {
+        BlockedReason {
             what: format!("{bytes} bytes of acknowledged writes are on no holder that answers"),
             waiting_for: silent.map(|holder| holder.host).collect(),
         }
@@ -234,26 +234,26 @@ mod tests {
         entry
     }
 
-    fn intact(host: &str, have: Range<u64>) -> Testimony {
+    fn intact(host: &str, have: Range<u64>) -> SealReply {
         let have = Some(Seq(have.start)..Seq(have.end)).into_iter().filter(|it| !it.is_empty());
         let inventory = Inventory { have: have.collect(), ..Inventory::default() };
-        Testimony { from: listed(host), health: Health::default(), inventory }
+        SealReply { from: listed(host), health: Health::default(), inventory }
     }
 
-    fn restarted(mut answer: Testimony) -> Testimony {
+    fn restarted(mut answer: SealReply) -> SealReply {
         answer.from.incarnation = Incarnation(2);
         answer
     }
 
-    fn wiped(host: &str) -> Testimony {
+    fn wiped(host: &str) -> SealReply {
         let mut answer = restarted(intact(host, 0..0));
         answer.from.flash = FlashId(2);
         answer
     }
 
-    fn evidence(answers: impl IntoIterator<Item = Testimony>) -> Evidence {
+    fn evidence(answers: impl IntoIterator<Item = SealReply>) -> Evidence {
         let answers = answers.into_iter().map(|it| (it.from.host, it)).collect();
-        Evidence { answers, journal: RangeSet::new(), journal_committed: Seq(0), cramped: false }
+        Evidence { answers, journal: RangeSet::new(), journal_committed: Seq(0), no_space: false }
     }
 
     fn fleet() -> Fleet {
@@ -266,7 +266,7 @@ mod tests {
         adoption.map(|it| it.end.0).map_err(|trouble| names(&trouble.waiting_for))
     }
 
-    fn judge(answers: impl IntoIterator<Item = Testimony>) -> Result<u64, String> {
+    fn judge(answers: impl IntoIterator<Item = SealReply>) -> Result<u64, String> {
         verdict(&entry(), &evidence(answers), &fleet())
     }
 
@@ -324,7 +324,7 @@ mod tests {
     #[test]
     fn without_room_only_what_may_have_been_acknowledged_is_adopted() {
         let answers = [intact("owner", 0..30), intact("mirror", 0..20), intact("standby", 0..0)];
-        let cramped = Evidence { cramped: true, ..evidence(answers) };
-        assert_eq!(verdict(&entry(), &cramped, &fleet()), Ok(20));
+        let no_space = Evidence { no_space: true, ..evidence(answers) };
+        assert_eq!(verdict(&entry(), &no_space, &fleet()), Ok(20));
     }
 }

@@ -145,7 +145,7 @@ pub async fn either(one: impl Future, other: impl Future) {
 }
 
 /// Lets everything else that is ready have its turn.
-pub async fn breathe() {
+pub async fn yield_now() {
     let mut rested = false;
     poll_fn(|context| {
         if std::mem::replace(&mut rested, true) {

@@ -73,7 +73,7 @@ mod tests {
 
     use super::*;
     use crate::Urgency;
-    use crate::task::{Scope, Tasks, breathe, unless};
+    use crate::task::{Scope, Tasks, unless, yield_now};
 
     #[test]
     fn a_wait_that_is_given_up_leaves_nothing_behind() {
@@ -81,7 +81,7 @@ mod tests {
         for _ in 0..100 {
             let signal = signal.clone();
             tasks.spawn(&Scope::default(), Urgency::Guest, async move {
-                unless(signal.next(), breathe()).await;
+                unless(signal.next(), yield_now()).await;
             });
         }
         while tasks.run_one() {}

@@ -94,7 +94,7 @@ impl<W> CommitQueue<W> {
 
     /// Whether any record in the queue speaks of these sectors.
     pub fn overlaps(&self, range: &Range<Sector>) -> bool {
-        self.records().any(|record| record.outline().range.overlap(range).is_some())
+        self.records().any(|record| record.meta().range.overlap(range).is_some())
     }
 
     /// Adds the record at [`Self::next`]. The caller then sends and stores it.
@@ -168,7 +168,7 @@ impl<W> CommitQueue<W> {
 
 #[cfg(test)]
 mod tests {
-    use tandem_log::record::{Header, Kind, Outline};
+    use tandem_log::record::{Header, Kind, RecordMeta};
     use tandem_log::{DiskId, Epoch};
 
     use super::*;
@@ -182,8 +182,8 @@ mod tests {
     fn two_records() -> CommitQueue<u32> {
         let mut queue = CommitQueue::new(Seq(10));
         for waiter in [1, 2] {
-            let outline = Outline::new(queue.next(), Kind::Zero, Sector(0)..Sector(8), 512);
-            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(10), outline };
+            let meta = RecordMeta::new(queue.next(), Kind::Zero, Sector(0)..Sector(8), 512);
+            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(10), meta };
             queue.push(Record::new(header, &[]), waiter, Time(0));
         }
         queue

@@ -8,7 +8,7 @@ use tandem_registry::{Registry, Settings};
 use tempfile::TempDir;
 
 /// Far longer than anything should take, even on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct Etcd {
     _dir: TempDir,
@@ -74,7 +74,7 @@ impl Drop for Etcd {
 }
 
 pub async fn in_time<T>(what: &str, future: impl Future<Output = T>) -> T {
-    tokio::time::timeout(PATIENCE, future).await.unwrap_or_else(|_| panic!("no sign of {what}"))
+    tokio::time::timeout(TIMEOUT, future).await.unwrap_or_else(|_| panic!("no sign of {what}"))
 }
 
 /// Repeats a call until etcd answers it.

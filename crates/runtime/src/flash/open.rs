@@ -17,7 +17,7 @@ use super::superblock::{MIN_FLASH_BYTES, SEGMENTS_OFFSET, Superblock, length};
 use crate::FlashSettings;
 
 /// A daemon that was just killed keeps its claim until its last write has landed.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(3);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
 /// No page of the page cache is larger.
 const PAGE_BYTES: u64 = 2 << 20;
 
@@ -165,7 +165,7 @@ fn claim(path: &Path, is_device: bool, progress: &Progress) -> Result<File, Flas
     // On a block device, O_EXCL also keeps out mounts and volume managers.
     let flags = if is_device { libc::O_EXCL } else { libc::O_CREAT };
     let started = Instant::now();
-    while started.elapsed() < CLAIM_PATIENCE {
+    while started.elapsed() < CLAIM_TIMEOUT {
         progress.step()?;
         match File::options().read(true).write(true).mode(0o600).custom_flags(flags).open(path) {
             Ok(file) => match file.try_lock() {

@@ -5,7 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use mio::{Events, Poll, Token};
-use tandem_log::record::{Header, Kind, Outline, Record};
+use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::{DiskId, Epoch, Sector, Seq};
 use tempfile::TempDir;
 
@@ -88,8 +88,8 @@ fn a_file_that_loses_both_superblocks_keeps_its_segments_under_a_new_identity() 
         scratch.overwrite(offset, b"rot");
     }
     assert!(matches!(scratch.open(), Err(FlashError::Foreign)), "nothing in it is ours");
-    let outline = Outline::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
-    let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), outline };
+    let meta = RecordMeta::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
+    let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
     let second_segment = SEGMENTS_OFFSET + before.geometry.segment_bytes;
     scratch.overwrite(second_segment, Record::new(header, &[]).bytes());
     if !labelled {
@@ -206,8 +206,8 @@ fn a_4kn_device_with_a_format_of_small_sectors_is_formatted_again_unless_it_hold
         let mut scratch = Scratch::new();
         let old = scratch.open().unwrap().superblock;
         if holds_a_record {
-            let outline = Outline::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
-            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), outline };
+            let meta = RecordMeta::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
+            let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
             scratch.overwrite(SEGMENTS_OFFSET, Record::new(header, &[]).bytes());
         }
         let Some(device) = LoopDevice::over(&mut scratch) else { return };

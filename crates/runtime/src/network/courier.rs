@@ -124,7 +124,7 @@ impl Courier {
                 self.poller.guest_is_active(clock::now());
             }
             self.unread.fetch_add(1, Relaxed);
-            self.deliver.send(Delivery::News(news));
+            self.deliver.send(Delivery::PeerEvent(news));
             any = true;
         }
         any

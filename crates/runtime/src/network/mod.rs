@@ -27,7 +27,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use self::courier::Courier;
 use crate::doorbell::Doorbell;
-use crate::peers::{News, Peers};
+use crate::peers::{PeerEvent, Peers};
 
 const EVENTS_PER_POLL: usize = 256;
 /// The most letters taken at a time.
@@ -64,7 +64,7 @@ impl Links {
 }
 
 enum Delivery {
-    News(News<Message>),
+    PeerEvent(PeerEvent<Message>),
     /// The links, and when the courier will take them again.
     Returned(Box<Links>, Time),
 }
@@ -154,10 +154,10 @@ impl Network {
         self.links.as_mut().map(|links| &mut links.peers)
     }
 
-    pub fn next_news(&mut self) -> Option<News<Message>> {
+    pub fn next_news(&mut self) -> Option<PeerEvent<Message>> {
         if self.is_lent() {
             match self.deliveries.try_recv().ok()? {
-                Delivery::News(news) => {
+                Delivery::PeerEvent(news) => {
                     self.unread.fetch_sub(1, Relaxed);
                     return Some(news);
                 }
@@ -176,7 +176,7 @@ impl Network {
     }
 }
 
-impl News<Message> {
+impl PeerEvent<Message> {
     /// Whether this shows that some guest is doing I/O.
     pub fn is_guest_traffic(&self) -> bool {
         matches!(self, Self::Message { lane: Lane::Fast, message, .. } if message.is_for_a_guest())

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use super::*;
 use crate::peers::{Addresses, Local, listen};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// One host's network, with just enough of a loop to drive it.
 struct Node {
@@ -51,7 +51,7 @@ impl Node {
         self.network.receive_fast();
         self.network.peers().into_iter().for_each(Peers::send_fast);
         while let Some(news) = self.network.next_news() {
-            let News::Message { message, .. } = news else { panic!("a link broke") };
+            let PeerEvent::Message { message, .. } = news else { panic!("a link broke") };
             self.received.push(Vec::new());
             message.encode(self.received.last_mut().unwrap());
             self.received_while_lent += usize::from(self.network.is_lent());
@@ -72,7 +72,7 @@ fn no_message_is_lost_repeated_or_reordered_as_the_links_change_hands() {
     a.addresses.send_replace([b.place].into());
     let (started, mut sent, mut loans) = (Instant::now(), 0, 0);
     while loans < 50 || b.received_while_lent == 0 {
-        assert!(started.elapsed() < PATIENCE, "the links never changed hands");
+        assert!(started.elapsed() < TIMEOUT, "the links never changed hands");
         for _ in 0..fastrand::usize(..4).min(b.received.len() + 5000 - sent) {
             a.network.enqueue(b.place.0, Lane::Fast, Message::decode(&numbered(sent)).unwrap());
             sent += 1;
@@ -86,7 +86,7 @@ fn no_message_is_lost_repeated_or_reordered_as_the_links_change_hands() {
         }
     }
     while b.received.len() < sent {
-        assert!(started.elapsed() < 2 * PATIENCE, "{} of {sent} arrived", b.received.len());
+        assert!(started.elapsed() < 2 * TIMEOUT, "{} of {sent} arrived", b.received.len());
         a.turn();
         b.turn();
     }
@@ -101,7 +101,7 @@ fn without_a_spare_core_the_links_come_back_with_what_was_sent_meanwhile() {
     a.network.enqueue(b.place.0, Lane::Fast, Message::decode(&numbered(7)).unwrap());
     let started = Instant::now();
     while b.received.is_empty() {
-        assert!(started.elapsed() < PATIENCE, "it never arrived");
+        assert!(started.elapsed() < TIMEOUT, "it never arrived");
         a.turn();
         b.turn();
     }

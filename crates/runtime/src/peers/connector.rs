@@ -20,7 +20,7 @@ use crate::doorbell;
 
 /// The most callers that have yet to prove who they are. The oldest makes way for a new one, so
 /// silent connections cannot lock real peers out.
-pub const MAX_STRANGERS: usize = 256;
+pub const MAX_HANDSHAKES: usize = 256;
 /// When `accept` fails, it is for want of descriptors or memory.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -162,7 +162,7 @@ impl Connector {
                 continue;
             };
             strangers.retain(|handshake| !handshake.is_finished());
-            if strangers.len() == MAX_STRANGERS {
+            if strangers.len() == MAX_HANDSHAKES {
                 strangers.pop_front().inspect(|oldest| oldest.abort());
             }
             let this = self.clone();

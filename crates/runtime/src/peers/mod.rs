@@ -48,7 +48,7 @@ fn step_bytes(lane: Lane) -> usize {
 
 /// What the host must be told.
 #[derive(Debug, PartialEq)]
-pub enum News<M> {
+pub enum PeerEvent<M> {
     Message { from: Identity, lane: Lane, message: M },
     Unreachable(HostId),
 }
@@ -76,7 +76,7 @@ pub struct Peers<M> {
     agendas: [Agenda; 2],
     dialler: Dialler,
     reports: mpsc::Receiver<Report>,
-    news: VecDeque<News<M>>,
+    news: VecDeque<PeerEvent<M>>,
     scratch: Vec<u8>,
     received: Vec<M>,
 }
@@ -128,7 +128,7 @@ impl<M: Payload> Peers<M> {
         link.queue = Queue::default();
         match link.sender(self.local, to) {
             Some(key) => self.close(key, "the peer is too far behind"),
-            None => self.news.push_back(News::Unreachable(to)),
+            None => self.news.push_back(PeerEvent::Unreachable(to)),
         }
     }
 
@@ -153,7 +153,7 @@ impl<M: Payload> Peers<M> {
         }
     }
 
-    pub fn next_news(&mut self) -> Option<News<M>> {
+    pub fn next_news(&mut self) -> Option<PeerEvent<M>> {
         self.news.pop_front()
     }
 
@@ -169,7 +169,7 @@ impl<M: Payload> Peers<M> {
         let connection = &mut self.connections[key];
         let result = connection.receive(&mut self.scratch[..step_bytes(lane)], &mut self.received);
         let from = connection.peer;
-        self.news.extend(self.received.drain(..).map(|message| News::Message {
+        self.news.extend(self.received.drain(..).map(|message| PeerEvent::Message {
             from,
             lane,
             message,
@@ -224,7 +224,7 @@ impl<M: Payload> Peers<M> {
                     tracing::warn!(peer = %to, ?lane, %error, "cannot connect");
                 }
                 link.queue = Queue::default();
-                self.news.push_back(News::Unreachable(to));
+                self.news.push_back(PeerEvent::Unreachable(to));
             }
         }
     }
@@ -241,7 +241,7 @@ impl<M: Payload> Peers<M> {
         let interest = Interest::READABLE | Interest::WRITABLE;
         if let Err(error) = self.registry.register(&mut connection.socket, token, interest) {
             tracing::warn!(peer = %peer.host, %error, "cannot watch a connection");
-            return self.news.push_back(News::Unreachable(peer.host));
+            return self.news.push_back(PeerEvent::Unreachable(peer.host));
         }
         tracing::debug!(peer = %peer.host, ?lane, "connected");
         let key = self.connections.insert(connection);
@@ -269,6 +269,6 @@ impl<M: Payload> Peers<M> {
         // What was never handed to it can go by the next connection.
         schedule(&mut agenda.send, (host, lane));
         self.links.entry((host, lane)).or_default().detach(key);
-        self.news.push_back(News::Unreachable(host));
+        self.news.push_back(PeerEvent::Unreachable(host));
     }
 }

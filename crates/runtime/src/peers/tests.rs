@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use super::*;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 fn host(name: &str) -> HostId {
     name.parse().unwrap()
@@ -96,8 +96,10 @@ impl Node {
         self.peers.receive_once(Lane::Bulk);
         while let Some(news) = self.peers.next_news() {
             match news {
-                News::Message { from, lane, message } => self.messages.push((from, lane, message)),
-                News::Unreachable(host) => self.unreachable.push(host),
+                PeerEvent::Message { from, lane, message } => {
+                    self.messages.push((from, lane, message))
+                }
+                PeerEvent::Unreachable(host) => self.unreachable.push(host),
             }
         }
     }
@@ -107,7 +109,7 @@ impl Node {
 fn run_until(a: &mut Node, b: &mut Node, done: impl Fn(&Node, &Node) -> bool) {
     let started = Instant::now();
     while !done(a, b) {
-        assert!(started.elapsed() < PATIENCE, "it never happened");
+        assert!(started.elapsed() < TIMEOUT, "it never happened");
         a.turn();
         b.turn();
     }
@@ -166,7 +168,7 @@ fn hosts_that_dial_each_other_at_once_lose_nothing() {
 fn run_shards_until(a: &mut [Node], b: &mut [Node], done: impl Fn(&[Node], &[Node]) -> bool) {
     let started = Instant::now();
     while !done(a, b) {
-        assert!(started.elapsed() < PATIENCE, "it never happened");
+        assert!(started.elapsed() < TIMEOUT, "it never happened");
         a.iter_mut().chain(&mut *b).for_each(Node::turn);
     }
 }
@@ -245,7 +247,7 @@ fn a_peer_that_stops_reading_costs_bounded_memory_and_is_served_when_it_resumes(
     assert!(a.unreachable.contains(&host("b")));
     let started = Instant::now();
     while b.messages.last().is_none_or(|(_, _, message)| *message != [9]) {
-        assert!(started.elapsed() < PATIENCE);
+        assert!(started.elapsed() < TIMEOUT);
         a.send(&b, Lane::Fast, vec![9]);
         a.turn();
         b.turn();
@@ -318,7 +320,7 @@ fn garbage_gets_no_answer_and_silent_callers_lock_nobody_out() {
     assert_eq!(garbage.read(&mut [0; 64]).unwrap_or(0), 0);
 
     let connect = |_| TcpStream::connect(b.address).unwrap();
-    let _silent: Vec<_> = (0..connector::MAX_STRANGERS + 10).map(connect).collect();
+    let _silent: Vec<_> = (0..connector::MAX_HANDSHAKES + 10).map(connect).collect();
     a.send(&b, Lane::Fast, vec![1]);
     run_until(&mut a, &mut b, |_, b| b.messages.len() == 1);
 }

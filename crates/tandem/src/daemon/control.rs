@@ -21,7 +21,7 @@ use super::peers::AddressBook;
 use super::watchdog::{self, DataPath};
 
 /// How long a clean shutdown may take. Leaving without one costs the next start a takeover.
-const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(5);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// When a rack fails, its hosts' leases lapse together. The data path hears of them together.
 const FLEET_PAUSE: Duration = Duration::from_millis(50);
 const READINESS_POLL: Duration = Duration::from_millis(20);
@@ -160,7 +160,7 @@ impl Control {
     async fn close_epochs(&self) {
         tracing::info!("shutting down");
         notify(NotifyState::Stopping);
-        if timeout(SHUTDOWN_PATIENCE, self.handle.command(Command::Shutdown)).await.is_err() {
+        if timeout(SHUTDOWN_TIMEOUT, self.handle.command(Command::Shutdown)).await.is_err() {
             tracing::warn!("some epochs are still open; the next start will recover them");
         }
     }

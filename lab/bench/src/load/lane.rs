@@ -74,7 +74,7 @@ enum Step {
     Check,
 }
 
-pub(super) struct Lane<'a> {
+pub(super) struct DiskLoad<'a> {
     pub guest: &'a mut Guest,
     /// While set, nothing is sent. Requests still fall due.
     pub paused: bool,
@@ -100,7 +100,7 @@ pub(super) struct Lane<'a> {
     samples: Vec<Sample>,
 }
 
-impl<'a> Lane<'a> {
+impl<'a> DiskLoad<'a> {
     pub fn new(guest: &'a mut Guest, job: Job, expected_seconds: f64) -> Self {
         let (depth, expected_samples) = match job.pace {
             Pace::Open { writes_per_second } => {

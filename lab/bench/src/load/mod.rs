@@ -22,7 +22,7 @@ use tandem_guest::Client;
 
 use self::clock::Clock;
 pub use self::guest::{Guest, Seat};
-use self::lane::Lane;
+use self::lane::DiskLoad;
 pub use self::ledger::Expect;
 pub use self::sample::{Fate, Kind, Record, Sample};
 use self::worker::{Order, Worker};
@@ -87,7 +87,7 @@ impl Control<'_> {
         let (reply, handed_over) = mpsc::sync_channel(1);
         send(Order::Pause(*lane, reply))?;
         // It is closed only once the guest runs again, which a VMM's source does not hold up.
-        let _old = handed_over.recv_timeout(tandem_cluster::harness::PATIENCE)?;
+        let _old = handed_over.recv_timeout(tandem_cluster::harness::TIMEOUT)?;
         send(Order::Resume(*lane, connect()?))
     }
 }
@@ -155,16 +155,16 @@ impl Load {
         &self,
         guests: &'a mut [Guest],
         job: impl Fn(&Seat) -> Option<Job>,
-    ) -> Vec<Vec<Lane<'a>>> {
+    ) -> Vec<Vec<DiskLoad<'a>>> {
         let mut jobs: Vec<_> =
             guests.iter_mut().filter_map(|it| Some((job(&it.seat)?, it))).collect();
         jobs.sort_by(|(_, a), (_, b)| b.seat.share.total_cmp(&a.seat.share));
-        let mut groups: Vec<(f64, Vec<Lane>)> = Vec::new();
+        let mut groups: Vec<(f64, Vec<DiskLoad>)> = Vec::new();
         groups.resize_with(self.threads.cores.len().min(jobs.len().max(1)), Default::default);
         for (job, guest) in jobs {
             if let Some((share, lanes)) = groups.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0)) {
                 *share += guest.seat.share;
-                lanes.push(Lane::new(guest, job, self.warm_up_seconds + self.expected_seconds));
+                lanes.push(DiskLoad::new(guest, job, self.warm_up_seconds + self.expected_seconds));
             }
         }
         groups.into_iter().map(|(_, lanes)| lanes).collect()

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::cores;
-use tandem_cluster::harness::PATIENCE;
+use tandem_cluster::harness::TIMEOUT;
 use tandem_guest::{Client, wait_for_any};
 
 use super::clock::Clock;
-use super::lane::Lane;
+use super::lane::DiskLoad;
 use super::sample::Track;
 use crate::interrupt;
 
@@ -26,7 +26,7 @@ pub(super) enum Order {
 }
 
 pub(super) struct Worker<'a> {
-    pub lanes: Vec<Lane<'a>>,
+    pub lanes: Vec<DiskLoad<'a>>,
     pub orders: Receiver<Order>,
     pub polling: bool,
     /// Where it may run.
@@ -40,7 +40,7 @@ impl Worker<'_> {
         rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
         cores::confine_this_thread(&self.cores)?;
         let (mut pausing, mut busy_seconds) = (Vec::new(), 0.0);
-        while !self.lanes.iter().all(Lane::is_done) {
+        while !self.lanes.iter().all(DiskLoad::is_done) {
             let (now, end) = (clock.now(), clock.end());
             let mut busy = false;
             for lane in &mut self.lanes {
@@ -51,7 +51,7 @@ impl Worker<'_> {
             if now > end {
                 interrupt::check()?;
                 let waited = now - end;
-                ensure!(waited < PATIENCE.as_secs_f64(), "a request went {waited:.0} s unanswered");
+                ensure!(waited < TIMEOUT.as_secs_f64(), "a request went {waited:.0} s unanswered");
             }
             if busy {
                 busy_seconds += clock.now() - now;
@@ -59,7 +59,7 @@ impl Worker<'_> {
                 self.sleep(clock);
             }
         }
-        Ok((self.lanes.into_iter().map(Lane::into_track).collect(), busy_seconds / clock.now()))
+        Ok((self.lanes.into_iter().map(DiskLoad::into_track).collect(), busy_seconds / clock.now()))
     }
 
     /// Makes and checks data for a moment, the most urgent first. Returns whether there was any to do.
@@ -95,8 +95,11 @@ impl Worker<'_> {
     }
 
     fn sleep(&self, clock: &Clock) {
-        let due = self.lanes.iter().filter_map(Lane::next_due).fold(f64::INFINITY, f64::min);
+        let due = self.lanes.iter().filter_map(DiskLoad::next_due).fold(f64::INFINITY, f64::min);
         let seconds = (due - clock.now()).clamp(0.0, MAX_SLEEP_SECONDS);
-        wait_for_any(self.lanes.iter().filter_map(Lane::awaited), Duration::from_secs_f64(seconds));
+        wait_for_any(
+            self.lanes.iter().filter_map(DiskLoad::awaited),
+            Duration::from_secs_f64(seconds),
+        );
     }
 }

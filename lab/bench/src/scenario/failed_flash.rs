@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{Cluster, FileMode, PATIENCE};
+use tandem_cluster::harness::{Cluster, FileMode, TIMEOUT};
 
 use crate::args::Args;
 use crate::load::Control;
@@ -55,7 +55,7 @@ pub fn dead_mirror(args: &Args, subject: &Subject) -> Result<Report> {
             Some(now) if now > most_bytes => (most_bytes, shown_after) = (now, struck.elapsed()),
             _ => std::thread::sleep(LOOK_EVERY),
         }
-        ensure!(struck.elapsed() < 4 * PATIENCE, "the disk was not repaired");
+        ensure!(struck.elapsed() < 4 * TIMEOUT, "the disk was not repaired");
     }
     let figures = &mut trial.report.figures;
     figures.set("dirty_at_failure_bytes", before.dirty_bytes);

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::{Attachment, PATIENCE};
+use tandem_cluster::harness::{Attachment, TIMEOUT};
 
 use crate::args::Args;
 use crate::plan::{DEFAULTS, Defaults, Plan};
@@ -62,7 +62,7 @@ fn first_io(trial: &mut Trial, attachment: &Attachment) -> Result<()> {
     let started = Instant::now();
     let client = loop {
         match cluster::connect(attachment, trial.plan.args.front_end()) {
-            Err(_) if started.elapsed() < PATIENCE => std::thread::sleep(Duration::from_millis(2)),
+            Err(_) if started.elapsed() < TIMEOUT => std::thread::sleep(Duration::from_millis(2)),
             connected => break connected?,
         }
     };

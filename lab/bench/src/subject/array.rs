@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use tandem_admin::Config;
 use tandem_array::{ArrayAdmin, ArrayClient, ArrayStats, BudgetStats, ClientOptions, VolumeUri};
-use tandem_cluster::harness::{Cluster, PATIENCE, wait_for};
+use tandem_cluster::harness::{Cluster, TIMEOUT, wait_for};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayOp, OpId, Token, Volume};
 use tandem_tls::{Credentials, Role};
@@ -43,7 +43,7 @@ pub fn measure(cluster: &Cluster) -> Result<Bare> {
     let volume = Arc::new(Volume { uri: uri.to_stored(), identity: None, journal_bytes: 0 });
     let token = Token { epoch: Epoch(1), connection: 1 };
     let submit = |id, op| client.submit(OpId(id), volume.clone(), token, op);
-    let finish = || -> Result<()> { Ok(results.recv_timeout(PATIENCE)?.map(drop)?) };
+    let finish = || -> Result<()> { Ok(results.recv_timeout(TIMEOUT)?.map(drop)?) };
 
     let offset = |id: u64| id % VOLUME_BLOCKS * BLOCK_BYTES;
     let data = bytes::Bytes::from(vec![1; BLOCK_BYTES as usize]);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use tandem_admin::Config;
-use tandem_cluster::harness::{Attachment, Cluster, DiskView, PATIENCE};
+use tandem_cluster::harness::{Attachment, Cluster, DiskView, TIMEOUT};
 use tandem_cluster::roster::Roster;
 use tandem_guest::{Address, Client};
 use tandem_registry::Registry;
@@ -49,7 +49,7 @@ pub fn connect(attachment: &Attachment, front_end: FrontEnd) -> Result<Client> {
             socket: attachment.vhost_user.clone().context("this build has no vhost-user")?,
         },
     };
-    Ok(Client::open(&address, PATIENCE)?)
+    Ok(Client::open(&address, TIMEOUT)?)
 }
 
 pub fn servers(cluster: &Cluster) -> Result<Vec<Server>> {

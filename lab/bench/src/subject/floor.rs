@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{KillOnDrop, PATIENCE, run_tool};
+use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool};
 
 use crate::interrupt;
 use crate::layout::BusyCores;
@@ -56,7 +56,7 @@ fn run(plan: &Plan, writes_per_second: f64, headline: &'static str) -> Result<Re
     let machine = plan.args.machine_cores();
     let others = machine.iter().skip(1 + threads).copied().filter(|_| plan.args.build.busy);
     let _busy = BusyCores::start(others);
-    let printed = output(&mut command, Duration::from_secs_f64(plan.seconds) + PATIENCE)?;
+    let printed = output(&mut command, Duration::from_secs_f64(plan.seconds) + TIMEOUT)?;
 
     let mut report = Report::new(&Subject::Floor, plan);
     report.headline = headline;

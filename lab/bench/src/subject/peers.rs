@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
-use tandem_cluster::harness::{KillOnDrop, PATIENCE, wait_guarded};
+use tandem_cluster::harness::{KillOnDrop, TIMEOUT, wait_guarded};
 use tandem_guest::Client;
 use tempfile::TempDir;
 
@@ -123,7 +123,7 @@ impl Peers {
                 FrontEnd::Nbd => format!("nbd+unix:///{name}?socket={socket}"),
                 FrontEnd::Vhost => format!("vhost-user:{socket}"),
             };
-            Ok(Client::connect(&uri, PATIENCE)?)
+            Ok(Client::connect(&uri, TIMEOUT)?)
         })
     }
 

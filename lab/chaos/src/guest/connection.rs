@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tandem_cluster::harness::PATIENCE;
+use tandem_cluster::harness::TIMEOUT;
 use tandem_guest::{Client, Request};
 
 use crate::history::{Attachment, Moment, Op, Outcome, Recorder, RequestId, SECTOR_BYTES};
@@ -123,7 +123,7 @@ impl Connection {
                 ended.push((id, op, outcome.unwrap_or(Outcome::Failed)));
             }
         });
-        let hung = self.pending.values().next().is_some_and(|old| old.sent.elapsed() > PATIENCE);
+        let hung = self.pending.values().next().is_some_and(|old| old.sent.elapsed() > TIMEOUT);
         if polled.is_err() || hung {
             self.lost = true;
             let outcome = if hung { Outcome::Ignored } else { Outcome::Broken(self.opened) };

@@ -1,7 +1,7 @@
 //! The smaller promises of the command line and the front ends.
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::PATIENCE;
+use tandem_cluster::harness::TIMEOUT;
 use tandem_guest::{Client, Error, Request};
 
 use super::owner::{carries_on, dirty_disk};
@@ -81,7 +81,7 @@ pub fn unknown_figures(trial: &mut Trial) -> Result<()> {
 /// They fail, change nothing, and leave the connection and the other guests working.
 pub fn invalid_requests(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
-    let mut client = Client::connect(&trial.vm(disk).addresses.nbd, PATIENCE)?;
+    let mut client = Client::connect(&trial.vm(disk).addresses.nbd, TIMEOUT)?;
     let (end, data) = (DISK_SECTORS * SECTOR_BYTES, [0xee; 1024]);
     let write = |offset, data| Request::Write { offset, data, fua: false };
     let requests = [

@@ -43,7 +43,7 @@ const THREE: Setup = Setup::PLAIN;
 const FOUR: Setup = Setup::PLAIN.hosts(4);
 /// Data that is dirty at one step of a story is still dirty at the next.
 const SLOW_IOPS: u64 = 400;
-const CRAMPED: Setup = Setup { flash_bytes: 32 << 20, ..THREE.array_iops(SLOW_IOPS) };
+const SMALL_FLASH: Setup = Setup { flash_bytes: 32 << 20, ..THREE.array_iops(SLOW_IOPS) };
 
 const CROWDED: Setup =
     Setup { flash_bytes: 256 << 20, holds_dirty_data: true, ..FOUR.array_iops(20_000) };
@@ -74,7 +74,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-alone-then-rejoined", THREE, write_through::alone_then_rejoined),
     scenario("owner-alone-then-rolled-back", THREE.netns(), write_through::alone_then_rolled_back),
     scenario("two-hosts", THREE.hosts(2), write_through::two_hosts),
-    scenario("mirror-space-full", CRAMPED, write_through::mirror_space_full),
+    scenario("mirror-space-full", SMALL_FLASH, write_through::mirror_space_full),
     scenario("no-journal", THREE.netns(), write_through::no_journal),
     scenario("write-through-policy", THREE, write_through::policy),
     scenario("etcd-down", THREE, services::etcd_down),

@@ -12,7 +12,7 @@ use tandem_tls::Role;
 
 use super::guest::BLOCK_BYTES;
 use super::{DISK_BYTES, Latency};
-use crate::harness::{Cluster, PATIENCE};
+use crate::harness::{Cluster, TIMEOUT};
 
 /// Writes straight to the volume of a disk that is never attached.
 pub(super) fn measure(cluster: &Cluster, duration: Duration) -> Result<Latency> {
@@ -29,7 +29,7 @@ pub(super) fn measure(cluster: &Cluster, duration: Duration) -> Result<Latency> 
     let call = |request| -> Result<Duration> {
         let sent = Instant::now();
         array.submit(OpId(0), volume.clone(), Token::default(), request);
-        answered.recv_timeout(PATIENCE)??;
+        answered.recv_timeout(TIMEOUT)??;
         Ok(sent.elapsed())
     };
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use tandem_guest::{Client, SECTOR_BYTES, Stamp, stamp};
 
 use super::Latency;
-use crate::harness::PATIENCE;
+use crate::harness::TIMEOUT;
 
 pub(super) const BLOCK_BYTES: u64 = 4096;
 const BLOCK_SECTORS: u64 = BLOCK_BYTES / SECTOR_BYTES as u64;
@@ -25,7 +25,7 @@ pub(super) struct Guest {
 impl Guest {
     pub fn connect(uri: &str, size_bytes: u64) -> Result<Self> {
         let versions = vec![0; (size_bytes / BLOCK_BYTES) as usize];
-        Ok(Self { disk: Client::connect(uri, PATIENCE)?, run: fastrand::u64(..), versions })
+        Ok(Self { disk: Client::connect(uri, TIMEOUT)?, run: fastrand::u64(..), versions })
     }
 
     /// Writes for as long as `scene` runs, which may give the guest a new address for its disk.
@@ -47,7 +47,7 @@ impl Guest {
         let mut waits = Vec::new();
         loop {
             match moved.try_recv() {
-                Ok(uri) => self.disk = Client::connect(&uri, PATIENCE)?,
+                Ok(uri) => self.disk = Client::connect(&uri, TIMEOUT)?,
                 Err(TryRecvError::Empty) => {}
                 Err(TryRecvError::Disconnected) => return Ok(Latency::of(waits)),
             }
@@ -60,7 +60,7 @@ impl Guest {
             while let Err(error) = self.write(block as u64 * BLOCK_BYTES, &data) {
                 // Its host is dead. As after any crash, what was not acknowledged is sent again.
                 let uri = moved.recv().ok().with_context(|| format!("a write failed: {error}"))?;
-                self.disk = Client::connect(&uri, PATIENCE)?;
+                self.disk = Client::connect(&uri, TIMEOUT)?;
             }
             waits.push(sent.elapsed());
             self.versions[block] = version;
@@ -81,8 +81,8 @@ impl Guest {
                 (Some(answer), _) => return Ok(answer?),
                 (None, waited) if waited < 2 * WRITE_INTERVAL => std::thread::yield_now(),
                 (None, waited) => {
-                    ensure!(waited < PATIENCE, "it got no answer");
-                    self.disk.wait(PATIENCE);
+                    ensure!(waited < TIMEOUT, "it got no answer");
+                    self.disk.wait(TIMEOUT);
                 }
             }
         }

@@ -43,7 +43,7 @@ pub use san::San;
 pub use tandem_array::VolumeFault;
 pub use twin::{Twin, TwinFlash, TwinStart};
 pub use valve::Valve;
-pub use wait::{PATIENCE, wait_for, wait_guarded, wait_until};
+pub use wait::{TIMEOUT, wait_for, wait_guarded, wait_until};
 
 use crate::roster::{Member, Roster};
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
-use tandem_cluster::harness::{PATIENCE, wait_guarded};
+use tandem_cluster::harness::{TIMEOUT, wait_guarded};
 
 pub struct Qmp(BufReader<UnixStream>);
 
@@ -15,7 +15,7 @@ impl Qmp {
     /// `is_alive` ends the wait for a QEMU that could not start.
     pub fn connect(path: &Path, is_alive: impl FnMut() -> Result<()>) -> Result<Self> {
         let socket = wait_guarded("QEMU to listen", is_alive, || Ok(UnixStream::connect(path)?))?;
-        socket.set_read_timeout(Some(PATIENCE))?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
         let mut qmp = Self(BufReader::new(socket));
         qmp.call("qmp_capabilities", json!({}))?;
         Ok(qmp)

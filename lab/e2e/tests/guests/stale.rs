@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
-use tandem_cluster::harness::{Attachment, PATIENCE};
+use tandem_cluster::harness::{Attachment, TIMEOUT};
 use tandem_guest::Client;
 
 use crate::{DISK, Site};
@@ -36,7 +36,7 @@ fn comes_back_too_late(site: &Site, address: &Attachment) -> Result<()> {
     cluster.wait_for_disk(DISK, "two copies", |disk| disk.underprotected_bytes == Some(0))?;
     old.signal(Signal::STOP)?;
     cluster.kill("h1")?;
-    let mut new = Client::connect(&cluster.force_attach(DISK, "h2")?.nbd, PATIENCE)?;
+    let mut new = Client::connect(&cluster.force_attach(DISK, "h2")?.nbd, TIMEOUT)?;
     (0..CHURNED_MIB).try_for_each(|mib| new.write(mib << 20, &newer))?;
     cluster.start("h1")?;
     cluster.migrate(DISK, "h1")?;

@@ -9,12 +9,12 @@ use tandem_protocol::DiskState;
 
 use super::{Promise, Verdict};
 use crate::world::describe;
-use crate::{PATIENCE, World};
+use crate::{TIMEOUT, World};
 
 impl World {
     /// Checks that a world without faults or VMs comes to rest.
     pub fn check_drain(&mut self) -> Verdict {
-        let Some(unrest) = self.wait_for_rest(PATIENCE)? else { return Ok(()) };
+        let Some(unrest) = self.wait_for_rest(TIMEOUT)? else { return Ok(()) };
         Err(self.stuck(Promise::Drain, &unrest))
     }
 

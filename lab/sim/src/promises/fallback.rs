@@ -6,7 +6,7 @@ use std::ops::Range;
 use tandem_log::DiskId;
 
 use super::{Promise, Verdict};
-use crate::{Ask, Fault, Node, PATIENCE, World};
+use crate::{Ask, Fault, Node, TIMEOUT, World};
 
 impl World {
     /// In a calm world, makes a block dirty, cuts its owner off from every peer, and checks that
@@ -26,7 +26,7 @@ impl World {
         if self.has_lost_flash(owner) {
             return Ok(());
         }
-        if !self.run_until(PATIENCE, works)? {
+        if !self.run_until(TIMEOUT, works)? {
             return Err(
                 self.stuck(Promise::Drain, &format!("{owner:?} never trusts its flash again"))
             );

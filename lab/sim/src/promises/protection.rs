@@ -88,10 +88,10 @@ impl Protection {
             if let Some(write) = self.watched.get_mut(&(disk, write)) {
                 write.mark(sector..sector + 1, mark);
             }
-        } else if let Ok(Header { disk, outline, .. }) = Header::peek(bytes)
-            && outline.kind == Kind::Zero
+        } else if let Ok(Header { disk, meta, .. }) = Header::peek(bytes)
+            && meta.kind == Kind::Zero
         {
-            self.mark_zeros(disk, outline.range.start.0..outline.range.end.0, mark);
+            self.mark_zeros(disk, meta.range.start.0..meta.range.end.0, mark);
         }
     }
 

@@ -96,7 +96,7 @@ const MOVES: &[Move] = &[
 ];
 
 const BAITS: &[fn(&Action) -> bool] = &[
-    |action| matches!(action, Action::Registry { request: RegistryOp::Swap { .. }, .. }),
+    |action| matches!(action, Action::Registry { request: RegistryOp::CompareAndSwap { .. }, .. }),
     |action| matches!(action, Action::Array { request: ArrayOp::Fence, .. }),
     |action| matches!(action, Action::Array { request: ArrayOp::Write { .. }, .. }),
     |action| matches!(action, Action::Array { request: ArrayOp::Flush, .. }),

@@ -4,7 +4,7 @@ use super::fleet::{Fleet, PEAK_WRITES_PER_SECOND};
 use super::load::Shape;
 use super::report::Goal::AtMost;
 use crate::promises::ensure;
-use crate::{Fault, PATIENCE, Promise, Verdict, ms};
+use crate::{Fault, Promise, TIMEOUT, Verdict, ms};
 
 impl Fleet {
     /// Destroys up to `count` hosts of one rack. Nobody steps in: repair is left to caretakers.
@@ -35,7 +35,7 @@ impl Fleet {
             if adopted.is_some() && sample.underprotected_gb == 0.0 {
                 break sample;
             }
-            ensure!(self.world.now() < died + PATIENCE, Promise::Protection, "repair does not end");
+            ensure!(self.world.now() < died + TIMEOUT, Promise::Protection, "repair does not end");
         };
         let left = self.world.exposed_bytes(&dead);
         ensure!(

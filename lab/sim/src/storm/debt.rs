@@ -12,7 +12,7 @@ use crate::{Promise, Verdict, ms, secs};
 
 const LOAD_SECONDS: usize = 40;
 const BULK_WRITES_PER_SECOND: f64 = 400.0;
-const DRAIN_PATIENCE_SECONDS: usize = 600;
+const DRAIN_TIMEOUT_SECONDS: usize = 600;
 /// The mean at which flash counts as full. It is short of the 80% where a host slows its writers.
 const FULL_PERCENT: f64 = 70.0;
 
@@ -103,7 +103,7 @@ impl Fleet {
         let (fewest, before) =
             (self.world.fewest_operations(), self.world.totals().array_write_ops);
         while self.watch_for(secs(1))?.dirty_gb_per_host > 0.0 {
-            let patient = self.report.samples.len() < loaded + DRAIN_PATIENCE_SECONDS;
+            let patient = self.report.samples.len() < loaded + DRAIN_TIMEOUT_SECONDS;
             ensure!(patient, Promise::Drain, "the debt does not drain");
         }
         let spent = (self.world.totals().array_write_ops - before) as f64;

@@ -10,7 +10,7 @@ use super::load::{Habit, Load, Shape};
 use super::watch::Watch;
 use super::{Report, Storm};
 use crate::{
-    DiskLayout, HostLayout, Layout, Node, PATIENCE, Promise, Speeds, Verdict, World, ms, secs,
+    DiskLayout, HostLayout, Layout, Node, Promise, Speeds, TIMEOUT, Verdict, World, ms, secs,
 };
 
 pub const GB: f64 = 1e9;
@@ -142,7 +142,7 @@ impl Fleet {
     pub fn require_all(&mut self, commands: Vec<(Node, Command)>) -> Verdict {
         let give = |(node, command): &(Node, Command)| self.world.command(*node, command.clone());
         let ids: Vec<_> = commands.iter().map(give).collect();
-        self.world.run_until(PATIENCE, |world| Ok(world.unfinished_commands().next().is_none()))?;
+        self.world.run_until(TIMEOUT, |world| Ok(world.unfinished_commands().next().is_none()))?;
         for (id, command) in ids.into_iter().zip(commands) {
             let result = id.and_then(|id| self.world.result(id));
             if !result.is_some_and(Result::is_ok) {

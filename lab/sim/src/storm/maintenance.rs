@@ -8,7 +8,7 @@ use super::load::Shape;
 use super::report::Goal::{AtLeast, AtMost};
 use super::report::mean;
 use crate::promises::ensure;
-use crate::{Fault, Node, PATIENCE, Promise, Verdict, ms, secs};
+use crate::{Fault, Node, Promise, TIMEOUT, Verdict, ms, secs};
 
 const DISKS_AT_ONCE: usize = 10;
 
@@ -25,7 +25,7 @@ impl Fleet {
             moves += self.move_disks_off(&hosts, rack % 2 == 0)?;
             while self.still_needed(&hosts) {
                 self.watch_for(ms(500))?;
-                let patient = self.world.now() < began + PATIENCE;
+                let patient = self.world.now() < began + TIMEOUT;
                 ensure!(patient, Promise::Drain, "{hosts:?} are never emptied");
             }
             waits.push((self.world.now() - began).as_secs_f64());

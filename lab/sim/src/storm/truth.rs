@@ -30,12 +30,12 @@ impl World {
         let mut records: BTreeMap<(DiskId, Seq), Copies> = BTreeMap::new();
         for node in self.layout.nodes() {
             let (host, domain) = (node.id(), self.layout.hosts[node.0].domain);
-            for (_, Header { disk, committed: seen, outline, .. }) in self.needed_records(node) {
+            for (_, Header { disk, committed: seen, meta, .. }) in self.needed_records(node) {
                 let entry = self.entry(disk);
                 let known = committed.entry(disk).or_insert(entry.committed);
                 *known = seen.max(*known);
-                let copies = records.entry((disk, outline.seqs.start)).or_default();
-                copies.bytes = outline.seqs.bytes();
+                let copies = records.entry((disk, meta.seqs.start)).or_default();
+                copies.bytes = meta.seqs.bytes();
                 if entry.holders.iter().any(|it| it.host == host) && !gone.contains(&node) {
                     (copies.domains, copies.keeper) = (copies.domains | 1 << domain, Some(node));
                 }
@@ -46,7 +46,7 @@ impl World {
             let volume = &self.array.volumes[&disk];
             for sector in volume.disk_sectors..volume.sectors {
                 if let Ok(header) = Header::peek(&volume.durable.sector(sector)) {
-                    records.remove(&(disk, header.outline.seqs.start));
+                    records.remove(&(disk, header.meta.seqs.start));
                 }
             }
         }

@@ -13,7 +13,7 @@ impl World {
     /// each with the sector that it starts at.
     pub(crate) fn needed_records(&self, node: Node) -> impl Iterator<Item = (u64, Header)> {
         self.machines[node.0].flash.records().filter(|(_, header)| {
-            let (entry, seq) = (self.entry(header.disk), header.outline.seqs.start);
+            let (entry, seq) = (self.entry(header.disk), header.meta.seqs.start);
             !seq.is_fill()
                 && seq >= entry.watermark
                 && !entry.voids.iter().any(|void| void.contains(&seq))
@@ -29,7 +29,7 @@ impl World {
                 continue;
             }
             for (_, header) in self.needed_records(node).filter(|(_, header)| header.disk == disk) {
-                census.entry(header.outline.seqs.start).or_default().insert(node);
+                census.entry(header.meta.seqs.start).or_default().insert(node);
             }
         }
         census

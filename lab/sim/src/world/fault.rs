@@ -238,7 +238,7 @@ impl World {
         let needed: Vec<_> = self
             .needed_records(node)
             .flat_map(|(first, header)| {
-                first..first + (header.outline.seqs.end - header.outline.seqs.start)
+                first..first + (header.meta.seqs.end - header.meta.seqs.start)
             })
             .collect();
         let rng = &mut self.agenda.rng;

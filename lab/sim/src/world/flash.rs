@@ -177,7 +177,7 @@ impl Flash {
     /// Every intact record, needed or not, with the sector that it starts at.
     pub fn records(&self) -> impl Iterator<Item = (u64, Header)> {
         self.medium.used().filter_map(|sector| {
-            let seqs = Header::peek(&self.medium.sector(sector)).ok()?.outline.seqs;
+            let seqs = Header::peek(&self.medium.sector(sector)).ok()?.meta.seqs;
             let record = Record::parse(&self.medium.read(sector, seqs.end - seqs.start)).ok()?;
             Some((sector, record.header().clone()))
         })

@@ -6,7 +6,7 @@ use tandem_protocol::{Command, Entry, Era, Outcome};
 use tracing::info;
 
 use super::{Fault, World};
-use crate::PATIENCE;
+use crate::TIMEOUT;
 use crate::promises::{Promise, Verdict};
 
 impl World {
@@ -60,7 +60,7 @@ impl World {
         let mut survey = Survey::default();
         for node in self.layout.nodes() {
             let (mut asked, mut ledger) = (None, None);
-            self.run_until(PATIENCE, |world| {
+            self.run_until(TIMEOUT, |world| {
                 if let Some(Ok(Outcome::Ledger(answer))) = asked.and_then(|id| world.result(id)) {
                     ledger = Some(answer.clone());
                 } else if !world.unfinished_commands().any(|(id, ..)| Some(id) == asked) {

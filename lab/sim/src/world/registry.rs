@@ -108,7 +108,7 @@ impl Registry {
     pub fn about_to_move(&self, agenda: &Agenda) -> Option<DiskId> {
         agenda.pending().find_map(|step| {
             let Step::Registry(RegistryStep::Request { request, .. }) = step else { return None };
-            let RegistryOp::Swap { expected, entry } = request else { return None };
+            let RegistryOp::CompareAndSwap { expected, entry } = request else { return None };
             let (revision, current) = &self.entries[&entry.spec.id];
             (revision == expected && current.attachment != entry.attachment)
                 .then_some(entry.spec.id)
@@ -253,7 +253,9 @@ impl Registry {
         promises: &mut Promises,
     ) -> RegistryReply {
         match request {
-            RegistryOp::Swap { entry, .. } if self.era != Some(entry.era) => RegistryReply::Unknown,
+            RegistryOp::CompareAndSwap { entry, .. } if self.era != Some(entry.era) => {
+                RegistryReply::Unknown
+            }
             RegistryOp::Halt { seen, reason } => {
                 let current = self.stored(seen.disk);
                 if current == *seen {
@@ -262,7 +264,9 @@ impl Registry {
                 }
                 RegistryReply::Current(current.into())
             }
-            RegistryOp::Swap { expected, entry } if self.entries[&entry.spec.id].0 == expected => {
+            RegistryOp::CompareAndSwap { expected, entry }
+                if self.entries[&entry.spec.id].0 == expected =>
+            {
                 debug!("registry: {by:?} sets {}", describe(&entry));
                 promises.entry_changed(self.entry(entry.spec.id), &entry);
                 if self.is_damaged {
@@ -270,7 +274,7 @@ impl Registry {
                 }
                 RegistryReply::Swapped(self.put(*entry, agenda))
             }
-            RegistryOp::Swap { entry, .. } => {
+            RegistryOp::CompareAndSwap { entry, .. } => {
                 RegistryReply::Current(self.stored(entry.spec.id).into())
             }
             RegistryOp::Get(disk) => RegistryReply::Current(self.stored(disk).into()),

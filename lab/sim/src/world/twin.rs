@@ -73,7 +73,7 @@ impl World {
     /// Whether this is a step that the registry does not take for a displaced daemon.
     pub(super) fn is_refused(&self, step: &RegistryStep) -> bool {
         match step {
-            RegistryStep::Request { by, request: RegistryOp::Swap { .. }, .. } => {
+            RegistryStep::Request { by, request: RegistryOp::CompareAndSwap { .. }, .. } => {
                 self.is_shut_out(*by)
             }
             RegistryStep::Notify { to, .. } | RegistryStep::Fleet(to) => self.is_shut_out(*to),

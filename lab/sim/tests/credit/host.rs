@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tandem_log::SECTOR_BYTES;
 use tandem_protocol::{GuestId, Time};
-use tandem_sim::{Ask, Connection, DiskLayout, Layout, Node, PATIENCE, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Connection, DiskLayout, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 pub const OWNER: Node = Node(0);
 const DEPTH: usize = 16;
@@ -84,7 +84,7 @@ impl Host {
     }
 
     pub fn fill_to(&mut self, percent: f64) -> Verdict {
-        let end: Time = self.world.now() + PATIENCE;
+        let end: Time = self.world.now() + TIMEOUT;
         while self.full_percent()? < percent {
             assert!(self.world.now() < end, "the flash does not fill");
             self.step(|_, _| {})?;

@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Action, ArrayOp, Command};
-use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Trap, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -79,7 +79,7 @@ pub fn only_the_owner_hears_that_its_epoch_is_open(seed: u64) -> Verdict {
         lasts: ms(200),
     });
     world.run_for(ms(100))?;
-    world.inject_for(Fault::WatchStalls(mirror), PATIENCE);
+    world.inject_for(Fault::WatchStalls(mirror), TIMEOUT);
     world.run_for(secs(2))?;
     try_at(&mut world, OWNER, Ask::Write(8..16))?;
     world.inject(Fault::Destroyed(OWNER));

@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Action, Command, Policy, RegistryOp};
-use tandem_sim::{Ask, Fault, Layout, Node, PATIENCE, Trap, Verdict, Weather, World, ms, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, Weather, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -34,7 +34,7 @@ fn try_at_owner(world: &mut World, ask: Ask) -> Verdict {
 }
 
 fn destroy_owner_after(world: &mut World, bait: fn(&Action) -> bool) {
-    world.set_trap(Trap { bait, before: false, fault: Fault::Destroyed, lasts: PATIENCE });
+    world.set_trap(Trap { bait, before: false, fault: Fault::Destroyed, lasts: TIMEOUT });
 }
 
 /// Forces the disk to `heir` while `absent` is away, and reads it when that is back.
@@ -50,7 +50,7 @@ pub fn owner_dies_replacing_a_mirror(seed: u64) -> Verdict {
     let Scene { mut world, mirror, third } = scene(seed, 0)?;
     world.write(OWNER, DISK, 0..8)?;
     destroy_owner_after(&mut world, |action| {
-        matches!(action, Action::Registry { request: RegistryOp::Swap { .. }, .. })
+        matches!(action, Action::Registry { request: RegistryOp::CompareAndSwap { .. }, .. })
     });
     world.inject(Fault::Down(mirror));
     world.run_for(secs(2))?;
@@ -125,7 +125,7 @@ pub fn power_fails_on_slow_flash(seed: u64) -> Verdict {
     let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
     world.ask(connection, Ask::Write(0..8));
     let second = world.ask(connection, Ask::Write(8..16));
-    world.succeeds(second, PATIENCE)?;
+    world.succeeds(second, TIMEOUT)?;
     world.inject(Fault::Destroyed(OWNER));
     world.inject_for(Fault::Down(mirror), ms(1));
     world.inject_for(Fault::Down(third), ms(1));
@@ -172,7 +172,8 @@ pub fn a_taker_dies_as_it_opens(seed: u64) -> Verdict {
     world.inject(Fault::Down(OWNER));
     world.heal();
     destroy_owner_after(&mut world, |action| {
-        let Action::Registry { request: RegistryOp::Swap { entry, .. }, .. } = action else {
+        let Action::Registry { request: RegistryOp::CompareAndSwap { entry, .. }, .. } = action
+        else {
             return false;
         };
         entry.owner.is_some_and(|tenure| tenure.epoch == entry.epoch)
@@ -192,7 +193,7 @@ pub fn a_block_is_overwritten_during_a_drain(seed: u64) -> Verdict {
     let drain = world.command(OWNER, Command::Drain(DISK)).expect("the owner runs");
     world.run_for(ms(20))?;
     world.write(OWNER, DISK, 1792..1800)?;
-    world.run_until(PATIENCE, |world| Ok(world.result(drain).is_some())).map(drop)
+    world.run_until(TIMEOUT, |world| Ok(world.result(drain).is_some())).map(drop)
 }
 
 /// Both hosts that have a write are away when the third is told to take over.
@@ -255,7 +256,7 @@ pub fn a_large_write_outlives_its_claim(seed: u64) -> Verdict {
     world.read(OWNER, DISK, 0..8)?;
     world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Isolated(OWNER));
-    world.succeeds(large, PATIENCE)?;
+    world.succeeds(large, TIMEOUT)?;
     world.read_back(OWNER, DISK)
 }
 

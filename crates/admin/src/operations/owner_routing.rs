@@ -34,7 +34,7 @@ pub(super) enum Step {
 
 impl Operator {
     /// Sends `verb` wherever `route` says, until a host has done it or `route` says it is done.
-    pub(super) async fn pursue(
+    pub(super) async fn route_to_owner(
         &self,
         name: &str,
         verb: Verb,
@@ -51,7 +51,7 @@ impl Operator {
         while step != Step::Done {
             let asking = async {
                 let Step::Ask(host) = step else { match self.narrate(name, None).await {} };
-                self.insist::<IgnoredAny>(host, name, verb, overrides).await
+                self.retry::<IgnoredAny>(host, name, verb, overrides).await
             };
             let rerouted = async {
                 loop {
@@ -72,7 +72,7 @@ impl Operator {
     }
 
     /// Asks one host until it does as asked, or refuses for a reason that waiting will not mend.
-    pub(super) async fn insist<T: DeserializeOwned>(
+    pub(super) async fn retry<T: DeserializeOwned>(
         &self,
         host: HostId,
         name: &str,

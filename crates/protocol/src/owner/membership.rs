@@ -18,7 +18,7 @@ const RECONNECT_GRACE: Duration = Duration::from_millis(3);
 const MAX_STANDBYS: usize = 4;
 /// A fuller host would soon be full too. In a fleet that is full all over, every disk would chase
 /// the last bit of room, and their swaps would swamp the registry.
-const WORTH_A_SWAP: Fullness = Fullness(800);
+const WORTH_REPLACING: Fullness = Fullness(800);
 
 impl Owner {
     pub(super) async fn keep_entry(self: Rc<Self>) {
@@ -55,7 +55,7 @@ impl Owner {
             if holds(Rule::RaiseCommitted) {
                 entry.committed = entry.committed.max(self.committed());
             }
-            if self.disk.swap(entry).await {
+            if self.disk.compare_and_swap(entry).await {
                 self.writes.borrow_mut().replicas.set_own_flash_listed(flash_works);
                 leaving.iter().for_each(|host| self.write_path().remove_member(*host));
                 if holds(Rule::ListBeforeCounting) {
@@ -72,7 +72,7 @@ impl Owner {
                 }
             }
             // The swap's outcome may have ended this claim, and then this task must not go on.
-            crate::task::breathe().await;
+            crate::task::yield_now().await;
         }
     }
 
@@ -97,7 +97,7 @@ impl Owner {
                 has_candidate_below(member, Fullness::STOP)
             } else {
                 (replicas.is_spent(member.host) || !fullness.has_room())
-                    && has_candidate_below(member, WORTH_A_SWAP)
+                    && has_candidate_below(member, WORTH_REPLACING)
             }
         };
         let worn = replicas.members().filter(|it| !gone(it)).find(replaceable);

@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 /// Encrypting this much and copying it to the kernel takes about as long as sending a packet.
 const SIP_BYTES: usize = 8 << 10;
 
-pub(super) struct Sips<S> {
+pub(super) struct YieldingStream<S> {
     stream: S,
     /// What lies under the stream. It is corked between sips, so that each need not be a packet.
     socket: OwnedFd,
@@ -19,7 +19,7 @@ pub(super) struct Sips<S> {
     moved_bytes: usize,
 }
 
-impl<S> Sips<S> {
+impl<S> YieldingStream<S> {
     pub(super) fn new(stream: S, socket: OwnedFd) -> Self {
         Self { stream, socket, corked: false, moved_bytes: 0 }
     }
@@ -40,7 +40,7 @@ impl<S> Sips<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Sips<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for YieldingStream<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -54,7 +54,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sips<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Sips<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for YieldingStream<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
