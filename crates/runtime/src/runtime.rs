@@ -18,7 +18,7 @@ use crate::Settings;
 use crate::clock::{self, Alarm};
 use crate::doorbell::Doorbell;
 use crate::event_loop::{EventLoop, FIRST_GUEST, NETWORK, WAKE, Wiring};
-use crate::flash::device::{self, Device, Missing};
+use crate::flash::device::Drive;
 use crate::flash::{Flash, FlashError, Medium, Superblock, deadline};
 use crate::guests::Guests;
 use crate::handle::{Handle, Mail, RegistryCall};
@@ -54,7 +54,7 @@ pub struct Runtime {
     ledger: HostLedger,
     poll: mio::Poll,
     bell: Arc<Doorbell>,
-    flash: Flash,
+    drive: Drive,
     listener: TcpListener,
     kept_sockets: SocketStore,
     relay: Option<Relay>,
@@ -72,8 +72,8 @@ impl Runtime {
         let bell = Doorbell::new(poll.registry(), WAKE)?;
 
         let path = settings.flash.path.clone();
-        let ((Superblock { flash, geometry, .. }, ledger, device), flash_failure) =
-            match open_flash(&settings, &poll, &bell) {
+        let ((Superblock { flash, geometry, .. }, ledger, drive), flash_failure) =
+            match open_flash(&settings) {
                 Ok(opened) => (opened, None),
                 Err(error) if error.is_device_failure() => {
                     tracing::error!(
@@ -101,7 +101,7 @@ impl Runtime {
             },
             poll,
             bell,
-            flash: Flash::new(device, settings.flash.latency),
+            drive,
             listener: listen(address).map_err(|error| Error::Listen { address, error })?,
             kept_sockets,
             relay: None,
@@ -139,7 +139,8 @@ impl Runtime {
 
     /// Makes this thread the data path, until [`Handle::stop`]. `registry` must not block.
     pub fn run(self, registry: impl FnMut(RegistryCall) + 'static) -> Result<(), Error> {
-        let Self { settings, config, poll, bell, flash, handle, .. } = self;
+        let Self { settings, config, poll, bell, drive, handle, .. } = self;
+        let flash = Flash::new(drive.device(poll.registry(), WAKE, &bell)?, settings.flash.latency);
         let Settings { listen, socket_dir, credentials, .. } = settings;
 
         let source = Some(listen.ip()).filter(|ip| !ip.is_unspecified());
@@ -180,23 +181,14 @@ impl Runtime {
     }
 }
 
-/// Its superblock, the bytes of its ledger, and the device.
-type OpenedFlash = (Superblock, Vec<u8>, Box<dyn Device>);
+/// Its superblock, the bytes of its ledger, and the drive.
+type OpenedFlash = (Superblock, Vec<u8>, Drive);
 
-fn open_flash(
-    settings: &Settings,
-    poll: &mio::Poll,
-    bell: &Arc<Doorbell>,
-) -> Result<OpenedFlash, FlashError> {
+fn open_flash(settings: &Settings) -> Result<OpenedFlash, FlashError> {
     let (host, flash) = (settings.name, settings.flash.clone());
-    let (registry, bell) = (poll.registry().try_clone()?, bell.clone());
     deadline::run(OPEN_STEP_LIMIT, move |progress| {
         let medium = Medium::open(host, &flash, progress)?;
-        Ok((
-            medium.superblock,
-            medium.read_ledger(),
-            device::choose(medium, &registry, WAKE, &bell)?,
-        ))
+        Ok((medium.superblock, medium.read_ledger(), Drive::new(medium)?))
     })
 }
 
@@ -205,7 +197,7 @@ fn stand_in_for_flash(settings: &Settings) -> io::Result<OpenedFlash> {
     const NOMINAL_BYTES: u64 = 32 << 20;
     let (flash, sector_bytes) = (FlashId(crate::random()?), settings.flash.sector_bytes);
     let superblock = Superblock::new(flash, settings.name, NOMINAL_BYTES, sector_bytes);
-    Ok((superblock, Vec::new(), Box::new(Missing::default())))
+    Ok((superblock, Vec::new(), Drive::Missing))
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {

@@ -15,12 +15,12 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use rustix::fs::{MemfdFlags, memfd_create};
+use tandem_mapping::{Fuse, Mapping};
 use vhost::vhost_user::message::VhostUserInflight;
 use vm_memory::{AtomicAccess, Bytes, VolatileMemory};
 
 use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, MAX_QUEUES};
-use super::mapping::{Fuse, Mapping};
 
 const VERSION: u16 = 1;
 const HEADER_BYTES: usize = 16;

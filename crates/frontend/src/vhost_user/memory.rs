@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
+use tandem_mapping::{Fuse, Mapping};
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{Bytes, GuestAddress, GuestMemoryMmap, GuestRegionMmap, VolatileMemory};
 
 use super::Fault;
-use super::mapping::{Fuse, Mapping};
 
 pub const MAX_REGIONS: usize = 32;
 /// Keeps one VMM from using up the daemon's address space.

@@ -10,7 +10,6 @@ mod control;
 mod device;
 mod inflight;
 mod interrupt;
-mod mapping;
 mod memory;
 mod messages;
 mod outstanding;

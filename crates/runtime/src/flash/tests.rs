@@ -10,7 +10,7 @@ use tandem_log::{DiskId, Epoch, Sector, Seq};
 use tempfile::TempDir;
 
 use super::deadline::Progress;
-use super::device::{Inline, Ring, Syncs, Threads, bypass_cache};
+use super::device::{Drive, FailedSyncs, Inline, MemoryFile, Ring, Syncs, Threads, bypass_cache};
 use super::*;
 use crate::FlashSettings;
 use crate::doorbell::Doorbell;
@@ -252,17 +252,25 @@ impl Rig {
                 bypass_cache(&file, 512).ok();
             }
             let device: Box<dyn Device> = match kind {
-                "inline" => Box::new(Inline::new(file)),
+                "inline" => Box::new(Inline::new(MemoryFile::new(file, SIZE).unwrap().view())),
                 "threads" => Box::new(Threads::new(file.into(), &bell).unwrap()),
                 "ring" => {
                     Box::new(Ring::new(file.into(), Syncs::Own, poll.registry(), Token(0)).ok()?)
                 }
                 _ => {
-                    Box::new(Ring::new(file.into(), Syncs::Shared, poll.registry(), Token(0)).ok()?)
+                    let syncs = Syncs::Shared(FailedSyncs::default());
+                    Box::new(Ring::new(file.into(), syncs, poll.registry(), Token(0)).ok()?)
                 }
             };
             Some(Self { flash: Flash::new(device, latency), poll, bell, scratch })
         })
+    }
+
+    fn on(drive: &Drive) -> Self {
+        let poll = Poll::new().unwrap();
+        let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
+        let device = drive.device(poll.registry(), Token(0), &bell).unwrap();
+        Self { flash: Flash::new(device, Duration::ZERO), poll, bell, scratch: Scratch::new() }
     }
 
     /// Runs `requests` together, sleeping whenever the loop would. Returns the results in order.
@@ -322,6 +330,49 @@ fn a_read_past_the_end_of_a_truncated_file_fails() {
             assert_eq!(results, [Ok(vec![0; 4096].into()), Err(FlashFailed), Err(FlashFailed)]);
         }
     }
+}
+
+#[test]
+fn threads_with_a_device_each_share_one_drive() {
+    const THREADS: u8 = 3;
+    for in_memory in [true, false] {
+        let scratch = Scratch::new();
+        let medium = scratch.open().unwrap();
+        let drive = match in_memory {
+            true => Drive::Memory(MemoryFile::new(medium.file, SIZE).unwrap()),
+            false => Drive::new(medium).unwrap(),
+        };
+        let all_written = std::sync::Barrier::new(THREADS.into());
+        let offsets = |thread: u8| (0..200).map(move |i| (i * 3 + u64::from(thread)) * 512);
+        let run = |me: u8| {
+            let mut rig = Rig::on(&drive);
+            let write = |offset| FlashOp::Write { offset, data: vec![me + 1; 512].into() };
+            let written = rig.run(Urgency::Guest, offsets(me).map(write).collect());
+            all_written.wait();
+            assert!(written.iter().all(Result::is_ok));
+            let next = (me + 1) % THREADS;
+            let reads = offsets(next).map(|offset| FlashOp::Read { offset, len: 512 }).collect();
+            assert_eq!(rig.run(Urgency::Guest, reads), vec![Ok(vec![next + 1; 512].into()); 200]);
+        };
+        std::thread::scope(|scope| (0..THREADS).for_each(|me| drop(scope.spawn(move || run(me)))));
+    }
+}
+
+#[test]
+fn after_one_thread_finds_a_mapped_file_cut_short_every_thread_still_reaches_the_file() {
+    let scratch = Scratch::new();
+    let drive = Drive::Memory(MemoryFile::new(scratch.open().unwrap().file, SIZE).unwrap());
+    let mut rig = Rig::on(&drive);
+    let write = |offset| vec![FlashOp::Write { offset, data: vec![7; 512].into() }];
+    let read = |offset| vec![FlashOp::Read { offset, len: 512 }];
+    assert!(rig.run(Urgency::Guest, write(0))[0].is_ok());
+    scratch.file().set_len(SEGMENTS_OFFSET + 4096).unwrap();
+    let past_the_end = || assert!(Rig::on(&drive).run(Urgency::Guest, read(8192))[0].is_err());
+    std::thread::scope(|scope| drop(scope.spawn(past_the_end)));
+    assert_eq!(rig.run(Urgency::Guest, read(0)), [Ok(vec![7; 512].into())]);
+    assert!(rig.run(Urgency::Guest, write(512))[0].is_ok());
+    let contents = fs::read(&scratch.settings.path).unwrap();
+    assert_eq!(contents[SEGMENTS_OFFSET as usize..][..1024], [7; 1024]);
 }
 
 #[test]

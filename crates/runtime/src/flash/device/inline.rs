@@ -2,23 +2,21 @@
 //! one to a worker thread, at many times the cost.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use tandem_protocol::FlashOp;
 
 use super::buffer::Buffer;
+use super::memory_file::View;
 use super::{Completion, Device, Ticket};
 use crate::flash::Class;
 
-/// Large reads and background operations are done in pieces, each of which takes a few microseconds.
-/// The largest record is one piece.
-const STEP_BYTES: usize = 36 << 10;
+/// Large operations are done in pieces of under ten microseconds. Two of the largest records fit.
+const STEP_BYTES: usize = 72 << 10;
 
 pub struct Inline {
-    file: File,
+    file: View,
     /// They take turns, a piece each. The windows in front of the device keep this short.
     unfinished: VecDeque<(Ticket, Transfer)>,
     finished: VecDeque<Completion>,
@@ -41,16 +39,16 @@ impl Transfer {
     }
 
     /// Moves up to `limit` bytes. Returns whether that was the last of them.
-    fn advance(&mut self, file: &File, limit: usize) -> io::Result<bool> {
+    fn advance(&mut self, file: &View, limit: usize) -> io::Result<bool> {
         match self {
             Self::Read { offset, len, buffer } => {
                 let done = buffer.contents().len();
-                buffer.read(file, *offset + done as u64, limit.min(*len - done))?;
+                file.read(*offset + done as u64, limit.min(*len - done), buffer)?;
                 Ok(buffer.contents().len() == *len)
             }
             Self::Write { offset, data } => {
                 let piece = limit.min(data.len());
-                file.write_all_at(&data[..piece], *offset)?;
+                file.write(*offset, &data[..piece])?;
                 *offset += piece as u64;
                 bytes::Buf::advance(data, piece);
                 Ok(data.is_empty())
@@ -60,7 +58,7 @@ impl Transfer {
 }
 
 impl Inline {
-    pub fn new(file: File) -> Self {
+    pub fn new(file: View) -> Self {
         Self { file, unfinished: VecDeque::new(), finished: VecDeque::new() }
     }
 

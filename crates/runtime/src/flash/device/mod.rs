@@ -2,6 +2,7 @@
 
 mod buffer;
 mod inline;
+mod memory_file;
 mod missing;
 mod ring;
 mod shared_sync;
@@ -13,10 +14,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use inline::Inline;
+pub use memory_file::MemoryFile;
 use mio::{Registry, Token};
 pub use missing::Missing;
 pub use ring::{Ring, Syncs};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+pub use shared_sync::FailedSyncs;
 use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
 
@@ -41,7 +44,7 @@ pub struct Ticket {
 pub type Completion = (Ticket, io::Result<Bytes>);
 
 /// Offsets count from the start of the file. A write that succeeds is durable.
-pub trait Device: Send {
+pub trait Device {
     /// Takes an operation, which may wait for [`Self::submit`].
     fn start(&mut self, ticket: Ticket, request: FlashOp);
 
@@ -62,35 +65,62 @@ pub trait Device: Send {
     fn reap(&mut self) -> Option<Completion>;
 }
 
-/// The fastest device that works for `medium`.
-pub fn choose(
-    medium: Medium,
-    registry: &Registry,
-    token: Token,
-    bell: &Arc<Doorbell>,
-) -> Result<Box<dyn Device>, FlashError> {
-    let Medium { file, is_device, superblock } = medium;
-    if !is_device && super::format::is_in_memory(&file) {
-        tracing::warn!("flash is a file in memory: it outlives the daemon, but not the machine");
-        return Ok(Box::new(Inline::new(file)));
-    }
-    let sector_bytes = superblock.geometry.sector_bytes;
-    let mut syncs = if shared_sync::needs_flushes(&file) { Syncs::Shared } else { Syncs::Own };
-    if let Err(error) = bypass_cache(&file, sector_bytes) {
-        if is_device {
-            // Writing part of a device's sector would rewrite the records that share it.
-            return Err(FlashError::BadSectorSize(sector_bytes));
+/// Opened flash, from which each data thread makes a [`Device`] of its own.
+#[derive(Clone)]
+pub enum Drive {
+    /// It could not be opened.
+    Missing,
+    Memory(MemoryFile),
+    File(Arc<File>, Syncs),
+}
+
+impl Drive {
+    /// Finds the fastest way that works for `medium`.
+    pub fn new(medium: Medium) -> Result<Self, FlashError> {
+        let Medium { file, is_device, superblock } = medium;
+        if !is_device && super::format::is_in_memory(&file) {
+            tracing::warn!(
+                "flash is a file in memory: it outlives the daemon, but not the machine"
+            );
+            return Ok(Self::Memory(MemoryFile::new(file, superblock.size_bytes)?));
         }
-        tracing::warn!(%error, "no direct I/O at this sector size: flash will be slower");
-        syncs = Syncs::Own;
-    }
-    let file = Arc::new(file);
-    match Ring::new(file.clone(), syncs, registry, token) {
-        Ok(ring) => Ok(Box::new(ring)),
-        Err(error) => {
-            tracing::warn!(%error, "no io_uring: flash will be slower");
-            Ok(Box::new(Threads::new(file, bell)?))
+        let sector_bytes = superblock.geometry.sector_bytes;
+        let mut syncs = match shared_sync::needs_flushes(&file) {
+            true => Syncs::Shared(FailedSyncs::default()),
+            false => Syncs::Own,
+        };
+        if let Err(error) = bypass_cache(&file, sector_bytes) {
+            if is_device {
+                // Writing part of a device's sector would rewrite the records that share it.
+                return Err(FlashError::BadSectorSize(sector_bytes));
+            }
+            tracing::warn!(%error, "no direct I/O at this sector size: flash will be slower");
+            syncs = Syncs::Own;
         }
+        Ok(Self::File(Arc::new(file), syncs))
+    }
+
+    /// A device for the calling thread. Its completions ring `bell`, or show up in `registry` as
+    /// `token`. The event needs no handling.
+    pub fn device(
+        &self,
+        registry: &Registry,
+        token: Token,
+        bell: &Arc<Doorbell>,
+    ) -> io::Result<Box<dyn Device>> {
+        Ok(match self {
+            Self::Missing => Box::new(Missing::default()),
+            Self::Memory(file) => Box::new(Inline::new(file.view())),
+            Self::File(file, syncs) => {
+                match Ring::new(file.clone(), syncs.clone(), registry, token) {
+                    Ok(ring) => Box::new(ring),
+                    Err(error) => {
+                        tracing::warn!(%error, "no io_uring: flash will be slower");
+                        Box::new(Threads::new(file.clone(), bell)?)
+                    }
+                }
+            }
+        })
     }
 }
 

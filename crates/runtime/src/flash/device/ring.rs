@@ -9,7 +9,6 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, opcode, squeue};
 use mio::unix::SourceFd;
@@ -18,7 +17,7 @@ use slab::Slab;
 use tandem_protocol::FlashOp;
 
 use super::buffer::{Buffer, DIRECT_ALIGN, whole};
-use super::shared_sync::{Failures, SharedSync};
+use super::shared_sync::{FailedSyncs, Failures, SharedSync};
 use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
 
 /// Writes up to this size reuse their buffers.
@@ -28,12 +27,12 @@ const SYNC_KEY: u64 = u64::MAX;
 const DROP_WAIT: Duration = Duration::from_secs(1);
 
 /// How writes become durable.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub enum Syncs {
     /// Each by itself, which costs nothing on a drive that needs no flush.
     Own,
     /// Those that overlap in time, together.
-    Shared,
+    Shared(FailedSyncs),
 }
 
 pub struct Ring {
@@ -57,7 +56,7 @@ struct InFlight {
 
 enum Kind {
     Read,
-    SyncedWrite,
+    SyncedWrite(Failures),
     UnsyncedWrite(Failures),
 }
 
@@ -74,13 +73,17 @@ impl Ring {
             return Err(io::Error::other("this kernel's io_uring has no plain read and write"));
         }
         registry.register(&mut SourceFd(&ring.as_raw_fd()), token, Interest::READABLE)?;
+        let failed = match &syncs {
+            Syncs::Shared(failed) => failed.clone(),
+            Syncs::Own => FailedSyncs::default(),
+        };
         Ok(Self {
             ring,
             file,
             in_flight: Slab::new(),
             writing: 0,
             syncs,
-            shared: SharedSync::default(),
+            shared: SharedSync::new(failed),
             done: VecDeque::new(),
             pool: Vec::new(),
         })
@@ -114,10 +117,11 @@ impl Ring {
                 return self.done.push_back((ticket, Ok(buffer.into_bytes())));
             }
             (Kind::Read, Err(error)) => return self.done.push_back((ticket, Err(error))),
-            (Kind::UnsyncedWrite(before), Ok(())) => {
-                self.shared.written(ticket, before, &mut self.done);
+            (Kind::UnsyncedWrite(before), Ok(())) => self.shared.written(ticket, before),
+            (Kind::SyncedWrite(before), result) => {
+                self.done.push_back((ticket, self.shared.synced_alone(before, result)));
             }
-            (_, result) => self.done.push_back((ticket, result.map(|()| Bytes::new()))),
+            (Kind::UnsyncedWrite(_), Err(error)) => self.done.push_back((ticket, Err(error))),
         }
         self.writing -= 1;
         if len <= POOLED_BYTES {
@@ -139,8 +143,10 @@ impl Device for Ring {
                 // A write with nobody to share with saves a round trip by syncing itself.
                 let is_alone = self.writing == 0 && self.shared.is_idle();
                 let (kind, flags) = match self.syncs {
-                    Syncs::Shared if !is_alone => (Kind::UnsyncedWrite(self.shared.failures()), 0),
-                    _ => (Kind::SyncedWrite, libc::RWF_DSYNC),
+                    Syncs::Shared(_) if !is_alone => {
+                        (Kind::UnsyncedWrite(self.shared.failures()), 0)
+                    }
+                    _ => (Kind::SyncedWrite(self.shared.failures()), libc::RWF_DSYNC),
                 };
                 self.writing += 1;
                 let buffer = self.write_buffer(&data);

@@ -7,39 +7,61 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 
 use super::{Completion, Ticket};
 
-/// Writes that the drive has taken, and that are not yet durable. One sync runs at a time.
-#[derive(Default)]
+/// One ring's writes that the drive has taken, and that are not yet durable. A ring runs one sync at
+/// a time. The drive has one cache, so a sync that fails on any ring may lose the writes of all.
 pub struct SharedSync {
     /// They had finished when the running sync began.
-    covered: Vec<Ticket>,
-    waiting: Vec<Ticket>,
-    failures: Failures,
+    covered: Vec<(Ticket, Failures)>,
+    waiting: Vec<(Ticket, Failures)>,
+    failed: FailedSyncs,
 }
 
+/// Counts the failed syncs of all the rings on one drive.
+#[derive(Clone, Default)]
+pub struct FailedSyncs(Arc<AtomicU64>);
+
 /// How many syncs have failed. Any write that was under way may have been lost with one.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Failures(u64);
 
 impl SharedSync {
+    pub fn new(failed: FailedSyncs) -> Self {
+        Self { covered: Vec::new(), waiting: Vec::new(), failed }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.covered.is_empty() && self.waiting.is_empty()
     }
 
     pub fn failures(&self) -> Failures {
-        self.failures
+        Failures(self.failed.0.load(Ordering::SeqCst))
     }
 
     /// Takes a finished write, with what [`Self::failures`] was when it started.
-    pub fn written(&mut self, ticket: Ticket, before: Failures, done: &mut VecDeque<Completion>) {
-        if before == self.failures {
-            self.waiting.push(ticket);
-        } else {
-            done.push_back((ticket, Err(io::Error::other("a sync failed during the write"))));
+    pub fn written(&mut self, ticket: Ticket, before: Failures) {
+        self.waiting.push((ticket, before));
+    }
+
+    /// The outcome of a write that synced itself. If it failed, that may have been its sync.
+    pub fn synced_alone(&self, before: Failures, result: io::Result<()>) -> io::Result<Bytes> {
+        if result.is_err() {
+            self.failed.0.fetch_add(1, Ordering::SeqCst);
+        }
+        result.and_then(|()| self.outcome(before))
+    }
+
+    /// The outcome of a write whose own sync has succeeded.
+    fn outcome(&self, before: Failures) -> io::Result<Bytes> {
+        match before == self.failures() {
+            true => Ok(Bytes::new()),
+            false => Err(io::Error::other("a sync failed during the write")),
         }
     }
 
@@ -55,11 +77,14 @@ impl SharedSync {
     /// The running sync has ended. An error is the kernel's number for it.
     pub fn end(&mut self, result: Result<(), i32>, done: &mut VecDeque<Completion>) {
         if result.is_err() {
-            self.failures.0 += 1;
+            self.failed.0.fetch_add(1, Ordering::SeqCst);
             self.covered.append(&mut self.waiting);
         }
-        let outcome = || result.map(|()| Bytes::new()).map_err(io::Error::from_raw_os_error);
-        done.extend(self.covered.drain(..).map(|ticket| (ticket, outcome())));
+        let result = || result.map_err(io::Error::from_raw_os_error);
+        for (ticket, before) in &self.covered {
+            done.push_back((*ticket, result().and_then(|()| self.outcome(*before))));
+        }
+        self.covered.clear();
     }
 }
 
@@ -96,12 +121,12 @@ mod tests {
 
     #[test]
     fn a_write_is_durable_only_after_a_sync_that_began_after_it() {
-        let (mut sync, done) = (SharedSync::default(), &mut VecDeque::new());
+        let (mut sync, done) = (SharedSync::new(FailedSyncs::default()), &mut VecDeque::new());
         assert!(!sync.begin());
-        sync.written(ticket(1), sync.failures(), done);
+        sync.written(ticket(1), sync.failures());
         assert!(sync.begin());
-        sync.written(ticket(2), sync.failures(), done);
-        sync.written(ticket(3), sync.failures(), done);
+        sync.written(ticket(2), sync.failures());
+        sync.written(ticket(3), sync.failures());
         assert!(!sync.begin() && done.is_empty());
         sync.end(Ok(()), done);
         assert_eq!(outcomes(done), [(1, true)]);
@@ -113,16 +138,31 @@ mod tests {
 
     #[test]
     fn a_failed_sync_fails_every_write_that_had_started_and_no_later_one() {
-        let (mut sync, done) = (SharedSync::default(), &mut VecDeque::new());
+        let (mut sync, done) = (SharedSync::new(FailedSyncs::default()), &mut VecDeque::new());
         let before = sync.failures();
-        sync.written(ticket(1), before, done);
+        sync.written(ticket(1), before);
         assert!(sync.begin());
-        sync.written(ticket(2), before, done);
+        sync.written(ticket(2), before);
         sync.end(Err(libc::EIO), done);
-        sync.written(ticket(3), before, done);
-        sync.written(ticket(4), sync.failures(), done);
+        sync.written(ticket(3), before);
+        sync.written(ticket(4), sync.failures());
         assert!(sync.begin());
         sync.end(Ok(()), done);
         assert_eq!(outcomes(done), [(1, false), (2, false), (3, false), (4, true)]);
+    }
+
+    #[test]
+    fn a_sync_that_fails_on_one_ring_fails_the_writes_under_way_on_another() {
+        let (failed, done) = (FailedSyncs::default(), &mut VecDeque::new());
+        let [mut one, mut other] = [failed.clone(), failed].map(SharedSync::new);
+        let before = one.failures();
+        one.written(ticket(1), before);
+        other.written(ticket(2), before);
+        assert!(one.begin() && other.begin());
+        one.end(Err(libc::EIO), done);
+        other.end(Ok(()), done);
+        assert_eq!(outcomes(done), [(1, false), (2, false)]);
+        assert!(other.synced_alone(before, Ok(())).is_err());
+        assert!(other.synced_alone(other.failures(), Ok(())).is_ok());
     }
 }

@@ -1,29 +1,32 @@
-//! Files that a VMM shares, mapped so that shrinking one cannot kill the daemon.
+//! Shared files, such as a guest's memory, mapped so that shrinking one cannot kill the daemon.
 //!
 //! Touching a mapping past the end of its file raises SIGBUS, and not every VMM seals its files.
 //! The handler puts blank private memory in the mapping's place, so that the access completes, and
-//! trips a [`Fuse`], which the device checks before it acts on anything that it has read.
+//! trips a [`Fuse`], which the mapping's user checks before it relies on an access.
 #![allow(unsafe_code)]
 
 use std::cell::RefCell;
 use std::ffi::{c_int, c_void};
 use std::fs::File;
-use std::rc::Rc;
-use std::sync::atomic::{AtomicBool, Ordering, compiler_fence};
+use std::marker::PhantomData;
+use std::sync::atomic::{AtomicBool, Ordering, compiler_fence, fence};
 use std::sync::{Arc, OnceLock};
 use std::{io, mem, ptr};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use vm_memory::{FileOffset, MmapRegion};
 
-/// Blows when any mapping of one device loses its file.
+/// Blows when any of the mappings that were made with it loses its file.
 #[derive(Clone, Debug, Default)]
-pub struct Fuse(Rc<AtomicBool>);
+pub struct Fuse(Arc<AtomicBool>);
 
 impl Fuse {
+    /// Whether an earlier access, on any thread, may have met blank memory in place of the file.
     pub fn is_blown(&self) -> bool {
         // The handler runs in the middle of an earlier access, which must not move past this.
         compiler_fence(Ordering::SeqCst);
+        // Nor may a read that followed the replacement by another thread's handler.
+        fence(Ordering::Acquire);
         self.0.load(Ordering::Relaxed)
     }
 }
@@ -35,14 +38,22 @@ thread_local! {
 
 static FORMER_HANDLER: OnceLock<libc::sigaction> = OnceLock::new();
 
-/// Part of a shared file, guarded for as long as this lives.
-#[derive(Debug)]
-pub struct Mapping {
+/// Part of a shared file. Each thread that touches it needs a [`Mapping`] of its own.
+#[derive(Clone, Debug)]
+pub struct SharedMapping {
     region: Arc<MmapRegion>,
-    _fuse: Fuse,
+    fuse: Fuse,
 }
 
-impl Mapping {
+/// Part of a shared file, guarded on this thread for as long as this lives.
+#[derive(Debug)]
+pub struct Mapping {
+    shared: SharedMapping,
+    _this_thread: PhantomData<*const ()>,
+}
+
+impl SharedMapping {
+    /// Maps `len` bytes of `file` for reading and writing.
     pub fn new(file: File, offset: u64, len: u64, fuse: &Fuse) -> io::Result<Self> {
         let filesystem = rustix::fs::fstatfs(&file)?;
         if filesystem.f_type == libc::HUGETLBFS_MAGIC
@@ -53,19 +64,44 @@ impl Mapping {
         }
         FORMER_HANDLER.get_or_init(install_handler);
         let region = MmapRegion::from_file(FileOffset::new(file, offset), len as usize);
-        let region = Arc::new(region.map_err(io::Error::other)?);
-        GUARDED.with_borrow_mut(|guarded| guarded.push((Arc::clone(&region), fuse.clone())));
-        Ok(Self { region, _fuse: fuse.clone() })
+        Ok(Self { region: Arc::new(region.map_err(io::Error::other)?), fuse: fuse.clone() })
     }
 
+    /// The memory, which is not guarded by this alone.
     pub fn region(&self) -> &Arc<MmapRegion> {
         &self.region
+    }
+
+    /// Makes it safe for this thread to touch.
+    pub fn guard(&self) -> Mapping {
+        GUARDED.with_borrow_mut(|all| all.push((self.region.clone(), self.fuse.clone())));
+        Mapping { shared: self.clone(), _this_thread: PhantomData }
+    }
+}
+
+impl Mapping {
+    /// Maps `len` bytes of `file` for this thread alone.
+    pub fn new(file: File, offset: u64, len: u64, fuse: &Fuse) -> io::Result<Self> {
+        Ok(SharedMapping::new(file, offset, len, fuse)?.guard())
+    }
+
+    /// The memory.
+    pub fn region(&self) -> &Arc<MmapRegion> {
+        &self.shared.region
+    }
+
+    /// The fuse that it was made with.
+    pub fn fuse(&self) -> &Fuse {
+        &self.shared.fuse
     }
 }
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        GUARDED.with_borrow_mut(|all| all.retain(|(region, _)| !Arc::ptr_eq(region, &self.region)));
+        GUARDED.with_borrow_mut(|all| {
+            let at = all.iter().position(|(region, _)| Arc::ptr_eq(region, self.region()));
+            all.swap_remove(at.expect("a mapping is guarded until it is dropped"));
+        });
     }
 }
 
@@ -94,7 +130,7 @@ extern "C" fn on_bus_error(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void)
 fn blank_out(guarded: &[(Arc<MmapRegion>, Fuse)], address: usize) -> Option<()> {
     let holds = |region: &MmapRegion| address.wrapping_sub(region.as_ptr().addr()) < region.size();
     let (region, fuse) = guarded.iter().find(|(region, _)| holds(region))?;
-    fuse.0.store(true, Ordering::Relaxed);
+    fuse.0.store(true, Ordering::SeqCst);
     let access = ProtFlags::READ | ProtFlags::WRITE;
     let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
     // SAFETY: the range is exactly a live mapping of ours, and is only ever accessed as volatile
