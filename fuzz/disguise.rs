@@ -43,8 +43,7 @@ pub fn records(bytes: &mut [u8]) {
     for at in (0..bytes.len()).step_by(SECTOR).rev() {
         let Ok(header) = Header::peek(&bytes[at..]) else { continue };
         if let Some(record) = bytes[at..].get_mut(..header.meta.seqs.bytes() as usize) {
-            let sum = crc_fast::crc32_iscsi(&record[8..]);
-            record[4..8].copy_from_slice(&sum.to_le_bytes());
+            tandem_log::record::write_checksums(record);
         }
     }
 }

@@ -5,8 +5,12 @@
 //! ```
 //!
 //! The bytes are the same on the owner's flash, on the wire, on a mirror's flash and in the array
-//! journal, so one checksum protects a write from end to end. A record fills whole flash sectors,
-//! so writing the next one never touches it.
+//! journal, so the same checksums protect a write from end to end. A record fills whole flash
+//! sectors, so writing the next one never touches it.
+//!
+//! The header has a checksum for each *block*, which is 4 KiB of what follows the header, and one
+//! for itself. So a small read needs only the header and the blocks that it asks for, and a block
+//! is never accepted without the header that says whose it is.
 
 use std::ops::Range;
 
@@ -17,7 +21,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::{DiskId, Epoch, SECTOR_BYTES, Sector, Seq, Span, checksum};
 
-/// The most data in one record. A read verifies a whole record, so this bounds its extra work.
+/// The most data in one record.
 pub const MAX_DATA_SECTORS: u64 = 64;
 /// The longest range that a record without data can cover.
 pub const MAX_RANGE_SECTORS: u64 = 1 << 21;
@@ -29,6 +33,10 @@ pub const SECTOR_LIMIT: Sector = Sector(1 << 40);
 const SECTOR: usize = SECTOR_BYTES as usize;
 const MAGIC: [u8; 4] = *b"TDR1";
 const CHECKED_FROM: usize = 8;
+/// How much of a record each of its checksums covers. The last block may be shorter.
+pub const BLOCK_BYTES: u64 = 4096;
+const BLOCK: usize = BLOCK_BYTES as usize;
+const MAX_BLOCKS: usize = ((MAX_RECORD_SECTORS as usize - 1) * SECTOR).div_ceil(BLOCK);
 
 /// What a record says about its range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +83,12 @@ impl RecordMeta {
             && self.range.end <= SECTOR_LIMIT
             && self.seqs.end <= Seq::LIMIT
     }
+
+    fn data_at(&self, part: &Range<Sector>) -> Option<Range<u64>> {
+        let from = SECTOR_BYTES + (self.range.start..part.start).bytes();
+        (self.kind == Kind::Data && self.range.overlap(part).as_ref() == Some(part))
+            .then(|| from..from + part.bytes())
+    }
 }
 
 /// Everything in a record's first sector.
@@ -94,7 +108,7 @@ pub struct Header {
 #[repr(C)]
 struct RawHeader {
     magic: [u8; 4],
-    /// CRC-32C of every byte of the record after this field.
+    /// CRC-32C of every byte of the header's sector after this field.
     checksum: U32,
     disk: U64,
     epoch: U64,
@@ -104,10 +118,23 @@ struct RawHeader {
     range_sectors: U32,
     record_sectors: U16,
     kind: U16,
+    /// CRC-32C of each block, padding included, and zeros for blocks that the record does not have.
+    block_checksums: [U32; MAX_BLOCKS],
+}
+
+/// Computes the checksums of the record that fills `bytes`, and stores them in its header.
+pub fn write_checksums(bytes: &mut [u8]) {
+    let (sector, blocks) = bytes.split_at_mut(SECTOR);
+    let (raw, _) = RawHeader::mut_from_prefix(sector).expect("a header fits in a sector");
+    for (slot, block) in raw.block_checksums.iter_mut().zip(blocks.chunks(BLOCK)) {
+        slot.set(checksum(block));
+    }
+    let sum = checksum(&sector[CHECKED_FROM..]);
+    sector[MAGIC.len()..CHECKED_FROM].copy_from_slice(&sum.to_le_bytes());
 }
 
 impl Header {
-    /// Reads a header without verifying it: the checksum needs the whole record.
+    /// Reads a header without verifying it.
     pub fn peek(bytes: &[u8]) -> Result<Self, BadRecord> {
         let (raw, _) = RawHeader::ref_from_prefix(bytes).map_err(|_| BadRecord::Short)?;
         if raw.magic != MAGIC {
@@ -141,7 +168,53 @@ pub enum BadRecord {
     Checksum,
 }
 
-/// A record whose checksum is known to be right.
+/// A header whose checksum is known to be right. It can verify any of its record's blocks.
+#[derive(Clone, Debug)]
+pub struct VerifiedHeader {
+    header: Header,
+    block_checksums: [U32; MAX_BLOCKS],
+}
+
+impl VerifiedHeader {
+    /// Verifies the header at the start of `bytes`.
+    pub fn parse(bytes: &[u8]) -> Result<Self, BadRecord> {
+        let header = Header::peek(bytes)?;
+        let sector = bytes.get(..SECTOR).ok_or(BadRecord::Short)?;
+        let (raw, _) = RawHeader::ref_from_prefix(sector).expect("a header fits in a sector");
+        if raw.checksum.get() != checksum(&sector[CHECKED_FROM..]) {
+            return Err(BadRecord::Checksum);
+        }
+        Ok(Self { header, block_checksums: raw.block_checksums })
+    }
+
+    /// What it says.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The bytes of the record that hold `part` of the disk, if the record has all of that.
+    pub fn data_at(&self, part: &Range<Sector>) -> Option<Range<u64>> {
+        self.header.meta.data_at(part)
+    }
+
+    /// The whole blocks around some bytes of the record's data.
+    pub fn blocks_around(&self, data: &Range<u64>) -> Range<u64> {
+        let start = data.start - (data.start - SECTOR_BYTES) % BLOCK_BYTES;
+        let end = start + (data.end - start).next_multiple_of(BLOCK_BYTES);
+        start..end.min(self.header.meta.seqs.bytes())
+    }
+
+    /// Verifies whole blocks, of which the first is `offset` bytes into the record.
+    pub fn verify(&self, offset: u64, blocks: &[u8]) -> Result<(), BadRecord> {
+        let (skipped, end) = (offset - SECTOR_BYTES, offset + blocks.len() as u64);
+        assert!(skipped.is_multiple_of(BLOCK_BYTES) && end <= self.header.meta.seqs.bytes());
+        let expected = &self.block_checksums[(skipped / BLOCK_BYTES) as usize..];
+        let intact = blocks.chunks(BLOCK).zip(expected).all(|(block, sum)| *sum == checksum(block));
+        if intact { Ok(()) } else { Err(BadRecord::Checksum) }
+    }
+}
+
+/// A record whose checksums are known to be right.
 #[derive(Clone, Debug)]
 pub struct Record {
     header: Header,
@@ -165,25 +238,24 @@ impl Record {
             range_sectors: (range.sectors() as u32).into(),
             record_sectors: (seqs.sectors() as u16).into(),
             kind: (*kind as u16).into(),
+            block_checksums: Default::default(),
         };
         let mut bytes = Vec::with_capacity(seqs.bytes() as usize);
         bytes.extend_from_slice(raw.as_bytes());
         bytes.resize(SECTOR, 0);
         bytes.extend_from_slice(data);
         bytes.resize(seqs.bytes() as usize, 0);
-        let sum = checksum(&bytes[CHECKED_FROM..]);
-        bytes[MAGIC.len()..CHECKED_FROM].copy_from_slice(&sum.to_le_bytes());
+        write_checksums(&mut bytes);
         Self { header, bytes: bytes.into() }
     }
 
     /// Verifies the record at the start of `bytes`.
     pub fn parse(bytes: &Bytes) -> Result<Self, BadRecord> {
-        let header = Header::peek(bytes)?;
-        let whole = bytes.get(..header.meta.seqs.bytes() as usize).ok_or(BadRecord::Short)?;
-        if whole[MAGIC.len()..CHECKED_FROM] != checksum(&whole[CHECKED_FROM..]).to_le_bytes() {
-            return Err(BadRecord::Checksum);
-        }
-        Ok(Self { header, bytes: bytes.slice(..whole.len()) })
+        let verified = VerifiedHeader::parse(bytes)?;
+        let len = verified.header.meta.seqs.bytes() as usize;
+        let whole = bytes.get(..len).ok_or(BadRecord::Short)?;
+        verified.verify(SECTOR_BYTES, &whole[SECTOR..])?;
+        Ok(Self { header: verified.header, bytes: bytes.slice(..whole.len()) })
     }
 
     /// The records of `disk` that follow one another from the start of `bytes`, up to the first
@@ -232,11 +304,8 @@ impl Record {
 
     /// Its data for `part` of the disk, if it has all of that.
     pub fn data(&self, part: &Range<Sector>) -> Option<Bytes> {
-        let RecordMeta { kind, range, .. } = self.meta();
-        (*kind == Kind::Data && range.overlap(part).as_ref() == Some(part)).then(|| {
-            let from = SECTOR + (range.start..part.start).bytes() as usize;
-            self.bytes.slice(from..from + part.bytes() as usize)
-        })
+        let at = self.meta().data_at(part)?;
+        Some(self.bytes.slice(at.start as usize..at.end as usize))
     }
 }
 
@@ -261,12 +330,27 @@ pub(crate) mod tests {
 
     #[test]
     fn damage_to_any_byte_is_noticed() {
-        let record = sample(10, 2);
-        for at in 0..record.bytes().len() {
-            let mut bytes = record.bytes().to_vec();
-            bytes[at] ^= 0x10;
-            assert!(Record::parse(&bytes.into()).is_err(), "byte {at}");
+        let meta = RecordMeta::new(Seq(8), Kind::Data, Sector(3)..Sector(14), 4096);
+        let padded = Header { meta, ..sample(8, 11).header().clone() };
+        for record in [sample(10, 2), Record::new(padded, &[5; 11 * 512])] {
+            for at in 0..record.bytes().len() {
+                let mut bytes = record.bytes().to_vec();
+                bytes[at] ^= 0x10;
+                assert!(Record::parse(&bytes.into()).is_err(), "byte {at}");
+            }
         }
+    }
+
+    #[test]
+    fn a_block_is_verified_by_its_header_alone_and_only_in_its_own_place() {
+        let record = sample(10, 21);
+        let header = VerifiedHeader::parse(&record.bytes()[..SECTOR]).unwrap();
+        let around = |part| header.blocks_around(&header.data_at(&part).unwrap());
+        assert_eq!(around(Sector(12)..Sector(13)), 4608..8704);
+        assert_eq!(around(Sector(18)..Sector(20)), 4608..22 * 512);
+        let block = &record.bytes()[4608..8704];
+        assert_eq!(header.verify(4608, block), Ok(()));
+        assert_eq!(header.verify(512, block), Err(BadRecord::Checksum));
     }
 
     #[test]
