@@ -34,7 +34,7 @@ needs one member's answer, and that can be a mirror which was dropped while it w
 
 At first a takeover waited for that write, and the write went straight to the array. In the storm that kills one of 28 hosts, with the array's
 budget divided by 1,000, the last disk then had an owner only after 161 s, because those writes queued behind one another. Now nothing
-waits for it unless it relies on it, and it takes its turn in the host's window like destage.
+waits for it unless it relies on it, and it takes its turn in the host's window like destage. The same storm then took 8.6 s.
 
 On a volume with no journal, the owner's ledger is the only copy of the watermark. If that ledger stops in mid-epoch, the owner opens
 another epoch before it writes through. The fence is then above anything in its ledger, which is how a recovery knows that the ledger is incomplete.
@@ -87,6 +87,10 @@ The random runs empty or restore the registry, go on with other faults, and reco
 - Two recoveries from one entry chose the same epoch, when only a host that was then destroyed had seen the first. The skip now grows with the era.
 - The first test for descent demanded the same taker within an epoch. A caretaker clears that field when it has finished, so a healthy cluster halted
   itself, in 2 of 1,000 seeds. A false halt is the risk of this design: any new kind of change to an entry must keep `Entry::descends_from` true.
+
+After those fixes, seeds 0 to 19,999 emptied the registry 8,315 times and restored it 8,115 times. One seed failed, and it has neither fault.
+The simulator excuses two things that [promises.md](../docs/promises.md#what-is-not-promised) lists: a `drain` that read a restored entry before any host had halted
+the registry, and a second history that the recovery reports. After a doubt that lost flash explains, it opens the disk and forgives the writes before that.
 
 ## What is left
 
