@@ -60,3 +60,46 @@ bound the writes that queue at a slow device.
 A holder's inventory was one message, so a log in more than about 400,000 pieces could not be taken over. It now comes in
 pages of at most 4,096 runs, which count only if the holder's incarnation and damage count are the same in all of them.
 Small flash has short pages, so every simulator run uses several.
+
+## On real processes
+
+The harness covers a host's flash file with a FUSE file system that fails or holds its requests. The figures below are from release
+builds of the code before the write path was divided into modules, with `--cores 0`, on 32 cores whose load average was 60 to 105.
+Every run ended with a check of every sector on the array, and none had an error or a wrong byte.
+
+`tandem-lab bench dead-flash`: an idle disk has 822 MiB dirty, and its mirror's device starts to fail every request. The owner is
+destroyed as soon as `underprotected_bytes` is 0 again.
+
+| run | most underprotected, GiB of log | shown after, s | 0 again after, s |
+| --- | ---: | ---: | ---: |
+| 1 | 1.1 | 0.052 | 5.1 |
+| 2 | 1.1 | 0.015 | 4.7 |
+| 3 | 1.0 | 0.056 | 4.2 |
+
+The figure exceeds the dirty data because it counts the whole log above the watermark. The first three runs had a standby, and showed only
+396 to 609 MiB. The likely cause is that hedges had moved the rest away from the slow FUSE mirror, so the scenario now has no standby.
+
+`tandem-lab bench hung-flash`: three hosts take 25,000 writes a second of `peak`, and the busiest host's flash hangs for good. Its 21
+disks then drain at 625 operations a second for each host, which the other 42 disks share.
+
+| flash of each host | longest request, s | longest on the other hosts, s | drain, s |
+| --- | ---: | ---: | ---: |
+| 6.4 GiB | 1.42 | 0.10 | 207 |
+| 6.4 GiB | 1.32 | 0.06 | 206 |
+| 6.4 GiB | 1.42 | 0.03 | 208 |
+| 3.2 GiB | 10.4 | 9.4 | 149 |
+| 3.2 GiB | 10.8 | 10.8 | 148 |
+
+The goal is 5 s, and the runs with 3.2 GiB, which came first, missed it. A timeline of a third such run showed two events. The hang cost
+h1's guests about 2 s, and they had caught up 3 s after it. Five seconds after the hang, all three hosts slowed together. The two survivors
+must each hold all three hosts' logs, which come to 3.2 GiB by the end of the run, and the throttle begins at 80%. An open loop then
+queues without bound. So the scenario now doubles the flash, and reports the fullest host. The lesson for an operator stands:
+in a small cluster, the survivors need room for the failed host's share.
+
+What else the real processes showed:
+
+- SIGTERM never ended a daemon whose flash hung, because the ring waited for its operations before it freed their buffers. It now
+  waits for a second, and leaks them.
+- A daemon that is killed while its flash hangs takes 18 s to come back: 3 s for the old claim on the device, and 15 s for the open's
+  deadline. Its guests wait that long. This has not been improved.
+- A log in 750,000 pieces was taken over within 8 s of starting its two hosts.
