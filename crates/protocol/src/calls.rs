@@ -11,12 +11,11 @@ use futures_channel::oneshot;
 use futures_intrusive::sync::LocalSemaphore;
 use tandem_log::{DiskId, HostId, Span};
 
+use crate::limits::CALL_WINDOW_BYTES;
 use crate::message::{Body, Health, HolderRequest, Reply, Request, SourceRequest};
 use crate::node::Node;
 use crate::task::{OnDrop, unless};
 use crate::{Identity, Lane, Urgency};
-
-const WINDOW_BYTES: u64 = 1 << 20;
 
 /// A reply, and exactly who gave it.
 pub struct Answer {
@@ -57,7 +56,7 @@ fn load(request: &Request, lane: Lane) -> Option<(Traffic, u64)> {
 
 impl Calls {
     fn window(&mut self, to: HostId, traffic: Traffic) -> Rc<LocalSemaphore> {
-        let fair = || Rc::new(LocalSemaphore::new(true, WINDOW_BYTES as usize));
+        let fair = || Rc::new(LocalSemaphore::new(true, CALL_WINDOW_BYTES as usize));
         self.windows.entry((to, traffic)).or_insert_with(fair).clone()
     }
 
@@ -95,7 +94,10 @@ impl Node {
         let _room = match load(&request, urgency.into()) {
             Some((traffic, bytes)) => {
                 window = self.calls.borrow_mut().window(to, traffic);
-                Some(unless(&mut receiver, window.acquire(bytes.min(WINDOW_BYTES) as usize)).await?)
+                Some(
+                    unless(&mut receiver, window.acquire(bytes.min(CALL_WINDOW_BYTES) as usize))
+                        .await?,
+                )
             }
             None => None,
         };

@@ -8,19 +8,8 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 use utoipa::ToSchema;
 
-use crate::owner::JournalSuperblock;
+use crate::limits::{JOURNAL_SUPERBLOCK_BYTES, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
-
-/// The size of the array journal, on volumes that have room for one.
-pub const JOURNAL_BYTES: u64 = 64 << 20;
-
-/// No owner numbers a record this many sectors past its commit point. An epoch starts that far
-/// past the end of the one before, so no position is ever used twice.
-pub(crate) const UNCOMMITTED_LIMIT_SECTORS: u64 = 8192;
-
-/// When nobody knows how far a log reached, this many positions are skipped. It is more than any
-/// flash holds.
-pub(crate) const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
 
 /// Random, and new at every start of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -145,7 +134,7 @@ pub struct DiskSpec {
 impl DiskSpec {
     /// The bytes of the volume that the array journal's ring takes.
     pub(crate) fn journal_ring(&self) -> Range<u64> {
-        let ring_bytes = self.volume.journal_bytes.saturating_sub(JournalSuperblock::BYTES);
+        let ring_bytes = self.volume.journal_bytes.saturating_sub(JOURNAL_SUPERBLOCK_BYTES);
         self.size_bytes..self.size_bytes + ring_bytes
     }
 }
@@ -419,7 +408,11 @@ impl Entry {
             size_bytes: 1 << 30,
             copies: 2,
             policy: Policy::WriteBack,
-            volume: Volume { uri: String::new(), journal_bytes: JOURNAL_BYTES, identity: None },
+            volume: Volume {
+                uri: String::new(),
+                journal_bytes: crate::limits::JOURNAL_BYTES,
+                identity: None,
+            },
             write_limit: None,
             weight: 1,
         })

@@ -11,20 +11,15 @@ use std::time::Duration;
 use tandem_log::{FlashId, HostId};
 
 use crate::fullness::Fullness;
+use crate::limits::{
+    HEARTBEAT, MISSED_PINGS_TO_BE_DOWN, PROOF_OF_LIFE_LASTS, SILENCE_TO_BE_ABSENT,
+};
 use crate::message::{Body, Health};
 use crate::node::{Node, Stage, Totals};
 use crate::rules::{Rule, holds};
 use crate::write::replica_set;
 use crate::{HostInfo, Identity, Lane, Time};
 
-pub const HEARTBEAT: Duration = Duration::from_millis(200);
-/// Pings are counted rather than time, so a host that was itself paused blames nobody.
-const MISSED_PINGS_TO_BE_DOWN: u32 = 5;
-/// A host that the registry misses is still not absent if it has spoken this recently.
-const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
-/// How long after a ping was sent its answer shows that the peer is alive. It spans three
-/// heartbeats, so that one lost ping changes nothing.
-const PROOF_OF_LIFE_LASTS: Duration = HEARTBEAT.saturating_mul(3);
 const PROBE_POLL: Duration = Duration::from_millis(1);
 
 pub struct Fleet {

@@ -1,4 +1,4 @@
-//! How full flash or index memory is, and the levels at which behaviour changes.
+//! How full flash or index memory is. The levels at which behaviour changes are in `limits`.
 
 use serde::{Deserialize, Serialize};
 
@@ -7,16 +7,6 @@ use serde::{Deserialize, Serialize};
 pub struct Fullness(pub u16);
 
 impl Fullness {
-    /// From here sweeps are kept short, so that space comes back within seconds.
-    pub const SHORT: Self = Self(550);
-    /// From here disks over their fair share are slowed.
-    pub const SLOW: Self = Self(800);
-    /// From here no new write is taken. The rest is for writes in flight, and for repair.
-    pub const STOP: Self = Self(900);
-    /// From here repair looks elsewhere.
-    pub const REPAIR: Self = Self(950);
-    pub const FULL: Self = Self(1000);
-
     pub fn of(used: u64, total: u64) -> Self {
         Self((used.saturating_mul(1000) / total.max(1)).min(1000) as u16)
     }

@@ -12,6 +12,7 @@
 //! | `disk` | which of those roles the registry's entry gives this host |
 //! | `ledger` | this host's durable copy of the entries that it acts on |
 //! | [`recovery`] | rebuilding entries from the ledgers, after the registry was lost or restored |
+//! | `limits` | the fixed limits and timeouts, and how they relate |
 //! | `fleet` | which peers answer, and which to mirror to |
 //! | `share` | this host's share of the array |
 
@@ -25,6 +26,7 @@ mod holder;
 mod host;
 mod journal;
 mod ledger;
+mod limits;
 mod message;
 mod migration;
 mod node;
@@ -44,5 +46,6 @@ pub use boundary::*;
 pub use entry::*;
 pub use host::{Host, HostConfig};
 pub use ledger::LedgerRecord;
-pub use message::{BadMessage, Lane, MAX_MESSAGE_BYTES, Message, WIRE_VERSION};
+pub use limits::{JOURNAL_BYTES, MAX_ARRAY_BYTES, MAX_MESSAGE_BYTES, MAX_REQUEST_BYTES};
+pub use message::{BadMessage, Lane, Message, WIRE_VERSION};
 pub use tuning::*;

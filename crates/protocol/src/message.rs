@@ -15,8 +15,6 @@ use crate::{FlashState, Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
 pub const WIRE_VERSION: u16 = 3;
-/// No encoded message is longer.
-pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 /// Each lane has its own connection, so that bulk traffic never queues ahead of a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -6,9 +6,6 @@ use tandem_log::Epoch;
 
 use crate::VolumeId;
 
-/// The most data in one read or write.
-pub const MAX_ARRAY_BYTES: u64 = 1 << 20;
-
 /// The right to use a volume. Tokens are ordered by epoch, then by connection.
 ///
 /// A token belongs to the one connection that its [`ArrayOp::Fence`] used. Once that connection

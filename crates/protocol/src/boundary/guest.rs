@@ -6,9 +6,6 @@ use tandem_log::DiskId;
 use crate::Generation;
 use crate::rules::{Rule, holds};
 
-/// The most data in one read or write.
-pub const MAX_REQUEST_BYTES: u64 = 32 << 20;
-
 /// Chosen by the front end, and unique among its unanswered requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GuestId(pub u64);

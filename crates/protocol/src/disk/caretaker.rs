@@ -8,7 +8,7 @@ use std::time::Duration;
 use tandem_log::HostId;
 
 use super::Disk;
-use crate::fleet::HEARTBEAT;
+use crate::limits::HEARTBEAT;
 use crate::message::Body;
 use crate::node::Node;
 use crate::task::either;

@@ -9,20 +9,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_util::future::join;
-use tandem_log::record::{MAX_RECORD_SECTORS, Record};
+use tandem_log::record::Record;
 use tandem_log::{DiskId, HostId, Seq, Span};
 
 use crate::disk::Disk;
+use crate::limits::{COPY_CHUNK_SECTORS, COPY_SLICE, LEND_TIMEOUT};
 use crate::message::{Reply, Request};
 use crate::node::Node;
 use crate::pace::Pacer;
 use crate::{Time, Urgency};
 
-/// Small enough that verifying it does not hold up a guest.
-const CHUNK_SECTORS: u64 = 2 * MAX_RECORD_SECTORS;
-/// How long one request goes on copying.
-const SLICE: Duration = Duration::from_millis(200);
-const TIMEOUT: Duration = Duration::from_secs(1);
 /// Whatever a peer asks for.
 pub const MAX_PAUSE: Duration = Duration::from_secs(30);
 /// Copies made only for speed get this fraction of the repair rate.
@@ -63,7 +59,7 @@ impl Disk {
         if lender == node.me.host || seqs.is_empty() {
             return None;
         }
-        let (end, mut resume) = (node.now() + SLICE, node.now());
+        let (end, mut resume) = (node.now() + COPY_SLICE, node.now());
         let (mut until, mut records) = (seqs.start, Vec::<Record>::new());
         loop {
             let next = records.last().map_or(until, |last| last.seqs().end);
@@ -72,7 +68,7 @@ impl Disk {
                     return None;
                 }
                 node.clock.sleep_until(resume).await;
-                self.borrow(lender, next..seqs.end.min(next + CHUNK_SECTORS), needed).await
+                self.borrow(lender, next..seqs.end.min(next + COPY_CHUNK_SECTORS), needed).await
             };
             let (borrowed, stored) = join(borrow, node.put(self.id, &records)).await;
             until = if stored { next } else { until };
@@ -92,7 +88,8 @@ impl Disk {
         needed: bool,
     ) -> Option<(Vec<Record>, Time)> {
         let (node, start) = (&self.node, seqs.start);
-        let answer = node.call(lender, Urgency::Background, TIMEOUT, self.id, Request::Lend(seqs));
+        let answer =
+            node.call(lender, Urgency::Background, LEND_TIMEOUT, self.id, Request::Lend(seqs));
         let Reply::Lent { records, pause } = answer.await?.reply else { return None };
         let records = Record::parse_run(self.id, &records);
         let seqs = records.first()?.seqs().start..records.last()?.seqs().end;

@@ -12,13 +12,9 @@
 
 use slab::Slab;
 
+use crate::limits::{FLASH_OPERATION_HEARTBEATS, FLASH_SILENT_HEARTBEATS};
 use crate::{FlashFailure, FlashState, OpId};
 
-/// A device with work in hand that finishes nothing for this many heartbeats has hung. Heartbeats
-/// are counted rather than time, so that a host that was itself paused does not blame its flash.
-const SILENT_HEARTBEATS: u32 = 7;
-/// The deadline of a single operation, which may have queued behind others in the driver.
-const OPERATION_HEARTBEATS: u32 = 15;
 /// How many heartbeats a suspect device waits before it is written to again. The wait doubles with
 /// each relapse, so that a flapping device does not start one repair after another.
 const PROBATION_HEARTBEATS: std::ops::Range<u32> = 5..100;
@@ -98,7 +94,8 @@ impl<W> Device<W> {
         });
         let oldest = ages.max();
         self.silent_heartbeats = oldest.map_or(0, |_| self.silent_heartbeats + 1);
-        self.silent_heartbeats >= SILENT_HEARTBEATS || oldest >= Some(OPERATION_HEARTBEATS)
+        self.silent_heartbeats >= FLASH_SILENT_HEARTBEATS
+            || oldest >= Some(FLASH_OPERATION_HEARTBEATS)
     }
 
     /// Gives up on every operation, and returns those who waited for them.
@@ -175,7 +172,7 @@ mod tests {
         let mut device = working();
         assert!((0..100).all(|_| !device.heartbeat()));
         device.start("read");
-        assert_eq!((1..).find(|_| device.heartbeat()), Some(SILENT_HEARTBEATS));
+        assert_eq!((1..).find(|_| device.heartbeat()), Some(FLASH_SILENT_HEARTBEATS));
     }
 
     #[test]
@@ -187,7 +184,7 @@ mod tests {
             device.finish(op);
             device.heartbeat()
         });
-        assert_eq!(overdue, Some(OPERATION_HEARTBEATS));
+        assert_eq!(overdue, Some(FLASH_OPERATION_HEARTBEATS));
     }
 
     #[test]

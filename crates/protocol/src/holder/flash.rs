@@ -10,7 +10,7 @@ use tandem_log::record::Header;
 
 use super::device::Device;
 use super::store::SegmentId;
-use crate::fleet::HEARTBEAT;
+use crate::limits::HEARTBEAT;
 use crate::node::Node;
 use crate::task::{Signal, either};
 use crate::{Action, FlashFailed, FlashFailure, FlashOp, FlashState, OpId, Urgency};

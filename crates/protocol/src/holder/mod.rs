@@ -29,13 +29,11 @@ pub use self::recovery::{recover, scrub};
 pub use self::store::Store;
 use crate::calls::Answer;
 use crate::disk::Disk;
+use crate::limits::CLAIM_TIMEOUT;
 use crate::message::{AppendContext, Body, HolderRequest, Reply};
 use crate::node::{Node, Stage};
 use crate::rules::{Rule, holds};
 use crate::{Lane, Urgency};
-
-/// How long a request waits for this host to see the claim that it is made under.
-const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Disk {
     fn is_current_epoch(&self, host: HostId, epoch: Epoch) -> bool {

@@ -10,10 +10,10 @@ use tandem_log::{DiskId, Seq, Span};
 
 use super::flash::FlashError;
 use super::store::SegmentId;
+use crate::limits::MAX_FETCH_BYTES;
 use crate::node::Node;
 use crate::{FlashOp, Urgency};
 
-const MAX_READ_BYTES: u64 = 256 << 10;
 /// A batch of record metadata ends with the run that passes this many. Larger ones fall out of the CPU's cache.
 const METAS_PER_BATCH: usize = 512;
 
@@ -66,7 +66,8 @@ impl Node {
             segment.hits = segment.hits.saturating_add(u16::from(urgency == Urgency::Guest));
             segment.life
         };
-        let read = self.read_segment(at.segment, offset..offset + len.min(MAX_READ_BYTES), urgency);
+        let read =
+            self.read_segment(at.segment, offset..offset + len.min(MAX_FETCH_BYTES), urgency);
         let bytes = match read.await {
             Err(FlashError::Device) => return Vec::new(),
             read => read.unwrap_or_default(),

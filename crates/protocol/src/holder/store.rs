@@ -11,10 +11,8 @@ use super::append::{Stream, Writer};
 use super::cache::{Cache, CachePosition, Class};
 use crate::FlashState;
 use crate::fullness::Fullness;
+use crate::limits::MAX_INVENTORY_RUNS;
 use crate::message::{Health, Inventory};
-
-/// The most runs that one inventory message covers. It bounds the message, and the pause to make it.
-const MAX_INVENTORY_RUNS: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentId(pub u32);
@@ -309,7 +307,8 @@ impl DiskExtents {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::{MAX_MESSAGE_BYTES, Reply};
+    use crate::limits::MAX_MESSAGE_BYTES;
+    use crate::message::Reply;
 
     fn encoded_bytes(inventory: Inventory) -> usize {
         let mut bytes = Vec::new();

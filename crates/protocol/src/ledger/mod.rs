@@ -18,12 +18,11 @@ use tandem_log::{ClusterId, DiskId, Epoch, HostId};
 
 pub(crate) use self::table::Table;
 use crate::holder::FlashError;
+use crate::limits::LEDGER_WRITE_TIMEOUT;
 use crate::node::Node;
 use crate::task::Signal;
 use crate::{Entry, Era, FlashOp, Revision, Urgency};
 
-/// A host acts on an entry without its ledger once a write to that is this late.
-const WRITE_TIMEOUT: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_millis(500);
 const READ_BYTES: u64 = 64 << 10;
 const READS_AT_ONCE: usize = 8;
@@ -185,7 +184,7 @@ async fn write(node: &Rc<Node>) -> bool {
     let ledger = &node.ledger;
     let request = ledger.table.borrow_mut().as_mut().expect("it has been read").begin_write();
     let mut write = std::pin::pin!(node.flash(Urgency::Guest, request));
-    let succeeded = match node.clock.within(WRITE_TIMEOUT, &mut write).await {
+    let succeeded = match node.clock.within(LEDGER_WRITE_TIMEOUT, &mut write).await {
         Some(result) => result.is_ok(),
         None => {
             ledger.failing.set(true);

@@ -10,17 +10,14 @@ use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{Epoch, HostId, Sector, Span};
 
 use crate::disk::Disk;
+use crate::limits::{FOLLOW_INTERVAL, FORWARDED_READ_SECTORS, SOURCE_TIMEOUT};
 use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
 use crate::owner::Owner;
 use crate::task::{unless, yield_now};
 use crate::write::cut;
 use crate::{Attachment, GuestError, Refusal, Urgency};
 
-/// A source that is silent for this long after the guest has arrived is taken over from.
-const SOURCE_TIMEOUT: Duration = Duration::from_millis(500);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
-const FORWARDED_SECTORS: u64 = 512;
 
 fn source(disk: &Disk) -> Option<HostId> {
     Some(disk.entry()?.owner?.host).filter(|host| *host != disk.node.me.host)
@@ -149,7 +146,7 @@ pub async fn forward(
 ) -> Option<Result<Bytes, GuestError>> {
     let read = async {
         let mut all = Vec::with_capacity(range.bytes() as usize);
-        for part in cut(range, FORWARDED_SECTORS) {
+        for part in cut(range, FORWARDED_READ_SECTORS) {
             loop {
                 match forward_once(disk, intent, part.clone()).await {
                     Some(data) => break all.extend_from_slice(&data?),

@@ -1,26 +1,20 @@
 //! The owner's side.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use rangemap::RangeSet;
 use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
 use crate::disk::Disk;
+use crate::limits::{FOLLOWER_TIMEOUT, HANDOVER_TIMEOUT, INTENT_TIMEOUT, PIECES_PER_STEP};
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::owner::{Owner, Phase};
 use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
-const PIECES_PER_STEP: usize = 1024;
 /// A destination asks again whenever its link breaks, while what it asked before goes on here.
 const FORWARDED_READS_AT_ONCE: u32 = 256;
-/// How long a destination has to finish a handover before the source takes the disk back.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
-const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a request waits for this host to hear of its intent.
-const INTENT_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// What the destination has yet to be told.
 pub struct Follower {

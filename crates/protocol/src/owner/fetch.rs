@@ -13,9 +13,9 @@ use tandem_log::{HostId, Sector, Seq, Span};
 use super::Owner;
 use crate::Urgency;
 use crate::calls::Answer;
+use crate::limits::FETCH_TIMEOUT;
 use crate::message::{HolderRequest, Reply};
 
-const TIMEOUT: Duration = Duration::from_secs(2);
 /// For clean data, the array is a good second choice.
 const CLEAN_DATA_TIMEOUT: Duration = Duration::from_millis(20);
 const RECORDS_AT_ONCE: usize = 8;
@@ -138,7 +138,7 @@ impl Owner {
     /// Log records within `seqs`, from the one at its start, from any holder that has that one.
     pub async fn fetch(&self, seqs: Range<Seq>, urgency: Urgency) -> Vec<Record> {
         for host in self.sources(seqs.start) {
-            let records = self.fetch_from(host, seqs.clone(), urgency, TIMEOUT).await;
+            let records = self.fetch_from(host, seqs.clone(), urgency, FETCH_TIMEOUT).await;
             if !records.is_empty() {
                 return records;
             }
@@ -171,7 +171,7 @@ impl Owner {
     pub async fn fetch_metas(&self, seqs: Range<Seq>) -> Vec<RecordMeta> {
         for host in self.sources(seqs.start) {
             let request = HolderRequest::RecordMetas(seqs.clone());
-            if let Some(answer) = self.ask(host, Urgency::Background, TIMEOUT, request).await
+            if let Some(answer) = self.ask(host, Urgency::Background, FETCH_TIMEOUT, request).await
                 && let Reply::RecordMetas(metas) = answer.reply
                 && !metas.is_empty()
                 && metas.iter().all(|it| it.is_sound() && seqs.contains(&it.seqs.start))
@@ -186,7 +186,7 @@ impl Owner {
     pub async fn put(&self, host: HostId, records: &[Record]) -> bool {
         let (Some(first), Some(last)) = (records.first(), records.last()) else { return true };
         let request = HolderRequest::Put(Record::join(records));
-        let answer = self.ask(host, Urgency::Background, TIMEOUT, request).await;
+        let answer = self.ask(host, Urgency::Background, FETCH_TIMEOUT, request).await;
         let Some(Answer { reply: Reply::Done, from, health }) = answer else { return false };
         self.replica_map.borrow_mut().add(from, health, first.seqs().start..last.seqs().end);
         true

@@ -1,17 +1,14 @@
 //! Asking holders what they have, and what that means for the log's protection.
 
-use std::time::Duration;
-
 use rangemap::RangeSet;
 use tandem_log::{HostId, Seq};
 
 use super::Owner;
 use crate::calls::Answer;
+use crate::limits::INVENTORY_TIMEOUT;
 use crate::message::{Health, HolderRequest, Inventory, Reply};
 use crate::replica_map::{ReplicaState, short_of_copies};
 use crate::{Identity, Urgency};
-
-const INVENTORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a sealed holder says that it has, and who and how it was when it said so.
 pub struct SealReply {

@@ -9,14 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::Owner;
+use crate::limits::LEASE;
 use crate::message::Body;
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, unless};
 use crate::{ArrayOp, Lane, Time};
 
-const LEASE: Duration = Duration::from_millis(400);
-/// A lease, and a quarter more for clocks that disagree.
-pub const LEASE_WAIT: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]

@@ -2,23 +2,18 @@
 //! watermark. Being alone, it never races with itself.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use tandem_log::HostId;
 
 use super::Owner;
 use crate::fullness::Fullness;
+use crate::limits::{RECONNECT_GRACE, WORTH_REPLACING};
 use crate::rules::{Rule, holds};
 use crate::task::either;
 use crate::write::replica_set::Hosts;
 use crate::{Entry, Identity, Policy};
 
-/// Time for a connection that merely broke to be made again.
-const RECONNECT_GRACE: Duration = Duration::from_millis(3);
 const MAX_STANDBYS: usize = 4;
-/// A fuller host would soon be full too. In a fleet that is full all over, every disk would chase
-/// the last bit of room, and their swaps would swamp the registry.
-const WORTH_REPLACING: Fullness = Fullness(800);
 
 impl Owner {
     pub(super) async fn keep_entry(self: Rc<Self>) {

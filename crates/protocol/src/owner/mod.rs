@@ -30,7 +30,6 @@ use tandem_log::{Epoch, HostId, Sector, Seq};
 
 pub use self::inventory::SealReply;
 pub use self::journal::JournalDamage;
-pub use self::lease::LEASE_WAIT;
 pub use self::superblock::JournalSuperblock;
 use crate::disk::Disk;
 use crate::journal::Journal;

@@ -6,12 +6,9 @@
 //! in the next epoch, where they go through to the array.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use super::{Owner, Phase};
-
-/// Long enough for a silent mirror to have been replaced, if there is another.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
+use crate::limits::STUCK_AFTER;
 
 impl Owner {
     pub(super) async fn reopen_if_stuck(self: Rc<Self>) {

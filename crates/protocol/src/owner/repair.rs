@@ -15,6 +15,7 @@ use tandem_log::{HostId, Seq, Span};
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
 use crate::holder::MAX_PAUSE;
+use crate::limits::COPY_TIMEOUT;
 use crate::message::{HolderRequest, Reply};
 use crate::replica_map::ReplicaState;
 use crate::task::{either, unless};
@@ -26,7 +27,6 @@ const ROUND: Duration = Duration::from_secs(10);
 /// Copies made only for speed soon make way for something more urgent.
 const OPTIONAL_ROUND: Duration = Duration::from_millis(500);
 const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
-const TIMEOUT: Duration = Duration::from_secs(2);
 /// Once hosts are filling up, only those this close to the emptiest get copies, in thousandths.
 const EVEN_ENOUGH: u16 = 20;
 
@@ -156,7 +156,7 @@ impl Owner {
         needed: bool,
     ) -> Option<Seq> {
         let request = HolderRequest::Copy { lender, seqs: seqs.clone(), needed };
-        let answer = self.ask(target, Urgency::Background, TIMEOUT, request).await?;
+        let answer = self.ask(target, Urgency::Background, COPY_TIMEOUT, request).await?;
         let Reply::Copied { until, pause } = answer.reply else { return None };
         let copied = Some(seqs.start..until.min(seqs.end)).filter(|it| !it.is_empty())?;
         self.node.counters.borrow_mut().repaired_bytes += if needed { copied.bytes() } else { 0 };

@@ -18,6 +18,7 @@ use tandem_log::{SECTOR_BYTES, checksum};
 
 use super::Owner;
 use super::array::{Backoff, MediumError};
+use crate::limits::JOURNAL_SUPERBLOCK_BYTES;
 use crate::rules::{Rule, holds};
 use crate::share::{Permit, Turn};
 use crate::task::{Signal, either, unless};
@@ -26,8 +27,7 @@ use crate::{ArrayOp, DiskSpec, Entry, LogVersion};
 const MAGIC: [u8; 4] = *b"TDE1";
 /// The magic, the checksum of the entry and its length.
 const HEADER_BYTES: usize = 12;
-/// Room for an entry with every host as a holder, and several hundred voids.
-const SLOT_BYTES: u64 = 32 << 10;
+const SLOT_BYTES: u64 = JOURNAL_SUPERBLOCK_BYTES / 2;
 
 /// What the last [`JournalSuperblock::BYTES`] of a volume's journal hold. There are two slots, which
 /// are written in turn, so that a torn write leaves the entry before it.
@@ -38,7 +38,7 @@ pub struct JournalSuperblock {
 
 impl JournalSuperblock {
     /// Its size.
-    pub const BYTES: u64 = 2 * SLOT_BYTES;
+    pub const BYTES: u64 = JOURNAL_SUPERBLOCK_BYTES;
 
     /// Where it is on a disk's volume, or `None` if that has no journal.
     pub fn extent(spec: &DiskSpec) -> Option<Range<u64>> {

@@ -21,6 +21,7 @@ use super::through::Priority;
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
+use crate::limits::{COMMIT_WINDOW_BYTES, FLASH_PARTS_PER_TAIL, MIRROR_GRACE};
 use crate::message::{AppendContext, Body, Health};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
@@ -30,13 +31,9 @@ use crate::write::replica_set::{Choice, ReplicaSet};
 use crate::write::throttle::{Throttle, Usage};
 use crate::*;
 
-/// The most of a log that may be uncommitted.
-const COMMIT_WINDOW_BYTES: u64 = 2 << 20;
 /// The rate of large writes that a disk is sure of, for round trips up to the longest.
 const LARGE_BYTES_PER_MICROSECOND: u64 = 100;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
-/// How long writes wait for a new mirror before they go through to the array.
-const MIRROR_GRACE: Duration = Duration::from_millis(15);
 
 /// All that a claim's writes change, apart from the index and the replica map.
 pub struct WriteState {
@@ -405,7 +402,7 @@ impl WritePath<'_> {
     /// journal, into the part of a flash that is held back for repair.
     pub fn has_room_to_append(&self) -> bool {
         let reserve = match self.entry.spec.volume.journal_bytes {
-            0 => self.node.geometry.bytes() / 32,
+            0 => self.node.geometry.bytes() / FLASH_PARTS_PER_TAIL,
             journal_bytes => journal_bytes / 4,
         };
         self.state.commits.uncommitted_bytes() < reserve.min(COMMIT_WINDOW_BYTES)

@@ -14,7 +14,7 @@ use futures_util::future::{join, join_all};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rangemap::RangeSet;
 use tandem_log::index::{Index, Replay};
-use tandem_log::record::{MAX_RECORD_SECTORS, Record, RecordMeta};
+use tandem_log::record::{Record, RecordMeta};
 use tandem_log::{HostId, Seq};
 
 pub use self::claim_rate::ClaimRate;
@@ -22,8 +22,8 @@ use self::no_space::destage_instead;
 pub use self::verdict::BlockedReason;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
-use crate::entry::SKIP_AFTER_LOSS_SECTORS;
-use crate::owner::{JournalDamage, LEASE_WAIT, Owner};
+use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHUNK_SECTORS};
+use crate::owner::{JournalDamage, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless, yield_now};
 use crate::{Identity, Refusal, Urgency};
@@ -32,8 +32,6 @@ const RETRY: Duration = Duration::from_millis(100);
 /// Once it could go on, a takeover still waits this long for the other holders: hearing from the
 /// old owner saves waiting out its leases.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(20);
-/// How long a takeover waits for partners to answer before it opens without mirrors.
-const PARTNER_GRACE: Duration = Duration::from_millis(300);
 
 /// Step 1: claim the log. Nothing else changes, so a takeover that dies can be run again.
 ///
@@ -253,7 +251,7 @@ async fn protect_tail(
 
     for Range { mut start, end } in tail.into_iter().filter(|_| holds(Rule::ProtectTail)) {
         while start < end {
-            let chunk = start..end.min(start + 4 * MAX_RECORD_SECTORS);
+            let chunk = start..end.min(start + TAIL_CHUNK_SECTORS);
             let records = owner.fetch(chunk, Urgency::Guest).await;
             let last = records
                 .last()

@@ -12,7 +12,7 @@ use tandem_log::{Sector, Seq, Span};
 
 use super::replica_set::MemberSet;
 use crate::Time;
-use crate::entry::UNCOMMITTED_LIMIT_SECTORS;
+use crate::limits::UNCOMMITTED_LIMIT_SECTORS;
 use crate::rules::{Rule, holds};
 
 /// `W` is whoever waits for a record to commit.

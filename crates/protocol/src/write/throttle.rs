@@ -10,12 +10,11 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::fullness::Fullness;
+use crate::limits::ROOM_ENDS;
 use crate::pace::Pacer;
 
 /// So that no second passes without progress.
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
-/// Heavy disks have room up to here. From here on, allowances shrink.
-const ROOM_ENDS: Fullness = Fullness(850);
 /// However full the flash is, a disk has this part of its allowance as room.
 const OWN_ROOM: f64 = 0.25;
 /// Slowing starts at the rate that would use up the room in this time.

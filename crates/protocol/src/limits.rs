@@ -1,0 +1,259 @@
+//! The limits and timeouts that bear on safety, or that depend on one another.
+//!
+//! Each group ends with assertions of how its values relate, so a change that breaks one does not
+//! compile. A constant that only tunes one module stays beside its code, and what an operator may
+//! set is in `tuning`.
+
+use std::time::Duration;
+
+use tandem_log::record::MAX_RECORD_SECTORS;
+use tandem_log::{SECTOR_BYTES, Seq, frame};
+
+use crate::fullness::Fullness;
+
+const MAX_RECORD_BYTES: u64 = MAX_RECORD_SECTORS * SECTOR_BYTES;
+
+/// Durations cannot be added or compared in a constant, so the assertions use this.
+const fn ms(duration: Duration) -> u32 {
+    duration.as_millis() as u32
+}
+
+// Read leases.
+
+/// How long an owner may answer reads from its cache, counted from when it sent a request that a
+/// mirror or the array then accepted. A longer lease is renewed less often, and delays fail-over.
+pub const LEASE: Duration = Duration::from_millis(400);
+/// How long a takeover waits, after sealing and fencing, if it has not sealed the old owner itself.
+pub const LEASE_WAIT: Duration = Duration::from_millis(500);
+/// How much slower one host's clock may run than another's. [`crate::Time`] requires it of drivers.
+const MAX_CLOCK_DRIFT_PERCENT: u32 = 10;
+
+const _: () = assert!(
+    ms(LEASE_WAIT) * (100 - MAX_CLOCK_DRIFT_PERCENT) > ms(LEASE) * 100,
+    "a stale owner with a slow clock could answer reads after its successor had taken writes"
+);
+
+// The uncommitted tail of a log.
+
+/// An owner admits no write while this much of its log is uncommitted. That bounds the tail that a
+/// takeover must verify and copy before it serves.
+pub const COMMIT_WINDOW_BYTES: u64 = 2 << 20;
+/// No record ends further than this past the commit point. An epoch starts this far past the end
+/// of the one before, so no position is used twice. Entries in etcd rely on it: never lower it.
+pub const UNCOMMITTED_LIMIT_SECTORS: u64 = 8192;
+/// How far the next epoch skips when nobody knows where the old log ended, after an accepted loss
+/// or a recovery of the registry. It is 32 TiB, which is more than any flash holds.
+pub const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
+/// The size of the array journal, on volumes that have room for one.
+pub const JOURNAL_BYTES: u64 = 64 << 20;
+/// The end of the journal is its superblock, and the rest is the ring. The superblock has two slots,
+/// each with room for an entry that has every host as a holder and several hundred voids.
+pub const JOURNAL_SUPERBLOCK_BYTES: u64 = 64 << 10;
+
+const _: () = {
+    // The record that fills the window may reach past it.
+    let longest_tail = COMMIT_WINDOW_BYTES + MAX_RECORD_BYTES;
+    assert!(
+        longest_tail <= UNCOMMITTED_LIMIT_SECTORS * SECTOR_BYTES,
+        "the void after an epoch must cover every position that its owner may have used"
+    );
+    // At worst each record is one sector long, and has a frame of its own.
+    let framed_tail = longest_tail / SECTOR_BYTES * (SECTOR_BYTES + frame::HEADER_BYTES);
+    assert!(
+        framed_tail <= (JOURNAL_BYTES - JOURNAL_SUPERBLOCK_BYTES) / 4,
+        "writes count on the journal until it is a quarter full, and an owner may fill half"
+    );
+    assert!(
+        frame::HEADER_BYTES + MAX_RECORD_BYTES <= frame::MAX_BYTES,
+        "a record that fits in no frame could never commit in the journal"
+    );
+    assert!(
+        SKIP_AFTER_LOSS_SECTORS > UNCOMMITTED_LIMIT_SECTORS
+            && Seq::FIRST_FILL.0 / SKIP_AFTER_LOSS_SECTORS >= 1000,
+        "a loss must skip further than a clean close, and leave positions for many more losses"
+    );
+};
+
+// The sizes of requests and messages.
+
+/// The most data in one of a guest's reads or writes.
+pub const MAX_REQUEST_BYTES: u64 = 32 << 20;
+/// The most data in one read or write at the array, and in a read that a migration forwards.
+pub const MAX_ARRAY_BYTES: u64 = 1 << 20;
+/// No encoded message is longer. A peer that announces a longer one is disconnected.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// How much data a host may have asked of one peer, or sent to it, without an answer. A deeper
+/// queue would fill a slow link until every answer came too late.
+pub const CALL_WINDOW_BYTES: u64 = 1 << 20;
+/// The most that a holder reads from its flash for one request.
+pub const MAX_FETCH_BYTES: u64 = 256 << 10;
+/// How much repair asks for at a time. Verifying this much does not hold up a guest.
+pub const COPY_CHUNK_SECTORS: u64 = 2 * MAX_RECORD_SECTORS;
+/// How much of its tail a takeover fetches, and sends on, at a time.
+pub const TAIL_CHUNK_SECTORS: u64 = 4 * MAX_RECORD_SECTORS;
+/// A migration's destination cuts the reads that it forwards into parts of this size.
+pub const FORWARDED_READ_SECTORS: u64 = 512;
+/// The most runs in one page of an inventory. It bounds the message, and the pause to make it.
+pub const MAX_INVENTORY_RUNS: usize = 4096;
+/// The most pieces of the index in one message to a migration's destination, for the same reasons.
+pub const PIECES_PER_STEP: usize = 1024;
+
+const _: () = {
+    assert!(
+        MAX_FETCH_BYTES >= MAX_RECORD_BYTES
+            && COPY_CHUNK_SECTORS >= MAX_RECORD_SECTORS
+            && TAIL_CHUNK_SECTORS >= MAX_RECORD_SECTORS,
+        "only whole records are sent, so a shorter request would make no progress"
+    );
+    assert!(
+        FORWARDED_READ_SECTORS * SECTOR_BYTES <= MAX_ARRAY_BYTES,
+        "a migration's source refuses longer reads"
+    );
+    // The window could not hold back a request that is larger than itself.
+    assert!(COPY_CHUNK_SECTORS * SECTOR_BYTES <= CALL_WINDOW_BYTES);
+    assert!(TAIL_CHUNK_SECTORS * SECTOR_BYTES <= CALL_WINDOW_BYTES);
+    assert!(FORWARDED_READ_SECTORS * SECTOR_BYTES <= CALL_WINDOW_BYTES);
+    // Half of a message is left for whatever comes with the payload.
+    let payload = MAX_MESSAGE_BYTES / 2;
+    assert!(MAX_FETCH_BYTES as usize <= payload);
+    assert!(MAX_ARRAY_BYTES as usize <= payload);
+    // An encoded integer takes at most ten bytes. A run has two. A piece has three, and at worst a
+    // patch of its own, which has three more.
+    assert!(MAX_INVENTORY_RUNS * 2 * 10 <= payload);
+    assert!(PIECES_PER_STEP * 6 * 10 <= payload);
+};
+
+// Noticing failures. A wrong guess here costs a repair or a wait, and never data.
+
+/// How often a host pings its peers and checks its flash for overdue operations. Deadlines are
+/// counted in heartbeats and not in time, so a host that was itself paused blames nobody.
+pub const HEARTBEAT: Duration = Duration::from_millis(200);
+/// A peer that has missed this many pings in a row is down, and leaves this host's write sets.
+pub const MISSED_PINGS_TO_BE_DOWN: u32 = 5;
+/// A peer may join a write set only if it has answered a ping that was sent this recently.
+pub const PROOF_OF_LIFE_LASTS: Duration = HEARTBEAT.saturating_mul(3);
+/// How long a takeover waits for partners to answer before it opens without mirrors.
+pub const PARTNER_GRACE: Duration = Duration::from_millis(300);
+/// A host whose registration has expired gets a caretaker only after this much silence as well.
+pub const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
+/// A flash device that has work, and finishes none of it for this many heartbeats, has hung.
+pub const FLASH_SILENT_HEARTBEATS: u32 = 7;
+/// The deadline of a single flash operation, which may have queued behind others in the driver.
+pub const FLASH_OPERATION_HEARTBEATS: u32 = 15;
+/// How long an owner waits for a broken connection to be made again before it drops the mirror.
+pub const RECONNECT_GRACE: Duration = Duration::from_millis(3);
+/// How long writes wait for a new mirror before they go through to the array.
+pub const MIRROR_GRACE: Duration = Duration::from_millis(15);
+/// An owner reopens its log when a record is this old and the journal has no room for it.
+pub const STUCK_AFTER: Duration = Duration::from_secs(2);
+
+const _: () = {
+    let (heartbeat, proof) = (ms(HEARTBEAT), ms(PROOF_OF_LIFE_LASTS));
+    // A failure may come just after a heartbeat, and so is noticed up to one later.
+    let peer_down = (MISSED_PINGS_TO_BE_DOWN + 1) * heartbeat;
+    let flash_hung = (FLASH_SILENT_HEARTBEATS + 1) * heartbeat;
+    assert!(proof > 2 * heartbeat, "one lost ping must not disqualify a peer");
+    assert!(
+        proof < MISSED_PINGS_TO_BE_DOWN * heartbeat,
+        "a peer that was dropped as down must not be listed again on its old answers"
+    );
+    assert!(ms(PARTNER_GRACE) > heartbeat, "a takeover must wait for at least one round of pings");
+    assert!(ms(SILENCE_TO_BE_ABSENT) > peer_down, "a host that counts as up needs no caretaker");
+    assert!(FLASH_OPERATION_HEARTBEATS > FLASH_SILENT_HEARTBEATS, "a slow device has not hung");
+    assert!(ms(MIRROR_GRACE) > ms(RECONNECT_GRACE), "a new mirror needs time to be listed");
+    assert!(
+        ms(STUCK_AFTER) > peer_down && ms(STUCK_AFTER) > flash_hung,
+        "a silent mirror or a hung device must be replaced before the owner gives up its tail"
+    );
+};
+
+// Requests to holders. Each caller waits for longer than its callee may.
+
+/// A host acts on an entry without having it in its ledger once that write is this late.
+pub const LEDGER_WRITE_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a holder keeps a request while it waits to see the request's epoch in the registry.
+pub const CLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long an owner waits for one page of a holder's inventory.
+pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long an owner waits for a holder to send or store records.
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A holder that is told to copy records starts no new chunk after this long, and reports back.
+pub const COPY_SLICE: Duration = Duration::from_millis(200);
+/// How long that holder waits for one chunk from the holder that it copies from.
+pub const LEND_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the owner waits for the report.
+pub const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+
+const _: () = assert!(
+    ms(CLAIM_TIMEOUT) > ms(LEDGER_WRITE_TIMEOUT),
+    "a holder whose flash hangs must still be sealed before it drops the request"
+);
+const _: () = assert!(
+    ms(INVENTORY_TIMEOUT) > ms(CLAIM_TIMEOUT)
+        && ms(FETCH_TIMEOUT) > ms(CLAIM_TIMEOUT)
+        && ms(COPY_TIMEOUT) > ms(CLAIM_TIMEOUT) + ms(COPY_SLICE) + ms(LEND_TIMEOUT),
+    "an owner would give up on a holder that is still within its own deadlines"
+);
+
+// Migration. These decide only how soon a stalled handover turns into a takeover.
+
+/// How often a destination that has caught up asks the source for changes to the index.
+pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a source keeps a request while it waits to see the migration in the registry.
+pub const INTENT_TIMEOUT: Duration = Duration::from_millis(200);
+/// How long a destination waits for the source. If the guest has arrived, it then takes over.
+pub const SOURCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a destination has to finish a handover before the source takes the disk back.
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A source stops collecting changes for a destination that has not asked for this long.
+pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+const _: () = {
+    assert!(ms(SOURCE_TIMEOUT) > ms(INTENT_TIMEOUT), "the source may just be waiting for etcd");
+    assert!(
+        ms(HANDOVER_TIMEOUT) > ms(SOURCE_TIMEOUT),
+        "if the handover's answer is lost, the destination must claim the log before the source"
+    );
+    assert!(
+        ms(FOLLOWER_TIMEOUT) > ms(FOLLOW_INTERVAL) + ms(SOURCE_TIMEOUT),
+        "a destination that keeps asking must never have to start again"
+    );
+};
+
+// How full flash or index memory may get, in thousandths.
+
+impl Fullness {
+    /// From here sweeps are kept short, so that space comes back within seconds.
+    pub const SHORT: Self = Self(550);
+    /// From here disks over their fair share are slowed.
+    pub const SLOW: Self = Self(800);
+    /// From here no new write is taken. The rest is for writes in flight, and for repair.
+    pub const STOP: Self = Self(900);
+    /// From here repair looks elsewhere. The rest is for a takeover's tail.
+    pub const REPAIR: Self = Self(950);
+    pub const FULL: Self = Self(1000);
+}
+
+/// By here the disks over their fair share are down to their own drain rate, and from here every
+/// disk's allowance shrinks.
+pub const ROOM_ENDS: Fullness = Fullness(850);
+/// A full mirror is replaced only by a host that is emptier than this. Otherwise, in a fleet that is
+/// full all over, every disk would chase the last free space and swamp the registry with changes.
+pub const WORTH_REPLACING: Fullness = Fullness(800);
+/// On a volume without a journal, the uncommitted log may take one part in this many of the flash.
+pub const FLASH_PARTS_PER_TAIL: u64 = 32;
+
+const _: () = {
+    let [short, slow, stop] = [Fullness::SHORT.0, Fullness::SLOW.0, Fullness::STOP.0];
+    let [repair, full] = [Fullness::REPAIR.0, Fullness::FULL.0];
+    assert!(short < slow && slow < stop && stop < repair && repair < full);
+    assert!(
+        ROOM_ENDS.0 - slow == stop - ROOM_ENDS.0,
+        "the throttle's allowances must reach zero exactly where write-back stops"
+    );
+    assert!(WORTH_REPLACING.0 <= slow, "a new mirror must not slow its disk from the start");
+    assert!(
+        (full - repair) as u64 * FLASH_PARTS_PER_TAIL >= full as u64,
+        "a takeover's tail must fit in the flash that repair leaves free"
+    );
+};
