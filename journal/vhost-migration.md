@@ -77,12 +77,14 @@ and reads every sector before it overwrites it.
 | the reordering | The guest that leaves a dead daemon, with `id 1 is not a head!` and an I/O error |
 | the io_uring | The test with a full eventfd, which hangs |
 
-`make migrations`, with seed 1, moves four guests over vhost-user and one over NBD, 20 times each:
+`make migrations` moves four guests over vhost-user and one over NBD, 20 times each:
 
-| QEMU | completed at once | daemons killed or stopped | switch-overs with the source's daemon dead | with the destination's dead | errors, hangs, wrong bytes |
-| --- | --- | --- | --- | --- | --- |
-| 7.2.22 | 100 | 119 | 40 | 23 | 0 |
-| 10.0.2 | 100 | 118 | 31 | 20 | 0 |
+| QEMU | seed | completed at once | daemons killed or stopped | switch-overs with the source's daemon dead | with the destination's dead | errors, hangs, wrong bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7.2.22 | 1 | 100 | 119 | 40 | 23 | 0 |
+| 7.2.22 | 2 | 100 | 115 | 27 | 21 | 0 |
+| 10.0.2 | 1 | 100 | 118 | 31 | 20 | 0 |
+| 10.0.2 | 2 | 100 | 112 | 29 | 24 | 0 |
 
 The guests ran under emulation, not KVM.
 
