@@ -23,7 +23,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [hold.md](hold.md): how long dirty data waits for overwrites, against how much is at risk.
 - [bridging.md](bridging.md): reading a gap from the array to save a write.
 - [credit.md](credit.md): pacing writers as the cache fills, the heaviest first.
-- [array-journal.md](array-journal.md): why the array journal carries notes and not data.
+- [array-journal.md](array-journal.md): why the array journal carries invalidation records ("notes") and not data.
 - [repair.md](repair.md): who copies after a death, and among how many partners.
 - [failed-flash.md](failed-flash.md): a device that fails or hangs while its host lives, and why that is never final.
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
@@ -37,6 +37,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [volume-identity.md](volume-identity.md): knowing a volume by what it is, and what `disk add` may overwrite.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.
+- [modules.md](modules.md): cutting the owner into modules that own their state, and showing that nothing else changed.
 - [two-programs.md](two-programs.md): keeping the test tools out of the daemon, and why the simulator keeps its own stamps.
 
 ## Checking it

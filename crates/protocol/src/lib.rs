@@ -1,7 +1,7 @@
 //! A host's whole behaviour, with no socket, file, thread, clock or source of randomness.
 //!
 //! A driver feeds a [`Host`] with [`Event`]s and carries out its [`Action`]s. The daemon and the
-//! simulator are the two drivers.
+//! simulator are the two drivers. CONTRIBUTING.md has a fuller map, with the modules' layers.
 //!
 //! | module | holds |
 //! | --- | --- |

@@ -1,0 +1,62 @@
+# Giving the protocol modules
+
+In 0.2.0 the owner of a disk was one object cut into 20 files. Any method could reach any field through a `RefCell`, so none of it could
+be tested alone, and a write's path was a cycle through six files. The data path was about to be rebuilt on top of that.
+
+## What changed
+
+Admission, the commit queue, the replica set, the throttle, the replica map, sweeps and the array journal now own their state, are told
+the time, and return decisions. `owner/write.rs` connects them, and borrows all of the write state once for each event. The limits that
+bear on safety are in `limits.rs`, where a change that breaks a relation between two of them does not compile.
+
+| option | for | against |
+| --- | --- | --- |
+| leave it until the data path is rebuilt | one rewrite and not two | a change of behaviour could not be told from a mistake in moving code |
+| make everything a state machine, with no `RefCell` | one style throughout | a takeover reads from top to bottom as an `async` function, and would become a table of states |
+| **state machines for the write path, `async` for procedures** | the hot path can be tested alone | the procedures still share state through `RefCell`s |
+
+The other two options were weighed and not tried.
+
+## Showing that nothing else changed
+
+The simulator keeps a fingerprint: a digest of the virtual time of every step. One random number more or less, or one message in another
+order, soon changes it. Before and after the restructuring, 10,000 seeds took the same 343,164,653 steps and had the same fingerprint. Two
+of those seeds failed on both sides, from bugs that have been fixed since. Moving the limits, and the later changes to names and
+assertions, were each checked in the same way on 1,000 seeds.
+
+The fingerprint does not cover what the simulator replaces: sockets, flash I/O and the front ends.
+
+## Numbers
+
+These are for `crates/protocol/src`. The second column also has the code for failed flash and for recovering etcd, which came in between.
+
+| | 0.2.0 (7335679) | 1d30ff1 |
+| --- | --- | --- |
+| run-time borrows on the owner, for one mirrored write | 92 | 10 |
+| unit tests | 3 | 64 |
+| `assert!` outside tests, checked in release builds | 1 | 9 |
+| `expect` and `unreachable!` outside tests | 3 | 14 |
+| compile-time assertions between limits | 0 | 30 |
+| places that borrow a `RefCell`, in the whole crate | 257 | 315 |
+
+The 10 were counted by reading the code:
+
+| event | borrows of the owner's fields |
+| --- | --- |
+| the guest's write | the entry, the write state |
+| the owner's flash is done | the entry, the write state, the replica map |
+| the mirror's acknowledgement | the entry, the write state, the replica map |
+| the commit, within the later of those two | the index, the migration's follower |
+
+There is an eleventh, of the sweeps, once flash is 55% full. The count leaves out the borrows inside the two signals and the alarm that a
+write touches, and those of the host's and the disk's state. **The crate as a whole has more borrows than it had**: only the write path
+was restructured, and the new code for failures is written as procedures.
+
+## Layers
+
+[CONTRIBUTING.md](../CONTRIBUTING.md) lists four layers, and `crates/protocol/tests/layers.rs` reads the source to keep imports running
+downwards. A crate for each layer would have the compiler do that, but would make most of the lowest layer's methods public.
+
+Writing the layers down found two imports that ran upwards. The entry took the superblock's size from the owner, and now takes it from
+`limits.rs`. A command's outcome carries `recovery::HostLedger`, which is plain data, and the test names it as the one exception. Within
+the layer of roles the imports still form cycles: a disk starts an owner, which updates the disk's entry.
