@@ -133,7 +133,7 @@ pub struct BudgetStats {
 /// Each has its own window on a connection. A client that keeps within them is always read from,
 /// so a backlog of writes never holds up a fence or a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum RequestClass {
     /// Fences, probes, flushes and the operator's calls.
     Control,
     /// Reads.
@@ -144,13 +144,13 @@ pub enum Lane {
     Background,
 }
 
-impl Lane {
+impl RequestClass {
     /// How many there are.
     pub const COUNT: usize = 4;
     /// How much may be unanswered in each.
     pub const WINDOW_BYTES: u32 = 64 << 20;
 
-    /// The lane that `op` travels in.
+    /// The class of `op`.
     pub fn of(op: &ArrayOp) -> Self {
         match op {
             ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => Self::Control,
@@ -169,12 +169,12 @@ impl Call {
         if let Self::Io { volume, token, .. } = self { Some((volume, *token)) } else { None }
     }
 
-    /// The lane that it travels in.
-    pub fn lane(&self) -> Lane {
-        if let Self::Io { op, .. } = self { Lane::of(op) } else { Lane::Control }
+    /// The class whose window it uses.
+    pub fn class(&self) -> RequestClass {
+        if let Self::Io { op, .. } = self { RequestClass::of(op) } else { RequestClass::Control }
     }
 
-    /// How much of its lane's window it takes. The floor bounds the number of small requests.
+    /// How much of its class's window it takes. The floor bounds the number of small requests.
     pub fn window_bytes(&self) -> u32 {
         let bytes = match self {
             Self::Io { op: ArrayOp::Read { len, .. }, .. } | Self::Peek { len, .. } => *len,
@@ -227,7 +227,7 @@ pub struct FrameWriter {
     unsent: Vec<u8>,
 }
 
-/// Exchanges [`HELLO`]. The client speaks first, so a stranger hears nothing.
+/// Exchanges [`HELLO`]. The client speaks first, so a port scan learns nothing.
 pub async fn greet(
     mut stream: Box<dyn Stream>,
     as_client: bool,

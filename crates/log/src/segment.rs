@@ -1,7 +1,7 @@
 //! The segment: the unit in which flash is handed out and taken back.
 //!
 //! ```text
-//! | record | record | ... | unused | summary: record metadata, trailer |
+//! | record | record | ... | unused | summary: metadata, trailer |
 //! ```
 //!
 //! A segment holds records of one disk. It has no header, because its first record says whose it

@@ -74,8 +74,8 @@ impl Calls {
 }
 
 impl Node {
-    /// Asks a peer, once. Gives up when the peer is found to be down, or when time limit runs out,
-    /// which counts from when the request is sent.
+    /// Asks a peer, once. Gives up when the peer is found to be down, or `time_limit` after the
+    /// request was sent. Waiting for room in the window does not count towards that.
     pub async fn call(
         &self,
         to: HostId,

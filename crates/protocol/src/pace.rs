@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// Spaces work out. A burst is let through after a lull.
+/// Spaces work out. A burst is let through after idle time.
 #[derive(Default)]
 pub struct Pacer {
     next: Cell<Time>,
@@ -22,7 +22,8 @@ impl Pacer {
     /// Accounts for work, and returns when the next may start.
     pub fn charge(&self, now: Time, amount: u64, per_second: f64) -> Time {
         let cost = Duration::from_secs_f64(amount as f64 / per_second.max(1.0));
-        // A lull always earns one piece, or work that waits on two pacers in turn would get neither rate.
+        // Idle time always earns one piece, or work that waits on two pacers in turn would get
+        // neither rate.
         let burst_nanos = Self::BURST_NANOS.max(cost.as_nanos() as u64);
         self.next.set(self.next().max(Time(now.0.saturating_sub(burst_nanos))) + cost);
         self.next()

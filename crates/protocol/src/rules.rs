@@ -9,15 +9,15 @@
 pub enum Rule {
     /// What an epoch wrote past its end is void, and those positions are never used again.
     VoidPastEnd,
-    /// A swap that changes the write set raises `committed` to the commit point.
+    /// A compare-and-swap that changes the write set raises `committed` to the commit point.
     RaiseCommitted,
-    /// A member stops counting before the swap that drops it, whatever that swap's outcome.
+    /// A member stops counting before the compare-and-swap that drops it, whatever its outcome.
     StopCountingFirst,
-    /// A member counts only after the swap that lists it.
+    /// A member counts only after the registry has confirmed the compare-and-swap that lists it.
     ListBeforeCounting,
     /// A host joins a write set only if it has answered a recent ping.
     ListOnlyTheLiving,
-    /// Connections die with their attachment's generation.
+    /// A guest's connection fails once the attachment that it was made under has ended.
     Generations,
     /// An attachment's address never serves a later attachment.
     OwnAddresses,
@@ -27,13 +27,14 @@ pub enum Rule {
     ShowOnlyCommitted,
     /// Flash that holds a record still needed is never rewritten.
     KeepNeededRecords,
-    /// A segment's writes count in order, because recovery knows it by its first record.
+    /// Writes to a segment count as durable in order, because recovery identifies a segment by its
+    /// first record.
     SegmentOrder,
     /// A segment that could not be read at a start is not taken for an empty one.
     UnreadIsNotEmpty,
     /// A read needs a lease.
     ReadLease,
-    /// A slow fill never replaces a newer write.
+    /// Data that was read from the array is not cached if a write to its range has come meanwhile.
     FillBehindWrites,
     /// Acknowledgements and answers count only for the listed incarnation.
     Incarnations,
@@ -49,7 +50,7 @@ pub enum Rule {
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.
     ProtectTail,
-    /// A write moves ownership only under a recorded intent.
+    /// A write moves ownership only to the destination of a migration that the registry records.
     Intent,
     /// A migration's destination hears of every write, write-throughs included.
     FollowWriteThroughs,
@@ -63,11 +64,13 @@ pub enum Rule {
     ArrayEnforcesFence,
     /// The watermark passes only what the array has flushed.
     FlushBeforeWatermark,
-    /// A write-through over a logged record is followed by a note.
+    /// A write-through over a logged record is acknowledged only after an invalidation record
+    /// commits.
     Supersede,
-    /// A write that outlives its claim goes on from where it had got to.
+    /// When a claim ends in the middle of a large write, the next one does not repeat the parts
+    /// that had committed.
     KeepFinishedParts,
-    /// What such a write may have left behind is not read until it has been written again.
+    /// A range with such an unfinished write is not read until the write has been completed.
     RepeatBeforeReads,
     /// A drain's sweep skips nothing.
     DrainSkipsNothing,

@@ -1,8 +1,9 @@
 //! This host's share of the array, and each disk's share of that.
 //!
-//! Hosts share the array without a coordinator. Each sizes its window so as to keep a few of its
-//! own requests in the array's queue, as FAST TCP does. The array then divides itself in
-//! proportion to those few, so a host in greater need keeps more.
+//! Hosts share the array without a coordinator. Each has a window of requests in flight, and
+//! adjusts it from the latency that it sees, as FAST TCP does, to keep between one and eight of
+//! them queued at the array. The array's throughput divides in proportion to those numbers, so a
+//! fuller host keeps more queued. Within a host, disks share the window by weighted fair queueing.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -15,11 +16,12 @@ use crate::Time;
 use crate::fullness::Fullness;
 
 const MAX_WINDOW: f64 = 256.0;
-/// Latency up to this multiple of the best ever seen, and a little more for this host's own
-/// scheduling, is jitter rather than a queue.
+/// A request counts as having queued at the array if its latency is above the lowest ever seen,
+/// times `JITTER`, plus `SCHEDULING` for delays on this host.
 const JITTER: f64 = 1.35;
 const SCHEDULING: Duration = Duration::from_micros(500);
-/// Guests' reads may take this multiple of that before destage gives up its own.
+/// Destage stops reading from the array when guests' reads take this multiple of the unqueued
+/// latency.
 const READS_MAY_TAKE: f64 = 1.25;
 /// How long destage leaves the array's reads alone after a guest's read has had to queue.
 const READS_RESERVED_FOR: Duration = Duration::from_secs(2);
@@ -37,13 +39,14 @@ struct State {
     write_latency: Smoothed,
     read_latency: Smoothed,
     reads_reserved_until: Cell<Time>,
-    /// By virtual finishing time, then by arrival.
+    /// Requests for permits, in the order of their virtual finishing times and then of their
+    /// arrival.
     waiting: RefCell<BTreeMap<(u64, u64), oneshot::Sender<Permit>>>,
     virtual_now: Cell<u64>,
     arrivals: Cell<u64>,
 }
 
-/// One slow request says little.
+/// A moving average of latency, so that one slow request is not taken for a queue.
 #[derive(Default)]
 struct Smoothed(Cell<Duration>);
 
@@ -58,7 +61,7 @@ impl Smoothed {
 #[derive(Default)]
 pub struct Turn(Cell<u64>);
 
-/// Leave to have one request at the array.
+/// A permit for one in-flight array request. Dropping it frees the slot.
 pub struct Permit(Option<Rc<State>>);
 
 impl Drop for Permit {
@@ -102,7 +105,8 @@ impl ArrayShare {
         receiver.await.unwrap_or(Permit(None))
     }
 
-    /// Learns from a write of at most one operation, while its permit is still held.
+    /// Adjusts the window from the latency of a write that the array charged as one operation. Call
+    /// it while the write's permit is still held.
     pub fn wrote_in(&self, latency: Duration) {
         let state = &self.0;
         state.best_latency.set(Some(state.best_latency.get().map_or(latency, |b| b.min(latency))));
@@ -119,7 +123,8 @@ impl ArrayShare {
         }
     }
 
-    /// Learns from a guest's read of at most one operation.
+    /// Records the latency of a guest's read. If those queue, destage leaves the array's reads to
+    /// guests.
     pub fn read_in(&self, now: Time, latency: Duration) {
         let usual = self.0.read_latency.add(latency);
         if self.0.unqueued_latency().is_some_and(|it| usual > it.mul_f64(READS_MAY_TAKE)) {
@@ -127,13 +132,16 @@ impl ArrayShare {
         }
     }
 
-    /// Whether writes are scarce and reads are not, so that a read is worth a saved write.
+    /// Whether writes queue at the array and reads do not. Destage then reads the gap between two
+    /// dirty ranges, so that it can write both in one request.
     pub fn reads_are_cheaper(&self, now: Time) -> bool {
         let congested =
             self.0.unqueued_latency().is_some_and(|it| self.0.write_latency.0.get() > it);
         congested && now >= self.0.reads_reserved_until.get()
     }
 
+    /// Sets how badly this host needs the array: the fuller it is, the more requests it keeps
+    /// queued.
     pub fn set_need(&self, need: Fullness) {
         self.0.need.set(need);
     }

@@ -73,7 +73,7 @@ async fn main() {
         registry.scan(&[host(number)]).await.unwrap();
     })
     .await;
-    time("a read and a swap", 201, async |id| advance(&registry, id, 1).await).await;
+    time("a read and a compare-and-swap", 201, async |id| advance(&registry, id, 1).await).await;
 
     let (follower, watches, seen) = (etcd.registry(), Watches::default(), watch::Sender::new(0));
     let mut latest = seen.subscribe();
@@ -95,7 +95,7 @@ async fn main() {
         tokio::join!(follower.stay_live(), follower.follow_disks(&watches, report));
     });
     latest.changed().await.unwrap();
-    time("from pausing a member to a swap seen by a watch", 15, async |round| {
+    time("from pausing a member to a change seen by a watch", 15, async |round| {
         etcd.signal(round as usize % 3, "STOP");
         advance(&registry, 0, round + 2).await;
         latest.wait_for(|watermark| *watermark == round + 2).await.unwrap();

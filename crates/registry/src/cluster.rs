@@ -186,7 +186,8 @@ impl Registry {
         Txn::new().when(conditions).and_then([halt])
     }
 
-    /// Refuses all swaps from now on, unless the entry that gives the reason has changed since.
+    /// Refuses all compare-and-swaps from now on, unless the entry that gives the reason has
+    /// changed since.
     pub(crate) async fn halt(&self, seen: &Stored, reason: String) -> Result<()> {
         let Some(Admission::Open(era)) = self.cluster().await?.admission else { return Ok(()) };
         let key = self.keys().disk(seen.disk);

@@ -1,4 +1,4 @@
-//! Reading, making, swapping and removing one disk's entry.
+//! Reading, making, replacing and removing one disk's entry.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,7 +13,8 @@ use crate::keys::{decode, encode, reads_of, revision_of};
 use crate::link::{RETRY_PAUSE, TIMEOUT};
 use crate::{Error, Registry, Result};
 
-/// A halt lasts until an operator acts, and every owner has a swap that it keeps trying.
+/// A halt lasts until an operator acts, and every owner has a compare-and-swap that it keeps
+/// trying.
 const HALTED_PAUSE: Duration = Duration::from_secs(1);
 
 /// A disk that exists.
@@ -81,7 +82,7 @@ fn hosts_with_a_role(entry: &Entry) -> BTreeSet<HostId> {
 }
 
 impl Registry {
-    /// Carries out a host's request. A swap is sent at most once.
+    /// Carries out a host's request. A compare-and-swap is sent at most once.
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
         // A little over one call's time limit, so that a silent connection is found out and replaced.
         let calls =
@@ -137,7 +138,8 @@ impl Registry {
         stored.entry.iter().for_each(|entry| self.note_version(entry.era, stored.revision));
     }
 
-    /// Most swaps only raise the watermark. Those write one key, not one for each holder.
+    /// Most compare-and-swaps only raise the watermark. Those write one key, not one for each
+    /// holder.
     pub(crate) fn add_roles(&self, entry: &Entry) -> Vec<TxnOp> {
         let add = |host| {
             let role = self.keys().role(host, entry.spec.id);
@@ -163,7 +165,8 @@ impl Registry {
         let (disk, key) = (entry.spec.id, self.keys().disk(entry.spec.id));
         let mut writes = vec![TxnOp::put(&*key, encode(entry), None)];
         writes.extend(self.add_roles(entry));
-        // To etcd a missing key is at revision 0, and a swap must not bring a removed disk back.
+        // To etcd a missing key is at revision 0, and a compare-and-swap must not bring a removed
+        // disk back.
         let exists = present(&key);
         let mut conditions = vec![exists, unchanged(&key, expected), self.is_open_in(entry.era)];
         conditions.extend(self.is_own_cluster());

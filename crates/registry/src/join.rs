@@ -2,7 +2,8 @@
 //!
 //! A run of a daemon takes its host's name in one transaction, which writes the host's record, the
 //! key `runs/HOST` and the leased key `fleet/live/HOST`. It may do so when nobody holds the lease,
-//! or when the holder is provably dead. From then on etcd refuses the swaps of every earlier run.
+//! or when the holder is provably dead. From then on etcd refuses the compare-and-swaps of every
+//! earlier run.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -117,7 +118,8 @@ enum Attempt {
 
 impl Registry {
     /// Takes the name `host` for `run`, and records that it has started as `fresh` describes,
-    /// keeping what the operator has said of it. This client's swaps are then made for that run.
+    /// keeping what the operator has said of it. This client's compare-and-swaps are then made for
+    /// that run.
     ///
     /// It waits for etcd however long that takes, and for an earlier run's lease to lapse. It
     /// refuses, having changed nothing, if that lease is being renewed or if the flash was retired.

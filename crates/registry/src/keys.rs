@@ -10,7 +10,7 @@
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
 //! fleet/records/HOST    the host's record
 //! fleet/live/HOST       the host's present run; under its lease
-//! runs/HOST             the run that joined last, which alone may swap entries for HOST
+//! runs/HOST             the run that joined last, which alone may change entries for HOST
 //! ```
 
 use etcd_client::{KeyValue, ResponseHeader, TxnOpResponse, TxnResponse};

@@ -53,7 +53,7 @@ struct Shared {
     credentials: Option<Credentials>,
     link: tokio::sync::Mutex<Option<EtcdConnection>>,
     /// Why there is no connection, while there is none.
-    trouble: Mutex<Option<String>>,
+    last_error: Mutex<Option<String>>,
     /// The run that this client acts for, once it has joined.
     registration: Mutex<Option<Registration>>,
     /// The only cluster that this client may use, once it has entered one.
@@ -69,7 +69,7 @@ pub(crate) struct EtcdConnection {
 }
 
 impl EtcdConnection {
-    /// Gives up on the connection unless `call` succeeds within `time limit`.
+    /// Gives up on the connection unless `call` succeeds within `time_limit`.
     pub async fn expect<T>(
         &self,
         time_limit: Duration,
@@ -93,13 +93,13 @@ fn silence() -> Error {
 impl Registry {
     /// Makes a client, without any I/O.
     pub fn new(Settings { addresses, prefix, credentials }: Settings) -> Self {
-        let (link, trouble, registration, binding, free_to_rejoin) = Default::default();
+        let (link, last_error, registration, binding, free_to_rejoin) = Default::default();
         Self(Arc::new(Shared {
             keys: Keys { prefix },
             addresses,
             credentials,
             link,
-            trouble,
+            last_error,
             registration,
             binding,
             free_to_rejoin,
@@ -107,8 +107,8 @@ impl Registry {
     }
 
     /// Why etcd cannot be reached, if that is so now.
-    pub fn trouble(&self) -> Option<String> {
-        self.0.trouble.lock().clone()
+    pub fn connection_error(&self) -> Option<String> {
+        self.0.last_error.lock().clone()
     }
 
     pub(crate) fn keys(&self) -> &Keys {
@@ -138,7 +138,8 @@ impl Registry {
         F: Future<Output = std::result::Result<T, etcd_client::Error>>,
     {
         let link = timeout(TIMEOUT, self.link()).await;
-        let link = link.map_err(|_| self.trouble().map_or_else(silence, Error::Unavailable))?;
+        let link =
+            link.map_err(|_| self.connection_error().map_or_else(silence, Error::Unavailable))?;
         link.expect(TIMEOUT, request(link.client.clone())).await
     }
 
@@ -170,18 +171,18 @@ impl Registry {
             }
             match self.find_member().await {
                 Ok(client) => {
-                    if self.0.trouble.lock().take().is_some() {
+                    if self.0.last_error.lock().take().is_some() {
                         tracing::info!("etcd answers again");
                     }
                     *slot = Some(EtcdConnection { client, broken: CancellationToken::new() });
                 }
-                Err(trouble) => {
+                Err(failure) => {
                     // An etcd that answers, but is the wrong one, is news even after an outage.
-                    let before = self.0.trouble.lock().replace(trouble.message.clone());
-                    if before.is_none() || (trouble.is_other_cluster && !was_other_cluster) {
-                        was_other_cluster |= trouble.is_other_cluster;
-                        let trouble = trouble.message;
-                        tracing::warn!(trouble, "waiting for etcd");
+                    let before = self.0.last_error.lock().replace(failure.message.clone());
+                    if before.is_none() || (failure.is_other_cluster && !was_other_cluster) {
+                        was_other_cluster |= failure.is_other_cluster;
+                        let failure = failure.message;
+                        tracing::warn!(failure, "waiting for etcd");
                     }
                     sleep(RETRY_PAUSE).await;
                 }

@@ -83,7 +83,7 @@ impl Registry {
         Ok(())
     }
 
-    /// Lets the hosts of these clusters in, and lets them swap the entries of `era`.
+    /// Lets the hosts of these clusters in, and lets them change the entries of `era`.
     pub async fn finish_recovery(
         &self,
         halt: Revision,

@@ -340,7 +340,7 @@ async fn keys_deleted_under_a_live_connection_do_not_pass_for_a_missing_disk() {
 
     assert!(matches!(registry.serve(RegistryOp::Get(DiskId(1))).await, RegistryReply::Unknown));
     assert!(registry.get(DiskId(1)).await.is_err());
-    assert!(registry.trouble().is_some_and(|it| it.contains("does not hold cluster")));
+    assert!(registry.connection_error().is_some_and(|it| it.contains("does not hold cluster")));
 }
 
 #[tokio::test]

@@ -65,7 +65,7 @@ impl Handle {
         result.map_err(|_| Stopped)
     }
 
-    /// Passes on news from the registry: `RegistryDone`, `Entry` or `Fleet`.
+    /// Passes on an event from the registry: `RegistryDone`, `Entry` or `Fleet`.
     pub fn deliver(&self, event: Event) {
         self.mail.send(Mail::Event(event));
     }

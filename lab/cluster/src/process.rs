@@ -1,4 +1,5 @@
-//! Processes that outlive whoever started them, and signals that must never reach a stranger.
+//! Processes that outlive whoever started them, and signals that must never reach another process
+//! with the same id.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};

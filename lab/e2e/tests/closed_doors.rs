@@ -1,4 +1,5 @@
-//! Strangers get nothing from any port, and no input harms a daemon or its other disks.
+//! Unauthenticated clients get nothing from any port, and no input harms a daemon or its other
+//! disks.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
@@ -20,7 +21,7 @@ const GET_STATUS: &[u8] = b"GET /v1/status HTTP/1.1\r\nHost: h1\r\nConnection: c
 const DETACH: &[u8] = b"POST /v1/disks/vm/detach HTTP/1.1\r\nHost: h1\r\nConnection: close\r\n\r\n";
 const TLS_ALERT: u8 = 21;
 
-/// More than a host lets strangers have at once, on any port.
+/// More than a host lets unauthenticated clients have at once, on any port.
 const DRIPPERS: usize = 300;
 const FLOOD_BYTES: usize = 512 << 20;
 const MAX_GROWTH_BYTES: u64 = 128 << 20;

@@ -158,7 +158,8 @@ fn a_full_volume_keeps_its_dirty_data_says_why_and_is_not_hammered() -> Verdict 
     world.check_drain()
 }
 
-/// The owner is alone for one write, whose note is the journal's only frame, and then dies.
+/// The owner is alone for one write, whose invalidation record is the journal's only frame, and
+/// then dies.
 fn owner_dies_after_one_frame() -> Verdict<World> {
     let mut world = attached(never_sweep_unasked)?;
     world.write(OWNER, DISK, 0..8)?;

@@ -21,7 +21,7 @@ fn a_stale_owner_that_shuts_down_leaves_its_successors_epoch_alone() -> Verdict 
     world.inject(Fault::ArrayStalls(NEW));
     let successor = world.entry(disk).owner;
 
-    // Its first word of the takeover is the refusal of its own swap.
+    // Its first word of the takeover is the refusal of its own compare-and-swap.
     world.command(OLD, Command::Shutdown);
     world.lift(Fault::RegistryCut(OLD));
     world.run_for(secs(10))?;

@@ -83,7 +83,7 @@ fn a_full_mirror_is_not_swapped_for_a_host_that_is_nearly_full() -> Verdict {
     assert_eq!(percent_full(&mut world, OTHER)?, 85);
     assert_eq!(world.totals().registry_swaps, swaps, "the write set is {:?}", write_set(&world));
 
-    // Once that host has room to spare, the swap is worth making.
+    // Once that host has room to spare, the compare-and-swap is worth making.
     world.lift(Fault::ArrayStalls(OTHER));
     assert!(world.run_until(TIMEOUT, |world| Ok(write_set(world) == [OWNER, OTHER]))?);
     world.write(OWNER, DISK, 0..64)

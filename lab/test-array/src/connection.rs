@@ -13,7 +13,7 @@ use crate::Array;
 use crate::faults::Loss;
 use crate::landing::Job;
 use crate::store::Store;
-use tandem_array::wire::{Answer, Call, FrameReader, FrameWriter, Lane, Request, Response};
+use tandem_array::wire::{Answer, Call, FrameReader, FrameWriter, Request, RequestClass, Response};
 use tandem_array::{ArrayStats, VolumeInfo};
 
 /// Never used twice in one run of the array.
@@ -77,10 +77,11 @@ async fn receive(
     mut reader: FrameReader,
     outbox: mpsc::UnboundedSender<(Response, OwnedSemaphorePermit)>,
 ) -> io::Result<Infallible> {
-    let windows = [(); Lane::COUNT].map(|()| Arc::new(Semaphore::new(Lane::WINDOW_BYTES as usize)));
+    let windows = [(); RequestClass::COUNT]
+        .map(|()| Arc::new(Semaphore::new(RequestClass::WINDOW_BYTES as usize)));
     loop {
         let Request { id, call } = reader.receive().await?;
-        let window = windows[call.lane() as usize].clone().acquire_many_owned(call.window_bytes());
+        let window = windows[call.class() as usize].clone().acquire_many_owned(call.window_bytes());
         let window = window.await.map_err(io::Error::other)?;
         dispatch(
             array,
@@ -105,7 +106,7 @@ async fn send(
 }
 
 fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
-    let lane = call.lane();
+    let class = call.class();
     match call {
         Call::Io { volume, identity, token, op } => {
             let volume = match array.store.volume(&volume) {
@@ -119,8 +120,8 @@ fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
             let reply = Reply { lost: loss == Some(Loss::Answer), ..reply };
             let job = Job { volume, identity, claim: Claim { token, connection }, op, reply };
             match job.op {
-                ArrayOp::Read { .. } => array.reads.submit(job, lane),
-                ArrayOp::Write { .. } | ArrayOp::Zero { .. } => array.writes.submit(job, lane),
+                ArrayOp::Read { .. } => array.reads.submit(job, class),
+                ArrayOp::Write { .. } | ArrayOp::Zero { .. } => array.writes.submit(job, class),
                 _ => array.landing.begin(job, Instant::now()),
             }
         }

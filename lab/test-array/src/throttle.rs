@@ -10,7 +10,7 @@ use tandem_protocol::ArrayOp;
 use crate::budget::{Budget, Waiting};
 use crate::landing::{Job, Landing};
 use tandem_array::BudgetStats;
-use tandem_array::wire::Lane;
+use tandem_array::wire::RequestClass;
 
 const DATA_BYTES_PER_OP: u64 = 64 << 10;
 const ZERO_BYTES_PER_OP: u64 = 64 << 20;
@@ -35,13 +35,13 @@ impl Throttle {
         Ok(throttle)
     }
 
-    pub(crate) fn submit(&self, job: Job, lane: Lane) {
+    pub(crate) fn submit(&self, job: Job, class: RequestClass) {
         let Some(budget) = &mut *self.0.budget.lock() else { return };
         let had_backlog = budget.next_at().is_some();
         let (from, ops) = (job.claim.connection, ops(&job.op));
         budget.push(
             from,
-            lane == Lane::Durable,
+            class == RequestClass::Durable,
             Waiting { item: job, ops, arrived: Instant::now() },
         );
         if self.0.grant(budget).is_some() && !had_backlog {

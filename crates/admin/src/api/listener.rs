@@ -1,4 +1,4 @@
-//! Accepting connections, with a bound on everything that a stranger can use.
+//! Accepting connections, with a bound on everything that an unauthenticated client can use.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::routes::{Daemon, router};
 
-/// Beyond this the oldest handshake is dropped, so that idle strangers cannot shut anyone out.
+/// Beyond this the oldest handshake is dropped, so that idle clients cannot shut anyone out.
 const MAX_HANDSHAKES: usize = 128;
 const MAX_CONNECTIONS: usize = 256;
 /// For the handshake, and then for each request's head. No request has a body.

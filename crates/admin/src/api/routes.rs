@@ -224,7 +224,7 @@ impl Daemon {
         Ok(HostStatus {
             host: self.host,
             version: env!("CARGO_PKG_VERSION").into(),
-            etcd_trouble: self.registry.trouble(),
+            etcd_trouble: self.registry.connection_error(),
             evacuating,
             report,
         })

@@ -71,7 +71,7 @@ impl Operator {
             sleep(10 * POLL).await;
             let fleet = self.registry.fleet().await.unwrap_or_default();
             if fleet.get(&host).is_some_and(|it| it.record.is_retired())
-                && self.trouble_of(host).await.is_some()
+                && self.problem_at(host).await.is_some()
             {
                 return;
             }

@@ -14,7 +14,7 @@ use crate::Error;
 use crate::api::{Overrides, Sockets, Verb};
 use crate::error::Result;
 
-/// An abort is one swap. A host that takes longer is passed over, and asked again last.
+/// An abort is one compare-and-swap. A host that takes longer is passed over, and asked again last.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Operator {

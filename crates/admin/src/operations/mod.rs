@@ -76,7 +76,7 @@ impl Operator {
         self.time_limit.set(TIMEOUT.min(limit / 2));
         self.note("etcd has not answered");
         timeout(limit, operation).await.unwrap_or_else(|_| {
-            let etcd = self.registry.trouble().map(tandem_registry::Error::Unavailable);
+            let etcd = self.registry.connection_error().map(tandem_registry::Error::Unavailable);
             let waiting = etcd.map_or(self.progress.borrow().waiting.clone(), |it| it.to_string());
             Err(Error::TimedOut { after: limit, waiting })
         })

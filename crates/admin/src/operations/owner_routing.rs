@@ -113,14 +113,14 @@ impl Operator {
         Ok(involved.chain(fleet.keys().copied()).filter(live).find(|host| !tried.contains(host)))
     }
 
-    /// Keeps saying what the wait is for: the trouble of the host that was asked, or the disk's.
+    /// Keeps saying what the wait is for: a problem at the host that was asked, or with the disk.
     async fn narrate(&self, name: &str, asked: Option<HostId>) -> Infallible {
         loop {
             sleep(NARRATION_PERIOD).await;
             if let Some(host) = asked
-                && let Some(trouble) = self.trouble_of(host).await
+                && let Some(problem) = self.problem_at(host).await
             {
-                self.note(trouble);
+                self.note(problem);
             } else if let Ok(view) = self.show(name).await {
                 self.progress.send_replace(progress_of(&view));
             }

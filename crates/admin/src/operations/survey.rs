@@ -64,7 +64,8 @@ impl Operator {
             }
             failed => {
                 let why = failed.and_then(|it| it.err()).map(|error| error.to_string());
-                let why = self.registry.trouble().or(why).unwrap_or_else(|| "timed out".into());
+                let why =
+                    self.registry.connection_error().or(why).unwrap_or_else(|| "timed out".into());
                 let view = |claim| DiskView::default().with_claim(claim);
                 (claims.into_values().map(view).collect(), Some(why))
             }
@@ -123,14 +124,14 @@ impl Operator {
     fn etcd_seems_down(&self) -> impl Future<Output = ()> {
         let deadline = Instant::now() + self.time_limit.get();
         async move {
-            while self.registry.trouble().is_none() && Instant::now() < deadline {
+            while self.registry.connection_error().is_none() && Instant::now() < deadline {
                 sleep(POLL).await;
             }
         }
     }
 
     /// What keeps a host from serving, if anything does.
-    pub(super) async fn trouble_of(&self, host: HostId) -> Option<String> {
+    pub(super) async fn problem_at(&self, host: HostId) -> Option<String> {
         let answer = self.ask(host, sleep(self.time_limit.get())).await;
         let ready = answer.as_ref().is_ok_and(|it| it.report.ready && it.etcd_trouble.is_none());
         HostView::new(host, None, &answer).detail.filter(|_| !ready)

@@ -42,8 +42,8 @@ pub(crate) async fn dial<T>(
                 Box::new(TlsConnector::from(credentials.client_config()).connect(name, tcp).await?)
             }
         };
-        let sips = YieldingStream::new(stream, socket.try_clone()?);
-        let (reader, writer) = wire::greet(Box::new(sips), true).await?;
+        let yielding = YieldingStream::new(stream, socket.try_clone()?);
+        let (reader, writer) = wire::greet(Box::new(yielding), true).await?;
         talk(reader, writer).await
     };
     tokio::select! {

@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 
 use super::Complete;
 use super::dial::dial;
-use crate::wire::{self, Answer, Call, FrameReader, FrameWriter, Lane, Request, Response};
+use crate::wire::{self, Answer, Call, FrameReader, FrameWriter, Request, RequestClass, Response};
 use crate::{ClientOptions, liveness};
 
 pub(super) struct ArrayConnection {
@@ -28,8 +28,8 @@ pub(super) struct ArrayConnection {
 
 #[derive(Default)]
 struct Window {
-    queued: [VecDeque<(OpId, Call)>; Lane::COUNT],
-    used_bytes: [u32; Lane::COUNT],
+    queued: [VecDeque<(OpId, Call)>; RequestClass::COUNT],
+    used_bytes: [u32; RequestClass::COUNT],
     sent: HashMap<u64, Sent>,
     next_id: u64,
 }
@@ -38,7 +38,7 @@ struct Sent {
     op: OpId,
     /// Its volume and token.
     sender: Option<(String, Token)>,
-    lane: Lane,
+    class: RequestClass,
     window_bytes: u32,
     answer_bytes: u64,
 }
@@ -48,23 +48,25 @@ impl Window {
     fn next(&mut self) -> Option<Request> {
         let (op, call) =
             self.queued.iter_mut().zip(self.used_bytes).find_map(|(queue, used)| {
-                queue.pop_front_if(|(_, call)| used + call.window_bytes() <= Lane::WINDOW_BYTES)
+                queue.pop_front_if(|(_, call)| {
+                    used + call.window_bytes() <= RequestClass::WINDOW_BYTES
+                })
             })?;
-        let (lane, window_bytes) = (call.lane(), call.window_bytes());
+        let (class, window_bytes) = (call.class(), call.window_bytes());
         let answer_bytes = match call {
             Call::Io { op: ArrayOp::Read { len, .. }, .. } => len,
             _ => 0,
         };
-        self.used_bytes[lane as usize] += window_bytes;
+        self.used_bytes[class as usize] += window_bytes;
         self.next_id += 1;
         let sender = call.sender().map(|(volume, token)| (volume.to_owned(), token));
-        self.sent.insert(self.next_id, Sent { op, sender, lane, window_bytes, answer_bytes });
+        self.sent.insert(self.next_id, Sent { op, sender, class, window_bytes, answer_bytes });
         Some(Request { id: self.next_id, call })
     }
 
     fn answered(&mut self, id: u64) -> Option<Sent> {
         let sent = self.sent.remove(&id)?;
-        self.used_bytes[sent.lane as usize] -= sent.window_bytes;
+        self.used_bytes[sent.class as usize] -= sent.window_bytes;
         Some(sent)
     }
 
@@ -91,7 +93,7 @@ impl ArrayConnection {
     }
 
     pub(super) fn submit(&self, op: OpId, call: Call) {
-        self.window.borrow_mut().queued[call.lane() as usize].push_back((op, call));
+        self.window.borrow_mut().queued[call.class() as usize].push_back((op, call));
         self.wake.notify_one();
     }
 

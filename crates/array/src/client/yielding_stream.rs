@@ -9,11 +9,11 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// Encrypting this much and copying it to the kernel takes about as long as sending a packet.
-const SIP_BYTES: usize = 8 << 10;
+const SLICE_BYTES: usize = 8 << 10;
 
 pub(super) struct YieldingStream<S> {
     stream: S,
-    /// What lies under the stream. It is corked between sips, so that each need not be a packet.
+    /// What lies under the stream. It is corked between slices, so that each need not be a packet.
     socket: OwnedFd,
     corked: bool,
     moved_bytes: usize,
@@ -25,7 +25,7 @@ impl<S> YieldingStream<S> {
     }
 
     fn poll_turn(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        if self.moved_bytes < SIP_BYTES {
+        if self.moved_bytes < SLICE_BYTES {
             return Poll::Ready(());
         }
         self.moved_bytes = 0;
@@ -61,11 +61,11 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for YieldingStream<S> {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         ready!(self.poll_turn(context));
-        if bytes.len() > SIP_BYTES {
+        if bytes.len() > SLICE_BYTES {
             self.cork(true)?;
         }
-        let sip = &bytes[..bytes.len().min(SIP_BYTES)];
-        let len = ready!(Pin::new(&mut self.stream).poll_write(context, sip))?;
+        let slice = &bytes[..bytes.len().min(SLICE_BYTES)];
+        let len = ready!(Pin::new(&mut self.stream).poll_write(context, slice))?;
         self.moved_bytes += len;
         Poll::Ready(Ok(len))
     }

@@ -54,7 +54,7 @@ pub(super) enum Fault {
     Busy,
     #[error("it is reserved for another")]
     Conflict,
-    /// The command did not run, because the target had news.
+    /// The command did not run, because the target reported a unit attention.
     #[error("it reports an event (code {0:04X}h)")]
     Attention(u16),
     /// The command may have run.

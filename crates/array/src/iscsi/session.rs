@@ -84,7 +84,7 @@ impl Session {
         }
     }
 
-    /// Runs a command that is safe to send twice, whatever news the target has. When takers race,
+    /// Runs a command that is safe to send twice, again after a unit attention. When takers race,
     /// LIO aborts the commands of bystanders too.
     pub(super) async fn retry(&self, command: &Command) -> Result<Bytes, Fault> {
         for _ in 0..MAX_ATTENTIONS {

@@ -14,10 +14,10 @@ use super::scsi::{Command, Fault, Query, field};
 use super::session::{LOOK_EVERY, MAX_ATTENTIONS, Session};
 use super::uri::Lun;
 use super::{identity, initiator, mark};
-use crate::wire::Lane;
+use crate::wire::RequestClass;
 
-/// Operations in the target from each lane. The rest wait here, where urgent ones can pass them.
-const LANE_DEPTH: usize = 32;
+/// Operations in the target from each class. The rest wait here, where urgent ones can pass them.
+const CLASS_DEPTH: usize = 32;
 const MAX_WRITE_SAME_BYTES: u64 = 16 << 20;
 /// The family of events that say that the LUN was reset, and may have lost its cache.
 const RESET_EVENTS: u16 = 0x29;
@@ -29,7 +29,7 @@ pub(super) struct Tenure {
     pub limits: Limits,
     identity: Option<VolumeId>,
     key: Key,
-    lanes: [Semaphore; Lane::COUNT],
+    classes: [Semaphore; RequestClass::COUNT],
     confirming: Cell<bool>,
     /// When the reservation was last seen to be ours.
     confirmed_at: Cell<Instant>,
@@ -75,7 +75,7 @@ impl Tenure {
     pub(super) async fn begin(lun: &Lun, key: Key) -> Result<Self, Fault> {
         let session = initiator::login_and_take(lun, key).await?;
         let limits = Limits::read(&session).await?;
-        let lanes = [(); Lane::COUNT].map(|()| Semaphore::new(LANE_DEPTH));
+        let classes = [(); RequestClass::COUNT].map(|()| Semaphore::new(CLASS_DEPTH));
         let (confirming, has_write_same) = (Cell::new(false), Cell::new(true));
         let identity = lun.identity.clone();
         let tenure = Self {
@@ -83,7 +83,7 @@ impl Tenure {
             limits,
             identity,
             key,
-            lanes,
+            classes,
             confirming,
             confirmed_at: Instant::now().into(),
             idle_check: Mutex::default(),
@@ -100,7 +100,7 @@ impl Tenure {
 
     /// Carries out an operation whose range has been checked.
     pub(super) async fn apply(&self, op: ArrayOp) -> Result<Bytes, Fault> {
-        let _turn = self.lanes[Lane::of(&op) as usize].acquire().await;
+        let _turn = self.classes[RequestClass::of(&op) as usize].acquire().await;
         let mut read = Vec::new();
         match op {
             ArrayOp::Write { offset, data, durable } => {

@@ -70,11 +70,11 @@ impl State {
     }
 }
 
-type Errand = Box<dyn FnOnce(&mut State) + Send>;
+type DeferredCall = Box<dyn FnOnce(&mut State) + Send>;
 
 pub struct MemoryHost {
     socket_dir: PathBuf,
-    errands: Option<Sender<Errand>>,
+    calls: Option<Sender<DeferredCall>>,
     waker: Waker,
     thread: Option<JoinHandle<()>>,
 }
@@ -98,19 +98,19 @@ impl MemoryHost {
     ) -> Self {
         let poll = Poll::new().unwrap();
         let waker = Waker::new(poll.registry(), Token(0)).unwrap();
-        let (sender, errands) = mpsc::channel();
-        let thread = Some(thread::spawn(move || run(poll, directory, serves, &errands)));
-        Self { socket_dir: socket_dir.into(), errands: Some(sender), waker, thread }
+        let (sender, calls) = mpsc::channel();
+        let thread = Some(thread::spawn(move || run(poll, directory, serves, &calls)));
+        Self { socket_dir: socket_dir.into(), calls: Some(sender), waker, thread }
     }
 
-    /// Runs `errand` on the loop's thread.
+    /// Runs `call` on the loop's thread.
     pub fn with<T: Send + 'static>(
         &self,
-        errand: impl FnOnce(&mut State) -> T + Send + 'static,
+        call: impl FnOnce(&mut State) -> T + Send + 'static,
     ) -> T {
         let (sender, outcome) = mpsc::channel();
-        let errand = Box::new(move |state: &mut State| sender.send(errand(state)).unwrap());
-        self.errands.as_ref().unwrap().send(errand).unwrap();
+        let call = Box::new(move |state: &mut State| sender.send(call(state)).unwrap());
+        self.calls.as_ref().unwrap().send(call).unwrap();
         self.waker.wake().unwrap();
         outcome.recv_timeout(TIMEOUT).unwrap()
     }
@@ -153,7 +153,7 @@ impl MemoryHost {
 
 impl Drop for MemoryHost {
     fn drop(&mut self) {
-        self.errands = None;
+        self.calls = None;
         self.waker.wake().unwrap();
         let outcome = self.thread.take().unwrap().join();
         assert!(outcome.is_ok() || thread::panicking(), "the event loop panicked");
@@ -172,7 +172,7 @@ fn run(
     mut poll: Poll,
     directory: SocketDirectory,
     serves: fn(DiskId) -> bool,
-    errands: &mpsc::Receiver<Errand>,
+    calls: &mpsc::Receiver<DeferredCall>,
 ) {
     let registry = poll.registry().try_clone().unwrap();
     let frontends = Frontends::new(registry, Token(1), directory, serves).unwrap();
@@ -182,13 +182,13 @@ fn run(
     loop {
         events.iter().for_each(|event| state.frontends.ready(event));
         let busy = state.frontends.poll(&mut state.waiting);
-        let ran_errand = match errands.try_recv() {
+        let ran_call = match calls.try_recv() {
             Err(TryRecvError::Disconnected) => return,
-            errand => errand.map(|errand| errand(&mut state)).is_ok(),
+            call => call.map(|call| call(&mut state)).is_ok(),
         };
         state.serve();
         state.frontends.flush();
-        let may_sleep = !busy && !ran_errand && state.frontends.prepare_to_sleep();
+        let may_sleep = !busy && !ran_call && state.frontends.prepare_to_sleep();
         // A signal ends the wait with an error and no events.
         let _ = poll.poll(&mut events, (!may_sleep).then_some(Duration::ZERO));
     }

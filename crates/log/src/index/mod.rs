@@ -40,7 +40,7 @@ impl Version {
     const DIRTY: u64 = 1 << 51;
     const ZERO: u64 = 1 << 52;
 
-    /// A note has none.
+    /// An invalidation record has none.
     fn of(meta: &RecordMeta) -> Option<Self> {
         let RecordMeta { seqs, kind, range } = meta;
         let dirty = if seqs.start.is_fill() { 0 } else { Self::DIRTY };

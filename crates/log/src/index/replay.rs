@@ -2,7 +2,8 @@
 //!
 //! Record by record, nearly all the time goes in cache misses. So whole blocks are sorted by radix:
 //! into a few regions as they come, and at the end into chunks and slots, one region at a time. The
-//! rest (parts of blocks, zeros and notes) is then applied wherever no later block covers it.
+//! rest (parts of blocks, zeros and invalidations) is then applied wherever no later block covers
+//! it.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasherDefault, Hasher};

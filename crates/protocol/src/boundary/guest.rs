@@ -73,7 +73,7 @@ pub enum GuestOp {
     Arrive,
 }
 
-/// The only ways in which a request fails. Any other trouble makes it wait.
+/// The only ways in which a request fails. Any other failure makes it wait.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize,
 )]

@@ -32,9 +32,9 @@ pub enum RegistryOp {
     /// Read every entry that [concerns](Entry::concerns) any of these hosts. Answered with `Found`,
     /// or else `Halted`.
     Scan(Vec<HostId>),
-    /// Refuse every host's swaps until `tandem recover` has run, because `seen` proves that the
-    /// registry has gone back in time. It does nothing if that entry has changed since. Answered
-    /// with `Current`.
+    /// Refuse every host's compare-and-swaps until `tandem recover` has run, because `seen` proves
+    /// that the registry has gone back in time. It does nothing if that entry has changed since.
+    /// Answered with `Current`.
     Halt { seen: Box<Stored>, reason: String },
 }
 
@@ -43,13 +43,14 @@ pub enum RegistryOp {
 pub enum RegistryReply {
     /// The entry as it is.
     Current(Box<Stored>),
-    /// The swap took place, at this revision.
+    /// The compare-and-swap took place, at this revision.
     Swapped(Revision),
     /// The result of a scan.
     Found(Vec<Stored>),
     /// A scan was not made, because the registry is halted and its entries may be out of date.
     Halted,
-    /// There was no answer. A swap may have landed, or may land until the revision changes.
+    /// There was no answer. A compare-and-swap may have landed, or may land until the revision
+    /// changes.
     Unknown,
 }
 

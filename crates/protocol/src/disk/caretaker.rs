@@ -14,20 +14,21 @@ use crate::node::Node;
 use crate::task::either;
 use crate::{Entry, Lane, RegistryOp, RegistryReply};
 
-/// The first in line waits this long after a host becomes absent, the second twice as long, and so
-/// on, so that they do not fight.
+/// The hosts that could become caretaker take turns, so that they do not supersede one another. The
+/// first waits this long after the disk's host goes absent, the second twice as long, and so on.
 const TURN: Duration = Duration::from_secs(1);
 /// How many hosts look for each absent host's disks.
-const SEEKERS: usize = 2;
+const MONITORS: usize = 2;
 const SCAN_INTERVALS: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(60);
 
-/// There is a log to drain, or a migration's destination has reads to forward.
+/// Whether the disk needs an owner: it has a log to drain, or a migration's destination has reads
+/// to forward.
 fn needs_owner(entry: &Entry) -> bool {
     !entry.is_at_rest() || entry.migration.is_some()
 }
 
 impl Disk {
-    /// Whether the disk needs an owner, and nobody who should give it one is there.
+    /// Whether the disk needs an owner, while its attached host and its last taker are both absent.
     pub(super) fn is_orphan(&self) -> bool {
         let Some(entry) = self.entry() else { return false };
         let fleet = self.node.fleet.borrow();
@@ -37,16 +38,17 @@ impl Disk {
             && entry.taker.is_none_or(|taker| taker == self.node.me.host || absent(taker))
     }
 
-    /// A live host that has claimed the log and not opened it. It may not even know: its swap can
-    /// land after it has given up on it, or after it has restarted.
-    pub(super) fn tardy_taker(&self) -> Option<HostId> {
+    /// A live host that has claimed the log and not opened its epoch. It may not know of its own
+    /// claim, because a compare-and-swap can land after its sender has timed out or restarted.
+    pub(super) fn stalled_taker(&self) -> Option<HostId> {
         let entry = self.entry().filter(|entry| needs_owner(entry))?;
         let opened = entry.owner.is_some_and(|tenure| tenure.epoch == entry.epoch);
         let live = |taker: &HostId| self.node.fleet.borrow().is_live(*taker);
         entry.taker.filter(|taker| !opened && *taker != self.node.me.host && live(taker))
     }
 
-    /// Holders come first, since they have the data.
+    /// This host's turn to become caretaker, from zero. Holders come first, since they have the
+    /// data, and hosts that are being evacuated come last.
     fn place_in_line(&self) -> u32 {
         let (fleet, me) = (self.node.fleet.borrow(), self.node.me.host);
         let holders = self.entry().map(|entry| entry.holders.clone()).unwrap_or_default();
@@ -56,7 +58,7 @@ impl Disk {
         line.iter().position(|host| *host == me).unwrap_or(outsider) as u32
     }
 
-    /// Returns when the disk has been an orphan until this host's turn.
+    /// Returns once the disk has been an orphan for so long that it is this host's turn to take it.
     pub(super) async fn orphaned(&self) {
         let node = &self.node;
         loop {
@@ -68,7 +70,7 @@ impl Disk {
                 return;
             }
             let attachment = self.entry().and_then(|entry| entry.attachment);
-            if let Some(taker) = self.tardy_taker() {
+            if let Some(taker) = self.stalled_taker() {
                 node.clock.tick(TURN).await;
                 node.send(taker, Lane::Bulk, Body::Remind(self.id));
             } else if attachment.is_some_and(|it| node.fleet.borrow().is_live(it.host)) {
@@ -80,7 +82,8 @@ impl Disk {
     }
 }
 
-/// The absent hosts that this one follows closely in the ring of names.
+/// The absent hosts whose disks this host must look for. With all hosts sorted by name in a ring,
+/// each absent one is monitored by the next `MONITORS` live ones.
 fn monitored_hosts(node: &Node) -> Vec<HostId> {
     let fleet = node.fleet.borrow();
     let hosts: Vec<_> = fleet.hosts().map(|info| info.host).collect();
@@ -88,13 +91,14 @@ fn monitored_hosts(node: &Node) -> Vec<HostId> {
     let mut live = 0;
     let nearby = after.iter().skip(1).chain(before).rev().take_while(|host| {
         live += usize::from(fleet.is_live(**host));
-        live < SEEKERS
+        live < MONITORS
     });
     nearby.copied().filter(|host| fleet.is_absent(*host, node.now())).collect()
 }
 
-/// Finds the orphans that no live host watches, such as a disk that had no mirror.
-pub async fn seek_orphans(node: Rc<Node>) {
+/// Scans the registry for absent hosts' disks. Holders watch their own disks, so this is for those
+/// that have no live holder, such as a disk without a mirror.
+pub async fn find_orphans(node: Rc<Node>) {
     let (mut last, mut interval, mut due) = (Vec::new(), SCAN_INTERVALS.start, node.now());
     loop {
         node.clock.tick(Duration::from_secs(1)).await;

@@ -66,7 +66,8 @@ fn exported(disk: &Disk) -> Result<Outcome, Refusal> {
     Ok(Outcome::Exported(right.generation))
 }
 
-/// Waits until this host serves the disk, for as long as it has a reason to.
+/// Waits until this host serves the disk. Fails if it has neither the attachment nor a claim, or if
+/// its takeover finds data lost.
 async fn owner(disk: &Disk) -> Result<Rc<Owner>, Refusal> {
     loop {
         let changed = disk.changed.next();
@@ -116,7 +117,8 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
     })
     .await?;
 
-    // An old verdict may predate a host's return, and an owner that serves cannot drop records.
+    // Start a new takeover in two cases. A holder may have returned since data was found lost. And
+    // only a takeover can void missing records, so an owner that serves cannot accept a loss.
     let reopen = |owner: &Rc<Owner>| owner.loss().is_some() || (accept_loss && owner.has_holes());
     if let Some(owner) = disk.claim().filter(reopen) {
         owner.end("the operator asked for a new takeover");
@@ -179,7 +181,8 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
     };
     while !disk.update(release).await? {
         let owner = owner(disk).await?;
-        // The guest runs on through the long first drain, and waits only for the second.
+        // Drain twice. The first drain may be long, and the guest goes on writing during it.
+        // `close` then stops the guest's writes, and drains only what came meanwhile.
         unless(owner.ended(), owner.drain()).await;
         unused()?;
         owner.close(true, |entry| release(entry).map(drop)).await;

@@ -1,4 +1,5 @@
-//! Doing what the entry asks of this host. Every claim on a disk starts here.
+//! The task that gives this host the role that a disk's entry asks of it: owner, migration
+//! destination, or caretaker in waiting. Every takeover and every handover starts here.
 
 use std::rc::Rc;
 
@@ -66,7 +67,7 @@ impl Disk {
             || self.export.borrow().is_some()
             || self.node.store.borrow().holds_any(self.id)
             || self.is_orphan()
-            || self.tardy_taker().is_some()
+            || self.stalled_taker().is_some()
             || self.users.get() > 0
     }
 

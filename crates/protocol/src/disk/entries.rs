@@ -257,8 +257,8 @@ impl Disk {
         });
     }
 
-    /// Stops the disk here because of `seen`, and has the registry refuse every host's swaps unless
-    /// that entry says itself that it is stopped. Guests' requests wait.
+    /// Stops the disk here because of `seen`, and has the registry refuse every host's
+    /// compare-and-swaps unless that entry says itself that it is stopped. Guests' requests wait.
     fn stop_for(self: &Rc<Self>, seen: Stored, reason: String) {
         let known = self.known().map(|record| record.entry.clone());
         let entry = known.or(seen.entry.clone()).expect("a disk that nobody knows needs no stop");

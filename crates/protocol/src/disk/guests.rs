@@ -107,8 +107,9 @@ impl Disk {
         }
     }
 
-    /// After a disk moves away its export stays, with a dead stamp, so that a stale guest gets
-    /// errors rather than a socket that it would wait on for ever.
+    /// Offers the disk to guests under this host's attachment. When the disk moves away, the export
+    /// stays with its old generation. A stale guest then gets errors, where a closed socket would
+    /// make it wait for ever.
     pub(super) fn update_export(&self) {
         // The sockets of a later attachment, which the registry has lost, must stay as they are.
         if self.entry().is_some_and(|entry| entry.generation < self.former_export.get()) {

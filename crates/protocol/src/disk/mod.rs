@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, Epoch};
 
-pub use self::caretaker::seek_orphans;
+pub use self::caretaker::find_orphans;
 pub use self::clients::settle_former_export;
 pub use self::commands::execute;
 pub use self::roles::{find_roles, find_roles_after_recovery};
@@ -32,11 +32,12 @@ pub struct Disk {
     pub node: Rc<Node>,
     /// The entry, the claim or the claim's phase has changed.
     pub changed: Signal,
-    /// The newest entry seen. It is kept even when nobody watches it, because it is the seal.
+    /// The newest entry seen. It is kept even when it is no longer watched: a holder refuses older
+    /// epochs than this entry's, so forgetting it would undo a seal.
     entry: RefCell<Option<Rc<Entry>>>,
     entries: entries::Entries,
     watched: Cell<bool>,
-    /// Commands and peers' requests in progress.
+    /// How many commands and peers' requests are in progress. They keep the entry watched.
     users: Cell<u32>,
     pub claim: RefCell<Option<Rc<Owner>>>,
     pub claim_rate: RefCell<ClaimRate>,
@@ -53,8 +54,9 @@ pub struct Disk {
     /// Guests' requests that wait for this host to own the disk.
     waiting: RefCell<Vec<(GuestRequest, Option<InDoubt>)>>,
 
-    /// The migration whose guest has arrived here, and the one whose index has.
+    /// The migration whose guest has arrived here, so that ownership should move.
     pub arrived: Cell<Option<Attachment>>,
+    /// The migration for which this host has copied the whole index.
     pub caught_up: Cell<Option<Attachment>>,
     /// After handing over, a source gives the destination until then to open its epoch.
     pub yielded_until: Cell<Time>,
@@ -130,7 +132,8 @@ impl Disk {
         self.entry()?.migration.filter(|right| right.host == self.node.me.host)
     }
 
-    /// Replaces the entry as it is known now. `false` does not mean that the swap will not land.
+    /// Replaces the entry, if the registry is still at the revision last seen. Returns whether that
+    /// is known to have happened. After `false` it may have happened, or may yet.
     pub async fn compare_and_swap(self: &Rc<Self>, mut entry: Entry) -> bool {
         let expected = self.revision();
         self.entry().inspect(|old| entry.set_version_after(old));
@@ -150,8 +153,8 @@ impl Disk {
         landed.is_some_and(|revision| self.revision() >= revision)
     }
 
-    /// Applies a change to the entry, over again until it lands or is refused. `change` may be
-    /// shown its own earlier result.
+    /// Applies `change` to the newest entry and stores the result, until that succeeds or `change`
+    /// refuses. A try that timed out may have landed, so `change` must recognise its own result.
     pub async fn update<T>(
         self: &Rc<Self>,
         mut change: impl FnMut(&mut Entry) -> Result<T, Refusal>,

@@ -1,8 +1,8 @@
 //! Copying old records from one holder straight to another.
 //!
 //! The owner only says what goes where, so a large disk is repaired at the rate of several hosts.
-//! Each host limits what it lends and what it takes in, over all disks. It answers at once and
-//! says how long to pause afterwards, so that a busy host is never taken for a dead one.
+//! Each host limits the rate at which it sends and takes in copies, over all disks. A host at its
+//! limit answers at once and says how long to pause, so that it is never mistaken for a dead one.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -19,9 +19,9 @@ use crate::node::Node;
 use crate::pace::Pacer;
 use crate::{Time, Urgency};
 
-/// Whatever a peer asks for.
+/// Bounds the pause that a peer may ask for between two copies.
 pub const MAX_PAUSE: Duration = Duration::from_secs(30);
-/// Copies made only for speed get this fraction of the repair rate.
+/// Copies that only make reads local, and protect nothing, get this fraction of the repair rate.
 const OPTIONAL_SHARE: f64 = 0.25;
 
 #[derive(Default)]
@@ -38,7 +38,8 @@ impl Node {
         self.copy_pace.taken.charge(self.now(), bytes, rate)
     }
 
-    /// This needs no claim. A position means the same bytes for ever, and lending promises nothing.
+    /// Reads records for a holder that is copying them. The seal does not apply: a position always
+    /// means the same bytes, and sending them promises nothing to any owner.
     pub async fn lend(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Reply {
         let records = Record::join(&self.read_records(disk, seqs, Urgency::Background).await);
         let rate = self.tuning.repair_bytes_per_second as f64;
@@ -48,7 +49,8 @@ impl Node {
 }
 
 impl Disk {
-    /// Copies as much of `seqs` from another holder as it can in a slice of time.
+    /// Copies as much of `seqs` from another holder as it can in `COPY_SLICE`. Each chunk is
+    /// fetched while the one before is being written.
     pub(super) async fn copy_from(
         &self,
         lender: HostId,
@@ -75,12 +77,13 @@ impl Disk {
             let Some(borrowed) = borrowed.filter(|_| stored) else { break };
             (records, resume) = borrowed;
         }
-        // Damage may have been found in what was stored first.
+        // The first chunks may have been found damaged since, so check that all are still here.
         let intact = until > seqs.start && node.has_copy(self.id, &(seqs.start..until));
         intact.then_some(Reply::Copied { until, pause: resume - node.now() })
     }
 
-    /// Some records from the start of `seqs`, and when to ask for more.
+    /// Fetches and verifies records from the start of `seqs`. Returns them, and when to ask for
+    /// more.
     async fn borrow(
         &self,
         lender: HostId,

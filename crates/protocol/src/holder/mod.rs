@@ -1,8 +1,8 @@
 //! A holder keeps records on its flash, for its own disks and for other hosts'.
 //!
-//! It obeys only the newest claim that it has seen in a disk's entry. So seeing a takeover's claim
-//! *is* being sealed, and a restart, which forgets the entry, must read it afresh before it obeys
-//! anyone.
+//! A holder accepts requests only from the taker of the newest epoch that it has seen in the disk's
+//! entry. Seeing a takeover's claim therefore *is* being sealed. A restart forgets the entry, so
+//! the holder reads it again before it accepts anything.
 
 mod append;
 mod cache;

@@ -14,7 +14,8 @@ use crate::limits::MAX_FETCH_BYTES;
 use crate::node::Node;
 use crate::{FlashOp, Urgency};
 
-/// A batch of record metadata ends with the run that passes this many. Larger ones fall out of the CPU's cache.
+/// A batch of metadata ends with the run that passes this many records. Larger ones fall out of the
+/// CPU's cache.
 const METAS_PER_BATCH: usize = 512;
 
 /// A survey of a segment was cut short, and says nothing of it.

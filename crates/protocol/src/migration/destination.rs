@@ -1,4 +1,4 @@
-//! The side of the host that the guest is moving to.
+//! A migration's destination: it follows the source's index, forwards reads, and takes the disk.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -70,7 +70,8 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     }
 }
 
-/// What it says goes into the entry and is counted on from, so it must leave room to count in.
+/// Whether the positions that a source sent are plausible. They go into the entry and later ones
+/// are added to them, so a garbled value must not be able to overflow.
 fn is_sound(closed: &Closed) -> bool {
     const POSITION_LIMIT: u64 = 1 << 62;
     !closed.end.is_fill()
@@ -98,8 +99,8 @@ async fn apply(index: &mut Index, patches: Vec<Patch>) {
     }
 }
 
-/// One swap moves the attachment, closes the source's epoch and opens this host's. The array's
-/// fence follows before anything is sent there.
+/// Completes the handover. One compare-and-swap moves the attachment, closes the source's epoch and
+/// opens this host's. The new owner fences the array before it sends anything there.
 async fn open(disk: &Rc<Disk>, intent: Attachment, source: HostId, closed: Closed, index: Index) {
     let (node, epoch) = (&disk.node, Epoch(closed.epoch.0.saturating_add(1)));
     let Some(entry) = disk.entry() else { return };
@@ -138,7 +139,8 @@ pub async fn seize(disk: &Rc<Disk>, intent: Attachment) {
     let _ = seized.await;
 }
 
-/// Reads through the owner, for a guest that has not arrived yet. Gives up when the intent ends.
+/// Forwards a read to the owner, because a hypervisor reads at the destination before its guest has
+/// moved. Returns `None` if the migration finishes or is aborted first.
 pub async fn forward(
     disk: &Disk,
     intent: Attachment,

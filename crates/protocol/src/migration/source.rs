@@ -1,4 +1,4 @@
-//! The owner's side.
+//! A migration's source: it sends its index to the destination, and in the end stops serving.
 
 use std::rc::Rc;
 
@@ -13,25 +13,29 @@ use crate::owner::{Owner, Phase};
 use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
-/// A destination asks again whenever its link breaks, while what it asked before goes on here.
+/// Bounds the forwarded reads in progress. A destination repeats its reads whenever its connection
+/// breaks, while the earlier ones still run here.
 const FORWARDED_READS_AT_ONCE: u32 = 256;
 
-/// What the destination has yet to be told.
+/// The source's record of how far the destination has followed the index.
 pub struct Follower {
+    /// The ranges whose index entries the destination has yet to be sent.
     pub changed: RangeSet<Sector>,
-    /// The last step sent, unless the next is being made.
+    /// Identifies the last reply, which the next request must name. `None` while a reply is being
+    /// made.
     step: Option<Step>,
     asked: Time,
 }
 
 impl Follower {
-    /// Changes pile up for a destination that has died. If it returns, it starts from nothing.
+    /// Whether to stop collecting changes, which would pile up for ever if the destination had
+    /// died. A destination that returns copies the whole index again.
     pub fn has_gone_quiet(&self, now: Time) -> bool {
         now - self.asked > FOLLOWER_TIMEOUT
     }
 }
 
-/// Serves the destination, and nobody else.
+/// Answers a request, if the entry names its sender as the migration's destination.
 pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) -> Option<Reply> {
     let intended = || disk.entry().is_some_and(|entry| entry.migration == Some(from));
     disk.node.clock.within(INTENT_TIMEOUT, disk.changed.until(intended)).await?;
@@ -80,7 +84,8 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     let step = Step(node.rng.borrow_mut().u64(..));
     let (patches, caught_up) = {
         let mut follower = owner.follower.borrow_mut();
-        // If a step has been sent meanwhile, it went to a request that started from nothing.
+        // While this waited, the destination may have started again and been sent a first step.
+        // Then this request is out of date.
         let follower = follower.as_mut().filter(|follower| follower.step.is_none())?;
         (follower.step, follower.asked) = (Some(step), node.now());
         (take_patches(owner, &mut follower.changed), follower.changed.is_empty())
@@ -104,7 +109,8 @@ fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
     patches
 }
 
-/// The claim ends before the destination can hear of it, so there is no lease to wait out.
+/// Stops serving for good, and describes the end of the epoch. This host answers no read after the
+/// destination has this reply, so the destination has no lease to wait out.
 fn close(owner: &Owner) -> Closed {
     owner.disk.yielded_until.set(owner.node.now() + HANDOVER_TIMEOUT);
     owner.end("handed over");

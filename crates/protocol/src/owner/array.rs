@@ -83,21 +83,21 @@ pub struct Connection {
     changed: Signal,
     deadline: RefCell<Deadline>,
     /// Why the last fence failed, until one succeeds.
-    trouble: RefCell<Option<String>>,
+    fence_error: RefCell<Option<String>>,
     errors: RefCell<RecentErrors>,
 }
 
 impl Connection {
     pub fn new(volume: &Volume, deadline: Duration) -> Self {
-        let (number, fenced, changed, trouble, errors) = Default::default();
+        let (number, fenced, changed, fence_error, errors) = Default::default();
         let (volume, deadline) = (Arc::new(volume.clone()), Deadline::new(deadline).into());
-        Self { volume, number, fenced, changed, deadline, trouble, errors }
+        Self { volume, number, fenced, changed, deadline, fence_error, errors }
     }
 
     /// What the operator should know about the volume now.
     pub fn detail(&self, now: Time) -> Option<String> {
         let waiting =
-            self.trouble.borrow().as_ref().map(|why| format!("waiting for the array: {why}"));
+            self.fence_error.borrow().as_ref().map(|why| format!("waiting for the array: {why}"));
         waiting.or_else(|| self.errors.borrow().latest(now).map(str::to_owned))
     }
 }
@@ -117,7 +117,7 @@ impl Owner {
             match self.send_with_deadline(self.token(), ArrayOp::Fence).await {
                 Ok(_) => {
                     let since = self.node.now();
-                    array.trouble.take();
+                    array.fence_error.take();
                     array.fenced.set(true);
                     array.changed.notify();
                     array.changed.until(|| !array.fenced.get()).await;
@@ -139,7 +139,7 @@ impl Owner {
                 }
                 Err(error) => {
                     let why = error.to_string();
-                    if array.trouble.replace(Some(why.clone())).is_none() {
+                    if array.fence_error.replace(Some(why.clone())).is_none() {
                         tracing::warn!(
                             disk = self.entry().spec.name,
                             why,

@@ -192,7 +192,7 @@ impl Owner {
         true
     }
 
-    /// Makes a holder count, ahead of the swap that opens this epoch and lists it.
+    /// Makes a holder count, ahead of the compare-and-swap that opens this epoch and lists it.
     pub fn expect_holder(&self, host: HostId) {
         self.replica_map.borrow_mut().list(host);
     }

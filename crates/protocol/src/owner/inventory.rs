@@ -25,24 +25,23 @@ impl Owner {
 
     /// Seals a holder, and learns what it has.
     pub async fn take_inventory(&self, host: HostId) -> Option<SealReply> {
-        let mut reply_so_far = self.inventory_page(host, Seq(0)).await?;
-        if !reply_so_far.health.flash.is_readable() {
-            return Some(SealReply { inventory: Inventory::default(), ..reply_so_far });
+        let mut sealed = self.inventory_page(host, Seq(0)).await?;
+        if !sealed.health.flash.is_readable() {
+            return Some(SealReply { inventory: Inventory::default(), ..sealed });
         }
-        while let Some(position) = reply_so_far.inventory.continues_at {
+        while let Some(position) = sealed.inventory.continues_at {
             let SealReply { from, health, inventory } = self.inventory_page(host, position).await?;
             // Pages add up only if nothing was lost between them.
-            let unchanged =
-                from == reply_so_far.from && health.damage == reply_so_far.health.damage;
+            let unchanged = from == sealed.from && health.damage == sealed.health.damage;
             if !unchanged || inventory.continues_at.is_some_and(|next| next <= position) {
                 return None;
             }
-            let mut have = reply_so_far.inventory.have;
+            let mut have = sealed.inventory.have;
             have.extend(inventory.have);
-            reply_so_far.inventory = Inventory { have, ..inventory };
+            sealed.inventory = Inventory { have, ..inventory };
         }
-        self.replica_map.borrow_mut().complete(reply_so_far.from, reply_so_far.health);
-        Some(reply_so_far)
+        self.replica_map.borrow_mut().complete(sealed.from, sealed.health);
+        Some(sealed)
     }
 
     async fn inventory_page(&self, host: HostId, position: Seq) -> Option<SealReply> {

@@ -110,7 +110,7 @@ impl Owner {
         true
     }
 
-    /// Reads the journal from its head, after the fence. Returns its records' record metadata, and the
+    /// Reads the journal from its head, after the fence. Returns its records' metadata, and the
     /// highest commit point in them.
     pub async fn load_journal(&self) -> (Vec<RecordMeta>, Seq) {
         let (head, size) = (self.entry().journal_head, self.journal.borrow().size_bytes());

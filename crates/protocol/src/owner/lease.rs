@@ -1,8 +1,9 @@
-//! A stale owner must not answer from its cache.
+//! Read leases, which keep a superseded owner from answering reads out of its cache.
 //!
-//! An acknowledgement shows that a member was not sealed, and a round trip to the array that it
-//! was not fenced, when the owner asked. A taker does both, and then waits for longer than a lease
-//! lasts. So no later owner has acknowledged anything within a lease of that moment.
+//! A mirror's acknowledgement shows that the mirror had not been sealed when the owner sent the
+//! request. An answer from the array shows likewise that the owner had not been fenced. A taker
+//! seals and fences, and then waits for longer than a lease before it serves. So for `LEASE` after
+//! sending such a request, the owner knows that no successor has acknowledged a write.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -19,9 +20,11 @@ const RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Lease {
+    /// When the last probe that the array accepted was sent. The mirrors' leases are in the replica
+    /// set.
     array_from: Cell<Option<Time>>,
     probing: Cell<bool>,
-    /// Until when reads want to be covered.
+    /// The time up to which the lease should be extended, for the reads that have arrived.
     wanted_until: Cell<Time>,
     pub(super) wanted: Signal,
     pub(super) renewed: Signal,
@@ -44,8 +47,9 @@ impl Owner {
         if is_mirrored { RETRY.min(replicas.hedge_delay() * 2) } else { Duration::ZERO }
     }
 
-    /// A read must see what was acknowledged before it arrived. So the lease need only cover its
-    /// arrival, and any answer to a later question will do, however slow.
+    /// Waits until a lease covers the moment at which this read arrived. That is enough, because a
+    /// read need only see the writes that were acknowledged before it arrived. So the answer to any
+    /// request sent after that moment will do, however late it comes.
     pub(super) async fn await_lease(&self) {
         let arrived = self.node.now();
         if !self.lease_covers(arrived + LEASE / 2) {
@@ -55,7 +59,8 @@ impl Owner {
         self.lease.renewed.until(|| self.lease_covers(arrived) || !holds(Rule::ReadLease)).await;
     }
 
-    /// Renews only for reads, so an idle disk costs nothing.
+    /// Renews the lease when reads need it, from the mirrors or else the array. An idle disk sends
+    /// nothing.
     pub(super) async fn keep_lease(self: Rc<Self>) {
         let lease = &self.lease;
         loop {

@@ -1,5 +1,5 @@
-//! The one task that changes the entry during an epoch: the write set, the holders and the
-//! watermark. Being alone, it never races with itself.
+//! Membership: the task that keeps an open epoch's write set, holders and watermark up to date in
+//! the registry. No other task of the owner changes those, so its updates never race.
 
 use std::rc::Rc;
 
@@ -27,8 +27,9 @@ impl Owner {
             let staying: Vec<_> = self.writes.borrow().replicas.members().filter(stays).collect();
             let joining = self.node.recruits(&self.entry(), &staying, &leaving);
 
-            // A swap that times out may still land. So a member stops counting before the swap,
-            // and only a swap that is known to have landed makes one count.
+            // A compare-and-swap that times out may still land. So the owner ignores a leaving
+            // member's acknowledgements before it asks the registry, and counts a joining member's
+            // only after the registry has confirmed. The owner's own flash is treated likewise.
             let flash_works = self.node.flash_state().is_working();
             let flash_listed = self.writes.borrow().replicas.own_flash_listed();
             let relisting_flash = flash_works && !flash_listed;
@@ -66,12 +67,14 @@ impl Owner {
                     );
                 }
             }
-            // The swap's outcome may have ended this claim, and then this task must not go on.
+            // The registry's answer may have ended this claim, which cancels this task when it
+            // yields.
             crate::task::yield_now().await;
         }
     }
 
-    /// Members that are down, restarted or out of service, and one that could be bettered.
+    /// The members to replace: all that are down, restarted or out of service, and at most one that
+    /// is full or due for rotation, if an emptier host could take its place.
     fn unfit_members(&self) -> Vec<HostId> {
         let (replicas, fleet) = (&self.writes.borrow().replicas, self.node.fleet.borrow());
         let gone =
@@ -104,7 +107,7 @@ impl Owner {
         entry.raise_watermark(self.sweeps.borrow().swept());
         entry.journal_head = self.journal.borrow().head_at(entry.watermark);
 
-        // A holder, too, is forgotten before the swap that drops it.
+        // As with members, the owner stops relying on a holder before the registry drops it.
         let (mut replica_map, fleet) = (self.replica_map.borrow_mut(), self.node.fleet.borrow());
         let watermark = entry.watermark;
         entry.holders.retain(|holder| {
@@ -137,7 +140,7 @@ impl crate::node::Node {
         }
     }
 
-    /// Partners to fill a write set up with. Those who are leaving it are the last choice.
+    /// Chooses partners to bring a write set up to size. Hosts that are leaving it are chosen last.
     pub fn recruits(
         &self,
         entry: &Entry,
@@ -150,9 +153,10 @@ impl crate::node::Node {
         }
         let taken: Vec<_> = staying.iter().map(|member| member.host).collect();
         let (fleet, claims) = (self.fleet.borrow(), self.claims());
-        // If either of two hosts dies, the other must send all that they shared, and the largest
-        // such share sets the time of the repair. So a partner is handicapped by how full this host
-        // would be if it had given every partner as much.
+        // When a host dies, each partner must send all the data that it shared with that host, and
+        // the largest share sets the time of the repair. To keep the shares even, a partner counts
+        // as fuller the more of this host's logs it has: by how full this host's flash would be if
+        // every partner had as much.
         let handicap = |host| {
             let bytes = claims.iter().map(|owner| owner.replica_map.borrow().bytes_at(host));
             let bytes = bytes.fold(0, u64::saturating_add);

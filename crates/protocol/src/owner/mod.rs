@@ -89,7 +89,7 @@ pub struct Owner {
     pub follower: RefCell<Option<Follower>>,
     /// How many reads it is doing for a migration's destination.
     pub forwarded_reads: Cell<u32>,
-    pub trouble: RefCell<Option<BlockedReason>>,
+    pub blocked: RefCell<Option<BlockedReason>>,
     figures: RefCell<DiskFigures>,
 }
 
@@ -125,7 +125,7 @@ impl Owner {
             warm_source: Cell::default(),
             follower: RefCell::default(),
             forwarded_reads: Cell::default(),
-            trouble: RefCell::default(),
+            blocked: RefCell::default(),
             figures: RefCell::default(),
             entry: entry.into(),
         });
@@ -147,7 +147,7 @@ impl Owner {
         self.writes.borrow_mut().commits = CommitQueue::new(entry.committed);
         self.writes.borrow_mut().replicas.set_own_flash_listed(!entry.owner_is_flashless);
         self.write_path().add_members(&entry.write_set[1..]);
-        self.trouble.take();
+        self.blocked.take();
         self.enter(Phase::Serving);
 
         self.spawn(Urgency::Guest, Self::chase_late_records);
@@ -182,7 +182,7 @@ impl Owner {
     }
 
     /// Closes the epoch, so that the next takeover needs to hear from nobody. `also` is the rest
-    /// of the same swap. Whatever happens, the claim ends.
+    /// of the same compare-and-swap. Whatever happens, the claim ends.
     pub async fn close(
         self: &Rc<Self>,
         drained: bool,

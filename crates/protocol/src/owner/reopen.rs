@@ -1,9 +1,10 @@
-//! The way out when the tail of the log can commit neither at mirrors nor in the journal.
+//! Reopening the log when its tail can commit neither at mirrors nor in the array journal.
 //!
-//! Everything queues behind such a tail, even the sweep that would make room for it: a
-//! write-through keeps its lock until its note commits. But none of it has been acknowledged. So
-//! the owner closes its epoch at the commit point, which voids the tail, and the writes go on
-//! in the next epoch, where they go through to the array.
+//! Such a tail blocks everything, even the sweep that would make space for it, because a
+//! write-through keeps its range locked until its invalidation record commits. But no guest has
+//! been told that the tail is written. So the owner closes its epoch at the commit point, which
+//! voids the tail. The same host then opens a new epoch, and sends those writes through to the
+//! array.
 
 use std::rc::Rc;
 
@@ -21,7 +22,8 @@ impl Owner {
         };
         loop {
             self.changed.until(stuck).await;
-            // There is no way back from here, so it must not begin while the registry is down.
+            // A closing owner never serves again, and needs the registry to finish. So it starts to
+            // close only once the registry has answered.
             if self.disk.refresh().await.is_ok() && stuck() {
                 break;
             }

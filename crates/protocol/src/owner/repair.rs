@@ -1,4 +1,5 @@
-//! Giving the log back its copies, and bringing it home after a move.
+//! Repair: copying the parts of the log that have too few copies. When none has, the same task
+//! copies the log to the owner's own flash, so that reads are local again after a migration.
 //!
 //! Copies go to holders that the entry already lists, straight from whichever holder has them. So a
 //! dead host's data is repaired from many hosts to many, and so is one large disk's.
@@ -21,23 +22,26 @@ use crate::replica_map::ReplicaState;
 use crate::task::{either, unless};
 use crate::{Time, Urgency};
 
-/// The plan is made again after this long, or when the fleet changes. At the end of a round every
-/// target waits for the slowest.
+/// Repair is planned afresh after this long, or when the fleet changes. Short rounds waste time,
+/// because at the end of each every target waits for the slowest.
 const ROUND: Duration = Duration::from_secs(10);
-/// Copies made only for speed soon make way for something more urgent.
+/// The length of a round that only makes reads local. It is short, so that real repair never waits
+/// long.
 const OPTIONAL_ROUND: Duration = Duration::from_millis(500);
 const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
-/// Once hosts are filling up, only those this close to the emptiest get copies, in thousandths.
+/// Once hosts are filling up, copies go only to those whose fullness is within this many
+/// thousandths of the emptiest one's.
 const EVEN_ENOUGH: u16 = 20;
 
 struct Round {
-    /// What no target has taken on yet.
+    /// The positions that no target has started to copy.
     left: RefCell<RangeSet<Seq>>,
+    /// Whether the copies restore protection, rather than only make reads local.
     needed: bool,
     until: Cell<Time>,
 }
 
-/// Some of the log that has the same holders throughout.
+/// A range of the log, all of which is on the same holders.
 struct Stretch {
     seqs: Range<Seq>,
     keepers: Vec<HostId>,
@@ -89,7 +93,8 @@ impl Owner {
         log
     }
 
-    /// A caretaker on a host that is being emptied leaves the disk to another.
+    /// A caretaker whose host is being evacuated closes its epoch, so that another host takes the
+    /// disk.
     fn step_down_if_evacuating(self: &Rc<Self>) {
         let evacuating = !self.node.fleet.borrow().in_service(self.node.me.host);
         if evacuating && self.disk.attached().is_none() && self.phase() == Phase::Serving {
@@ -118,13 +123,15 @@ impl Owner {
             std::future::pending::<()>().await;
         };
         let mut targets = if needed { self.holder_hosts() } else { vec![self.node.me.host] };
-        // The first get the first stretches, and there may be few of those.
+        // Targets take stretches in this order, and there may be too few for all. Shuffling spreads
+        // the load over the rounds.
         self.node.rng.borrow_mut().shuffle(&mut targets);
         let copies = join_all(targets.into_iter().map(|target| self.copy_to(target, &round)));
         unless(cut_short, copies).await.is_some_and(|copied| copied.contains(&true))
     }
 
-    /// A target takes one stretch at a time, so that the records lie in long runs on its flash.
+    /// Has one target copy stretches until the round ends, and returns whether it copied any. It
+    /// takes one at a time, so that the records lie in long runs on its flash.
     async fn copy_to(&self, target: HostId, round: &Round) -> bool {
         let Round { ref left, needed, ref until } = *round;
         let (mut from, mut copied) = (self.watermark(), false);
@@ -147,7 +154,8 @@ impl Owner {
         copied
     }
 
-    /// Returns how far the target has got.
+    /// Tells `target` to copy from `lender`. Returns the position that it reached, if it made
+    /// progress.
     async fn copy_some(
         &self,
         lender: HostId,
@@ -189,7 +197,9 @@ impl Owner {
         Stretch { seqs: seqs.start..end, keepers }
     }
 
-    /// A host that is being emptied comes last, or all of its data would queue at it.
+    /// Chooses the holder to copy from, at random among the prompt ones. A host that is being
+    /// evacuated is avoided: it has a copy of everything that must move, and would be the
+    /// bottleneck.
     fn lender(&self, keepers: &[HostId]) -> Option<HostId> {
         let (fleet, mut rng) = (self.node.fleet.borrow(), self.node.rng.borrow_mut());
         let late = |host| host != self.node.me.host && !fleet.is_prompt(host);

@@ -11,8 +11,8 @@ use crate::*;
 impl Owner {
     /// What is lost, if a takeover has found that waiting will not help.
     pub fn loss(&self) -> Option<String> {
-        let trouble = self.trouble.borrow();
-        trouble.as_ref().filter(|it| it.waiting_for.is_empty()).map(|it| it.what.clone())
+        let reason = self.blocked.borrow();
+        reason.as_ref().filter(|it| it.waiting_for.is_empty()).map(|it| it.what.clone())
     }
 
     pub fn report(&self) -> DiskReport {
@@ -24,8 +24,8 @@ impl Owner {
                 holders.push(host);
             }
         }
-        let trouble = self.trouble.borrow().clone().or_else(|| self.unreachable_data());
-        let (state, detail) = self.state(trouble.as_ref());
+        let reason = self.blocked.borrow().clone().or_else(|| self.unreachable_data());
+        let (state, detail) = self.state(reason.as_ref());
         DiskReport {
             disk: self.disk.id,
             name: entry.spec.name.clone(),
@@ -34,7 +34,7 @@ impl Owner {
             epoch: self.epoch,
             state,
             detail,
-            waiting_for: trouble.map(|it| it.waiting_for).unwrap_or_default(),
+            waiting_for: reason.map(|it| it.waiting_for).unwrap_or_default(),
             holders,
             figures: (self.phase() > Phase::Opening).then(|| self.figures()),
         }
@@ -48,13 +48,13 @@ impl Owner {
         (bytes > 0 && self.phase() > Phase::Opening).then_some(BlockedReason { what, waiting_for })
     }
 
-    fn state(&self, trouble: Option<&BlockedReason>) -> (DiskState, Option<String>) {
+    fn state(&self, reason: Option<&BlockedReason>) -> (DiskState, Option<String>) {
         let detail = self.array.detail(self.node.now());
-        if let Some(trouble) = trouble {
-            let lost = trouble.waiting_for.is_empty();
+        if let Some(reason) = reason {
+            let lost = reason.waiting_for.is_empty();
             return (
                 if lost { DiskState::Lost } else { DiskState::Waiting },
-                Some(trouble.advice()),
+                Some(reason.advice()),
             );
         }
         if let JournalDamage::Blocks(offset) = self.journal_damage.get() {

@@ -1,9 +1,9 @@
 //! The journal's superblock: a copy of the disk's entry on its own volume, under the same fence.
 //!
-//! A write-through below the watermark leaves no note, and holders still have records that are
-//! destaged or void. A recovery from an older entry would replay those over it. So nothing is
-//! acknowledged on the array's word until the entry is here too. It also shows a takeover that its
-//! entry is out of date, even when every host that knows better is away.
+//! A write-through below the watermark leaves no invalidation record, and holders still have
+//! records that are destaged or void. A recovery from an older entry would replay those over it. So
+//! nothing is acknowledged on the array's word until the entry is here too. It also shows a
+//! takeover that its entry is out of date, even when every host that knows better is away.
 //!
 //! It is written in the background when an epoch opens or the write set changes, and otherwise only
 //! when a write-through or the journal needs it. Write-back and takeovers never wait for that.

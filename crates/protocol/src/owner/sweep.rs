@@ -14,9 +14,11 @@ use crate::sweeps::Conditions;
 use crate::write::commit_queue::CommitQueue;
 
 const RETRY: Duration = Duration::from_millis(100);
-/// Each try at a write that the array fails uses up some of its budget, to no end.
+/// The pause after the array has rejected a write. It is long, because each failed try still uses
+/// some of the array's budget.
 const RETRY_REJECTED: Duration = Duration::from_secs(1);
-/// How much more of the array a disk gets while it is drained or exposed.
+/// A disk's share of the array is multiplied by this while it is being drained, or has dirty data
+/// that repair cannot give its copies.
 const URGENT_WEIGHT: u64 = 8;
 
 impl Owner {
@@ -49,11 +51,13 @@ impl Owner {
         }
     }
 
+    /// Waits for this disk's turn to send one destage request to the array.
     pub(super) async fn array_turn(&self) -> Permit {
         self.fenced().await;
         let urgent = self.sweeps.borrow().is_draining() || self.exposed.get();
         let weight = self.weight() * if urgent { URGENT_WEIGHT } else { 1 };
-        // Without room every disk's guest competes for the array, however few disks hold the space.
+        // Once flash is full, every disk writes through and competes for the array. The disks with
+        // the largest logs then get a larger share, because only their destage frees much space.
         let usage = self.write_path().usage();
         let heaviness = if usage.pressure.has_room() { 1.0 } else { usage.heaviness() };
         self.node.share.permit(&self.destage_turn, (weight as f64 * heaviness) as u64).await
@@ -76,7 +80,8 @@ impl Owner {
 
     pub(super) async fn keep_sweeping(self: Rc<Self>) {
         let sweeps = &self.sweeps;
-        // How far all but unwritable blocks has been destaged, while those pin the watermark.
+        // While unwritable blocks hold the watermark back, everything else has been destaged up to
+        // here.
         let mut reached = Seq(0);
         loop {
             self.rest().await;
@@ -90,8 +95,9 @@ impl Owner {
             } else {
                 self.committed()
             };
-            // An ordinary sweep skips a block that is overwritten meanwhile. A drain must not:
-            // the volume would have neither version.
+            // An ordinary sweep skips a block that is overwritten while it runs, and leaves the new
+            // version to the next sweep. A drain must not, or the volume would have neither
+            // version.
             let due = if draining && holds(Rule::DrainSkipsNothing) { Seq::LIMIT } else { to };
             let log_bytes = self
                 .entry()
@@ -99,7 +105,8 @@ impl Owner {
                 .iter()
                 .map(|seqs| (seqs.start.max(from)..seqs.end).bytes())
                 .sum::<u64>();
-            // A long sweep makes way for short ones when space runs short. A short one always ends.
+            // Space is freed only when a sweep ends. So a long sweep is abandoned when space runs
+            // short, in favour of short ones, which are never abandoned for that reason.
             let is_too_long = |now: Conditions| {
                 now.space_is_short() && log_bytes / SECTOR_BYTES > 4 * now.short_sweep_sectors()
             };
@@ -114,7 +121,8 @@ impl Owner {
             }
             match outcome {
                 PassOutcome::Complete => sweeps.borrow_mut().complete_drain(drains),
-                // The volume lacks those blocks, so a drain goes on.
+                // Blocks that the array could not write were logged again, so the drain is not
+                // done.
                 PassOutcome::Relogged if draining => self.node.clock.sleep(RETRY_REJECTED).await,
                 PassOutcome::Relogged => {}
                 PassOutcome::Pinned => {

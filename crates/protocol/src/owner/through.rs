@@ -1,8 +1,9 @@
 //! Write-through: a write that is acknowledged from the array.
 //!
-//! The trap: a block is dirty on a mirror, it is written through, the owner dies, and the takeover
-//! replays the old block over the new. So if the log has anything on the range, a *note* follows
-//! the write, and must commit before the write is acknowledged.
+//! Suppose that a block is dirty on a mirror, a newer version is written through, and the owner
+//! dies. The takeover would replay the old version over the new one. So if the log has anything on
+//! the range, an *invalidation record* follows the write, and must commit before the write is
+//! acknowledged.
 //!
 //! If the array cannot write some sector, the data goes into the log after all, and stays dirty.
 
@@ -26,8 +27,9 @@ use crate::{ArrayOp, MAX_ARRAY_BYTES, Policy};
 /// How a write-through shares the array with destage.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Priority {
+    /// It goes to the array at once.
     AheadOfDestage,
-    /// It gets a share of the array like a sweep's.
+    /// It waits for a permit, and so shares the array with the sweeps that free space.
     BesideDestage,
 }
 
@@ -39,7 +41,7 @@ enum Stored {
 }
 
 impl Owner {
-    /// Without data, it writes zeros.
+    /// Writes a guest's data in place, or zeros if there is none, and then answers the guest.
     pub(super) async fn write_through(
         self: Rc<Self>,
         whole: WritePart,
@@ -72,7 +74,8 @@ impl Owner {
                 write.await
             };
 
-            // Without a note, only the watermark and the voids keep old records from a replay.
+            // Without an invalidation record, only the watermark and the voids keep old records
+            // from a replay.
             while stored == Stored::InPlace
                 && !self.is_logged(&part)
                 && !self.is_entry_recoverable()
@@ -130,8 +133,9 @@ impl Owner {
         self.journal.borrow().has_room() || self.write_path().check_write_back().is_ok()
     }
 
-    /// Waits, without the lock, while a note would be needed and has nowhere to go. Holding the
-    /// lock would stop the very sweep that ends the need.
+    /// Locks the range. If an invalidation record would be needed and could not commit, this waits
+    /// without the lock: a sweep of the range removes the need, and the lock would block that
+    /// sweep.
     async fn lock_for_write_through(self: &Rc<Self>, range: &Range<Sector>) -> Lock {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;

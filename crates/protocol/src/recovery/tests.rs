@@ -13,7 +13,7 @@ fn identity(number: u64) -> Identity {
     Identity { host: host(number), incarnation: Incarnation(number), flash: FlashId(number) }
 }
 
-/// The entry that a swap makes of `old`.
+/// The entry that a compare-and-swap makes of `old`.
 pub fn after(old: &Entry, change: impl FnOnce(&mut Entry)) -> Entry {
     let mut entry = old.clone();
     change(&mut entry);

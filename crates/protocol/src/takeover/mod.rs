@@ -1,5 +1,10 @@
-//! How an epoch begins without its predecessor's help. Fail-over, a restart and the caretaker all
-//! take this one path. It moves an index, and waits for the data only if it is short of space.
+//! A takeover opens a new epoch without the old owner's help. Fail-over, a restart after a crash
+//! and a caretaker all take this one path.
+//!
+//! The taker claims the log in the registry (step 1), fences the array and seals the holders (2),
+//! checks that it can see every acknowledged record (3), finds the end of the log (4), and copies
+//! the uncommitted tail before it serves (5). It loads only the index. Older records stay where
+//! they are, unless there is no space for the tail: see `no_space`.
 
 mod claim_rate;
 mod no_space;
@@ -29,13 +34,15 @@ use crate::task::{either, unless, yield_now};
 use crate::{Identity, Refusal, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
-/// Once it could go on, a takeover still waits this long for the other holders: hearing from the
-/// old owner saves waiting out its leases.
+/// Once it has heard from enough holders, a takeover still waits this long for the rest. If the old
+/// owner is among them, its leases need not be waited out.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(20);
 
-/// Step 1: claim the log. Nothing else changes, so a takeover that dies can be run again.
+/// Step 1: claims the log by raising the entry's epoch. Nothing else in the entry changes, so a
+/// takeover that dies can simply be run again.
 ///
-/// If this host has made too many claims of late, this only waits, and the caller decides anew.
+/// If this host has claimed the disk too often, this only waits until it may again. The caller then
+/// decides afresh whether a takeover is still needed.
 pub async fn begin(disk: &Rc<Disk>) {
     let Some(entry) = disk.entry() else { return };
     let token = disk.claim_rate.borrow_mut().take(entry.generation, disk.node.now());
@@ -72,7 +79,7 @@ async fn take_over(owner: Rc<Owner>) {
         match attempt(&owner, &journaled, journal_committed, &mut no_space).await {
             Ok(()) => break,
             Err(AttemptError::Superseded) => return owner.end("superseded"),
-            Err(AttemptError::Blocked(trouble)) => report(&owner, trouble),
+            Err(AttemptError::Blocked(reason)) => report(&owner, reason),
         }
         node.clock.sleep(RETRY).await;
     }
@@ -96,19 +103,21 @@ enum AttemptError {
 }
 
 impl From<BlockedReason> for AttemptError {
-    fn from(trouble: BlockedReason) -> Self {
-        Self::Blocked(trouble)
+    fn from(reason: BlockedReason) -> Self {
+        Self::Blocked(reason)
     }
 }
 
-/// Shows the operator why the takeover waits. It stays shown while the next attempt runs.
-fn report(owner: &Owner, trouble: BlockedReason) {
-    if owner.trouble.replace(Some(trouble.clone())) != Some(trouble.clone()) {
-        tracing::warn!(disk = owner.entry().spec.name, "{}", trouble.advice());
+/// Shows the operator why the takeover waits. The reason stays in `status` during the next attempt.
+fn report(owner: &Owner, reason: BlockedReason) {
+    if owner.blocked.replace(Some(reason.clone())) != Some(reason.clone()) {
+        tracing::warn!(disk = owner.entry().spec.name, "{}", reason.advice());
         owner.disk.changed.notify();
     }
 }
 
+/// Steps 2 to 5, once. `no_space` is set when the tail could not be copied, so that the next
+/// attempt adopts less of it, and destages the log if that fails too.
 async fn attempt(
     owner: &Rc<Owner>,
     journaled: &[RecordMeta],
@@ -117,17 +126,19 @@ async fn attempt(
 ) -> Result<(), AttemptError> {
     let node = &owner.node;
 
-    // Step 2, at the holders; step 3, is anything out of sight; and step 4, how far does it reach.
+    // Step 2 at the holders, and then steps 3 and 4, which `verdict` decides.
     let journal = journaled.iter().map(|meta| meta.seqs.clone()).collect();
     let mut evidence =
         Evidence { answers: BTreeMap::new(), journal, journal_committed, no_space: *no_space };
     let adoption = seal(owner, &mut evidence).await?;
-    // A verdict of loss is out of date now, and would make `disk attach` refuse.
-    owner.trouble.borrow_mut().take_if(|trouble| trouble.waiting_for.is_empty());
+    // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
+    // would make `disk attach` refuse.
+    owner.blocked.borrow_mut().take_if(|reason| reason.waiting_for.is_empty());
     let must_wait = !evidence.owner_has_stopped(&owner.entry()) && holds(Rule::WaitOutLeases);
     let leases_end = node.now() + if must_wait { LEASE_WAIT } else { Duration::ZERO };
 
-    // Step 5: what was perhaps never acknowledged will now be read, so it needs its copies.
+    // Step 5. The tail may never have been acknowledged, and so may have only one copy. Guests can
+    // read it from now on, so it must have all its copies first.
     let write_set = recruit(owner).await;
     let (index, protected) = join(
         load_index(owner, &adoption.log, journaled),
@@ -191,7 +202,7 @@ async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, Blocke
     evidence.judge(&entry, &node.fleet.borrow(), owner.disk.loss_accepted.get() > 0)
 }
 
-/// The new write set, this host first.
+/// Chooses the new write set, with this host first. It waits briefly for enough partners to answer.
 async fn recruit(owner: &Owner) -> Vec<Identity> {
     let node = &owner.node;
     let wanted = || node.wanted_members(&owner.entry()).min(node.mirrors_needed(&owner.entry()));
@@ -200,7 +211,8 @@ async fn recruit(owner: &Owner) -> Vec<Identity> {
     [vec![node.me], node.recruits(&owner.entry(), &[], &[])].concat()
 }
 
-/// Replays the log's record metadata in order, from the holders' summaries. No data is read.
+/// Replays the metadata of the log's records in order, from the holders' summaries. No data is
+/// read.
 async fn load_index(
     owner: &Owner,
     log: &RangeSet<Seq>,
@@ -271,8 +283,11 @@ async fn protect_tail(
     Ok(true)
 }
 
-/// Holders that are too full to join a write set may be full of this very log, which nothing frees
-/// until the takeover ends. But they often have the records already, or room in their reserve.
+/// Gives the records to the old epoch's holders, until they are on `copies` hosts with those in
+/// `keepers`. Returns whether they are.
+///
+/// A holder that is too full to join a write set may be full of this very log, which cannot be
+/// freed until the takeover ends. But it often has the records already, or space in its reserve.
 async fn put_on_old_holders(owner: &Owner, records: &[Record], mut keepers: Vec<HostId>) -> bool {
     let (node, entry) = (&owner.node, owner.entry());
     for host in entry.holders.iter().map(|holder| holder.host) {

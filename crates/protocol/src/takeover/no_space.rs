@@ -1,8 +1,9 @@
 //! Step 5's last resort, when neither a holder nor the journal has room for the tail.
 //!
-//! The holders may be full of this very log, which only a sweep frees, so waiting might never end.
-//! Instead the whole adopted log is destaged, and then needs no copies. If the takeover dies first
-//! and the next adopts less, an unacknowledged write has landed in place, as a write-through may.
+//! The holders may be full of this very log, which only destage can free, so waiting for space
+//! might never end. The taker therefore destages the whole adopted log, which then needs no copies
+//! on flash. If it dies midway and the next takeover adopts less, the volume may hold a write that
+//! was never acknowledged. That is allowed: an interrupted write-through leaves the same behind.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -22,8 +23,8 @@ fn there_is_room(owner: &Owner) -> bool {
     here + node.recruits(&entry, &[], &[]).len() >= entry.spec.copies
 }
 
-/// Returns whether the array has flushed all that is in the index, whose log ends at `end`. That can
-/// take hours, so it gives up as soon as there is room after all.
+/// Destages the adopted log, which ends at `end`, and returns whether the array has flushed all of
+/// it. That can take hours, so it gives up as soon as enough hosts have space for the tail.
 pub async fn destage_instead(owner: &Rc<Owner>, end: Seq) -> bool {
     let room = Cell::new(there_is_room(owner));
     if room.get() {

@@ -11,10 +11,13 @@ use crate::owner::{Owner, SealReply};
 use crate::rules::{Rule, holds};
 use crate::{Entry, FlashState, Identity};
 
+/// All that a takeover has learnt about the old epoch's log.
 pub struct Evidence {
-    /// From holders that have been sealed.
+    /// What each sealed holder says that it has.
     pub answers: BTreeMap<HostId, SealReply>,
+    /// The positions of the records in the array journal.
     pub journal: RangeSet<Seq>,
+    /// The highest commit point that any of those records carries.
     pub journal_committed: Seq,
     /// There was no room to protect the whole tail, so as little as is safe should be adopted.
     pub no_space: bool,
@@ -26,7 +29,7 @@ pub struct Adoption {
     pub end: Seq,
     /// The positions of its records.
     pub log: RangeSet<Seq>,
-    /// Those that are not known to have committed.
+    /// The part of `log` that is past every known commit point, and so may be short of copies.
     pub tail: RangeSet<Seq>,
     /// If the operator has accepted a loss: the positions that are given up.
     pub lost: Option<RangeSet<Seq>>,
@@ -36,7 +39,7 @@ pub struct Adoption {
 #[derive(Clone, PartialEq, Eq)]
 pub struct BlockedReason {
     pub what: String,
-    /// If there is nobody to wait for, the data is lost.
+    /// The hosts whose return might unblock it. If there are none, the data is lost.
     pub waiting_for: Vec<HostId>,
 }
 
@@ -82,6 +85,8 @@ impl Evidence {
         entry.write_set.first().is_none_or(sealed)
     }
 
+    /// Decides which log to adopt, or why the takeover must wait. `accept_loss` lets it skip
+    /// missing records, but only when no host that might still have them can return.
     pub fn judge(
         &self,
         entry: &Entry,
@@ -94,34 +99,39 @@ impl Evidence {
         let seen = inventories().map(|inventory| inventory.committed);
         let committed = seen.fold(entry.committed.max(self.journal_committed), Seq::max);
 
-        // The longest run without a gap. A closed epoch has nothing past its end.
+        // Step 4: the log ends at its first gap. If the last epoch was closed cleanly, the entry
+        // says where it ended, and whatever is found past that is ignored.
         let limit = if entry.owner.is_some() { Seq::FIRST_FILL } else { entry.committed };
         let expected = entry.log_until(limit);
         let end =
             expected.iter().find_map(|seqs| found.gaps(seqs).next()).map_or(limit, |gap| gap.start);
 
-        let trouble = self.out_of_sight(entry, fleet, end.max(committed));
-        let trouble = trouble.or_else(|| self.unlisted_mirrors(entry, fleet)).or_else(|| {
+        let reason = self.out_of_sight(entry, fleet, end.max(committed));
+        let reason = reason.or_else(|| self.unlisted_mirrors(entry, fleet)).or_else(|| {
             (end < committed && holds(Rule::ReachCommitted))
                 .then(|| self.missing(entry, fleet, &found, committed))
         });
-        let (end, lost) = match trouble {
+        let (end, lost) = match reason {
             None if self.no_space => (end.min(self.acknowledged_at_most(entry, committed)), None),
             None => (end, None),
-            Some(trouble) if accept_loss && trouble.waiting_for.is_empty() => {
+            Some(reason) if accept_loss && reason.waiting_for.is_empty() => {
                 let last =
                     found.last().map_or(committed, |last| last.end.min(limit).max(committed));
                 (last, Some(entry.log_until(last).iter().flat_map(|it| found.gaps(it)).collect()))
             }
-            Some(trouble) => return Err(trouble),
+            Some(reason) => return Err(reason),
         };
         let log: RangeSet<Seq> = entry.log_until(end).intersection(&found).collect();
         let tail = log.iter().filter_map(|seqs| seqs.overlap(&(committed..end))).collect();
         Ok(Adoption { end, log, tail, lost })
     }
 
-    /// Step 3. An acknowledged record is on `copies` members of the write set. It is in sight if
-    /// one of them is sealed and intact, or if all have answered and one still has its flash.
+    /// Step 3: says why an acknowledged record might be missing from the answers, if one might.
+    ///
+    /// Such a record was on `copies` members of the write set. So the answers include it if fewer
+    /// than `copies` members are silent, restarted or lost. They also include it if every member
+    /// has answered and fewer than `copies` are lost, because a restarted member still has its
+    /// flash.
     fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<BlockedReason> {
         let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
         for listed in entry.counted_members() {
@@ -177,8 +187,8 @@ impl Evidence {
             && !fleet.is_retired(host, flash)
     }
 
-    /// Where the first record starts that cannot have committed: it is not in the journal, and too
-    /// many members are known never to have had it.
+    /// An upper bound on what guests were told is written: the start of the first record that
+    /// cannot have committed, because it is not in the journal and too many members never had it.
     fn acknowledged_at_most(&self, entry: &Entry, committed: Seq) -> Seq {
         let intact = |listed: &Identity| {
             let SealReply { from, health, inventory } = self.answers.get(&listed.host)?;
@@ -263,7 +273,7 @@ mod tests {
     /// Where the adopted log ends, or else whom the takeover waits for.
     fn verdict(entry: &Entry, evidence: &Evidence, fleet: &Fleet) -> Result<u64, String> {
         let adoption = evidence.judge(entry, fleet, false);
-        adoption.map(|it| it.end.0).map_err(|trouble| names(&trouble.waiting_for))
+        adoption.map(|it| it.end.0).map_err(|reason| names(&reason.waiting_for))
     }
 
     fn judge(answers: impl IntoIterator<Item = SealReply>) -> Result<u64, String> {

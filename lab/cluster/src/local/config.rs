@@ -10,8 +10,8 @@ use toml::{Table, Value};
 
 use super::dir::{ClusterDir, replace};
 use super::network::Network;
-use super::node::{ADMIN_PORT, ARRAY_PORT, ETCD_PORT, PEER_PORT};
-use super::{Node, Shape};
+use super::service::{ADMIN_PORT, ARRAY_PORT, ETCD_PORT, PEER_PORT};
+use super::{Service, Shape};
 use crate::cores::{self, Allotment};
 
 /// Writes a new config. Whatever `shape` leaves open keeps the config's own default.
@@ -20,25 +20,25 @@ pub(super) fn write(dir: &ClusterDir, shape: &Shape, network: Network) -> Result
     let mut config = Table::new();
     set(&mut config, &["tls"], !shape.no_tls)?;
     set(&mut config, &["certs"], dir.certs())?;
-    set(&mut config, &["array", "dir"], dir.data(Node::Array))?;
+    set(&mut config, &["array", "dir"], dir.data(Service::Array))?;
     set(&mut config, &["array", "write_early"], true)?;
     set_given(&mut config, &["array", "iops"], shape.array_iops)?;
     set_given(&mut config, &["array", "latency"], shape.array_latency.map(time))?;
     let allot = |each: u16| Allotment::new(&cores::allowed()?, shape.hosts().into(), each.into());
     let mut cores = shape.cores.map(allot).transpose()?.into_iter().flat_map(|it| it.hosts);
     for number in 1..=shape.hosts() {
-        let node = Node::Host(number);
+        let service = Service::Host(number);
         let mut host = Table::new();
-        set(&mut host, &["flash"], dir.data(node))?;
+        set(&mut host, &["flash"], dir.data(service))?;
         set(&mut host, &["flash_size"], shape.flash_size.unwrap_or(1 << 30))?;
         set(&mut host, &["flash_latency"], time(shape.flash_latency()))?;
-        set(&mut host, &["socket_dir"], dir.sockets(node))?;
+        set(&mut host, &["socket_dir"], dir.sockets(service))?;
         set_given(&mut host, &["flash_sector_size"], shape.flash_sector)?;
         set_given(&mut host, &["polling"], shape.polling.as_ref())?;
         set_given(&mut host, &["cores"], cores.next())?;
         let rack = shape.racks.map(|racks| format!("rack{}", (number - 1) % racks + 1));
         set_given(&mut host, &["domain"], rack)?;
-        set(&mut config, &["hosts", &node.to_string()], host)?;
+        set(&mut config, &["hosts", &service.to_string()], host)?;
     }
     for (key, text) in &shape.tuning {
         let value = text.parse::<Value>().unwrap_or_else(|_| text.as_str().into());
@@ -56,12 +56,12 @@ pub(super) fn readdress(dir: &ClusterDir, shape: &Shape, network: Network) -> Re
 }
 
 fn save(dir: &ClusterDir, mut config: Table, shape: &Shape, network: Network) -> Result<()> {
-    let socket = |node, port| network.socket(node, port).to_string();
-    set(&mut config, &["etcd", "endpoints"], [socket(Node::Etcd, ETCD_PORT)])?;
-    set(&mut config, &["array", "address"], socket(Node::Array, ARRAY_PORT))?;
-    for node in (1..=shape.hosts()).map(Node::Host) {
-        set(&mut config, &["hosts", &node.to_string(), "peer"], socket(node, PEER_PORT))?;
-        set(&mut config, &["hosts", &node.to_string(), "admin"], socket(node, ADMIN_PORT))?;
+    let socket = |service, port| network.socket(service, port).to_string();
+    set(&mut config, &["etcd", "endpoints"], [socket(Service::Etcd, ETCD_PORT)])?;
+    set(&mut config, &["array", "address"], socket(Service::Array, ARRAY_PORT))?;
+    for service in (1..=shape.hosts()).map(Service::Host) {
+        set(&mut config, &["hosts", &service.to_string(), "peer"], socket(service, PEER_PORT))?;
+        set(&mut config, &["hosts", &service.to_string(), "admin"], socket(service, ADMIN_PORT))?;
     }
     let check = |draft: &Path| Config::load(draft).map(drop).context("the settings are not valid");
     replace(&dir.config(), &config.to_string(), check)
@@ -89,13 +89,13 @@ pub(super) fn issue_certificates(dir: &ClusterDir, shape: &Shape, network: Netwo
     authority.issue(Role::Admin, &[])?;
     authority.issue(Role::Monitor, &[])?;
     authority.issue(Role::Monitor, &[])?;
-    for node in shape.nodes() {
-        let role = match node {
-            Node::Etcd => Role::Etcd,
-            Node::Array => Role::Array,
-            Node::Host(_) => Role::Host(node.to_string().parse()?),
+    for service in shape.services() {
+        let role = match service {
+            Service::Etcd => Role::Etcd,
+            Service::Array => Role::Array,
+            Service::Host(_) => Role::Host(service.to_string().parse()?),
         };
-        authority.issue(role, &[network.address(node).to_string()])?;
+        authority.issue(role, &[network.address(service).to_string()])?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::network::{Block, Network};
-use super::{Deadline, Node, Shape};
+use super::{Deadline, Service, Shape};
 use crate::roster::{self, Roster};
 
 const STATE_FILE: &str = "local.json";
@@ -65,19 +65,19 @@ impl ClusterDir {
     }
 
     /// The durable state of a process: a file for a host, and a folder for the others.
-    pub fn data(&self, node: Node) -> PathBuf {
-        match node {
-            Node::Host(_) => self.0.join(format!("flash/{node}.flash")),
-            Node::Etcd | Node::Array => self.0.join(node.to_string()),
+    pub fn data(&self, service: Service) -> PathBuf {
+        match service {
+            Service::Host(_) => self.0.join(format!("flash/{service}.flash")),
+            Service::Etcd | Service::Array => self.0.join(service.to_string()),
         }
     }
 
-    pub fn sockets(&self, node: Node) -> PathBuf {
-        self.0.join(format!("sockets/{node}"))
+    pub fn sockets(&self, service: Service) -> PathBuf {
+        self.0.join(format!("sockets/{service}"))
     }
 
-    pub fn log(&self, node: Node) -> PathBuf {
-        self.0.join(format!("logs/{node}.log"))
+    pub fn log(&self, service: Service) -> PathBuf {
+        self.0.join(format!("logs/{service}.log"))
     }
 
     /// `None` if `up` has never run here.

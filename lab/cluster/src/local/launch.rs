@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail};
 use tandem_admin::Config;
 
 use super::dir::{ClusterDir, State};
-use super::node::{ETCD_PEER_PORT, ETCD_PORT};
-use super::{Deadline, Node, namespaces};
+use super::service::{ETCD_PEER_PORT, ETCD_PORT};
+use super::{Deadline, Service, namespaces};
 use crate::process::spawn_detached;
 use crate::roster::{Member, Roster};
 use crate::{binaries, cores, etcd};
@@ -20,7 +20,7 @@ const LOG_LINES_SHOWN: usize = 8;
 
 /// A process that may not be ready yet.
 pub(super) struct Launched {
-    pub node: Node,
+    pub service: Service,
     pub member: Member,
     log_start_bytes: u64,
 }
@@ -30,20 +30,20 @@ pub(super) fn launch(
     dir: &ClusterDir,
     state: &State,
     roster: &mut Roster,
-    node: Node,
+    service: Service,
 ) -> Result<Launched> {
-    let netns = namespaces::name(state.network(), node);
+    let netns = namespaces::name(state.network(), service);
     let mut words: Vec<OsString> = Vec::new();
     if let Some(netns) = &netns {
         words.extend(["ip", "netns", "exec", netns].map(Into::into));
     }
     if state.shape.cores.is_some()
-        && !matches!(node, Node::Host(_))
+        && !matches!(service, Service::Host(_))
         && let Some(list) = cores_left_by_hosts(dir)?
     {
         words.extend(["taskset", "--cpu-list", &list].map(Into::into));
     }
-    words.extend(command_line(dir, state, node)?);
+    words.extend(command_line(dir, state, service)?);
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).current_dir(dir.path());
     for (name, _) in std::env::vars_os() {
@@ -52,22 +52,22 @@ pub(super) fn launch(
         }
     }
 
-    let log = dir.log(node);
+    let log = dir.log(service);
     let log_start_bytes = log.metadata().map_or(0, |file| file.len());
     let process = spawn_detached(&mut command, &log)
         .with_context(|| format!("cannot run {}; `make deps` installs it", words[0].display()))?;
     let member = Member {
         pid: process.pid,
         start_ticks: process.start_ticks,
-        address: state.network().address(node),
+        address: state.network().address(service),
         netns,
-        flash: matches!(node, Node::Host(_)).then(|| dir.data(node)),
+        flash: matches!(service, Service::Host(_)).then(|| dir.data(service)),
         log,
     };
-    roster.processes.insert(node.to_string(), member.clone());
+    roster.processes.insert(service.to_string(), member.clone());
     // A process that is not on record could never be stopped.
     dir.save_roster(roster).inspect_err(|_| drop(process.signal(rustix::process::Signal::KILL)))?;
-    Ok(Launched { node, member, log_start_bytes })
+    Ok(Launched { service, member, log_start_bytes })
 }
 
 /// The cores that no host has to itself, as a list for `taskset`. `None` if there are none, and
@@ -79,12 +79,12 @@ fn cores_left_by_hosts(dir: &ClusterDir) -> Result<Option<String>> {
     Ok(left.reduce(|list, core| list + "," + &core))
 }
 
-fn command_line(dir: &ClusterDir, state: &State, node: Node) -> Result<Vec<OsString>> {
-    let name = node.to_string();
-    let (program, verb) = match node {
-        Node::Etcd => return Ok(etcd_command_line(dir, state)),
-        Node::Array => (std::env::current_exe()?, vec!["array", "run"]),
-        Node::Host(_) => (binaries::tandem()?, vec!["host", "run", &name]),
+fn command_line(dir: &ClusterDir, state: &State, service: Service) -> Result<Vec<OsString>> {
+    let name = service.to_string();
+    let (program, verb) = match service {
+        Service::Etcd => return Ok(etcd_command_line(dir, state)),
+        Service::Array => (std::env::current_exe()?, vec!["array", "run"]),
+        Service::Host(_) => (binaries::tandem()?, vec!["host", "run", &name]),
     };
     let mut words = vec![program.into()];
     words.extend(verb.into_iter().map(Into::into));
@@ -93,12 +93,12 @@ fn command_line(dir: &ClusterDir, state: &State, node: Node) -> Result<Vec<OsStr
 }
 
 fn etcd_command_line(dir: &ClusterDir, state: &State) -> Vec<OsString> {
-    let address = |port| state.network().socket(Node::Etcd, port).to_string();
+    let address = |port| state.network().socket(Service::Etcd, port).to_string();
     let member = etcd::Member {
         name: "local".into(),
         client_address: address(ETCD_PORT),
         peer_address: address(ETCD_PEER_PORT),
-        data_dir: dir.data(Node::Etcd),
+        data_dir: dir.data(Service::Etcd),
     };
     let certs = (!state.shape.no_tls).then(|| dir.certs());
     etcd::Ensemble { members: vec![member], certs }.command_line(0)
@@ -108,18 +108,22 @@ impl Launched {
     /// Waits until it has opened its ports, which takes no other process.
     pub fn wait_until_listening(&self, deadline: Deadline) -> Result<()> {
         let process = self.member.identity();
-        let address = std::net::SocketAddrV4::new(self.member.address, self.node.last_port());
+        let address = std::net::SocketAddrV4::new(self.member.address, self.service.last_port());
         let settled = deadline.wait(|| !process.is_alive() || process.listens_at(address));
         self.check_alive()?;
         if !settled {
-            bail!("{} is not ready yet; a longer --timeout may help{}", self.node, self.log_tail());
+            bail!(
+                "{} is not ready yet; a longer --timeout may help{}",
+                self.service,
+                self.log_tail()
+            );
         }
         Ok(())
     }
 
     pub fn check_alive(&self) -> Result<()> {
         if !self.member.is_alive() {
-            bail!("{} exited as it started{}", self.node, self.log_tail());
+            bail!("{} exited as it started{}", self.service, self.log_tail());
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use super::dir::{ClusterDir, State};
 use super::launch::launch;
 use super::network::Network;
-use super::{Deadline, Node, Shape, config, namespaces, readiness};
+use super::{Deadline, Service, Shape, config, namespaces, readiness};
 use crate::roster::Member;
 
 /// How long a process that was asked to stop may take to be seen leaving.
@@ -50,7 +50,7 @@ fn prepare(dir: &ClusterDir, flags: Shape, is_running: bool) -> Result<State> {
         }
         Some(earlier) => {
             let hosts = earlier.shape.hosts();
-            let all_kept = shape.hosts() >= hosts || !dir.data(Node::Host(hosts)).exists();
+            let all_kept = shape.hosts() >= hosts || !dir.data(Service::Host(hosts)).exists();
             ensure!(all_kept, "{dir} has {hosts} hosts: keep them all, or use another directory");
         }
         None => ensure!(
@@ -76,16 +76,18 @@ fn start_all(dir: &ClusterDir, state: &State, deadline: Deadline) -> Result<()> 
         config::issue_certificates(dir, shape, network)?;
     }
     if shape.netns && !namespaces::exist(network) {
-        namespaces::create(network, shape.nodes())?;
+        namespaces::create(network, shape.services())?;
     }
     let mut roster = dir.roster()?;
     let mut launched = Vec::new();
-    let (hosts, services): (Vec<_>, _) = shape.nodes().partition(|it| matches!(it, Node::Host(_)));
+    let (hosts, services): (Vec<_>, _) =
+        shape.services().partition(|it| matches!(it, Service::Host(_)));
     for group in [services, hosts] {
         let first = launched.len();
-        for node in group {
-            if !roster.processes.get(&node.to_string()).is_some_and(|it| survives(it, deadline)) {
-                launched.push(launch(dir, state, &mut roster, node)?);
+        for service in group {
+            if !roster.processes.get(&service.to_string()).is_some_and(|it| survives(it, deadline))
+            {
+                launched.push(launch(dir, state, &mut roster, service)?);
             }
         }
         launched[first..].iter().try_for_each(|it| it.wait_until_listening(deadline))?;
@@ -99,31 +101,31 @@ fn survives(member: &Member, deadline: Deadline) -> bool {
     member.is_alive()
 }
 
-pub(super) fn start(dir: &ClusterDir, node: Node, deadline: Deadline) -> Result<String> {
+pub(super) fn start(dir: &ClusterDir, service: Service, deadline: Deadline) -> Result<String> {
     let not_up = || format!("no cluster is up in {dir}: run `tandem-lab local up --dir {dir}`");
     let state = dir.state()?.with_context(not_up)?;
     let hosts = state.shape.hosts();
-    let is_known = state.shape.nodes().any(|known| known == node);
-    ensure!(is_known, "there is no {node}: name etcd, array, or one of h1 to h{hosts}");
-    if let Some(member) = dir.roster()?.processes.get(&node.to_string()) {
+    let is_known = state.shape.services().any(|known| known == service);
+    ensure!(is_known, "there is no {service}: name etcd, array, or one of h1 to h{hosts}");
+    if let Some(member) = dir.roster()?.processes.get(&service.to_string()) {
         deadline.within(EXIT_GRACE).wait(|| !member.is_alive() || member.identity().is_paused());
     }
 
     let lock = dir.lock(deadline)?;
     let mut roster = dir.roster()?;
-    if let Some(member) = roster.processes.get(&node.to_string())
+    if let Some(member) = roster.processes.get(&service.to_string())
         && survives(member, deadline)
     {
-        return Ok(format!("{node} is running already, as process {}.", member.pid));
+        return Ok(format!("{service} is running already, as process {}.", member.pid));
     }
     ensure!(!state.shape.netns || namespaces::exist(state.network()), not_up());
     ensure!(state.block.claim(dir.path())?, not_up());
-    let launched = launch(dir, &state, &mut roster, node)?;
+    let launched = launch(dir, &state, &mut roster, service)?;
     drop(lock);
 
     launched.wait_until_listening(deadline)?;
     readiness::wait_for_rejoin(dir, &launched, deadline)?;
-    Ok(format!("{node} is running, as process {}.", launched.member.pid))
+    Ok(format!("{service} is running, as process {}.", launched.member.pid))
 }
 
 pub(super) fn down(dir: &ClusterDir, deadline: Deadline) -> Result<String> {
@@ -150,9 +152,9 @@ fn stop_all(dir: &ClusterDir, state: &State, deadline: Deadline) -> Result<()> {
     // Whoever checks the ids next would take zombies for survivors.
     deadline.within(EXIT_GRACE).wait(|| processes.values().all(|it| it.identity().is_reaped()));
 
-    for node in state.shape.nodes() {
+    for service in state.shape.services() {
         // Only a host in a long directory has one.
-        let _ = std::fs::remove_file(tandem_frontend::shortcut(&dir.sockets(node)));
+        let _ = std::fs::remove_file(tandem_frontend::shortcut(&dir.sockets(service)));
     }
     // After an earlier `down`, the block and its names may have gone to another cluster.
     if state.shape.netns && state.block.claim(dir.path())? {

@@ -13,8 +13,8 @@ mod launch;
 mod lifecycle;
 mod namespaces;
 mod network;
-mod node;
 mod readiness;
+mod service;
 mod shape;
 
 use std::path::PathBuf;
@@ -24,7 +24,7 @@ use anyhow::Result;
 use serde::Serialize;
 
 use self::dir::ClusterDir;
-use self::node::Node;
+use self::service::Service;
 use self::shape::Shape;
 use crate::roster::Roster;
 
@@ -51,7 +51,7 @@ enum Verb {
         #[command(flatten)]
         place: Place,
         /// etcd, array, or a host such as h1
-        name: Node,
+        name: Service,
     },
     /// Stop every process and remove the namespaces. The files stay
     Down {

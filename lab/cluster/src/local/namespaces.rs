@@ -8,14 +8,14 @@ use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 
-use super::Node;
+use super::Service;
 use super::network::{Network, PREFIX_BITS};
 
 const NETNS_DIR: &str = "/run/netns";
 
 /// The `ip netns` name of a process.
-pub(super) fn name(network: Network, node: Node) -> Option<String> {
-    network.netns.then(|| format!("{}{node}", prefix(network)))
+pub(super) fn name(network: Network, service: Service) -> Option<String> {
+    network.netns.then(|| format!("{}{service}", prefix(network)))
 }
 
 fn prefix(network: Network) -> String {
@@ -31,23 +31,25 @@ pub(super) fn exist(network: Network) -> bool {
     std::net::UdpSocket::bind((network.outside_address(), 0)).is_ok()
 }
 
-pub(super) fn create(network: Network, nodes: impl Iterator<Item = Node>) -> Result<()> {
+pub(super) fn create(network: Network, services: impl Iterator<Item = Service>) -> Result<()> {
     ensure!(rustix::process::geteuid().is_root(), "--netns needs root: run it with sudo");
     remove(network)?;
     let (prefix, outside) = (prefix(network), outside_link(network));
     let switch = format!("{prefix}switch");
-    let nodes: Vec<_> = nodes.collect();
+    let services: Vec<_> = services.collect();
 
-    let add: String = nodes.iter().map(|node| format!("netns add {prefix}{node}\n")).collect();
+    let add: String =
+        services.iter().map(|service| format!("netns add {prefix}{service}\n")).collect();
     let uplink = format!("link add {outside} type veth peer name outside netns {switch}");
     ip(None, &format!("netns add {switch}\n{add}{uplink}\n"))?;
 
     // Without IPv6 link addresses, the links are silent until a process speaks.
     let mut links = "link add switch type bridge mcast_snooping 0\n".to_owned();
-    for node in &nodes {
-        links += &format!("link add name {node} type veth peer name eth0 netns {prefix}{node}\n");
+    for service in &services {
+        links +=
+            &format!("link add name {service} type veth peer name eth0 netns {prefix}{service}\n");
     }
-    for port in nodes.iter().map(Node::to_string).chain(["outside".to_owned()]) {
+    for port in services.iter().map(Service::to_string).chain(["outside".to_owned()]) {
         links += &format!("link set dev {port} addrgenmode none master switch\n");
         links += &format!("link set dev {port} up\n");
     }
@@ -59,9 +61,9 @@ pub(super) fn create(network: Network, nodes: impl Iterator<Item = Node>) -> Res
              address add {address}/{PREFIX_BITS} dev {link}\n"
         )
     };
-    for node in nodes {
-        let commands = format!("link set lo up\n{}", bring_up("eth0", network.address(node)));
-        ip(name(network, node).as_deref(), &commands)?;
+    for service in services {
+        let commands = format!("link set lo up\n{}", bring_up("eth0", network.address(service)));
+        ip(name(network, service).as_deref(), &commands)?;
     }
     ip(None, &bring_up(&outside, network.outside_address()))
 }

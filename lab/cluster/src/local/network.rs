@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
-use super::Node;
+use super::Service;
 
 pub(super) const PREFIX_BITS: u32 = 22;
 const BLOCKS: u16 = 1 << (PREFIX_BITS - 9);
@@ -77,7 +77,7 @@ impl Network {
             let routes = fs::read_to_string("/proc/net/route").unwrap_or_default();
             return routes.lines().any(|route| self.collides_with(route));
         }
-        let bound = TcpListener::bind(self.socket(Node::Etcd, Node::Etcd.last_port()));
+        let bound = TcpListener::bind(self.socket(Service::Etcd, Service::Etcd.last_port()));
         bound.is_err_and(|error| error.kind() == ErrorKind::AddrInUse)
     }
 
@@ -99,11 +99,11 @@ impl Network {
     }
 
     /// Host N has the block's Nth address.
-    pub fn address(self, node: Node) -> Ipv4Addr {
-        self.nth(match node {
-            Node::Host(number) => number.into(),
-            Node::Etcd => BLOCK_ADDRESSES - 4,
-            Node::Array => BLOCK_ADDRESSES - 3,
+    pub fn address(self, service: Service) -> Ipv4Addr {
+        self.nth(match service {
+            Service::Host(number) => number.into(),
+            Service::Etcd => BLOCK_ADDRESSES - 4,
+            Service::Array => BLOCK_ADDRESSES - 3,
         })
     }
 
@@ -112,8 +112,8 @@ impl Network {
         self.nth(BLOCK_ADDRESSES - 2)
     }
 
-    pub fn socket(self, node: Node, port: u16) -> SocketAddrV4 {
-        SocketAddrV4::new(self.address(node), port)
+    pub fn socket(self, service: Service, port: u16) -> SocketAddrV4 {
+        SocketAddrV4::new(self.address(service), port)
     }
 }
 

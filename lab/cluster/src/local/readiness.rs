@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use super::dir::ClusterDir;
 use super::launch::Launched;
-use super::{Deadline, Node};
+use super::{Deadline, Service};
 use crate::binaries;
 use crate::harness::run_tool;
 
@@ -48,9 +48,9 @@ pub(super) fn wait_for_rejoin(
     launched: &Launched,
     deadline: Deadline,
 ) -> Result<()> {
-    let etcd = dir.roster()?.processes.remove(&Node::Etcd.to_string());
+    let etcd = dir.roster()?.processes.remove(&Service::Etcd.to_string());
     let etcd_runs = etcd.is_some_and(|it| it.is_alive() && !it.identity().is_paused());
-    if etcd_runs && launched.node != Node::Array {
+    if etcd_runs && launched.service != Service::Array {
         let just_this = std::slice::from_ref(launched);
         let _ = wait_for_cluster(dir, just_this, deadline.within(REJOIN_LIMIT));
     }
@@ -61,8 +61,9 @@ fn check_status(dir: &ClusterDir, launched: &[Launched]) -> Result<()> {
     let mut command = Command::new(binaries::tandem()?);
     command.args(["status", "--json", "--timeout", "3s", "--config"]).arg(dir.config());
     let status: Status = serde_json::from_str(&run_tool(&mut command)?)?;
-    for node in launched.iter().map(|it| it.node).filter(|it| matches!(it, Node::Host(_))) {
-        let name = node.to_string();
+    for service in launched.iter().map(|it| it.service).filter(|it| matches!(it, Service::Host(_)))
+    {
+        let name = service.to_string();
         let is_up = status.hosts.iter().any(|host| host.name == name && host.up == Some(true));
         ensure!(is_up, "{name} has not joined");
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tandem_admin::units::{parse_duration, parse_size};
 
-use super::Node;
+use super::Service;
 
 /// A bridge has 1,024 ports.
 const MAX_HOSTS: i64 = 1000;
@@ -66,8 +66,8 @@ impl Shape {
     }
 
     /// Every process, in the order of starting.
-    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
-        [Node::Etcd, Node::Array].into_iter().chain((1..=self.hosts()).map(Node::Host))
+    pub fn services(&self) -> impl Iterator<Item = Service> + use<> {
+        [Service::Etcd, Service::Array].into_iter().chain((1..=self.hosts()).map(Service::Host))
     }
 
     /// These flags, with `earlier` ones wherever none was given.

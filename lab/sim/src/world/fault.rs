@@ -27,7 +27,7 @@ pub enum Fault {
     /// The host is down for good.
     Destroyed(Node),
     /// A second machine takes the host's name, with new flash or a copy. The first daemon runs on
-    /// until this is lifted, and the registry refuses its swaps.
+    /// until this is lifted, and the registry refuses its compare-and-swaps.
     Twin(Node),
     /// The same, but the registry serves both daemons, as it did in version 0.2.0.
     UnguardedTwin(Node),

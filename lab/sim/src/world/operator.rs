@@ -131,7 +131,7 @@ impl World {
         Ok(disks.into_iter().flatten().find(|report| report.disk == disk))
     }
 
-    /// Changes a disk's weight, which makes any swap that a host has on its way fail.
+    /// Changes a disk's weight, which makes any compare-and-swap that a host has on its way fail.
     pub fn set_weight(&mut self, disk: DiskId, weight: u32) {
         info!("operator: d{} gets weight {weight}", disk.0);
         let Some(mut entry) = self.registry.stored(disk).entry else { return };

@@ -1,4 +1,5 @@
-//! The registry: swaps of unknown outcome, watches that lag, and registrations that lapse.
+//! The registry: compare-and-swaps of unknown outcome, watches that lag, and registrations that
+//! lapse.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -42,7 +43,7 @@ impl RegistryStep {
 type Entries = BTreeMap<DiskId, (Revision, Entry)>;
 
 pub(crate) struct Registry {
-    /// How many swaps have taken place.
+    /// How many compare-and-swaps have taken place.
     pub swaps: u64,
     /// The era in which entries can be swapped, or `None` while the registry is halted.
     pub era: Option<Era>,
@@ -104,7 +105,7 @@ impl Registry {
         self.entries.values().map(|(_, entry)| entry)
     }
 
-    /// A disk that a swap still on its way would attach or detach, if it landed now.
+    /// A disk that a compare-and-swap still on its way would attach or detach, if it landed now.
     pub fn about_to_move(&self, agenda: &Agenda) -> Option<DiskId> {
         agenda.pending().find_map(|step| {
             let Step::Registry(RegistryStep::Request { request, .. }) = step else { return None };

@@ -64,7 +64,7 @@ impl World {
     }
 
     /// Whether the registry knows that a later run has taken this one's name. It then refuses this
-    /// one's swaps, and this one hears no news, or else it would stop.
+    /// one's compare-and-swaps, and this one gets no watch events, or else it would stop.
     pub(super) fn is_shut_out(&self, process: Process) -> bool {
         self.machines[process.node.0].displaced_process() == Some(process)
             && !self.suffers(Fault::UnguardedTwin(process.node))

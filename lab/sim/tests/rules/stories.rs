@@ -69,7 +69,7 @@ pub fn a_mirrors_flash_is_out_for_a_while(seed: u64) -> Verdict {
     world.read_back(third, DISK)
 }
 
-/// The swap that drops a mirror times out, a write follows, and then the swap lands.
+/// The compare-and-swap that drops a mirror times out, a write follows, and then it lands.
 pub fn a_drop_lands_late(seed: u64) -> Verdict {
     let Scene { mut world, mirror, third } = scene(seed, 0)?;
     world.inject(Fault::ArrayCut(OWNER));

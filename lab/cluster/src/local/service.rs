@@ -13,14 +13,14 @@ pub(super) const ETCD_PEER_PORT: u16 = 7480;
 
 /// One process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Node {
+pub(super) enum Service {
     Etcd,
     Array,
     /// Counted from 1.
     Host(u16),
 }
 
-impl Node {
+impl Service {
     /// The port that it opens last as it starts.
     pub fn last_port(self) -> u16 {
         match self {
@@ -31,7 +31,7 @@ impl Node {
     }
 }
 
-impl fmt::Display for Node {
+impl fmt::Display for Service {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Etcd => f.write_str("etcd"),
@@ -41,7 +41,7 @@ impl fmt::Display for Node {
     }
 }
 
-impl FromStr for Node {
+impl FromStr for Service {
     type Err = &'static str;
 
     fn from_str(name: &str) -> Result<Self, Self::Err> {
