@@ -121,9 +121,10 @@ impl Host {
         self.node.tasks.run_urgent()
     }
 
-    /// The next thing for the driver to do.
+    /// The next thing for the driver to do. A disk's records join its last flash write until that
+    /// is taken here, so tell the host of all that has arrived before asking.
     pub fn next_action(&mut self) -> Option<Action> {
-        self.node.actions.borrow_mut().pop_front()
+        self.node.actions.borrow_mut().pop()
     }
 
     /// When [`Host::work`] is next needed if nothing happens.

@@ -30,6 +30,7 @@ mod limits;
 mod message;
 mod migration;
 mod node;
+mod outbox;
 mod owner;
 mod pace;
 pub mod recovery;

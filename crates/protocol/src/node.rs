@@ -1,7 +1,7 @@
 //! The state that all of a host's tasks share, and their way to the outside world.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use crate::fleet::Fleet;
 use crate::holder::{self, CopyPace, Device, Examinations, Store};
 use crate::ledger::SharedLedger;
 use crate::message::Body;
+use crate::outbox::Outbox;
 use crate::owner::Owner;
 use crate::pace::Trend;
 use crate::share::ArrayShare;
@@ -47,7 +48,7 @@ pub struct Node {
     pub held_trend: Trend,
     pub counters: RefCell<Counters>,
 
-    pub actions: RefCell<VecDeque<Action>>,
+    pub actions: RefCell<Outbox>,
     pub ops: RefCell<Slab<Op>>,
     pub calls: RefCell<Calls>,
     forever: Scope,
@@ -143,7 +144,7 @@ impl Node {
     }
 
     pub fn act(&self, action: Action) {
-        self.actions.borrow_mut().push_back(action);
+        self.actions.borrow_mut().push(action);
     }
 
     pub fn send(&self, to: HostId, lane: Lane, body: Body) {

@@ -127,6 +127,8 @@ pub struct Weather {
     pub unknown_outcome: u32,
     /// A host takes its next event before it does its other work.
     pub deferred_work: u32,
+    /// A host is busy when an event comes, and then takes all that have come before it acts.
+    pub late_turn: u32,
     /// A host's other work stops for a moment, so that events come between any two steps of it.
     pub interrupted_work: u32,
 }

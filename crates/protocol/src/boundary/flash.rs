@@ -1,6 +1,7 @@
 //! Operations on this host's flash, and what the host makes of the device.
 
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,44 @@ pub enum FlashOp {
     Read { offset: u64, len: u64 },
     /// Completes, with no bytes, when the data is durable.
     Write { offset: u64, data: Bytes },
+    /// One write of these buffers, one after another. Each is a multiple of the sector size.
+    WriteVectored { offset: u64, buffers: Vec<Bytes> },
+}
+
+impl FlashOp {
+    /// The bytes of flash that it reads or writes.
+    pub fn extent(&self) -> Range<u64> {
+        match self {
+            Self::Read { offset, len } => *offset..offset + len,
+            Self::Write { offset, .. } | Self::WriteVectored { offset, .. } => {
+                *offset..offset + self.buffers().iter().map(|it| it.len() as u64).sum::<u64>()
+            }
+        }
+    }
+
+    /// What it writes, which for a read is nothing.
+    pub fn buffers(&self) -> &[Bytes] {
+        match self {
+            Self::Read { .. } => &[],
+            Self::Write { data, .. } => std::slice::from_ref(data),
+            Self::WriteVectored { buffers, .. } => buffers,
+        }
+    }
+
+    /// Makes a write longer.
+    pub(crate) fn extend(&mut self, more: Bytes) {
+        /// Enough for a full batch of 4 KiB writes.
+        const CAPACITY: usize = 16;
+        match self {
+            Self::Read { .. } => unreachable!("only a write is extended"),
+            Self::Write { offset, data } => {
+                let mut buffers = Vec::with_capacity(CAPACITY);
+                buffers.extend([std::mem::take(data), more]);
+                *self = Self::WriteVectored { offset: *offset, buffers };
+            }
+            Self::WriteVectored { buffers, .. } => buffers.push(more),
+        }
+    }
 }
 
 /// The device reported an error.

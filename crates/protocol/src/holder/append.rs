@@ -1,20 +1,28 @@
 //! Writing records to flash.
+//!
+//! Records that follow one another in a disk's log, and come before the driver has taken the first
+//! one's write, join that write. Such a batch succeeds or fails whole, and has one completion.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 
 use futures_channel::oneshot;
-use tandem_log::record::Record;
+use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
 use tandem_log::segment::{Run, Summary};
-use tandem_log::{DiskId, Epoch, Geometry, HostId, Seq};
+use tandem_log::{DiskId, Epoch, Geometry, HostId, SECTOR_BYTES, Seq, Span};
 
 use super::cache::Class;
 use super::flash::Waiter;
-use super::store::{SegmentId, Store};
+use super::store::{Segment, SegmentId, Store};
 use crate::message::AppendContext;
 use crate::node::Node;
+use crate::outbox::{ActionId, Outbox};
 use crate::rules::{Rule, holds};
 use crate::{Action, FlashFailed, FlashOp, Urgency};
+
+/// A batch's first record waits for its last, and a driver copies or submits it in one step.
+const MAX_BATCH_BYTES: u64 = 2 * MAX_RECORD_SECTORS * SECTOR_BYTES;
 
 /// Each of a disk's streams fills its own segments, so that its records stay in long runs and
 /// are freed together.
@@ -44,6 +52,24 @@ pub enum Completion {
     Nothing,
 }
 
+impl Completion {
+    /// Makes this stand for `other` too, if one completion can.
+    fn absorb(&mut self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Commit(epoch), Self::Commit(other)) => epoch == other,
+            (Self::Acknowledge(to, asked), Self::Acknowledge(other_to, other))
+                if to == other_to && asked.epoch == other.epoch =>
+            {
+                // The earliest grants the shortest lease, and shows the longest round trip.
+                asked.at = asked.at.min(other.at);
+                true
+            }
+            (Self::Nothing, Self::Nothing) => true,
+            _ => false,
+        }
+    }
+}
+
 /// A segment that is being filled.
 #[derive(Default)]
 pub(super) struct Writer {
@@ -52,6 +78,8 @@ pub(super) struct Writer {
     runs: usize,
     next_seq: Option<Seq>,
     in_flight: VecDeque<Write>,
+    /// Of the records in those writes, in order.
+    headers: VecDeque<Header>,
     /// It takes no more records, and gets its summary once those in flight are durable.
     closing: bool,
     failed: bool,
@@ -59,8 +87,11 @@ pub(super) struct Writer {
 
 struct Write {
     offset: u64,
-    records: Vec<Record>,
+    /// The positions of its records, which follow one another.
+    seqs: Range<Seq>,
+    records: usize,
     then: Completion,
+    action: ActionId,
     succeeded: Option<bool>,
 }
 
@@ -69,19 +100,35 @@ impl Writer {
         self.in_flight.is_empty() && !self.closing
     }
 
-    /// Sets room aside for as many of the records as fit before the summary.
-    fn reserve(&mut self, records: &[Record], geometry: &Geometry) -> usize {
-        let mut fits = |record: &&Record| {
-            let runs = self.runs + usize::from(self.next_seq != Some(record.seqs().start));
-            let end = self.offset + record.bytes().len() as u64;
-            if end + geometry.summary_bytes(runs, self.records + 1) > geometry.segment_bytes {
-                return false;
-            }
-            (self.offset, self.runs, self.next_seq) = (end, runs, Some(record.seqs().end));
-            self.records += 1;
-            true
+    /// Sets room aside for a record if it fits before the summary. Returns its offset.
+    fn reserve(&mut self, record: &Record, geometry: &Geometry) -> Option<u64> {
+        let runs = self.runs + usize::from(self.next_seq != Some(record.seqs().start));
+        let (offset, end) = (self.offset, self.offset + record.seqs().bytes());
+        if end + geometry.summary_bytes(runs, self.records + 1) > geometry.segment_bytes {
+            return None;
+        }
+        (self.offset, self.runs, self.next_seq) = (end, runs, Some(record.seqs().end));
+        self.records += 1;
+        self.headers.push_back(record.header().clone());
+        Some(offset)
+    }
+
+    /// Adds the record that was reserved last to the write before it, if it can. Otherwise it needs
+    /// a write of its own.
+    fn join_batch(&mut self, record: &Record, then: &Completion, outbox: &mut Outbox) -> bool {
+        let Some(batch) = self.in_flight.back_mut() else { return false };
+        let Some(Action::Flash { request, .. }) = outbox.get_mut(batch.action) else {
+            return false;
         };
-        records.iter().take_while(&mut fits).count()
+        let joins = batch.succeeded.is_none()
+            && batch.seqs.end == record.seqs().start
+            && self.offset - batch.offset <= MAX_BATCH_BYTES
+            && batch.then.absorb(then);
+        if joins {
+            request.extend(record.bytes().clone());
+            (batch.seqs.end, batch.records) = (record.seqs().end, batch.records + 1);
+        }
+        joins
     }
 }
 
@@ -112,35 +159,41 @@ impl Store {
 
     /// Takes the next write that counts as finished, and says whether it is durable.
     fn finish_next(&mut self, id: SegmentId) -> Option<(Write, bool)> {
-        let writer = self.segment(id).writer.as_mut()?;
+        let Segment { disk, writer, summary, .. } = self.segment(id);
+        let (disk, writer) = (*disk, writer.as_mut()?);
         let at = writer.in_flight.iter().position(|write| write.succeeded.is_some())?;
         if at > 0 && holds(Rule::SegmentOrder) {
             return None;
         }
+        let first: usize = writer.in_flight.range(..at).map(|write| write.records).sum();
         let write = writer.in_flight.remove(at)?;
+        let headers = writer.headers.drain(first..first + write.records);
         writer.failed |= write.succeeded == Some(false);
         if writer.failed {
+            drop(headers);
             self.stop_filling(id);
             return Some((write, false));
         }
-        let mut offset = write.offset;
-        for record in &write.records {
-            self.add_run(id, Run { seqs: record.seqs(), offset });
-            self.segment(id)
-                .summary
-                .iter_mut()
-                .for_each(|summary| summary.push(record.header(), offset));
-            let extents = self.extents(record.header().disk);
-            extents.committed = extents.committed.max(record.header().committed);
-            offset += record.bytes().len() as u64;
+        let mut committed = Seq(0);
+        for header in headers {
+            let offset = write.offset + (write.seqs.start..header.meta.seqs.start).bytes();
+            summary.iter_mut().for_each(|summary| summary.push(&header, offset));
+            committed = committed.max(header.committed);
         }
+        self.add_run(id, Run { seqs: write.seqs.clone(), offset: write.offset });
+        let extents = self.extents(disk);
+        extents.committed = extents.committed.max(committed);
         Some((write, true))
+    }
+
+    fn writer(&mut self, id: SegmentId) -> &mut Writer {
+        self.segment(id).writer.as_mut().expect("an open segment has a writer")
     }
 }
 
 impl Node {
-    /// Starts one write, of as many of the records as fit in a segment. Returns how many that is,
-    /// which is none if the flash is full or failing.
+    /// Writes the first record, and as many as follow it in the log and fit in its segment. Returns
+    /// how many that is, which is none if the flash is full or failing.
     pub fn append(
         self: &Rc<Self>,
         disk: DiskId,
@@ -148,33 +201,62 @@ impl Node {
         records: &[Record],
         then: Completion,
     ) -> usize {
-        if !self.flash_state().is_working() {
-            return 0;
-        }
-        let (id, offset, records) = loop {
-            let mut store = self.store.borrow_mut();
-            let Some(id) = store.open(disk, stream) else { return 0 };
-            let writer = store.segment(id).writer.as_mut().expect("an open segment has a writer");
-            let offset = writer.offset;
-            let records = &records[..writer.reserve(records, &self.geometry)];
-            if let Some(last) = records.last() {
-                let write = Write { offset, records: records.to_vec(), then, succeeded: None };
-                writer.in_flight.push_back(write);
-                if !last.seqs().start.is_fill() && holds(Rule::KeepNeededRecords) {
-                    store.hold(id, last.seqs().end);
+        let (first, rest) = records.split_first().expect("there is something to append");
+        let Some((id, offset)) = self.reserve(disk, stream, first) else { return 0 };
+        let (mut store, mut outbox) = (self.store.borrow_mut(), self.actions.borrow_mut());
+        let writer = store.writer(id);
+        let (mut seqs, mut count) = (first.seqs(), 1);
+        if !(rest.is_empty() && writer.join_batch(first, &then, &mut outbox)) {
+            let data = first.bytes().clone();
+            let mut request = FlashOp::Write { offset: self.flash_offset(id, offset), data };
+            for record in rest {
+                if record.seqs().start != seqs.end
+                    || writer.reserve(record, &self.geometry).is_none()
+                {
+                    break;
                 }
-                break (id, offset, records);
+                request.extend(record.bytes().clone());
+                (seqs.end, count) = (record.seqs().end, count + 1);
+            }
+            let urgency = if stream == Stream::Live { Urgency::Guest } else { Urgency::Background };
+            let op = self.device.borrow_mut().start(Waiter::Append(id, offset));
+            let action = outbox.push(Action::Flash { op, urgency, request });
+            let (seqs, records) = (seqs.clone(), count);
+            writer.in_flight.push_back(Write {
+                offset,
+                seqs,
+                records,
+                then,
+                action,
+                succeeded: None,
+            });
+        }
+        if !seqs.start.is_fill() && holds(Rule::KeepNeededRecords) {
+            store.hold(id, seqs.end);
+        }
+        count
+    }
+
+    /// Finds a record its segment and offset, closing a segment that is too full for it.
+    fn reserve(
+        self: &Rc<Self>,
+        disk: DiskId,
+        stream: Stream,
+        record: &Record,
+    ) -> Option<(SegmentId, u64)> {
+        if !self.flash_state().is_working() {
+            return None;
+        }
+        loop {
+            let mut store = self.store.borrow_mut();
+            let id = store.open(disk, stream)?;
+            if let Some(offset) = store.writer(id).reserve(record, &self.geometry) {
+                return Some((id, offset));
             }
             store.stop_filling(id);
             drop(store);
             self.close_if_ready(id);
-        };
-        let urgency = if stream == Stream::Live { Urgency::Guest } else { Urgency::Background };
-        let request =
-            FlashOp::Write { offset: self.flash_offset(id, offset), data: Record::join(records) };
-        let op = self.device.borrow_mut().start(Waiter::Append(id, offset));
-        self.act(Action::Flash { op, urgency, request });
-        records.len()
+        }
     }
 
     /// Makes old records durable.
@@ -210,23 +292,21 @@ impl Node {
             segment.disk
         };
         // Everything is settled in the store before anyone hears, since they may append at once.
-        let finished: Vec<_> =
-            std::iter::from_fn(|| self.store.borrow_mut().finish_next(id)).collect();
-        if !finished.is_empty() {
-            self.close_if_ready(id);
-        }
+        // Only a write that others have overtaken finishes more than itself, and so allocates.
+        let mut finished = std::iter::from_fn(|| self.store.borrow_mut().finish_next(id));
+        let Some(first) = finished.next() else { return };
+        let others: Vec<_> = finished.collect();
+        self.close_if_ready(id);
         let Some(disk) = self.known_disk(disk) else { return };
-        for (Write { records, then, .. }, durable) in finished {
+        for (Write { seqs, then, .. }, durable) in std::iter::once(first).chain(others) {
             match then {
                 Completion::Commit(epoch) => {
                     if let Some(owner) = disk.claim().filter(|owner| owner.epoch == epoch) {
                         let result = if durable { Ok(()) } else { Err(FlashFailed) };
-                        owner.write_path().stored_locally(records[0].seqs(), result);
+                        owner.write_path().stored_locally(seqs, result);
                     }
                 }
-                Completion::Acknowledge(to, asked) if durable => {
-                    disk.acknowledge(to, asked, records[0].seqs())
-                }
+                Completion::Acknowledge(to, asked) if durable => disk.acknowledge(to, asked, seqs),
                 Completion::Acknowledge(to, _) => self.pong(to, None),
                 Completion::Tell(sender) => drop(sender.send(durable)),
                 Completion::Nothing => {}

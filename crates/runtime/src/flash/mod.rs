@@ -28,6 +28,8 @@ const GUEST_WINDOW_BYTES: u64 = 2 << 20;
 const OPERATION_BYTES: u64 = 8 << 10;
 /// Guests' reads start this much at a time, so that one large request holds up no write.
 const READ_BATCH_BYTES: u64 = 32 << 10;
+/// Their writes start this much at a time, which in memory is about ten microseconds of copying.
+const WRITE_BATCH_BYTES: u64 = 192 << 10;
 
 const _: () = assert!(
     (BACKGROUND_WINDOW_BYTES + 2 * GUEST_WINDOW_BYTES) / OPERATION_BYTES <= MAX_IN_FLIGHT as u64
@@ -80,16 +82,17 @@ impl Flash {
     /// Takes an operation, without starting it.
     pub fn enqueue(&mut self, op: OpId, urgency: Urgency, request: FlashOp) {
         let class = match (urgency, &request) {
-            (Urgency::Guest, FlashOp::Write { .. }) => Class::GuestWrite,
             (Urgency::Guest, FlashOp::Read { .. }) => Class::GuestRead,
+            (Urgency::Guest, _) => Class::GuestWrite,
             (Urgency::Background, _) => Class::Background,
         };
         self.queues[class as usize].waiting.push_back((op, request));
     }
 
-    /// Starts the writes that guests are waiting for, and some of their reads.
+    /// Starts a bounded amount of the writes that guests are waiting for, and of their reads. If any
+    /// are left, [`Self::deadline`] has passed.
     pub fn start_urgent(&mut self) {
-        self.start(Class::GuestWrite, u64::MAX);
+        self.start(Class::GuestWrite, WRITE_BATCH_BYTES);
         self.start(Class::GuestRead, READ_BATCH_BYTES);
         self.device.submit();
         self.reap();
@@ -132,10 +135,11 @@ impl Flash {
             && queue.can_start()
             && let Some((op, mut request)) = queue.waiting.pop_front()
         {
-            let (offset, len) = match &mut request {
-                FlashOp::Read { offset, len } => (offset, *len),
-                FlashOp::Write { offset, data } => (offset, data.len() as u64),
-            };
+            let extent = request.extent();
+            let len = extent.end - extent.start;
+            let (FlashOp::Read { offset, .. }
+            | FlashOp::Write { offset, .. }
+            | FlashOp::WriteVectored { offset, .. }) = &mut request;
             *offset += SEGMENTS_OFFSET;
             started_bytes += len.max(OPERATION_BYTES);
             queue.in_flight_bytes += len.max(OPERATION_BYTES);

@@ -254,12 +254,12 @@ impl Rig {
             let device: Box<dyn Device> = match kind {
                 "inline" => Box::new(Inline::new(MemoryFile::new(file, SIZE).unwrap().view())),
                 "threads" => Box::new(Threads::new(file.into(), &bell).unwrap()),
-                "ring" => {
-                    Box::new(Ring::new(file.into(), Syncs::Own, poll.registry(), Token(0)).ok()?)
-                }
+                "ring" => Box::new(
+                    Ring::new(file.into(), 512, Syncs::Own, poll.registry(), Token(0)).ok()?,
+                ),
                 _ => {
                     let syncs = Syncs::Shared(FailedSyncs::default());
-                    Box::new(Ring::new(file.into(), syncs, poll.registry(), Token(0)).ok()?)
+                    Box::new(Ring::new(file.into(), 512, syncs, poll.registry(), Token(0)).ok()?)
                 }
             };
             Some(Self { flash: Flash::new(device, latency), poll, bell, scratch })
@@ -316,6 +316,30 @@ fn every_device_reads_back_what_was_written() {
         }
         let file = File::open(&rig.scratch.settings.path).unwrap();
         assert!(Superblock::read_copies(&file).unwrap().iter().all(Option::is_some));
+    }
+}
+
+#[test]
+fn every_device_writes_a_list_of_buffers_whether_or_not_they_are_aligned() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let memory: Bytes = (0..2 << 20).map(|_| rng.u8(..)).collect();
+    let aligned = memory.as_ptr().addr().wrapping_neg() % 512;
+    for mut rig in Rig::each(Duration::ZERO) {
+        for (count, skew) in [(1, 0), (2, 0), (2, 1), (100, 0), (100, 8), (1100, 0)] {
+            let buffer = |_| {
+                let start = aligned + skew + 512 * rng.usize(..1000);
+                memory.slice(start..start + 512 * rng.usize(1..10))
+            };
+            let buffers: Vec<_> = (0..count).map(buffer).collect();
+            let (offset, expected) = (4096, buffers.concat());
+            let write = FlashOp::WriteVectored { offset, buffers };
+            assert!(rig.run(Urgency::Guest, vec![write])[0].is_ok());
+            let read = FlashOp::Read { offset, len: expected.len() as u64 };
+            assert!(
+                rig.run(Urgency::Guest, vec![read]) == [Ok(expected.into())],
+                "{count} buffers"
+            );
+        }
     }
 }
 

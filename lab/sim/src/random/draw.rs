@@ -90,5 +90,6 @@ pub fn weather(rng: &mut Rng) -> Weather {
         unknown_outcome: odds(4, 100),
         deferred_work: odds(1, 16),
         interrupted_work: odds(1, 16),
+        late_turn: odds(1, 8),
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tandem_log::DiskId;
-use tandem_protocol::{Action, ArrayOp, Command, CommandId, FlashOp, RegistryOp};
+use tandem_protocol::{Action, ArrayOp, Command, CommandId, RegistryOp};
 
 use super::harm::Harms;
 use crate::dice::{Dice, ms, secs, us};
@@ -100,7 +100,7 @@ const BAITS: &[fn(&Action) -> bool] = &[
     |action| matches!(action, Action::Array { request: ArrayOp::Fence, .. }),
     |action| matches!(action, Action::Array { request: ArrayOp::Write { .. }, .. }),
     |action| matches!(action, Action::Array { request: ArrayOp::Flush, .. }),
-    |action| matches!(action, Action::Flash { request: FlashOp::Write { .. }, .. }),
+    |action| matches!(action, Action::Flash { request, .. } if !request.buffers().is_empty()),
     |action| matches!(action, Action::Answer { .. }),
     |action| matches!(action, Action::Export(_) | Action::CommandDone { .. }),
 ];

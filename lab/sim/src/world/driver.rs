@@ -72,6 +72,8 @@ pub(crate) struct Daemon {
     interrupted: Option<Action>,
     /// The earliest wake on the agenda.
     wake: Option<Time>,
+    /// Events wait until then, and are handled together, so that their records are batched.
+    busy_until: Time,
 }
 
 /// A host's own clock, which starts anywhere and runs at its own rate.
@@ -124,6 +126,7 @@ impl World {
                 .collect(),
             interrupted: None,
             wake: None,
+            busy_until: Time(0),
         });
         self.agenda.after(us(1), Step::Wake(process));
         self.agenda.after(us(1), Step::Registry(RegistryStep::Renew(process, flash)));
@@ -158,6 +161,14 @@ impl World {
     pub(super) fn deliver(&mut self, to: Process, event: Event) -> Verdict {
         let Some((daemon, _)) = self.machines[to.node.0].running(to) else { return Ok(()) };
         daemon.inbox.push_back(event);
+        if daemon.busy_until > self.agenda.now {
+            return Ok(());
+        }
+        if self.agenda.rng.one_in(self.agenda.weather.late_turn) {
+            daemon.busy_until = self.agenda.now + self.agenda.rng.span(us(1)..us(200));
+            self.agenda.at(daemon.busy_until, Step::Wake(to));
+            return Ok(());
+        }
         let work = !self.agenda.rng.one_in(self.agenda.weather.deferred_work);
         self.turn(to, work)
     }
@@ -176,7 +187,9 @@ impl World {
         let mut pause = us(5);
         while let Some(daemon) = self.awake(process) {
             let reading = daemon.clock.read(now);
-            if let Some(action) = daemon.interrupted.take().or_else(|| daemon.host.next_action()) {
+            let is_catching_up = daemon.busy_until == now && !daemon.inbox.is_empty();
+            let next_action = || (!is_catching_up).then(|| daemon.host.next_action())?;
+            if let Some(action) = daemon.interrupted.take().or_else(next_action) {
                 self.intercept(process, action)?;
             } else if let Some(event) = daemon.inbox.pop_front() {
                 trace::inside(process.node, || daemon.host.handle(reading, event));

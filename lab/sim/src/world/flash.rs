@@ -46,16 +46,20 @@ impl Flash {
         request: FlashOp,
         agenda: &mut Agenda,
     ) -> Verdict {
-        let (offset, len) = match &request {
-            FlashOp::Read { offset, len } => (*offset, *len),
-            FlashOp::Write { offset, data } => (*offset, data.len() as u64),
-        };
-        let aligned = (offset | len) % self.geometry.sector_bytes == 0;
+        let (offset, len) = (request.extent().start, request.extent().end - request.extent().start);
+        let lengths = request.buffers().iter().map(|buffer| buffer.len() as u64);
+        let aligned = lengths.chain([offset, len]).all(|it| it % self.geometry.sector_bytes == 0);
         ensure!(
             aligned && offset + len <= self.geometry.ledger().end,
             Promise::Boundary,
             "{by:?} used {len} bytes of flash at {offset}"
         );
+        let request = match request {
+            FlashOp::WriteVectored { offset, buffers } => {
+                FlashOp::Write { offset, data: buffers.concat().into() }
+            }
+            other => other,
+        };
         self.in_flight.insert(op, request);
         let delay = agenda.latency(agenda.speeds.flash, agenda.weather.late_flash, secs(1));
         agenda.after(delay, Step::Flash(by, op));
@@ -96,6 +100,7 @@ impl Flash {
                 promises.protection.reached_flash(by.node, &data);
                 Ok(Bytes::new())
             }
+            FlashOp::WriteVectored { .. } => unreachable!("its buffers were joined"),
         };
         Event::FlashDone { op, result }
     }

@@ -29,11 +29,13 @@ impl Buffer {
         &self.memory[self.start..]
     }
 
-    /// Replaces the contents with `data`, which must fit.
-    pub fn set(&mut self, data: &[u8]) {
+    /// Replaces the contents with `parts`, which must fit.
+    pub fn set(&mut self, parts: &[Bytes]) {
         self.memory.truncate(self.start);
-        assert!(data.len() <= self.memory.spare_capacity_mut().len());
-        self.memory.extend_from_slice(data);
+        for part in parts {
+            assert!(part.len() <= self.memory.spare_capacity_mut().len());
+            self.memory.extend_from_slice(part);
+        }
     }
 
     /// The `len` bytes after the contents.

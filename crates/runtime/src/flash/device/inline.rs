@@ -25,7 +25,7 @@ pub struct Inline {
 /// What is left of an operation.
 enum Transfer {
     Read { offset: u64, len: usize, buffer: Buffer },
-    Write { offset: u64, data: Bytes },
+    Write { request: FlashOp, done: usize },
 }
 
 impl Transfer {
@@ -34,7 +34,7 @@ impl Transfer {
             FlashOp::Read { offset, len } => {
                 Self::Read { offset, len: len as usize, buffer: Buffer::new(len as usize, 1) }
             }
-            FlashOp::Write { offset, data } => Self::Write { offset, data },
+            _ => Self::Write { request, done: 0 },
         }
     }
 
@@ -46,12 +46,17 @@ impl Transfer {
                 file.read(*offset + done as u64, limit.min(*len - done), buffer)?;
                 Ok(buffer.contents().len() == *len)
             }
-            Self::Write { offset, data } => {
-                let piece = limit.min(data.len());
-                file.write(*offset, &data[..piece])?;
-                *offset += piece as u64;
-                bytes::Buf::advance(data, piece);
-                Ok(data.is_empty())
+            Self::Write { request, done } => {
+                let (offset, end, mut start) = (request.extent().start, *done + limit, 0);
+                for buffer in request.buffers() {
+                    let until = end.min(start + buffer.len());
+                    if *done < until {
+                        file.write(offset + *done as u64, &buffer[*done - start..until - start])?;
+                        *done = until;
+                    }
+                    start += buffer.len();
+                }
+                Ok(*done == start)
             }
         }
     }
@@ -62,8 +67,8 @@ impl Inline {
         Self { file, unfinished: VecDeque::new(), finished: VecDeque::new() }
     }
 
-    fn advance(&mut self, ticket: Ticket, mut transfer: Transfer, limit: usize) {
-        let result = match (transfer.advance(&self.file, limit), transfer) {
+    fn advance(&mut self, ticket: Ticket, mut transfer: Transfer) {
+        let result = match (transfer.advance(&self.file, STEP_BYTES), transfer) {
             (Ok(false), rest) => return self.unfinished.push_back((ticket, rest)),
             (Ok(true), Transfer::Read { buffer, .. }) => Ok(buffer.into_bytes()),
             (Ok(true), Transfer::Write { .. }) => Ok(Bytes::new()),
@@ -77,15 +82,14 @@ impl Device for Inline {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
         let transfer = Transfer::new(request);
         match ticket.class {
-            Class::GuestWrite => self.advance(ticket, transfer, usize::MAX),
-            Class::GuestRead => self.advance(ticket, transfer, STEP_BYTES),
+            Class::GuestWrite | Class::GuestRead => self.advance(ticket, transfer),
             Class::Background => self.unfinished.push_back((ticket, transfer)),
         }
     }
 
     fn step(&mut self) -> bool {
         let Some((ticket, transfer)) = self.unfinished.pop_front() else { return false };
-        self.advance(ticket, transfer, STEP_BYTES);
+        self.advance(ticket, transfer);
         true
     }
 

@@ -71,7 +71,11 @@ pub enum Drive {
     /// It could not be opened.
     Missing,
     Memory(MemoryFile),
-    File(Arc<File>, Syncs),
+    File {
+        file: Arc<File>,
+        sector_bytes: u64,
+        syncs: Syncs,
+    },
 }
 
 impl Drive {
@@ -97,7 +101,7 @@ impl Drive {
             tracing::warn!(%error, "no direct I/O at this sector size: flash will be slower");
             syncs = Syncs::Own;
         }
-        Ok(Self::File(Arc::new(file), syncs))
+        Ok(Self::File { file: Arc::new(file), sector_bytes, syncs })
     }
 
     /// A device for the calling thread. Its completions ring `bell`, or show up in `registry` as
@@ -111,8 +115,8 @@ impl Drive {
         Ok(match self {
             Self::Missing => Box::new(Missing::default()),
             Self::Memory(file) => Box::new(Inline::new(file.view())),
-            Self::File(file, syncs) => {
-                match Ring::new(file.clone(), syncs.clone(), registry, token) {
+            Self::File { file, sector_bytes, syncs } => {
+                match Ring::new(file.clone(), *sector_bytes, syncs.clone(), registry, token) {
                     Ok(ring) => Box::new(ring),
                     Err(error) => {
                         tracing::warn!(%error, "no io_uring: flash will be slower");

@@ -9,6 +9,7 @@ use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{IoUring, opcode, squeue};
 use mio::unix::SourceFd;
@@ -20,8 +21,10 @@ use super::buffer::{Buffer, DIRECT_ALIGN, whole};
 use super::shared_sync::{FailedSyncs, Failures, SharedSync};
 use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
 
-/// Writes up to this size reuse their buffers.
-const POOLED_BYTES: usize = 64 << 10;
+/// Writes that must be copied reuse their buffers up to this size, which a full batch has.
+const POOLED_BYTES: usize = 72 << 10;
+/// The most buffers that the kernel takes in one write.
+const MAX_BUFFERS: usize = libc::UIO_MAXIOV as usize;
 const SYNC_KEY: u64 = u64::MAX;
 /// How long a ring that is dropped waits for its operations. A hung device never finishes them.
 const DROP_WAIT: Duration = Duration::from_secs(1);
@@ -38,6 +41,8 @@ pub enum Syncs {
 pub struct Ring {
     ring: IoUring,
     file: Arc<File>,
+    /// Direct I/O takes memory that is aligned like the sectors.
+    sector_bytes: usize,
     /// The kernel uses these buffers until their completions have been reaped.
     in_flight: Slab<InFlight>,
     /// How many of those are writes.
@@ -51,7 +56,17 @@ pub struct Ring {
 struct InFlight {
     ticket: Ticket,
     kind: Kind,
-    buffer: Buffer,
+    memory: Memory,
+}
+
+/// What the kernel reads or fills. Moving it moves none of that.
+enum Memory {
+    Own(Buffer),
+    /// The records' own buffers, and for several of them the list that points there.
+    Records {
+        _request: FlashOp,
+        _list: Vec<libc::iovec>,
+    },
 }
 
 enum Kind {
@@ -64,6 +79,7 @@ impl Ring {
     /// Completions show up in `registry` as `token`. The event needs no handling.
     pub fn new(
         file: Arc<File>,
+        sector_bytes: u64,
         syncs: Syncs,
         registry: &Registry,
         token: Token,
@@ -80,6 +96,7 @@ impl Ring {
         Ok(Self {
             ring,
             file,
+            sector_bytes: sector_bytes as usize,
             in_flight: Slab::new(),
             writing: 0,
             syncs,
@@ -89,12 +106,37 @@ impl Ring {
         })
     }
 
-    fn write_buffer(&mut self, data: &[u8]) -> Buffer {
-        let pooled = if data.len() <= POOLED_BYTES { self.pool.pop() } else { None };
-        let mut buffer =
-            pooled.unwrap_or_else(|| Buffer::new(data.len().max(POOLED_BYTES), DIRECT_ALIGN));
-        buffer.set(data);
-        buffer
+    /// Writes straight from the request's buffers if the kernel takes them, and else from a copy.
+    fn prepare_write(
+        &mut self,
+        request: FlashOp,
+        len: usize,
+        flags: i32,
+    ) -> (squeue::Entry, Memory) {
+        let (fd, offset) = (Fd(self.file.as_raw_fd()), request.extent().start);
+        let single = |data: &[u8]| {
+            opcode::Write::new(fd, data.as_ptr(), len as u32).offset(offset).rw_flags(flags).build()
+        };
+        let buffers = request.buffers();
+        let is_aligned = |buffer: &Bytes| buffer.as_ptr().addr().is_multiple_of(self.sector_bytes);
+        if buffers.len() > MAX_BUFFERS || !buffers.iter().all(is_aligned) {
+            let pooled = if len <= POOLED_BYTES { self.pool.pop() } else { None };
+            let mut copy =
+                pooled.unwrap_or_else(|| Buffer::new(len.max(POOLED_BYTES), DIRECT_ALIGN));
+            copy.set(buffers);
+            return (single(copy.contents()), Memory::Own(copy));
+        }
+        if let [only] = buffers {
+            return (single(only), Memory::Records { _request: request, _list: Vec::new() });
+        }
+        let point =
+            |it: &Bytes| libc::iovec { iov_base: it.as_ptr().cast_mut().cast(), iov_len: it.len() };
+        let list: Vec<_> = buffers.iter().map(point).collect();
+        let write = opcode::Writev::new(fd, list.as_ptr(), list.len() as u32);
+        (
+            write.offset(offset).rw_flags(flags).build(),
+            Memory::Records { _request: request, _list: list },
+        )
     }
 
     /// # Safety
@@ -107,11 +149,12 @@ impl Ring {
 
     /// Takes the kernel's answer to a read or a write.
     fn finish(&mut self, key: usize, moved: Result<usize, i32>) {
-        let InFlight { ticket, kind, mut buffer } = self.in_flight.remove(key);
+        let InFlight { ticket, kind, memory } = self.in_flight.remove(key);
         let len = ticket.len as usize;
         let result = moved.map_err(io::Error::from_raw_os_error).and_then(|it| whole(it, len));
         match (kind, result) {
             (Kind::Read, Ok(())) => {
+                let Memory::Own(mut buffer) = memory else { unreachable!("a read has a buffer") };
                 // SAFETY: the kernel has filled all `len` bytes.
                 unsafe { buffer.assume_filled(len) };
                 return self.done.push_back((ticket, Ok(buffer.into_bytes())));
@@ -124,7 +167,9 @@ impl Ring {
             (Kind::UnsyncedWrite(_), Err(error)) => self.done.push_back((ticket, Err(error))),
         }
         self.writing -= 1;
-        if len <= POOLED_BYTES {
+        if let Memory::Own(buffer) = memory
+            && len <= POOLED_BYTES
+        {
             self.pool.push(buffer);
         }
     }
@@ -133,13 +178,14 @@ impl Ring {
 impl Device for Ring {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
         let (fd, len) = (Fd(self.file.as_raw_fd()), ticket.len as u32);
-        let (entry, kind, buffer) = match request {
+        let (entry, kind, memory) = match request {
             FlashOp::Read { offset, .. } => {
                 let mut buffer = Buffer::new(len as usize, DIRECT_ALIGN);
                 let target = buffer.unfilled(len as usize).as_mut_ptr().cast();
-                (opcode::Read::new(fd, target, len).offset(offset).build(), Kind::Read, buffer)
+                let read = opcode::Read::new(fd, target, len).offset(offset);
+                (read.build(), Kind::Read, Memory::Own(buffer))
             }
-            FlashOp::Write { offset, data } => {
+            write => {
                 // A write with nobody to share with saves a round trip by syncing itself.
                 let is_alone = self.writing == 0 && self.shared.is_idle();
                 let (kind, flags) = match self.syncs {
@@ -149,14 +195,12 @@ impl Device for Ring {
                     _ => (Kind::SyncedWrite(self.shared.failures()), libc::RWF_DSYNC),
                 };
                 self.writing += 1;
-                let buffer = self.write_buffer(&data);
-                let source = buffer.contents();
-                let write = opcode::Write::new(fd, source.as_ptr(), source.len() as u32);
-                (write.offset(offset).rw_flags(flags).build(), kind, buffer)
+                let (entry, memory) = self.prepare_write(write, len as usize, flags);
+                (entry, kind, memory)
             }
         };
-        let key = self.in_flight.insert(InFlight { ticket, kind, buffer });
-        // SAFETY: `in_flight` keeps the buffer, and `drop` waits for its completion or leaks it.
+        let key = self.in_flight.insert(InFlight { ticket, kind, memory });
+        // SAFETY: `in_flight` keeps the memory, and `drop` waits for its completion or leaks it.
         unsafe { self.push(&entry.user_data(key as u64)) };
     }
 

@@ -73,10 +73,11 @@ fn transfer(file: &File, request: FlashOp) -> io::Result<Bytes> {
             buffer.read(file, offset, len as usize)?;
             Ok(buffer.into_bytes())
         }
-        FlashOp::Write { offset, data } => {
-            let mut buffer = Buffer::new(data.len(), DIRECT_ALIGN);
-            buffer.set(&data);
-            file.write_all_at(buffer.contents(), offset)?;
+        write => {
+            let extent = write.extent();
+            let mut buffer = Buffer::new((extent.end - extent.start) as usize, DIRECT_ALIGN);
+            buffer.set(write.buffers());
+            file.write_all_at(buffer.contents(), extent.start)?;
             file.sync_data()?;
             Ok(Bytes::new())
         }
