@@ -17,11 +17,15 @@ const UNWRITABLE: Fault = Fault::UnwritableSectors(DISK);
 const BAD_JOURNAL: Fault = Fault::UnreadableJournal(DISK);
 
 fn attached(adjust: impl FnOnce(&mut Layout)) -> Verdict<World> {
+    attached_with_seed(1, adjust)
+}
+
+fn attached_with_seed(seed: u64, adjust: impl FnOnce(&mut Layout)) -> Verdict<World> {
     let mut layout = Layout::plain(3);
     layout.disks = vec![DiskLayout::new(DISK.0, DISK_SECTORS * SECTOR_BYTES)];
     layout.disks[0].prefilled = true;
     adjust(&mut layout);
-    let mut world = World::new(layout, 1);
+    let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;
     Ok(world)
@@ -73,9 +77,19 @@ fn a_bad_sector_fails_only_the_reads_that_need_it_until_it_is_overwritten() -> V
     world.read_back(HEIR, DISK)
 }
 
+/// Destage bridges gaps only while its writes queue at the array, which about one seed in five never
+/// brings about. Every seed must drain without a new login, and most must have tried to bridge.
 #[test]
 fn destage_does_without_a_gap_that_cannot_be_read() -> Verdict {
-    let mut world = attached(|layout| {
+    let medium_errors = (1..=16).map(drain_around_unreadable_gaps).collect::<Verdict<Vec<_>>>()?;
+    let bridging = medium_errors.iter().filter(|errors| **errors > 0).count();
+    assert!(bridging > medium_errors.len() / 2, "destage seldom tried to bridge a gap");
+    Ok(())
+}
+
+/// Returns how many medium errors the drain met.
+fn drain_around_unreadable_gaps(seed: u64) -> Verdict<u64> {
+    let mut world = attached_with_seed(seed, |layout| {
         never_sweep_unasked(layout);
         layout.speeds.array_ops_per_second = 300;
     })?;
@@ -86,9 +100,8 @@ fn destage_does_without_a_gap_that_cannot_be_read() -> Verdict {
     }
     world.require(OWNER, Command::Drain(DISK))?;
     let Counters { array_medium_errors, array_logins, .. } = counters(&mut world)?;
-    assert!(array_medium_errors > 0, "destage never tried to bridge a gap");
     assert_eq!(array_logins, 1);
-    Ok(())
+    Ok(array_medium_errors)
 }
 
 #[test]
