@@ -115,10 +115,17 @@ impl Host {
         self.node.tasks.run_one()
     }
 
-    /// Does only work that a guest is waiting for. Returns whether there was any.
+    /// Takes one step of work that a guest's small request may be waiting for. Returns whether
+    /// there was any. A small read that hits flash needs none: it runs in [`Host::handle`].
     pub fn work_for_guests(&mut self, now: Time) -> bool {
         self.node.clock.set(now);
-        self.node.tasks.run_urgent()
+        self.node.tasks.run_only(Urgency::Guest)
+    }
+
+    /// Takes one step of a guest's large read. Returns whether there was any.
+    pub fn work_for_large_reads(&mut self, now: Time) -> bool {
+        self.node.clock.set(now);
+        self.node.tasks.run_only(Urgency::GuestBulk)
     }
 
     /// The next thing for the driver to do. A disk's records join its last flash write until that

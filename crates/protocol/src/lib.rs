@@ -33,6 +33,7 @@ mod node;
 mod outbox;
 mod owner;
 mod pace;
+mod read;
 pub mod recovery;
 mod replica_map;
 pub mod rules;

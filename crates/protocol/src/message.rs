@@ -72,7 +72,7 @@ impl Message {
 impl From<Urgency> for Lane {
     fn from(urgency: Urgency) -> Self {
         match urgency {
-            Urgency::Guest => Self::Fast,
+            Urgency::Guest | Urgency::GuestBulk => Self::Fast,
             Urgency::Background => Self::Bulk,
         }
     }
@@ -158,6 +158,8 @@ pub(crate) enum HolderRequest {
     /// Get the records in this range from another holder, as far as is convenient, and make them
     /// durable. Unless they are `needed` for protection, go gently.
     Copy { lender: HostId, seqs: Range<Seq>, needed: bool },
+    /// Send the header of this piece's record, and the blocks that the piece is in.
+    Excerpt(Piece),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

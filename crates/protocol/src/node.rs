@@ -33,6 +33,7 @@ pub struct Node {
 
     pub store: RefCell<Store>,
     pub device: RefCell<Device<holder::Waiter>>,
+    pub batches: RefCell<holder::Batches>,
     pub examinations: Examinations,
     pub ledger: SharedLedger,
     pub fleet: RefCell<Fleet>,
@@ -97,6 +98,7 @@ impl Node {
             rng: fastrand::Rng::with_seed(me.incarnation.0).into(),
             store: Store::new(geometry).into(),
             device: Device::new(flash_failure).into(),
+            batches: RefCell::default(),
             examinations: Examinations::default(),
             ledger: SharedLedger::default(),
             fleet: Fleet::new(me.host, tuning.partners).into(),

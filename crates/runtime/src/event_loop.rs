@@ -180,13 +180,14 @@ impl EventLoop {
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
-        let busy = self.guests.poll(|event| {
+        let mut busy = self.guests.poll(|event| {
             let now = clock::now();
             self.poller.guest_is_active(now);
             self.host.handle(now, event);
             self.work_left = true;
         });
         self.serve_reads();
+        busy |= self.serve_large_reads();
         // This host's own copy is ahead of the mirror's, so answers need not wait for it either.
         if self.network.is_lent() {
             while let Some(action) = self.host.next_action() {
@@ -206,6 +207,13 @@ impl EventLoop {
             }
             self.told = true;
         }
+    }
+
+    /// Takes one step of large reads, once small requests have left. Returns whether there was one.
+    fn serve_large_reads(&mut self) -> bool {
+        self.send_output(Outlets::NONE);
+        (self.work_left && self.host.work_for_large_reads(clock::now()))
+            | self.flash.start_large_reads()
     }
 
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
@@ -262,7 +270,7 @@ impl EventLoop {
             Action::Answer { id, result } => self.guests.answer(id, result),
             Action::Send { to, lane, message } => self.network.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
-                if urgency == Urgency::Guest {
+                if urgency != Urgency::Background {
                     self.poller.guest_is_active(clock::now());
                 }
                 self.flash.enqueue(op, urgency, request);

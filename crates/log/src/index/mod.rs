@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use self::blocks::{Blocks, CHUNK_BLOCKS};
 pub use self::replay::Replay;
-use crate::record::{Kind, MAX_DATA_SECTORS, RecordMeta, SECTOR_LIMIT};
-use crate::{Sector, Seq, Span};
+use crate::record::{BLOCK_BYTES, Kind, MAX_DATA_SECTORS, RecordMeta, SECTOR_LIMIT};
+use crate::{SECTOR_BYTES, Sector, Seq, Span};
 
 /// The sectors in a 4 KiB block.
 pub const BLOCK_SECTORS: u64 = 8;
@@ -28,7 +28,7 @@ const EXTENT_BYTES: usize = 40;
 /// Which record some sectors' data is in, and whether the array has it yet.
 ///
 /// ```text
-/// | zero: 1 | dirty: 1 | the record's data, in blocks, less one: 3 | sequence number: 48 |
+/// | zero: 1 | dirty: 1 | the record's first block, modulo 8: 3 | sequence number: 48 |
 /// ```
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version(u64);
@@ -36,7 +36,8 @@ pub struct Version(u64);
 impl Version {
     /// What a version of data needs. Zeros are never stored as blocks.
     const BITS: u32 = 52;
-    const SIZE_SHIFT: u32 = 48;
+    const START_SHIFT: u32 = 48;
+    const RECORD_BLOCKS: u64 = MAX_DATA_SECTORS / BLOCK_SECTORS;
     const DIRTY: u64 = 1 << 51;
     const ZERO: u64 = 1 << 52;
 
@@ -45,7 +46,9 @@ impl Version {
         let RecordMeta { seqs, kind, range } = meta;
         let dirty = if seqs.start.is_fill() { 0 } else { Self::DIRTY };
         let shape = match kind {
-            Kind::Data => ((range.sectors() - 1) / BLOCK_SECTORS) << Self::SIZE_SHIFT,
+            Kind::Data => {
+                (range.start.0 / BLOCK_SECTORS % Self::RECORD_BLOCKS) << Self::START_SHIFT
+            }
             Kind::Zero => Self::ZERO,
             Kind::Invalidate => return None,
         };
@@ -67,9 +70,14 @@ impl Version {
         self.0 & Self::ZERO != 0
     }
 
-    /// Log positions that take in the record's header and data.
-    pub fn seqs(self) -> Range<Seq> {
-        self.seq()..self.seq() + 1 + ((self.0 >> Self::SIZE_SHIFT & 7) + 1) * BLOCK_SECTORS
+    /// The bytes of the record in which to look for `part` of the disk. They are the right ones if
+    /// the record starts at a block boundary, or as far past one as `part` does. In other cases
+    /// they may not be, and then the record's header says which are.
+    pub fn likely_blocks(self, part: &Range<Sector>) -> Range<u64> {
+        let start = self.0 >> Self::START_SHIFT;
+        let skipped = (part.start.0 / BLOCK_SECTORS).wrapping_sub(start) % Self::RECORD_BLOCKS;
+        let blocks = (part.start.0 % BLOCK_SECTORS + part.sectors()).div_ceil(BLOCK_SECTORS);
+        SECTOR_BYTES + skipped * BLOCK_BYTES..SECTOR_BYTES + (skipped + blocks) * BLOCK_BYTES
     }
 
     /// Whether a takeover from this watermark would replay the record.

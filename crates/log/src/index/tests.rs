@@ -78,3 +78,21 @@ fn a_piece_is_sound_only_if_a_record_could_have_given_it() {
     assert!(!Piece { range: range.start..range.end + 1, version }.is_sound());
     assert!(!Piece { range, version: Version(version.0 | 1 << 53) }.is_sound());
 }
+
+#[test]
+fn a_version_knows_where_a_part_is_in_a_record_that_is_aligned_as_the_part_is_or_to_blocks() {
+    for start in 0..200 {
+        let record = RecordMeta::new(Seq(5), Kind::Data, Sector(start)..Sector(start + 64), 512);
+        let version = Version::of(&record).unwrap().settled();
+        for skip in (0..64).filter(|skip| start % 8 == 0 || skip % 8 == 0) {
+            for len in 1..=64 - skip {
+                let likely =
+                    version.likely_blocks(&(Sector(start + skip)..Sector(start + skip + len)));
+                let needed = 512 + skip / 8 * 4096..512 + (skip + len).div_ceil(8) * 4096;
+                let excess = if start % 8 == 0 { 0 } else { 4096 };
+                assert_eq!(likely.start, needed.start);
+                assert!((needed.end..=needed.end + excess).contains(&likely.end));
+            }
+        }
+    }
+}

@@ -51,6 +51,8 @@ pub enum Urgency {
     Guest,
     /// None is, so this may queue behind the others.
     Background,
+    /// One is, for a large request. Small requests go first.
+    GuestBulk,
 }
 
 /// Something that happened.

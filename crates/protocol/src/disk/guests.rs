@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tandem_log::{SECTOR_BYTES, Sector};
+use tandem_log::{Epoch, SECTOR_BYTES, Sector};
 
 use super::Disk;
+use crate::holder::Batch;
+use crate::owner::{Owner, read_urgency};
 use crate::rules::{Rule, holds};
 use crate::task::unless;
 use crate::write::admission::InDoubt;
@@ -52,14 +54,18 @@ impl Disk {
             match self.serving() {
                 None => self.waiting.borrow_mut().push((request, doubt)),
                 Some(_) if range.is_empty() => answer(Ok(Bytes::new())),
-                Some(owner) if is_read => self
-                    .read(request, async move { unless(owner.ended(), owner.read(range)).await }),
+                Some(owner) if is_read => {
+                    if let Err(request) = owner.start_direct_read(request, &range) {
+                        self.read_from(owner, request, range);
+                    }
+                }
                 Some(owner) => owner.write_path().write(request, range, doubt),
             }
         } else if let Some(intent) = self.incoming().filter(stamped) {
             if is_read {
                 let disk = self.clone();
-                self.read(request, async move { migration::forward(&disk, intent, range).await });
+                let forward = async move { migration::forward(&disk, intent, range).await };
+                self.read(request, Urgency::Guest, forward);
             } else {
                 self.waiting.borrow_mut().push((request, doubt));
                 self.arrive(intent);
@@ -79,14 +85,32 @@ impl Disk {
         }
     }
 
+    /// Flash has finished a direct read that the claim of `epoch` began.
+    pub fn finish_direct_read(self: &Rc<Self>, request: GuestRequest, epoch: Epoch, batch: &Batch) {
+        let Some(owner) = self.claim().filter(|owner| owner.epoch == epoch) else {
+            return self.submit(request);
+        };
+        let range = sectors(&request.op, u64::MAX).expect("the request was valid when it began");
+        match owner.finish_direct_read(&range, batch) {
+            Some(data) => self.node.act(Action::Answer { id: request.id, result: Ok(data) }),
+            None => self.read_from(owner, request, range),
+        }
+    }
+
+    fn read_from(self: &Rc<Self>, owner: Rc<Owner>, request: GuestRequest, range: Range<Sector>) {
+        let urgency = read_urgency(&range);
+        self.read(request, urgency, async move { unless(owner.ended(), owner.read(range)).await });
+    }
+
     /// Answers a read from `source`. If that gives up, the request starts over.
     fn read(
         self: &Rc<Self>,
         request: GuestRequest,
+        urgency: Urgency,
         source: impl Future<Output = Option<Result<Bytes, GuestError>>> + 'static,
     ) {
         let disk = self.clone();
-        self.node.spawn(Urgency::Guest, async move {
+        self.node.spawn(urgency, async move {
             match source.await {
                 Some(result) => disk.node.act(Action::Answer { id: request.id, result }),
                 None => disk.submit(request),

@@ -34,6 +34,11 @@ pub enum FlashError {
 pub enum Waiter {
     /// The store, for its write at this offset in a segment.
     Append(SegmentId, u64),
+    /// A batch, for one of its reads.
+    Batch {
+        key: usize,
+        read: usize,
+    },
     Task(oneshot::Sender<Result<Bytes, FlashFailed>>),
 }
 
@@ -98,6 +103,7 @@ impl Node {
                 }
                 self.appended(segment, offset, result.is_ok());
             }
+            Waiter::Batch { key, read } => self.batch_read_done(key, read, result.ok()),
             Waiter::Task(sender) => drop(sender.send(result)),
         }
     }

@@ -8,6 +8,7 @@ mod append;
 mod cache;
 mod copy;
 mod device;
+mod excerpts;
 mod flash;
 mod read;
 mod recovery;
@@ -24,6 +25,7 @@ use tandem_log::{DiskId, Epoch, HostId, Seq};
 pub use self::append::{Completion, Stream};
 pub use self::copy::{CopyPace, MAX_PAUSE};
 pub use self::device::Device;
+pub use self::excerpts::{Batch, Batches, Reader};
 pub use self::flash::{Examinations, FlashError, Waiter, monitor_flash};
 pub use self::recovery::{recover, scrub};
 pub use self::store::Store;
@@ -121,6 +123,11 @@ pub async fn serve(
         HolderRequest::RecordMetas(seqs) => Reply::RecordMetas(node.metas(disk.id, seqs).await),
         HolderRequest::Fetch(seqs) => {
             Reply::Bytes(Record::join(&node.read_records(disk.id, seqs, urgency).await))
+        }
+        HolderRequest::Excerpt(piece) => {
+            let pieces =
+                Some(piece).filter(|it| it.is_sound() && !it.version.is_zero()).into_iter();
+            Reply::Bytes(node.read_excerpts(disk.id, pieces, urgency).await.pop()??.encode())
         }
         HolderRequest::Copy { lender, seqs, needed } => {
             disk.copy_from(lender, seqs, needed).await?

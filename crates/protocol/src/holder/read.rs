@@ -61,12 +61,7 @@ impl Node {
         if len == 0 || !offset.is_multiple_of(self.geometry.sector_bytes) {
             return Vec::new();
         }
-        let life = {
-            let mut store = self.store.borrow_mut();
-            let segment = store.segment(at.segment);
-            segment.hits = segment.hits.saturating_add(u16::from(urgency == Urgency::Guest));
-            segment.life
-        };
+        let life = self.store.borrow_mut().segment(at.segment).life;
         let read =
             self.read_segment(at.segment, offset..offset + len.min(MAX_FETCH_BYTES), urgency);
         let bytes = match read.await {

@@ -18,7 +18,7 @@ use crate::Urgency;
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
 use crate::rules::{Rule, holds};
-use crate::task::yield_now;
+use crate::task::{Steps, yield_now};
 use crate::write::cut;
 
 /// Reads that follow one another for this long are a scan.
@@ -40,9 +40,8 @@ impl Clean {
         Self { lineage: lineage.into(), next_fill: Seq::FIRST_FILL.into(), run: Cell::default() }
     }
 
-    pub fn trusts(&self, record: &Record, epoch: Epoch) -> bool {
-        !record.seqs().start.is_fill()
-            || (self.lineage.get()..=epoch).contains(&record.header().epoch)
+    pub fn trusts(&self, header: &Header, epoch: Epoch) -> bool {
+        !header.meta.seqs.start.is_fill() || (self.lineage.get()..=epoch).contains(&header.epoch)
     }
 
     /// Where a read's misses should be kept.
@@ -62,29 +61,40 @@ impl Owner {
     }
 
     /// Keeps what came from elsewhere. The caller has held a lock on it since it made the parts.
-    pub(super) fn admit_fills(&self, parts: &[Part], stream: Stream) {
+    pub(super) async fn admit_fills(&self, parts: &[Part], stream: Stream) {
         let wanted = |part: &Part| {
-            let unchanged =
-                || matches!(&self.parts(&part.range)[..], [now] if now.version == part.version);
             part.data.is_some()
                 && part.version.is_none_or(|version| self.is_worth_filling(version))
-                && (unchanged() || !holds(Rule::FillBehindWrites))
+                && self.is_unchanged(part, &part.range)
         };
         let runs: Vec<_> =
             parts.split(|part| !wanted(part)).filter(|run| !run.is_empty()).collect();
-        if runs.is_empty()
-            || !self.node.health().fullness.has_room()
-            || self.node.index_fullness() >= Fullness::SLOW
-        {
-            return;
-        }
+        let mut steps = Steps::default();
         for run in runs {
-            let (whole, data) = (run[0].range.start..run[run.len() - 1].range.end, join(run));
-            for range in cut(whole.clone(), MAX_DATA_SECTORS) {
-                let skip = (whole.start..range.start).bytes() as usize;
-                self.fill(&range, &data[skip..][..range.bytes() as usize], stream);
+            let whole = run[0].range.start..run[run.len() - 1].range.end;
+            for range in cut(whole, MAX_DATA_SECTORS) {
+                // The data may be joined, and is then copied into its record and checksummed.
+                steps.make_room_for(2 * range.bytes()).await;
+                if !self.node.health().fullness.has_room()
+                    || self.node.index_fullness() >= Fullness::SLOW
+                {
+                    return;
+                }
+                // A write may have committed since the last step.
+                if run.iter().all(|part| self.is_unchanged(part, &range)) {
+                    let within: Vec<_> =
+                        run.iter().filter_map(|part| part.within(&range)).collect();
+                    self.fill(&range, &join(&within), stream);
+                }
             }
         }
+    }
+
+    /// Whether the index still says of a part, as far as it lies in `range`, what it said before.
+    fn is_unchanged(&self, part: &Part, range: &Range<Sector>) -> bool {
+        let Some(both) = part.range.overlap(range) else { return true };
+        matches!(&self.parts(&both)[..], [now] if now.version == part.version)
+            || !holds(Rule::FillBehindWrites)
     }
 
     /// The index names the fill at once. Until it is on flash, reads of it simply miss.
@@ -136,7 +146,7 @@ impl Owner {
         let _lock = self.lock(range.clone(), Mode::Shared).await;
         let mut parts = self.parts(&range);
         self.gather(&mut parts, Urgency::Background).await;
-        self.admit_fills(&parts, Stream::Fill);
+        self.admit_fills(&parts, Stream::Fill).await;
     }
 
     /// Drops from the index what has been evicted from flash, once there is enough of it to pay

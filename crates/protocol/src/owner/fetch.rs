@@ -1,16 +1,17 @@
 //! Getting records from wherever they are: this flash, a peer's, or the array journal.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use tandem_log::index::Version;
-use tandem_log::record::{Record, RecordMeta};
-use tandem_log::{HostId, Sector, Seq, Span};
+use tandem_log::excerpt::Excerpt;
+use tandem_log::index::{Piece, Version};
+use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record, RecordMeta};
+use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span, buffer};
 
 use super::Owner;
+use super::read::SLICE_SECTORS;
 use crate::Urgency;
 use crate::calls::Answer;
 use crate::limits::FETCH_TIMEOUT;
@@ -18,7 +19,7 @@ use crate::message::{HolderRequest, Reply};
 
 /// For clean data, the array is a good second choice.
 const CLEAN_DATA_TIMEOUT: Duration = Duration::from_millis(20);
-const RECORDS_AT_ONCE: usize = 8;
+const FETCHES_AT_ONCE: usize = 8;
 
 /// A stretch of the disk with one origin.
 pub struct Part {
@@ -33,6 +34,20 @@ impl Part {
         self.version.is_some_and(Version::is_dirty)
     }
 
+    /// What to ask a holder for, unless it is zeros or only the array has it.
+    fn piece(&self) -> Option<Piece> {
+        let version = self.version.filter(|version| !version.is_zero())?;
+        Some(Piece { range: self.range.clone(), version })
+    }
+
+    /// As much of it as lies in `range`.
+    pub fn within(&self, range: &Range<Sector>) -> Option<Self> {
+        let mut part =
+            Self { range: self.range.overlap(range)?, version: self.version, data: None };
+        self.data.iter().for_each(|data| part.fill_from(self.range.start, data));
+        Some(part)
+    }
+
     /// Takes its data from `bytes`, which start at `from`.
     pub fn fill_from(&mut self, from: Sector, bytes: &Bytes) {
         let skip = (from..self.range.start).bytes() as usize;
@@ -42,12 +57,21 @@ impl Part {
 
 /// The data of consecutive parts, which all have theirs.
 pub fn join(parts: &[Part]) -> Bytes {
+    let data = || parts.iter().map(|part| part.data.as_ref().expect("every part has its data"));
     match parts {
-        [only] => only.data.clone().unwrap_or_default(),
+        [_] => data().next().cloned().unwrap_or_default(),
         _ => {
-            parts.iter().filter_map(|part| part.data.as_deref()).collect::<Vec<_>>().concat().into()
+            let mut joined = buffer::take(data().map(Bytes::len).sum());
+            data().for_each(|data| joined.extend_from_slice(data));
+            joined.freeze()
         }
     }
+}
+
+/// The data of a range that is no longer than a slice of a read, and reads as zeros.
+pub fn zeros(range: &Range<Sector>) -> Bytes {
+    static ZEROS: [u8; (SLICE_SECTORS * SECTOR_BYTES) as usize] = [0; _];
+    Bytes::from_static(&ZEROS[..range.bytes() as usize])
 }
 
 impl Owner {
@@ -87,52 +111,66 @@ impl Owner {
 
     /// Gives data to every part that some flash, or the journal, has.
     pub(super) async fn gather(&self, parts: &mut [Part], urgency: Urgency) {
-        if let [Part { range, version: Some(version), data }] = parts
-            && !version.is_zero()
-        {
-            *data = self.record(*version, urgency).await.and_then(|record| record.data(range));
-            return;
-        }
-        let stored = parts.iter().filter_map(|part| part.version).filter(|it| !it.is_zero());
-        let mut wanted = BTreeMap::new();
-        for version in stored {
-            // A record that is only partly destaged must be looked for as hard as a dirty one.
-            let chosen = wanted.entry(version.seq()).or_insert(version);
-            if version.is_dirty() {
-                *chosen = version;
+        let here =
+            self.node.read_excerpts(self.disk.id, parts.iter().filter_map(Part::piece), urgency);
+        let mut here = here.await.into_iter();
+        let mut elsewhere = Vec::new();
+        for part in parts {
+            let Some(piece) = part.piece() else {
+                part.data = part.version.map(|_| zeros(&part.range));
+                continue;
+            };
+            match here.next().flatten() {
+                Some(excerpt) => part.data = self.trusted_data(excerpt),
+                None => elsewhere.push((part, piece)),
             }
         }
-        let records: BTreeMap<_, _> = stream::iter(wanted)
-            .map(|(seq, version)| async move { (seq, self.record(version, urgency).await) })
-            .buffer_unordered(RECORDS_AT_ONCE)
-            .collect()
-            .await;
-        for part in parts {
-            part.data = part.version.and_then(|version| match version.is_zero() {
-                true => Some(vec![0; part.range.bytes() as usize].into()),
-                false => records.get(&version.seq())?.as_ref()?.data(&part.range),
-            });
+        if !elsewhere.is_empty() {
+            let fetch = async |(part, piece): (&mut Part, Piece)| {
+                part.data = self.fetch_piece(piece, urgency).await;
+            };
+            Box::pin(stream::iter(elsewhere).for_each_concurrent(FETCHES_AT_ONCE, fetch)).await;
         }
     }
 
-    async fn record(&self, version: Version, urgency: Urgency) -> Option<Record> {
-        let seqs = version.seqs();
-        let mut found = self.node.read_records(self.disk.id, seqs.clone(), urgency).await;
-        if found.is_empty() && version.is_dirty() {
-            found = self.fetch(seqs, urgency).await;
-        } else if found.is_empty() {
-            let logged = version.is_logged(self.watermark());
-            let peer = match logged {
-                true => {
-                    self.sources(seqs.start).into_iter().find(|host| *host != self.node.me.host)
-                }
+    pub(super) fn trusted_data(&self, excerpt: Excerpt) -> Option<Bytes> {
+        self.clean.trusts(excerpt.header(), self.epoch).then(|| excerpt.into_data())
+    }
+
+    /// The data of a piece that this flash did not give.
+    async fn fetch_piece(&self, piece: Piece, urgency: Urgency) -> Option<Bytes> {
+        let seq = piece.version.seq();
+        if !piece.version.is_dirty() {
+            let peer = match piece.version.is_logged(self.watermark()) {
+                true => self.sources(seq).into_iter().find(|host| *host != self.node.me.host),
                 false => {
                     self.warm_source.get().filter(|host| self.node.standing_of(*host).is_some())
                 }
             };
-            found = self.fetch_from(peer?, seqs, urgency, CLEAN_DATA_TIMEOUT).await;
+            return self.fetch_piece_from(peer?, &piece, urgency, CLEAN_DATA_TIMEOUT).await;
         }
-        found.into_iter().next().filter(|record| self.clean.trusts(record, self.epoch))
+        for host in self.sources(seq) {
+            if let Some(data) = self.fetch_piece_from(host, &piece, urgency, FETCH_TIMEOUT).await {
+                return Some(data);
+            }
+        }
+        self.fetch_from_journal(seq..seq + MAX_RECORD_SECTORS).await.first()?.data(&piece.range)
+    }
+
+    async fn fetch_piece_from(
+        &self,
+        host: HostId,
+        piece: &Piece,
+        urgency: Urgency,
+        time_limit: Duration,
+    ) -> Option<Bytes> {
+        let answer =
+            self.ask(host, urgency, time_limit, HolderRequest::Excerpt(piece.clone())).await?;
+        let Reply::Bytes(bytes) = answer.reply else { return None };
+        let excerpt = Excerpt::decode(&bytes, &piece.range).ok()?;
+        let Header { disk, meta, .. } = excerpt.header();
+        let is_wanted = *disk == self.disk.id && meta.seqs.start == piece.version.seq();
+        self.trusted_data(is_wanted.then_some(excerpt)?)
     }
 
     /// Log records within `seqs`, from the one at its start, from any holder that has that one.

@@ -52,11 +52,20 @@ impl Owner {
     /// request sent after that moment will do, however late it comes.
     pub(super) async fn await_lease(&self) {
         let arrived = self.node.now();
-        if !self.lease_covers(arrived + LEASE / 2) {
-            self.lease.wanted_until.set(arrived + LEASE / 2);
-            self.lease.wanted.notify();
+        if !self.has_lease_for_read() {
+            self.lease.renewed.until(|| self.lease_covers(arrived)).await;
         }
-        self.lease.renewed.until(|| self.lease_covers(arrived) || !holds(Rule::ReadLease)).await;
+    }
+
+    /// Whether the lease covers a read that arrives now. If it is half over, this has it renewed.
+    pub(super) fn has_lease_for_read(&self) -> bool {
+        let now = self.node.now();
+        if self.lease_covers(now + LEASE / 2) {
+            return true;
+        }
+        self.lease.wanted_until.set(now + LEASE / 2);
+        self.lease.wanted.notify();
+        self.lease_covers(now) || !holds(Rule::ReadLease)
     }
 
     /// Renews the lease when reads need it, from the mirrors or else the array. An idle disk sends

@@ -33,6 +33,11 @@ impl Locks {
         self.blocks(u64::MAX, range, Mode::Exclusive)
     }
 
+    /// Whether a write-through holds or wants any of a range.
+    pub fn has_writer(&self, range: &Range<Sector>) -> bool {
+        !self.is_quiet() && self.blocks(u64::MAX, range, Mode::Shared)
+    }
+
     fn blocks(&self, ticket: u64, range: &Range<Sector>, mode: Mode) -> bool {
         let earlier = |locks: &BTreeMap<u64, Range<Sector>>| {
             locks.range(..ticket).any(|(_, other)| other.overlap(range).is_some())

@@ -30,6 +30,7 @@ use tandem_log::{Epoch, HostId, Sector, Seq};
 
 pub use self::inventory::SealReply;
 pub use self::journal::JournalDamage;
+pub use self::read::read_urgency;
 pub use self::superblock::JournalSuperblock;
 use crate::disk::Disk;
 use crate::journal::Journal;

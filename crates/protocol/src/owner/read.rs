@@ -1,75 +1,186 @@
 //! A guest's read.
+//!
+//! A small read of data that is all on this flash is a *direct read*: plain calls, with no task, no
+//! lock and no allocation. Every other read is a task, and so is a direct read that meets trouble.
 
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
-use tandem_log::{Sector, Span};
+use futures_channel::oneshot;
+use futures_util::{StreamExt, future::join_all, stream};
+use tandem_log::record::MAX_DATA_SECTORS;
+use tandem_log::{Sector, Span, buffer};
 
 use super::Owner;
 use super::array::{Backoff, MediumError, operations};
-use super::fetch::{Part, join};
+use super::fetch::{Part, join, zeros};
 use super::locks::Mode;
-use crate::holder::Stream;
+use crate::holder::{Batch, Reader, Stream};
 use crate::rules::{Rule, holds};
+use crate::task::{Steps, unless};
 use crate::write::cut;
-use crate::{ArrayOp, GuestError, Urgency};
+use crate::{Action, ArrayOp, GuestError, GuestRequest, Urgency};
 
-/// A large read is done in slices, so that no step of it holds up other guests for long.
-const SLICE_SECTORS: u64 = 256;
+/// Reading this much takes a few microseconds, so it is done in one step and ahead of bulk work.
+const SMALL_READ_SECTORS: u64 = MAX_DATA_SECTORS;
+/// A large read is done in slices, each by a task of its own, so that a poll advances only one.
+pub(super) const SLICE_SECTORS: u64 = 256;
 const SLICES_AT_ONCE: usize = 8;
 const RETRY: Duration = Duration::from_millis(10);
 
+/// The data of consecutive parts, and whether any came from the array.
+type Slice = (Vec<Part>, bool);
+
+pub fn read_urgency(range: &Range<Sector>) -> Urgency {
+    if range.sectors() <= SMALL_READ_SECTORS { Urgency::Guest } else { Urgency::GuestBulk }
+}
+
 impl Owner {
-    pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<Bytes, GuestError> {
-        let stream = self.clean.stream_for(&range);
-        // A takeover may have adopted a write that is about to be repeated. Whoever saw it now
-        // could overwrite it, and see it come back.
-        let settled = || {
-            !self.writes.borrow().admission.is_in_doubt(&range) || !holds(Rule::RepeatBeforeReads)
-        };
-        self.progress.until(settled).await;
-        self.await_lease().await;
-        let (data, missed) = if range.sectors() <= SLICE_SECTORS {
-            self.read_slice(range, stream).await?
+    /// A takeover may have adopted a write that is about to be repeated. Whoever saw it now could
+    /// overwrite it, and see it come back.
+    fn is_in_doubt(&self, range: &Range<Sector>) -> bool {
+        self.writes.borrow().admission.is_in_doubt(range) && holds(Rule::RepeatBeforeReads)
+    }
+
+    /// Starts a direct read, or gives the request back if it needs a task.
+    ///
+    /// The read takes effect now, when the index is consulted. It needs no range lock, because it
+    /// neither reads the array nor fills the cache: a later write-through cannot change its data.
+    pub fn start_direct_read(
+        &self,
+        request: GuestRequest,
+        range: &Range<Sector>,
+    ) -> Result<(), GuestRequest> {
+        if read_urgency(range) != Urgency::Guest
+            || self.is_in_doubt(range)
+            || !self.has_lease_for_read()
+            || self.locks.borrow().has_writer(range)
+        {
+            return Err(request);
+        }
+        let (mut batch, mut reached) = (self.node.new_batch(), range.start);
+        for piece in self.index.borrow().pieces(range.clone()) {
+            let end = piece.range.end;
+            let is_at_hand = piece.range.start == reached
+                && (piece.version.is_zero()
+                    || self.node.add_to_batch(&mut batch, self.disk.id, piece));
+            if !is_at_hand {
+                break;
+            }
+            reached = end;
+        }
+        if reached < range.end {
+            self.node.recycle_batch(batch);
+            return Err(request);
+        }
+        self.clean.stream_for(range);
+        if batch.wanted().is_empty() {
+            self.node.recycle_batch(batch);
+            self.figures.borrow_mut().read_hits += 1;
+            self.node.act(Action::Answer { id: request.id, result: Ok(zeros(range)) });
         } else {
-            let whole = (Vec::with_capacity(range.bytes() as usize), false);
-            let slices =
-                stream::iter(cut(range, SLICE_SECTORS)).map(|it| self.read_slice(it, stream));
-            let gather = async |(mut all, any): (Vec<u8>, bool), (data, missed): (Bytes, bool)| {
-                all.extend_from_slice(&data);
-                Ok((all, any || missed))
-            };
-            let (all, missed) = slices.buffered(SLICES_AT_ONCE).try_fold(whole, gather).await?;
-            (all.into(), missed)
+            self.node.start_batch(batch, Urgency::Guest, Reader::Guest(request, self.epoch));
+        }
+        Ok(())
+    }
+
+    /// The answer to a direct read, unless flash has failed to give some of it.
+    pub fn finish_direct_read(&self, range: &Range<Sector>, batch: &Batch) -> Option<Bytes> {
+        let data_of = |wanted| self.trusted_data(self.node.excerpt(batch, wanted).ok()?);
+        let data = match batch.wanted() {
+            [only] if only.piece.range == *range => data_of(only)?,
+            several => {
+                // What lies between the pieces that were read is zeros.
+                let mut joined = buffer::take(range.bytes() as usize);
+                for wanted in several {
+                    joined.resize((range.start..wanted.piece.range.start).bytes() as usize, 0);
+                    joined.extend_from_slice(&data_of(wanted)?);
+                }
+                joined.resize(range.bytes() as usize, 0);
+                joined.freeze()
+            }
+        };
+        self.figures.borrow_mut().read_hits += 1;
+        Some(data)
+    }
+
+    /// Any read. The caller must give up on it when the claim ends.
+    pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<Bytes, GuestError> {
+        let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
+        self.progress.until(|| !self.is_in_doubt(&range)).await;
+        self.await_lease().await;
+        let (parts, missed) = if range.sectors() <= SLICE_SECTORS {
+            self.read_slice(range.clone(), stream, urgency).await?
+        } else {
+            let slices = cut(range.clone(), SLICE_SECTORS).map(|it| self.spawn_slice(it, stream));
+            let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
+            let (mut all, mut any_missed) = (Vec::new(), false);
+            while let Some(slice) = slices.next().await {
+                let (parts, missed) = slice?;
+                all.extend(parts);
+                any_missed |= missed;
+            }
+            (all, any_missed)
+        };
+        let data = if parts.len() == 1 {
+            join(&parts)
+        } else {
+            let (mut joined, mut steps) = (buffer::take(range.bytes() as usize), Steps::default());
+            for data in parts.into_iter().filter_map(|part| part.data) {
+                steps.make_room_for(data.len() as u64).await;
+                joined.extend_from_slice(&data);
+            }
+            joined.freeze()
         };
         let mut figures = self.figures.borrow_mut();
         *(if missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
         Ok(data)
     }
 
-    /// Returns the data, and whether any came from the array.
+    /// Reads a slice in a task, which stops if the returned future is dropped.
+    fn spawn_slice(
+        self: &Rc<Self>,
+        range: Range<Sector>,
+        stream: Stream,
+    ) -> impl Future<Output = Result<Slice, GuestError>> + use<> {
+        let (mut sender, slice) = oneshot::channel();
+        self.spawn(Urgency::GuestBulk, |owner| async move {
+            let read = owner.read_slice(range, stream, Urgency::GuestBulk);
+            if let Some(result) = unless(sender.cancellation(), read).await {
+                drop(sender.send(result));
+            }
+        });
+        async {
+            match slice.await {
+                Ok(result) => result,
+                // The claim has ended.
+                Err(oneshot::Canceled) => std::future::pending().await,
+            }
+        }
+    }
+
     async fn read_slice(
         self: &Rc<Self>,
         range: Range<Sector>,
         stream: Stream,
-    ) -> Result<(Bytes, bool), GuestError> {
+        urgency: Urgency,
+    ) -> Result<Slice, GuestError> {
         let mut backoff = Backoff::default();
         loop {
             let lock = self.lock(range.clone(), Mode::Shared).await;
             let mut parts = self.parts(&range);
-            self.gather(&mut parts, Urgency::Guest).await;
+            self.gather(&mut parts, urgency).await;
 
             let stranded = parts.iter().filter(|part| part.is_dirty() && part.data.is_none());
             let stranded: Vec<_> = stranded.filter_map(|part| part.version).collect();
             if stranded.is_empty() {
                 let missed = self.read_misses(&mut parts).await;
-                self.admit_fills(&parts, stream);
+                self.admit_fills(&parts, stream).await;
                 let unreadable = || parts.iter().filter(|part| part.data.is_none());
                 if unreadable().next().is_none() {
-                    return Ok((join(&parts), missed));
+                    return Ok((parts, missed));
                 }
                 if unreadable().any(|part| !self.holders_may_have(part)) {
                     return Err(GuestError::Damaged);

@@ -23,8 +23,10 @@ pub use self::clock::{Alarm, Clock};
 pub use self::signal::Signal;
 use crate::Urgency;
 
-/// However busy the guests are, background tasks get one poll in this many.
+/// However busy the guests are, background tasks get one poll in this many. So do large requests.
 const BACKGROUND_SHARE: u32 = 4;
+/// How much data a task copies or verifies in one poll. That takes a few microseconds.
+const STEP_BYTES: u64 = 64 << 10;
 
 /// Tasks that are cancelled together.
 #[derive(Clone, Default)]
@@ -48,10 +50,10 @@ struct Task {
 
 /// A queue for each urgency. The mutex is never contended: wakers must be `Sync`.
 #[derive(Default)]
-struct Ready(Mutex<[VecDeque<usize>; 2]>);
+struct Ready(Mutex<[VecDeque<usize>; 3]>);
 
 impl Ready {
-    fn queues(&self) -> MutexGuard<'_, [VecDeque<usize>; 2]> {
+    fn queues(&self) -> MutexGuard<'_, [VecDeque<usize>; 3]> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -92,19 +94,23 @@ impl Tasks {
     /// Polls one task. Returns whether more are ready.
     pub fn run_one(&self) -> bool {
         self.polls.set(self.polls.get().wrapping_add(1));
-        let first = usize::from(self.polls.get().is_multiple_of(BACKGROUND_SHARE));
+        let order = match self.polls.get() % BACKGROUND_SHARE {
+            0 => [Urgency::Background, Urgency::Guest, Urgency::GuestBulk],
+            2 => [Urgency::GuestBulk, Urgency::Guest, Urgency::Background],
+            _ => [Urgency::Guest, Urgency::GuestBulk, Urgency::Background],
+        };
         let next = {
             let mut queues = self.ready.queues();
-            queues[first].pop_front().or_else(|| queues[1 - first].pop_front())
+            order.into_iter().find_map(|urgency| queues[urgency as usize].pop_front())
         };
         let Some(key) = next else { return false };
         self.poll(key);
         self.ready.queues().iter().any(|queue| !queue.is_empty())
     }
 
-    /// Polls one task that a guest is waiting for. Returns whether there was one.
-    pub fn run_urgent(&self) -> bool {
-        let next = self.ready.queues()[Urgency::Guest as usize].pop_front();
+    /// Polls one task of this urgency. Returns whether there was one.
+    pub fn run_only(&self, urgency: Urgency) -> bool {
+        let next = self.ready.queues()[urgency as usize].pop_front();
         next.map(|key| self.poll(key)).is_some()
     }
 
@@ -155,6 +161,25 @@ pub async fn yield_now() {
         Poll::Pending
     })
     .await;
+}
+
+/// Cuts a task's work on data into steps, so that a guest's small request can go between any two.
+#[derive(Default)]
+pub struct Steps {
+    bytes: u64,
+}
+
+impl Steps {
+    /// Yields first if work on this much more data would make the step too long. Handling even the
+    /// smallest piece costs about as much as a block does.
+    pub async fn make_room_for(&mut self, bytes: u64) {
+        let bytes = bytes.max(tandem_log::record::BLOCK_BYTES);
+        if self.bytes > 0 && self.bytes + bytes > STEP_BYTES {
+            self.bytes = 0;
+            yield_now().await;
+        }
+        self.bytes += bytes;
+    }
 }
 
 /// Runs a closure when it is dropped, so that a cancelled task cleans up too.

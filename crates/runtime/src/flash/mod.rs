@@ -22,17 +22,17 @@ use crate::clock;
 
 /// The background work that a guest's operation may find ahead of it in the device.
 const BACKGROUND_WINDOW_BYTES: u64 = 256 << 10;
-/// The same for guests' reads, and again for their writes.
+/// The same for each of guests' writes, their small reads and their large reads.
 const GUEST_WINDOW_BYTES: u64 = 2 << 20;
 /// What even the smallest operation counts for in a window.
 const OPERATION_BYTES: u64 = 8 << 10;
-/// Guests' reads start this much at a time, so that one large request holds up no write.
-const READ_BATCH_BYTES: u64 = 32 << 10;
+/// Guests' reads start this much at a time, so that they hold up no write for long.
+const READ_BATCH_BYTES: u64 = 64 << 10;
 /// Their writes start this much at a time, which in memory is about ten microseconds of copying.
 const WRITE_BATCH_BYTES: u64 = 192 << 10;
 
 const _: () = assert!(
-    (BACKGROUND_WINDOW_BYTES + 2 * GUEST_WINDOW_BYTES) / OPERATION_BYTES <= MAX_IN_FLIGHT as u64
+    (BACKGROUND_WINDOW_BYTES + 3 * GUEST_WINDOW_BYTES) / OPERATION_BYTES <= MAX_IN_FLIGHT as u64
 );
 
 /// Each class has a queue and a window of its own, so that none can crowd out another.
@@ -40,6 +40,7 @@ const _: () = assert!(
 pub enum Class {
     GuestWrite,
     GuestRead,
+    LargeRead,
     Background,
 }
 
@@ -64,7 +65,7 @@ pub struct Flash {
     device: Box<dyn Device>,
     latency: Duration,
     /// By [`Class`].
-    queues: [Queue; 3],
+    queues: [Queue; 4],
     submitted: bool,
     /// Done by the device, and waiting out the injected latency. The earliest due is first.
     finished: VecDeque<Completion>,
@@ -75,7 +76,8 @@ impl Flash {
     /// No operation will complete in less than `latency`.
     pub fn new(device: Box<dyn Device>, latency: Duration) -> Self {
         let queues =
-            [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES].map(Queue::new);
+            [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES]
+                .map(Queue::new);
         Self { device, latency, queues, submitted: true, finished: VecDeque::new(), failures: 0 }
     }
 
@@ -83,7 +85,8 @@ impl Flash {
     pub fn enqueue(&mut self, op: OpId, urgency: Urgency, request: FlashOp) {
         let class = match (urgency, &request) {
             (Urgency::Guest, FlashOp::Read { .. }) => Class::GuestRead,
-            (Urgency::Guest, _) => Class::GuestWrite,
+            (Urgency::GuestBulk, FlashOp::Read { .. }) => Class::LargeRead,
+            (Urgency::Guest | Urgency::GuestBulk, _) => Class::GuestWrite,
             (Urgency::Background, _) => Class::Background,
         };
         self.queues[class as usize].waiting.push_back((op, request));
@@ -96,6 +99,16 @@ impl Flash {
         self.start(Class::GuestRead, READ_BATCH_BYTES);
         self.device.submit();
         self.reap();
+    }
+
+    /// Starts a few microseconds' worth of guests' large reads. Returns whether any could start.
+    pub fn start_large_reads(&mut self) -> bool {
+        let started = self.start(Class::LargeRead, READ_BATCH_BYTES);
+        if started {
+            self.device.submit();
+            self.reap();
+        }
+        started
     }
 
     /// Spends a few microseconds on operations that are large or not urgent. Returns whether any

@@ -428,14 +428,16 @@ fn a_guest_does_not_wait_for_background_operations() {
 }
 
 #[test]
-fn a_write_does_not_wait_for_large_reads() {
+fn neither_a_write_nor_a_small_read_waits_for_large_reads() {
     let mut flash = Rig::each(Duration::ZERO).next().unwrap().flash;
-    for op in 1..=100 {
-        flash.enqueue(OpId(op), Urgency::Guest, FlashOp::Read { offset: 0, len: 128 << 10 });
+    for op in 2..=100 {
+        flash.enqueue(OpId(op), Urgency::GuestBulk, FlashOp::Read { offset: 0, len: 128 << 10 });
     }
-    flash.start_urgent();
+    while flash.start_large_reads() {}
     flash.enqueue(OpId(0), Urgency::Guest, FlashOp::Write { offset: 0, data: vec![1; 512].into() });
+    flash.enqueue(OpId(1), Urgency::Guest, FlashOp::Read { offset: 0, len: 512 });
     flash.start_urgent();
     assert_eq!(flash.next_done(clock::now()).unwrap().0, OpId(0));
+    assert_eq!(flash.next_done(clock::now()).unwrap().0, OpId(1));
     assert!(flash.next_done(clock::now()).is_none());
 }

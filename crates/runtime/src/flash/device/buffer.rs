@@ -4,34 +4,29 @@ use std::fs::File;
 use std::io;
 use std::mem::MaybeUninit;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 /// Satisfies every device that we accept.
 pub const DIRECT_ALIGN: usize = 4096;
 
-/// Bytes that start at an aligned address, and never move.
+/// Bytes from this thread's pool that start at an aligned address, and never move.
 pub struct Buffer {
-    /// Padding up to `start`, then the contents.
-    memory: Vec<u8>,
-    start: usize,
+    memory: BytesMut,
 }
 
 impl Buffer {
     /// An empty buffer with room for `capacity` bytes at a multiple of `align`.
     pub fn new(capacity: usize, align: usize) -> Self {
-        let mut memory = Vec::<u8>::with_capacity(capacity + align - 1);
-        let start = memory.as_ptr().addr().wrapping_neg() % align;
-        memory.resize(start, 0);
-        Self { memory, start }
+        Self { memory: tandem_log::buffer::take_aligned(capacity, align) }
     }
 
     pub fn contents(&self) -> &[u8] {
-        &self.memory[self.start..]
+        &self.memory
     }
 
     /// Replaces the contents with `parts`, which must fit.
     pub fn set(&mut self, parts: &[Bytes]) {
-        self.memory.truncate(self.start);
+        self.memory.clear();
         for part in parts {
             assert!(part.len() <= self.memory.spare_capacity_mut().len());
             self.memory.extend_from_slice(part);
@@ -64,9 +59,7 @@ impl Buffer {
     }
 
     pub fn into_bytes(self) -> Bytes {
-        let mut bytes = Bytes::from(self.memory);
-        bytes::Buf::advance(&mut bytes, self.start);
-        bytes
+        self.memory.freeze()
     }
 }
 

@@ -82,7 +82,9 @@ impl Device for Inline {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
         let transfer = Transfer::new(request);
         match ticket.class {
-            Class::GuestWrite | Class::GuestRead => self.advance(ticket, transfer),
+            Class::GuestWrite | Class::GuestRead | Class::LargeRead => {
+                self.advance(ticket, transfer)
+            }
             Class::Background => self.unfinished.push_back((ticket, transfer)),
         }
     }

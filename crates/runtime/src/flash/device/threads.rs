@@ -37,7 +37,7 @@ impl Device for Threads {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
         let pool = match ticket.class {
             Class::GuestWrite | Class::GuestRead => &self.guest,
-            Class::Background => &self.background,
+            Class::LargeRead | Class::Background => &self.background,
         };
         pool.send((ticket, request)).expect("the threads run until their queue is dropped");
     }

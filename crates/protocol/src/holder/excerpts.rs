@@ -1,0 +1,247 @@
+//! Reading parts of records: each one's header, and only the blocks that are needed.
+//!
+//! A read pins no segment. Its result is thrown away if the segment was given to another use in
+//! the meantime, so a header and a block that were read apart are never from different records.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use futures_util::future::join_all;
+use slab::Slab;
+use tandem_log::excerpt::{BadExcerpt, Excerpt};
+use tandem_log::index::Piece;
+use tandem_log::{DiskId, Epoch, SECTOR_BYTES, Span};
+
+use super::flash::{FlashError, Waiter};
+use super::store::SegmentId;
+use crate::node::Node;
+use crate::read::coalescer::Coalescer;
+use crate::task::Steps;
+use crate::{Action, FlashOp, GuestError, GuestRequest, Urgency};
+
+/// Pieces of one disk that are read from flash together.
+#[derive(Default)]
+pub struct Batch {
+    wanted: Vec<Wanted>,
+    reads: Coalescer,
+}
+
+/// A piece, and where its record was when the read began.
+pub struct Wanted {
+    pub piece: Piece,
+    disk: DiskId,
+    segment: SegmentId,
+    life: u64,
+    /// From the record's first byte in the segment to the end of its run.
+    within: Range<u64>,
+}
+
+/// Who waits for a batch.
+pub enum Reader {
+    /// A guest, whose read the owner of this epoch began without a task.
+    Guest(GuestRequest, Epoch),
+    Task(oneshot::Sender<Batch>),
+}
+
+#[derive(Default)]
+pub struct Batches {
+    in_flight: Slab<(Batch, Reader)>,
+    /// Empty batches, kept for their memory.
+    spare: Vec<Batch>,
+}
+
+/// Why a batch did not give a piece.
+#[derive(Debug)]
+pub enum NoExcerpt {
+    /// This flash does not have it, or no longer has it intact.
+    Absent,
+    /// These bytes of its record were not read: the device failed, or they were not expected there.
+    Unread(Range<u64>),
+}
+
+impl Batch {
+    /// Its pieces, in the order in which they were added.
+    pub fn wanted(&self) -> &[Wanted] {
+        &self.wanted
+    }
+}
+
+impl Node {
+    pub fn new_batch(&self) -> Batch {
+        self.batches.borrow_mut().spare.pop().unwrap_or_default()
+    }
+
+    pub fn recycle_batch(&self, mut batch: Batch) {
+        batch.wanted.clear();
+        batch.reads.clear();
+        self.batches.borrow_mut().spare.push(batch);
+    }
+
+    /// Adds a piece to a batch. Returns false if this flash cannot give it.
+    pub fn add_to_batch(&self, batch: &mut Batch, disk: DiskId, piece: Piece) -> bool {
+        let (seq, mut store) = (piece.version.seq(), self.store.borrow_mut());
+        let found = store.locate(disk, seq).filter(|_| self.device.borrow().takes_operations());
+        let Some((run, at)) = found else { return false };
+        let (segment, within) = (at.segment, at.offset(seq)..at.offset(run.end));
+        let (record, blocks) =
+            (self.flash_offset(segment, within.start), piece.version.likely_blocks(&piece.range));
+        for bytes in [0..SECTOR_BYTES, blocks] {
+            let end = bytes.end.min(run.bytes());
+            if bytes.start < end {
+                batch.reads.add(record + bytes.start..record + end, self.geometry.sector_bytes);
+            }
+        }
+        batch.wanted.push(Wanted {
+            piece,
+            disk,
+            segment,
+            life: store.segment(segment).life,
+            within,
+        });
+        true
+    }
+
+    /// Starts the reads of a batch that has at least one piece.
+    pub fn start_batch(&self, mut batch: Batch, urgency: Urgency, reader: Reader) {
+        if urgency != Urgency::Background {
+            let mut store = self.store.borrow_mut();
+            for wanted in &batch.wanted {
+                let hits = &mut store.segment(wanted.segment).hits;
+                *hits = hits.saturating_add(1);
+            }
+        }
+        let (reads, in_flight) = (batch.reads.merge(), &mut self.batches.borrow_mut().in_flight);
+        assert!(reads > 0);
+        for read in 0..reads {
+            let Range { start, end } = batch.reads.read(read);
+            let waiter = Waiter::Batch { key: in_flight.vacant_key(), read };
+            let op = self.device.borrow_mut().start(waiter);
+            let request = FlashOp::Read { offset: start, len: end - start };
+            self.act(Action::Flash { op, urgency, request });
+        }
+        in_flight.insert((batch, reader));
+    }
+
+    /// One of a batch's reads has finished, or has failed.
+    pub(super) fn batch_read_done(self: &Rc<Self>, key: usize, read: usize, bytes: Option<Bytes>) {
+        let mut batches = self.batches.borrow_mut();
+        if !batches.in_flight[key].0.reads.finish(read, bytes) {
+            return;
+        }
+        let (batch, reader) = batches.in_flight.remove(key);
+        drop(batches);
+        match reader {
+            Reader::Guest(request, epoch) => {
+                match self.known_disk(request.disk) {
+                    Some(disk) => disk.finish_direct_read(request, epoch, &batch),
+                    None => {
+                        self.act(Action::Answer { id: request.id, result: Err(GuestError::Moved) })
+                    }
+                }
+                self.recycle_batch(batch);
+            }
+            Reader::Task(sender) => drop(sender.send(batch)),
+        }
+    }
+
+    /// Verifies one piece of a batch whose reads have finished.
+    pub fn excerpt(self: &Rc<Self>, batch: &Batch, wanted: &Wanted) -> Result<Excerpt, NoExcerpt> {
+        let record = self.flash_offset(wanted.segment, wanted.within.start);
+        self.assemble(wanted, |at| batch.reads.get(record + at.start..record + at.end))
+    }
+
+    fn assemble(
+        self: &Rc<Self>,
+        wanted: &Wanted,
+        bytes_at: impl Fn(Range<u64>) -> Option<Bytes>,
+    ) -> Result<Excerpt, NoExcerpt> {
+        if !self.is_in_place(wanted) {
+            return Err(NoExcerpt::Absent);
+        }
+        let is_wanted = |excerpt: &Excerpt| {
+            let header = excerpt.header();
+            header.disk == wanted.disk && header.meta.seqs.start == wanted.piece.version.seq()
+        };
+        match Excerpt::assemble(&wanted.piece.range, bytes_at) {
+            Ok(excerpt) if is_wanted(&excerpt) => Ok(excerpt),
+            Err(BadExcerpt::Missing(at)) if wanted.within.start + at.end <= wanted.within.end => {
+                Err(NoExcerpt::Unread(at))
+            }
+            _ => {
+                self.start_verifying(wanted.segment);
+                Err(NoExcerpt::Absent)
+            }
+        }
+    }
+
+    fn is_in_place(&self, wanted: &Wanted) -> bool {
+        self.store.borrow_mut().segment(wanted.segment).life == wanted.life
+    }
+
+    /// For each piece, its excerpt if this flash has that intact.
+    pub async fn read_excerpts(
+        self: &Rc<Self>,
+        disk: DiskId,
+        pieces: impl Iterator<Item = Piece>,
+        urgency: Urgency,
+    ) -> Vec<Option<Excerpt>> {
+        let (mut batch, mut excerpts, mut places) = (self.new_batch(), Vec::new(), Vec::new());
+        for piece in pieces {
+            if self.add_to_batch(&mut batch, disk, piece) {
+                places.push(excerpts.len());
+            }
+            excerpts.push(None);
+        }
+        if !places.is_empty() {
+            let (sender, finished) = oneshot::channel();
+            self.start_batch(batch, urgency, Reader::Task(sender));
+            batch = finished.await.unwrap_or_default();
+        }
+        let (mut steps, mut unread) = (Steps::default(), Vec::new());
+        for (wanted, place) in batch.wanted.iter().zip(places) {
+            steps.make_room_for(wanted.piece.range.bytes()).await;
+            match self.excerpt(&batch, wanted) {
+                Ok(excerpt) => excerpts[place] = Some(excerpt),
+                Err(NoExcerpt::Unread(_)) => unread.push((wanted, place)),
+                Err(NoExcerpt::Absent) => {}
+            }
+        }
+        let again = join_all(unread.iter().map(|(wanted, _)| self.read_exactly(wanted, urgency)));
+        for (excerpt, (_, place)) in again.await.into_iter().zip(unread) {
+            excerpts[place] = excerpt;
+        }
+        self.recycle_batch(batch);
+        excerpts
+    }
+
+    /// Reads a header, and then the blocks that it names. A bad sector under a neighbour, which
+    /// fails a merged read, does not fail this.
+    async fn read_exactly(self: &Rc<Self>, wanted: &Wanted, urgency: Urgency) -> Option<Excerpt> {
+        let header = self.read_from_record(wanted, 0..SECTOR_BYTES, urgency).await?;
+        let header_at = |at: Range<u64>| (at.start == 0).then(|| header.clone());
+        let Err(NoExcerpt::Unread(at)) = self.assemble(wanted, header_at) else { return None };
+        let blocks = self.read_from_record(wanted, at, urgency).await?;
+        self.assemble(wanted, |at| header_at(at).or(Some(blocks.clone()))).ok()
+    }
+
+    async fn read_from_record(
+        self: &Rc<Self>,
+        wanted: &Wanted,
+        at: Range<u64>,
+        urgency: Urgency,
+    ) -> Option<Bytes> {
+        let (start, end) = (wanted.within.start + at.start, wanted.within.start + at.end);
+        let skip = start % self.geometry.sector_bytes;
+        match self.read_segment(wanted.segment, start - skip..end, urgency).await {
+            Ok(bytes) => Some(bytes.slice(skip as usize..(skip + end - start) as usize)),
+            // Bad sectors can be slow to fail, so the reader goes on to another holder meanwhile.
+            Err(FlashError::Medium) if self.is_in_place(wanted) => {
+                self.start_verifying(wanted.segment);
+                None
+            }
+            Err(_) => None,
+        }
+    }
+}
