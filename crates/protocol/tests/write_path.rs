@@ -231,6 +231,33 @@ fn a_mirror_that_is_sealed_while_it_writes_a_batch_acknowledges_none_of_it() {
 }
 
 #[test]
+fn a_small_write_is_logged_ahead_of_a_large_one_that_came_in_the_same_turn() {
+    let mut pair = Pair::new();
+    pair.write(&data(256 << 10));
+    pair.write(&data(BLOCK));
+    pair.take_events(OWNER);
+    pair.take_actions(OWNER);
+    assert!(matches!(pair.inboxes[MIRROR].make_contiguous(), [Event::Message { message, .. }]
+        if message.size_hint() < 2 * BLOCK));
+}
+
+#[test]
+fn a_commit_copies_nothing_and_each_step_after_it_admits_one_record() {
+    let mut pair = Pair::new();
+    pair.write(&data(BLOCK));
+    pair.write(&data(256 << 10));
+    while pair.turn(OWNER) {}
+    while pair.turn(MIRROR) {}
+    let sent = pair.tallies[OWNER].messages;
+    pair.take_events(OWNER);
+    pair.take_actions(OWNER);
+    assert_eq!((pair.tallies[OWNER].answers, pair.tallies[OWNER].messages), (1, sent));
+    assert!(pair.hosts[OWNER].work_for_guests(pair.now));
+    pair.take_actions(OWNER);
+    assert_eq!(pair.tallies[OWNER].messages, sent + 1);
+}
+
+#[test]
 #[ignore = "a measurement: run it in a release build, with --nocapture"]
 fn measure() {
     for (len, count, depth) in [(BLOCK, 200_000, 1), (BLOCK, 200_000, 8), (256 << 10, 4000, 1)] {

@@ -69,6 +69,8 @@ pub struct Owner {
     writes: RefCell<write::WriteState>,
     /// When the oldest record, or a write that waits to be admitted, next needs a look.
     alarm: Alarm,
+    /// A write that waits may now be able to go.
+    admissible: Signal,
     replica_map: RefCell<ReplicaMap>,
     pub journal: RefCell<Journal>,
     pub journal_damage: Cell<JournalDamage>,
@@ -111,6 +113,7 @@ impl Owner {
             index: RefCell::default(),
             writes: write::WriteState::new(&entry.spec, &disk.node.tuning).into(),
             alarm: Alarm::new(&disk.node.clock),
+            admissible: Signal::default(),
             replica_map: ReplicaMap::new(&entry, disk.node.me.host).into(),
             journal: Journal::new(entry.spec.journal_ring(), entry.journal_head).into(),
             journal_damage: Cell::default(),
@@ -151,6 +154,7 @@ impl Owner {
         self.blocked.take();
         self.enter(Phase::Serving);
 
+        self.spawn(Urgency::Guest, Self::admit_in_steps);
         self.spawn(Urgency::Guest, Self::chase_late_records);
         self.spawn(Urgency::Guest, Self::keep_journal);
         self.spawn(Urgency::Guest, Self::keep_lease);
@@ -163,12 +167,19 @@ impl Owner {
         self.disk.resubmit();
     }
 
+    async fn admit_in_steps(self: Rc<Self>) {
+        loop {
+            let has_more = self.write_path().admit_step();
+            if has_more { yield_now().await } else { self.admissible.next().await }
+        }
+    }
+
     async fn chase_late_records(self: Rc<Self>) {
         loop {
             self.alarm.rung().await;
             let mut path = self.write_path();
             path.chase_oldest();
-            path.admit();
+            path.admit_soon();
         }
     }
 

@@ -1,9 +1,12 @@
-//! A write, from its admission to its answer. It is all plain calls, with no task and no `await`.
+//! A write, from its admission to its answer. It is all plain calls, with no `await`.
 //!
-//! 1. [`WritePath::write`] queues it, and `admit` takes it when `route` says that it may go.
+//! 1. [`WritePath::write`] queues it, and `admit_next` takes it when `route` says that it may go.
 //! 2. `append` gives it a position in the log, and sends it to the mirrors and to flash at once.
 //! 3. [`WritePath::stored_locally`] and [`WritePath::acknowledged`] note its copies.
 //! 4. `commit` puts it in the index and answers the guest.
+//!
+//! A small write is admitted as it arrives. Large writes, and any that had to wait, are admitted by
+//! [`WritePath::admit_step`], so that the driver can send answers between any two steps.
 //!
 //! If it is late, [`WritePath::chase_oldest`] sends it to a standby, and then to the array journal.
 
@@ -15,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
-use tandem_log::{HostId, Sector, Seq, Span};
+use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span};
 
 use super::through::Priority;
 use super::{Owner, Phase};
@@ -25,12 +28,16 @@ use crate::limits::{COMMIT_WINDOW_BYTES, FLASH_PARTS_PER_TAIL, MIRROR_GRACE};
 use crate::message::{AppendContext, Body, Health};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
-use crate::write::admission::{Admission, InDoubt, WriteKey, WritePart};
+use crate::write::admission::{Admission, InDoubt, Size, WriteKey, WritePart};
 use crate::write::commit_queue::{CommitQueue, LocalCopy, Pending};
 use crate::write::replica_set::{Choice, ReplicaSet};
 use crate::write::throttle::{Throttle, Usage};
 use crate::*;
 
+/// One step of admission copies and checksums about this much: one record of a large write.
+const STEP_BYTES: u64 = MAX_DATA_SECTORS * SECTOR_BYTES;
+/// What even the smallest write counts for in a step.
+const WRITE_COST_BYTES: u64 = 4 << 10;
 /// The rate of large writes that a disk is sure of, for round trips up to the longest.
 const LARGE_BYTES_PER_MICROSECOND: u64 = 100;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
@@ -102,21 +109,43 @@ impl Owner {
 impl WritePath<'_> {
     /// Takes a guest's write. `doubt` comes with one that an earlier claim left unfinished.
     pub fn write(&mut self, request: GuestRequest, range: Range<Sector>, doubt: Option<InDoubt>) {
-        self.state.admission.push(request, range, doubt);
-        self.admit();
+        if self.state.admission.push(request, range, doubt) == Size::Small {
+            self.admit_next();
+        }
+        self.admit_soon();
     }
 
-    /// Admits waiting writes until one has to wait.
-    pub fn admit(&mut self) {
-        while self.owner.phase() == Phase::Serving
-            && let Some(key) = self.state.admission.next(self.large_window_bytes())
-        {
-            match self.route() {
-                Route::Log => self.admit_to_log(key),
-                Route::Through(priority) => self.admit_to_array(key, priority),
-                Route::Wait(until) => {
-                    return until.into_iter().for_each(|at| self.owner.alarm.set(at));
-                }
+    /// Asks for [`Self::admit_step`] to be called, if any write waits.
+    pub fn admit_soon(&self) {
+        if self.state.admission.has_queued() {
+            self.owner.admissible.notify();
+        }
+    }
+
+    /// Admits waiting writes for a few microseconds. Returns whether more may be able to go.
+    pub fn admit_step(&mut self) -> bool {
+        let mut spent_bytes = 0;
+        while spent_bytes < STEP_BYTES {
+            let Some(log_bytes) = self.admit_next() else { return false };
+            spent_bytes += log_bytes.max(WRITE_COST_BYTES);
+        }
+        self.state.admission.next(self.large_window_bytes()).is_some()
+    }
+
+    /// Admits one write, or one part of it, unless all must wait. Returns the bytes that it logged.
+    fn admit_next(&mut self) -> Option<u64> {
+        let key = self.state.admission.next(self.large_window_bytes());
+        let key = key.filter(|_| self.owner.phase() == Phase::Serving)?;
+        match self.route() {
+            Route::Log => Some(self.admit_to_log(key)),
+            Route::Through(priority) => {
+                self.admit_to_array(key, priority);
+                Some(0)
+            }
+            Route::Wait(until) => {
+                self.state.admission.hold_back();
+                until.into_iter().for_each(|at| self.owner.alarm.set(at));
+                None
             }
         }
     }
@@ -168,12 +197,13 @@ impl WritePath<'_> {
         }
     }
 
-    fn admit_to_log(&mut self, key: WriteKey) {
+    fn admit_to_log(&mut self, key: WriteKey) -> u64 {
         let (part, data) = self.state.admission.take_record(key);
         let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
         let log_bytes =
             self.append(kind, part.range.clone(), &data.unwrap_or_default(), Waiter::Guest(part));
         self.charge(1, log_bytes);
+        log_bytes
     }
 
     fn admit_to_array(&mut self, key: WriteKey, priority: Priority) {
@@ -251,7 +281,7 @@ impl WritePath<'_> {
         self.commit();
     }
 
-    /// Commits the records that are safe, and admits the writes that this makes room for.
+    /// Commits the records that are safe, which may make room for waiting writes.
     fn commit(&mut self) {
         let (owner, quorum) = (self.owner, self.state.replicas.quorum(self.node));
         let before = self.state.commits.committed();
@@ -269,7 +299,7 @@ impl WritePath<'_> {
             if self.pressure() >= Fullness::SHORT && owner.sweeps.borrow().is_resting() {
                 owner.changed.notify();
             }
-            self.admit();
+            self.admit_soon();
         }
         self.watch_oldest();
     }

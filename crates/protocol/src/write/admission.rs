@@ -18,6 +18,13 @@ use crate::{GuestId, GuestOp, GuestRequest};
 /// A write of more than this is large.
 const SMALL_WRITE_SECTORS: u64 = 32;
 
+/// Which queue a write is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Size {
+    Small,
+    Large,
+}
+
 /// Names an unanswered write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteKey(usize);
@@ -52,6 +59,8 @@ pub struct Admission {
     resumed: Vec<usize>,
     large_uncommitted_bytes: u64,
     last_was_large: bool,
+    /// Writes have been held back, by a limit or for room, since a large one last had a turn.
+    is_contended: bool,
     arrivals: u64,
     completed: u64,
 }
@@ -87,7 +96,12 @@ impl Write {
 
 impl Admission {
     /// Queues a write. `doubt` comes with one that an earlier claim left unfinished.
-    pub fn push(&mut self, request: GuestRequest, range: Range<Sector>, doubt: Option<InDoubt>) {
+    pub fn push(
+        &mut self,
+        request: GuestRequest,
+        range: Range<Sector>,
+        doubt: Option<InDoubt>,
+    ) -> Size {
         self.arrivals += 1;
         let doubt = doubt.map_or(range.start..range.start, |it| it.0);
         let finished = if holds(Rule::KeepFinishedParts) { doubt.start } else { range.start };
@@ -96,17 +110,27 @@ impl Admission {
             self.resumed.push(self.writes.vacant_key());
         }
         let write = Write { request, arrival, range, admitted: finished, finished, tried };
-        let queue = if write.is_large() { &mut self.large } else { &mut self.small };
+        let (size, queue) = match write.is_large() {
+            true => (Size::Large, &mut self.large),
+            false => (Size::Small, &mut self.small),
+        };
         queue.push_back(self.writes.insert(write));
+        size
     }
 
-    /// The oldest write, passing over large ones while their window is full. Where writes are
-    /// paced the window never fills, so a small write also goes after each part of a large one.
+    /// The write to admit next. Small writes go first, and large ones only while their window has
+    /// room. Where writes are held back that would starve the large, so then the oldest goes first,
+    /// and a small write still goes after each part of a large one.
     pub fn next(&self, large_window_bytes: u64) -> Option<WriteKey> {
         let gives_way = self.large_uncommitted_bytes >= large_window_bytes
-            || (self.last_was_large && !self.small.is_empty());
+            || (!self.small.is_empty() && (self.last_was_large || !self.is_contended));
         let heads = self.large.front().filter(|_| !gives_way).into_iter().chain(self.small.front());
         heads.min_by_key(|key| self.writes[**key].arrival).map(|key| WriteKey(*key))
+    }
+
+    /// Notes that the write which [`Self::next`] gave was not allowed to go.
+    pub fn hold_back(&mut self) {
+        self.is_contended = true;
     }
 
     /// Admits as much of the write that [`Self::next`] gave as fits in one record. Returns that
@@ -132,6 +156,7 @@ impl Admission {
         let range = cut(rest, limit).next().expect("a queued write has sectors left");
         write.admitted = range.end;
         self.last_was_large = write.is_large();
+        self.is_contended &= !write.is_large();
         if range.end == write.range.end {
             let queue = if write.is_large() { &mut self.large } else { &mut self.small };
             assert_eq!(queue.pop_front(), Some(key.0), "only the head of a queue is admitted");
@@ -207,12 +232,28 @@ mod tests {
     fn a_small_write_overtakes_the_rest_of_a_large_one() {
         let mut admission = Admission::default();
         push(&mut admission, 1, 0..192);
+        let mut admitted = vec![admit(&mut admission).unwrap()];
         push(&mut admission, 2, 1000..1008);
-        let admitted: Vec<_> = std::iter::from_fn(|| admit(&mut admission)).collect();
+        admitted.extend(std::iter::from_fn(|| admit(&mut admission)));
         assert_eq!(admitted.iter().map(|it| it.range.start.0).collect::<Vec<_>>(), [0, 1000]);
         assert_eq!(admission.finish(&admitted[0]), None);
         assert_eq!(admission.finish(&admitted[1]), Some(GuestId(2)));
         assert_eq!(admit(&mut admission).unwrap().range, Sector(64)..Sector(128));
+    }
+
+    #[test]
+    fn small_writes_go_first_unless_writes_are_held_back_and_then_a_large_one_gets_its_turn() {
+        let mut admission = Admission::default();
+        push(&mut admission, 1, 0..192);
+        (2..5).for_each(|id| push(&mut admission, id, id * 1000..id * 1000 + 8));
+        assert_eq!(admit(&mut admission).unwrap().range.start, Sector(2000));
+        let mut paced = || {
+            admission.hold_back();
+            let part = admit(&mut admission).unwrap();
+            admission.finish(&part);
+            part.range.start.0
+        };
+        assert_eq!([paced(), paced(), paced(), paced()], [0, 3000, 64, 4000]);
     }
 
     #[test]
