@@ -19,6 +19,19 @@ use crate::{Attachment, GuestError, Refusal, Urgency};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Why the source did not send its index's changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+enum FollowError {
+    #[error("no other host owns the disk")]
+    NoSource,
+    #[error("the source did not answer in time, or has lost the disk")]
+    NoAnswer,
+    #[error("the source refused: it does not serve the disk, or does not know of the migration")]
+    Refused,
+    #[error("the source's answer makes no sense")]
+    BadReply,
+}
+
 fn source(disk: &Disk) -> Option<HostId> {
     Some(disk.entry()?.owner?.host).filter(|host| *host != disk.node.me.host)
 }
@@ -35,22 +48,39 @@ async fn ask_source(
     Some((host, unless(disk.changed.until(|| source(disk) != Some(host)), call).await??.reply))
 }
 
+/// Asks the source for the next changes to its index, and returns them with its name.
+async fn next_changes(
+    disk: &Disk,
+    intent: Attachment,
+    urgency: Urgency,
+    request: SourceRequest,
+) -> Result<(HostId, Changes), FollowError> {
+    source(disk).ok_or(FollowError::NoSource)?;
+    let answer = ask_source(disk, intent, urgency, SOURCE_TIMEOUT, request).await;
+    match answer.ok_or(FollowError::NoAnswer)? {
+        (source, Reply::Changes(changes)) if changes.closed.as_ref().is_none_or(is_sound) => {
+            Ok((source, changes))
+        }
+        (_, Reply::Refused) => Err(FollowError::Refused),
+        _ => Err(FollowError::BadReply),
+    }
+}
+
 /// Follows the source's index until the guest arrives, and then takes the disk. Returns early if
 /// the intent is withdrawn.
 pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     let node = &disk.node;
     let arrived = || disk.arrived.get() == Some(intent);
     let (mut index, mut after, mut caught_up) = (Index::default(), None, false);
+    let (name, mut last_error) = (|| disk.entry().map(|entry| entry.spec.name.clone()), None);
     node.probe_unknown_peers();
 
     while disk.incoming() == Some(intent) {
         let hand_over = caught_up && arrived();
         let urgency = if arrived() { Urgency::Guest } else { Urgency::Background };
         let request = SourceRequest::Follow { after, hand_over };
-        match ask_source(disk, intent, urgency, SOURCE_TIMEOUT, request).await {
-            Some((source, Reply::Changes(Changes { step, patches, caught_up: done, closed })))
-                if closed.as_ref().is_none_or(is_sound) =>
-            {
+        match next_changes(disk, intent, urgency, request).await {
+            Ok((source, Changes { step, patches, caught_up: done, closed })) => {
                 apply(&mut index, patches).await;
                 if let Some(closed) = closed {
                     return open(disk, intent, source, closed, index).await;
@@ -63,8 +93,16 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                     disk.changed.notify();
                 }
             }
-            _ if arrived() => return seize(disk, intent).await,
-            _ => (index, after, caught_up) = (Index::default(), None, false),
+            Err(why) if arrived() => {
+                tracing::warn!(disk = name(), %why, "the handover failed: taking the disk over");
+                return seize(disk, intent).await;
+            }
+            Err(why) => {
+                if last_error.replace(why) != Some(why) {
+                    tracing::warn!(disk = name(), %why, "the migration's index copy starts again");
+                }
+                (index, after, caught_up) = (Index::default(), None, false);
+            }
         }
         node.clock.within(FOLLOW_INTERVAL, disk.changed.until(arrived)).await;
     }

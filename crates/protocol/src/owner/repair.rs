@@ -33,6 +33,17 @@ const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs
 /// thousandths of the emptiest one's.
 const EVEN_ENOUGH: u16 = 20;
 
+/// Why a round of repair copied nothing. Each got further than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+enum Stall {
+    #[error("no holder in another fault domain answers and has space")]
+    NoTarget,
+    #[error("no holder that answers has the records")]
+    NoSource,
+    #[error("copying between holders fails or times out")]
+    CopyFailed,
+}
+
 struct Round {
     /// The positions that no target has started to copy.
     left: RefCell<RangeSet<Seq>>,
@@ -47,9 +58,14 @@ struct Stretch {
     keepers: Vec<HostId>,
 }
 
+/// Any copy is progress. Without one, the try that got furthest says most about why.
+fn best_of(one: Result<(), Stall>, other: Result<(), Stall>) -> Result<(), Stall> {
+    one.or_else(|one| other.map_err(|other| one.max(other)))
+}
+
 impl Owner {
     pub(super) async fn keep_protected(self: Rc<Self>) {
-        let mut pause = BACK_OFF.start;
+        let (mut pause, mut logged) = (BACK_OFF.start, None);
         loop {
             self.replica_map.borrow_mut().trim(self.watermark());
             let unasked: Vec<_> = self.survey(|holders| {
@@ -62,20 +78,28 @@ impl Owner {
             let short = self.underprotected();
             let (work, needed) =
                 if short.is_empty() { (self.away(), false) } else { (short, true) };
-            let copied = self.copy(&work, needed).await;
-            self.exposed.set(needed && !copied);
-            if copied {
-                pause = BACK_OFF.start;
-            } else if !work.is_empty() {
-                if needed {
-                    self.sweeps.borrow_mut().hurry();
-                }
-                either(self.node.clock.sleep(pause), self.node.fleet_changed.next()).await;
-                pause = (pause * 2).min(BACK_OFF.end);
-            } else {
+            if work.is_empty() {
+                self.exposed.set(false);
+                logged = None;
                 self.step_down_if_evacuating();
                 either(self.changed.next(), self.node.fleet_changed.next()).await;
+                continue;
             }
+            let result = self.copy(&work, needed).await;
+            self.exposed.set(needed && result.is_err());
+            let Err(why) = result else {
+                (pause, logged) = (BACK_OFF.start, None);
+                continue;
+            };
+            if needed {
+                self.sweeps.borrow_mut().hurry();
+                // A short stall is usual while a mirror is being replaced.
+                if pause == BACK_OFF.end && logged.replace(why) != Some(why) {
+                    tracing::warn!(disk = self.entry().spec.name, %why, "repair is stalled");
+                }
+            }
+            either(self.node.clock.sleep(pause), self.node.fleet_changed.next()).await;
+            pause = (pause * 2).min(BACK_OFF.end);
         }
     }
 
@@ -110,11 +134,8 @@ impl Owner {
         }
     }
 
-    /// Makes one more copy of as much as it can in a round. Returns whether it made any.
-    async fn copy(&self, work: &RangeSet<Seq>, needed: bool) -> bool {
-        if work.is_empty() {
-            return false;
-        }
+    /// Makes one more copy of as much as it can in a round. Fails if it makes none.
+    async fn copy(&self, work: &RangeSet<Seq>, needed: bool) -> Result<(), Stall> {
         let until = self.node.now() + if needed { ROUND } else { OPTIONAL_ROUND };
         let round = Round { left: RefCell::new(work.clone()), needed, until: until.into() };
         let cut_short = async {
@@ -127,31 +148,39 @@ impl Owner {
         // the load over the rounds.
         self.node.rng.borrow_mut().shuffle(&mut targets);
         let copies = join_all(targets.into_iter().map(|target| self.copy_to(target, &round)));
-        unless(cut_short, copies).await.is_some_and(|copied| copied.contains(&true))
+        let results = unless(cut_short, copies).await.expect("`cut_short` never returns");
+        results.into_iter().fold(Err(Stall::NoTarget), best_of)
     }
 
-    /// Has one target copy stretches until the round ends, and returns whether it copied any. It
+    /// Has one target copy stretches until the round ends, and fails if it copies nothing. It
     /// takes one at a time, so that the records lie in long runs on its flash.
-    async fn copy_to(&self, target: HostId, round: &Round) -> bool {
+    async fn copy_to(&self, target: HostId, round: &Round) -> Result<(), Stall> {
         let Round { ref left, needed, ref until } = *round;
-        let (mut from, mut copied) = (self.watermark(), false);
+        let (mut from, mut result) = (self.watermark(), Err(Stall::NoTarget));
         while self.node.now() < until.get() {
             let next = left.borrow().overlapping(from..Seq::LIMIT).next().cloned();
             let Some(next) = next else { break };
             let Stretch { mut seqs, keepers } = self.stretch(next.start.max(from)..next.end);
             from = seqs.end;
             let suits = !needed || self.targets(&keepers).contains(&target);
-            let Some(lender) = self.lender(&keepers).filter(|_| suits) else { continue };
+            let Some(lender) = self.lender(&keepers) else {
+                result = best_of(result, Err(Stall::NoSource));
+                continue;
+            };
+            if !suits {
+                continue;
+            }
             left.borrow_mut().remove(seqs.clone());
             while !seqs.is_empty() && self.node.now() < until.get() {
                 let Some(reached) = self.copy_some(lender, target, seqs.clone(), needed).await
                 else {
+                    result = best_of(result, Err(Stall::CopyFailed));
                     break;
                 };
-                (seqs.start, copied) = (reached, true);
+                (seqs.start, result) = (reached, Ok(()));
             }
         }
-        copied
+        result
     }
 
     /// Tells `target` to copy from `lender`. Returns the position that it reached, if it made
@@ -224,5 +253,22 @@ impl Owner {
         let limit = Fullness(emptiest.0.saturating_add(EVEN_ENOUGH))
             .clamp(Fullness::SHORT, Fullness::REPAIR);
         able.into_iter().filter(|(fullness, _)| *fullness < limit).map(|(_, host)| host).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_targets_copy_outweighs_anothers_failure() {
+        assert_eq!(best_of(Ok(()), Err(Stall::CopyFailed)), Ok(()));
+        assert_eq!(best_of(Err(Stall::CopyFailed), Ok(())), Ok(()));
+    }
+
+    #[test]
+    fn a_failed_copy_is_reported_before_a_target_that_had_nothing_to_do() {
+        assert_eq!(best_of(Err(Stall::NoTarget), Err(Stall::CopyFailed)), Err(Stall::CopyFailed));
+        assert_eq!(best_of(Err(Stall::CopyFailed), Err(Stall::NoTarget)), Err(Stall::CopyFailed));
     }
 }
