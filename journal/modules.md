@@ -21,8 +21,8 @@ The other two options were weighed and not tried.
 
 The simulator keeps a fingerprint: a digest of the virtual time of every step. One random number more or less, or one message in another
 order, soon changes it. Before and after the restructuring, 10,000 seeds took the same 343,164,653 steps and had the same fingerprint. Two
-of those seeds failed on both sides, from bugs that have been fixed since. Moving the limits, and the later changes to names and
-assertions, were each checked in the same way on 1,000 seeds.
+of those seeds failed on both sides, from bugs that have been fixed since. Moving the limits and changing the names were each checked in
+the same way on 1,000 seeds, and the later assertions on 3,000.
 
 The fingerprint does not cover what the simulator replaces: sockets, flash I/O and the front ends.
 

@@ -368,7 +368,12 @@ impl Entry {
     }
 
     pub(crate) fn set_write_set(&mut self, write_set: Vec<Identity>) {
-        for member in &write_set {
+        for (at, member) in write_set.iter().enumerate() {
+            assert!(
+                write_set[..at].iter().all(|other| other.host != member.host),
+                "{} would count as two copies",
+                member.host
+            );
             match self.holders.iter_mut().find(|holder| holder.host == member.host) {
                 Some(holder) => holder.flash = member.flash,
                 None => self.holders.push(Holder { host: member.host, flash: member.flash }),

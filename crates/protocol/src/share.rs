@@ -102,7 +102,7 @@ impl ArrayShare {
         let (sender, receiver) = oneshot::channel();
         state.waiting.borrow_mut().insert((turn.0.get(), arrival), sender);
         state.grant();
-        receiver.await.unwrap_or(Permit(None))
+        receiver.await.expect("a request leaves the queue only with a permit")
     }
 
     /// Adjusts the window from the latency of a write that the array charged as one operation. Call

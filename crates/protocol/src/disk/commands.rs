@@ -56,7 +56,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         Command::ProbeReplicas
         | Command::Report
         | Command::ReadLedger { .. }
-        | Command::Shutdown => Ok(()),
+        | Command::Shutdown => unreachable!("answered above, without a disk"),
     }
     .map(|()| Outcome::Done)
 }

@@ -86,9 +86,7 @@ impl Owner {
                 // Its own records supersede the older ones.
             } else if self.is_logged(&part) && holds(Rule::Supersede) {
                 self.progress.until(|| self.write_path().has_room_to_append()).await;
-                let (sender, committed) = oneshot::channel();
-                self.write_path().append(Kind::Invalidate, part.clone(), &[], Waiter::Task(sender));
-                let _ = committed.await;
+                self.append_and_commit(Kind::Invalidate, part.clone(), &[]).await;
             } else if holds(Rule::FollowWriteThroughs) {
                 self.change_index(&part, |index| index.set(part.clone(), None));
             } else {
@@ -123,9 +121,15 @@ impl Owner {
     /// Appends a record of data, or else of zeros, and waits until it commits.
     pub(super) async fn log_and_commit(&self, range: Range<Sector>, data: Option<Bytes>) {
         let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
+        self.append_and_commit(kind, range, &data.unwrap_or_default()).await;
+    }
+
+    /// Callers go on to acknowledge a write, so this must never return without the commit. If the
+    /// claim ends first, the caller's task is cancelled.
+    async fn append_and_commit(&self, kind: Kind, range: Range<Sector>, data: &[u8]) {
         let (sender, committed) = oneshot::channel();
-        self.write_path().append(kind, range, &data.unwrap_or_default(), Waiter::Task(sender));
-        let _ = committed.await;
+        self.write_path().append(kind, range, data, Waiter::Task(sender));
+        committed.await.expect("a record leaves the commit queue only by committing");
     }
 
     /// Whether a new record has somewhere to go.

@@ -44,7 +44,7 @@ const STRAGGLER_GRACE: Duration = Duration::from_millis(20);
 /// If this host has claimed the disk too often, this only waits until it may again. The caller then
 /// decides afresh whether a takeover is still needed.
 pub async fn begin(disk: &Rc<Disk>) {
-    let Some(entry) = disk.entry() else { return };
+    let entry = disk.entry().expect("only an entry can call for a takeover");
     let token = disk.claim_rate.borrow_mut().take(entry.generation, disk.node.now());
     if let Err(allowed_at) = token {
         tracing::warn!(disk = entry.spec.name, "its claims keep ending: waiting before the next");

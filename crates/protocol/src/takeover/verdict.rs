@@ -121,6 +121,10 @@ impl Evidence {
             }
             Some(reason) => return Err(reason),
         };
+        assert!(
+            end >= committed || !holds(Rule::ReachCommitted),
+            "the adopted log ends at {end}, before the commit point {committed}"
+        );
         let log: RangeSet<Seq> = entry.log_until(end).intersection(&found).collect();
         let tail = log.iter().filter_map(|seqs| seqs.overlap(&(committed..end))).collect();
         Ok(Adoption { end, log, tail, lost })
