@@ -7,8 +7,8 @@
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use aws_lc_rs::digest::SHA256;
 use crc_fast::{CrcAlgorithm, checksum};
-use ring::digest::SHA256;
 use tandem_log::DiskId;
 use tandem_protocol::Generation;
 
@@ -76,7 +76,7 @@ pub fn shortcut(socket_dir: &Path) -> PathBuf {
 pub(crate) fn attachment_stem(name: &str, disk: DiskId, generation: Generation) -> String {
     let mut label = stem(name);
     label.truncate(LABEL_BYTES);
-    let hash = ring::digest::digest(&SHA256, &disk.0.to_le_bytes());
+    let hash = aws_lc_rs::digest::digest(&SHA256, &disk.0.to_le_bytes());
     let tag: String = hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
     format!("{label}@{}-{tag}", generation.0)
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
@@ -91,14 +91,13 @@ pub fn install_provider() {
     let _ = provider().install_default();
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds in seconds")]
 pub(crate) fn provider() -> CryptoProvider {
-    use ring::cipher_suite::*;
+    use aws_lc_rs::cipher_suite::*;
     // Every mirrored write is encrypted and decrypted, so the fastest cipher goes first.
     let cipher_suites =
         vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
-    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
-    CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() }
+    let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
+    CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() }
 }
 
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
