@@ -14,6 +14,8 @@
 
 mod authority;
 mod credentials;
+mod handshake;
+mod records;
 mod role;
 mod stream;
 
@@ -22,6 +24,7 @@ use std::path::{Path, PathBuf};
 
 pub use authority::Authority;
 pub use credentials::{Credentials, install_provider};
+pub use records::{MAX_RECORD_BYTES, Opened, RecordError, Session};
 pub use role::Role;
 pub use stream::{Stream, avoid_pacing, dial, prepare_socket};
 
