@@ -45,6 +45,43 @@ impl Message {
         Ok(postcard::from_bytes(bytes)?)
     }
 
+    /// Like [`Self::encode`], but returns the records or data that the message carries, uncopied.
+    pub fn split(mut self, head: &mut Vec<u8>) -> Bytes {
+        let data = self.data_mut().map(std::mem::take).unwrap_or_default();
+        self.encode(head);
+        data
+    }
+
+    /// Undoes [`Self::split`].
+    pub fn join(head: &[u8], data: Bytes) -> Result<Self, BadMessage> {
+        let mut message = Self::decode(head)?;
+        match message.data_mut() {
+            Some(place) if place.is_empty() => *place = data,
+            None if data.is_empty() => {}
+            _ => return Err(postcard::Error::DeserializeBadEncoding.into()),
+        }
+        Ok(message)
+    }
+
+    fn data_mut(&mut self) -> Option<&mut Bytes> {
+        match &mut self.0 {
+            Body::Append { record: bytes, .. }
+            | Body::Request { request: Request::Holder(_, HolderRequest::Put(bytes)), .. }
+            | Body::Reply {
+                reply: Reply::Bytes(bytes) | Reply::Lent { records: bytes, .. }, ..
+            } => Some(bytes),
+            _ => None,
+        }
+    }
+
+    /// The disk whose log it extends. A mirror stores a log most compactly if it comes in order.
+    pub fn appends_to(&self) -> Option<DiskId> {
+        match &self.0 {
+            Body::Append { asked, .. } => Some(asked.disk),
+            _ => None,
+        }
+    }
+
     /// Whether it is part of a guest's I/O, if it comes on the fast lane. More is likely to follow.
     pub fn is_for_a_guest(&self) -> bool {
         matches!(self.0, Body::Append { .. } | Body::Ack { .. }) || self.size_hint() >= 1024

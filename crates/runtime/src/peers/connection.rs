@@ -1,44 +1,36 @@
 //! One authenticated connection, used without blocking.
 
-use std::collections::VecDeque;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 
 use mio::event::Event;
 use mio::net::TcpStream;
 use tandem_protocol::{Identity, Lane};
+use tandem_tls::{MAX_RECORD_BYTES, Session};
 
-use super::frame::{self, KEPT_BYTES, Payload};
+use super::frame::{self, Payload};
 use super::handshake::ShardIndex;
+use super::queue::{Queue, Sizes};
 
-/// About what a queued message costs beyond its contents.
-const MESSAGE_OVERHEAD_BYTES: usize = 128;
+/// The most that one send takes from a queue, which costs 10 to 15 µs with its encryption. The
+/// kernel handles up to 64 KiB as one packet, and takes far longer for a byte more.
+pub const SEND_BYTES: usize = 60 << 10;
+/// The most that one receive takes: a whole send, with its TLS records' overhead.
+const RECEIVE_BYTES: usize = SEND_BYTES + 1024;
 
-/// Messages that wait for a connection, or for room in one.
-pub struct Queue<M> {
-    messages: VecDeque<M>,
-    bytes: usize,
+/// Working space that all of a thread's connections share, so that it stays in the cache.
+pub struct Scratch {
+    plaintext: Vec<u8>,
+    ciphertext: Vec<u8>,
+    input: Box<[u8]>,
 }
 
-impl<M> Default for Queue<M> {
+impl Default for Scratch {
     fn default() -> Self {
-        Self { messages: VecDeque::new(), bytes: 0 }
-    }
-}
-
-impl<M: Payload> Queue<M> {
-    pub fn bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub fn push(&mut self, message: M) {
-        self.bytes += message.size_hint() + MESSAGE_OVERHEAD_BYTES;
-        self.messages.push_back(message);
-    }
-
-    fn pop(&mut self) -> Option<M> {
-        let message = self.messages.pop_front()?;
-        self.bytes -= message.size_hint() + MESSAGE_OVERHEAD_BYTES;
-        Some(message)
+        Self {
+            plaintext: Vec::with_capacity(SEND_BYTES),
+            ciphertext: Vec::with_capacity(RECEIVE_BYTES),
+            input: vec![0; MAX_RECORD_BYTES + RECEIVE_BYTES].into(),
+        }
     }
 }
 
@@ -48,11 +40,12 @@ pub struct Connection {
     pub caller: ShardIndex,
     pub lane: Lane,
     pub socket: TcpStream,
-    tls: Option<rustls::Connection>,
+    tls: Option<Session>,
     reader: frame::Reader,
-    /// Encoded messages, of which the first `sent` bytes have been passed on.
-    output: Vec<u8>,
-    sent: usize,
+    /// The start of a TLS record whose end has not arrived.
+    partial_record: Vec<u8>,
+    /// What the socket had no room for in the last send.
+    unsent: Vec<u8>,
     /// The socket has said that it is closing, and will not say so again.
     closing: bool,
     writable: bool,
@@ -65,20 +58,17 @@ impl Connection {
         caller: ShardIndex,
         lane: Lane,
         socket: TcpStream,
-        mut tls: Option<rustls::Connection>,
+        tls: Option<Session>,
     ) -> Self {
-        // `send` encrypts one batch at a time, which is limit enough.
-        tls.iter_mut().for_each(|tls| tls.set_buffer_limit(None));
-        let (reader, output) = (frame::Reader::default(), Vec::new());
         Self {
             peer,
             caller,
             lane,
             socket,
             tls,
-            reader,
-            output,
-            sent: 0,
+            reader: frame::Reader::default(),
+            partial_record: Vec::new(),
+            unsent: Vec::new(),
             closing: false,
             writable: true,
         }
@@ -91,90 +81,79 @@ impl Connection {
         self.closing || event.is_readable()
     }
 
-    /// Whether [`Self::send`] would get anywhere.
-    pub fn can_send<M>(&self, queue: &Queue<M>) -> bool {
-        let pending = self.sent < self.output.len() || self.has_ciphertext();
-        self.writable && (pending || !queue.messages.is_empty())
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
     }
 
-    /// Makes one system call, for up to `scratch.len()` bytes. Returns whether there may be more.
+    /// Whether [`Self::send`] would get anywhere.
+    pub fn can_send<M>(&self, queue: &Queue<M>, sizes: Sizes) -> bool {
+        self.writable && (self.has_unsent() || queue.has(sizes))
+    }
+
+    /// Makes one system call. Returns whether there may be more to receive.
     pub fn receive<M: Payload>(
         &mut self,
-        scratch: &mut [u8],
-        messages: &mut Vec<M>,
+        scratch: &mut Scratch,
+        mut deliver: impl FnMut(M),
     ) -> io::Result<bool> {
-        let len = match self.socket.read(scratch) {
+        let start = self.partial_record.len();
+        let len = match self.socket.read(&mut scratch.input[start..start + RECEIVE_BYTES]) {
             Ok(0) => return Err(io::Error::other("the peer closed the connection")),
             Ok(len) => len,
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             Err(error) => return Err(error),
         };
-        match &mut self.tls {
-            Some(tls) => decrypt(tls, &scratch[..len], |text| self.reader.feed(text, messages))?,
-            None => self.reader.feed(&scratch[..len], messages)?,
+        let input = &mut scratch.input[..start + len];
+        if let Some(tls) = &mut self.tls {
+            input[..start].copy_from_slice(&self.partial_record);
+            let mut at = 0;
+            while let Some(opened) = tls.open(&mut input[at..])? {
+                self.reader.feed(opened.plaintext, &mut deliver)?;
+                at += opened.record_bytes;
+            }
+            input[at..].clone_into(&mut self.partial_record);
+        } else {
+            self.reader.feed(input, &mut deliver)?;
         }
         // A short read has emptied the socket, so no second call is needed to learn that.
-        Ok(len == scratch.len() || (self.closing && len > 0))
+        Ok(len == RECEIVE_BYTES || self.closing)
     }
 
-    /// Makes one system call, for up to `limit` bytes of its own backlog and then of `queue`.
-    pub fn send<M: Payload>(&mut self, queue: &mut Queue<M>, limit: usize) -> io::Result<()> {
-        if self.sent == self.output.len() {
-            self.sent = 0;
-            self.output.clear();
-            self.output.shrink_to(KEPT_BYTES);
-            while self.output.len() < limit
-                && let Some(message) = queue.pop()
-            {
-                frame::write(&message, &mut self.output);
-            }
+    /// Makes one system call: for what the last left over, or else for the next part of `queue`.
+    pub fn send<M: Payload>(
+        &mut self,
+        queue: &mut Queue<M>,
+        sizes: Sizes,
+        scratch: &mut Scratch,
+    ) -> io::Result<()> {
+        if self.has_unsent() {
+            let len = write(&mut self.socket, &self.unsent)?;
+            self.writable = len > 0;
+            self.unsent.drain(..len);
+            return Ok(());
         }
-        let batch = &self.output[self.sent..self.output.len().min(self.sent + limit)];
-        let result = match &mut self.tls {
+        scratch.plaintext.clear();
+        queue.write(sizes, SEND_BYTES, &mut scratch.plaintext);
+        let bytes = match &mut self.tls {
             Some(tls) => {
-                if !tls.wants_write() {
-                    self.sent += tls.writer().write(batch)?;
-                }
-                tls.write_tls(&mut self.socket).map(drop)
+                scratch.ciphertext.clear();
+                tls.seal(&scratch.plaintext, &mut scratch.ciphertext)?;
+                &scratch.ciphertext
             }
-            None => self.socket.write(batch).map(|len| self.sent += len),
+            None => &scratch.plaintext,
         };
-        match result {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
-            other => other?,
-        }
+        let len = write(&mut self.socket, bytes)?;
+        self.writable = len > 0;
+        self.unsent.extend_from_slice(&bytes[len..]);
         Ok(())
-    }
-
-    fn has_ciphertext(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
     }
 }
 
-/// Left to read the socket itself, rustls would make a system call for every 4 KiB.
-fn decrypt(
-    tls: &mut rustls::Connection,
-    mut ciphertext: &[u8],
-    mut sink: impl FnMut(&[u8]) -> io::Result<()>,
-) -> io::Result<()> {
-    loop {
-        // This comes first because the handshake may have read past the hello.
-        let mut unread = tls.process_new_packets().map_err(io::Error::other)?;
-        let closed = unread.peer_has_closed();
-        while unread.plaintext_bytes_to_read() > 0 {
-            let mut reader = tls.reader();
-            let plaintext = reader.fill_buf()?;
-            let len = plaintext.len();
-            sink(plaintext)?;
-            reader.consume(len);
-            unread = tls.process_new_packets().map_err(io::Error::other)?;
-        }
-        if closed {
-            return Err(io::Error::other("the peer ended the session"));
-        }
-        if ciphertext.is_empty() {
-            return Ok(());
-        }
-        tls.read_tls(&mut ciphertext)?;
+/// Returns 0 if the socket is full, in which case an event will say when it has room.
+fn write(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    assert!(!bytes.is_empty());
+    match socket.write(bytes) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+        other => other,
     }
 }

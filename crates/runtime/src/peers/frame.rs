@@ -1,117 +1,278 @@
-//! Messages in a stream of bytes: each is its length, as 32 little-endian bits, and its encoding.
+//! Messages in a connection's bytes.
+//!
+//! A connection carries one stream for each [`Class`] of message. The streams are cut into chunks,
+//! so that a small message can be sent in the middle of a large one. Numbers are little-endian.
+//!
+//! ```text
+//! chunk:    | class (8 bits) | length (16) | that many bytes of the class's stream |
+//! message:  | head's length (32 bits) | data's length (32) | head | data |
+//! ```
 
 use std::io;
 
+use bytes::{Bytes, BytesMut};
+use tandem_log::{DiskId, buffer};
 use tandem_protocol::{MAX_MESSAGE_BYTES, Message};
 
-const PREFIX_BYTES: usize = size_of::<u32>();
-/// A buffer that has grown past this for one large message is given back afterwards.
-pub const KEPT_BYTES: usize = 512 << 10;
+pub const CHUNK_HEADER_BYTES: usize = 3;
+const PREFIX_BYTES: usize = 2 * size_of::<u32>();
+/// A buffer that has grown past this for one long head is given back afterwards.
+const KEPT_BYTES: usize = 16 << 10;
 
 /// What a link can carry.
 pub trait Payload: Sized {
-    fn encode(&self, out: &mut Vec<u8>);
-    fn decode(bytes: &[u8]) -> io::Result<Self>;
+    /// Appends all but its data to `head`, and returns the data.
+    fn split(self, head: &mut Vec<u8>) -> Bytes;
+    /// Undoes [`Self::split`].
+    fn join(head: &[u8], data: Bytes) -> io::Result<Self>;
     fn size_hint(&self) -> usize;
+    /// The disk whose log it extends. Such messages must not overtake one another.
+    fn appends_to(&self) -> Option<DiskId>;
 }
 
 impl Payload for Message {
-    fn encode(&self, out: &mut Vec<u8>) {
-        self.encode(out);
+    fn split(self, head: &mut Vec<u8>) -> Bytes {
+        self.split(head)
     }
 
-    fn decode(bytes: &[u8]) -> io::Result<Self> {
-        Self::decode(bytes).map_err(io::Error::other)
+    fn join(head: &[u8], data: Bytes) -> io::Result<Self> {
+        Self::join(head, data).map_err(io::Error::other)
     }
 
     fn size_hint(&self) -> usize {
         self.size_hint()
     }
+
+    fn appends_to(&self) -> Option<DiskId> {
+        self.appends_to()
+    }
 }
 
-/// Appends `message` to `out`.
-pub fn write(message: &impl Payload, out: &mut Vec<u8>) {
-    let start = out.len();
-    out.extend_from_slice(&[0; PREFIX_BYTES]);
-    message.encode(out);
-    let len = (out.len() - start - PREFIX_BYTES) as u32;
-    out[start..start + PREFIX_BYTES].copy_from_slice(&len.to_le_bytes());
+/// Messages of one class arrive in the order in which they were queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    Small,
+    /// Large records, and the small records that follow them in the same log.
+    Records,
+    /// Any other large message. These can be megabytes long.
+    Long,
 }
 
-/// Finds messages in bytes that arrive in any pieces. One that arrives whole is not copied.
+pub const CLASSES: usize = 3;
+
+/// Writes one class's messages, one after another.
+#[derive(Default)]
+pub struct Writer {
+    /// The prefix and head of the current message, or nothing if there is none.
+    head: Vec<u8>,
+    data: Bytes,
+    /// How much of the two has been written.
+    written: usize,
+}
+
+impl Writer {
+    pub fn start(&mut self, message: impl Payload) {
+        assert!(self.is_finished());
+        self.head.resize(PREFIX_BYTES, 0);
+        self.data = message.split(&mut self.head);
+        let lengths = [self.head.len() - PREFIX_BYTES, self.data.len()];
+        let lengths = lengths.map(|len| (len as u32).to_le_bytes());
+        self.head[..PREFIX_BYTES].copy_from_slice(lengths.as_flattened());
+    }
+
+    /// Whether it has no current message.
+    pub fn is_finished(&self) -> bool {
+        self.head.is_empty()
+    }
+
+    /// Whether part of the current message has been written.
+    pub fn is_midway(&self) -> bool {
+        self.written > 0
+    }
+
+    /// Goes back to the start of the current message.
+    pub fn rewind(&mut self) {
+        self.written = 0;
+    }
+
+    /// Appends a chunk with up to `limit` bytes of the current message. Returns how many.
+    pub fn write_chunk(&mut self, class: Class, limit: usize, out: &mut Vec<u8>) -> usize {
+        let head = self.head.get(self.written..).unwrap_or_default();
+        let data = &self.data[self.written.saturating_sub(self.head.len())..];
+        let left = head.len() + data.len();
+        let len = left.min(limit).min(u16::MAX.into());
+        let head = &head[..len.min(head.len())];
+        let [low, high] = (len as u16).to_le_bytes();
+        out.extend_from_slice(&[class as u8, low, high]);
+        out.extend_from_slice(head);
+        out.extend_from_slice(&data[..len - head.len()]);
+        self.written += len;
+        if len == left {
+            self.head.clear();
+            self.head.shrink_to(KEPT_BYTES);
+            (self.data, self.written) = (Bytes::new(), 0);
+        }
+        len
+    }
+}
+
+/// Finds messages in bytes that arrive in any pieces.
 #[derive(Default)]
 pub struct Reader {
-    partial: Vec<u8>,
+    header: Vec<u8>,
+    /// The class of the current chunk, and how much of the chunk is still to come.
+    class: usize,
+    left: usize,
+    streams: [Stream; CLASSES],
 }
 
 impl Reader {
-    /// Appends to `messages` all that `bytes` completes.
-    pub fn feed<M: Payload>(&mut self, mut bytes: &[u8], messages: &mut Vec<M>) -> io::Result<()> {
+    /// Gives `deliver` every message that `bytes` completes.
+    pub fn feed<M: Payload>(
+        &mut self,
+        mut bytes: &[u8],
+        deliver: &mut impl FnMut(M),
+    ) -> io::Result<()> {
         while !bytes.is_empty() {
-            if self.partial.is_empty()
-                && let Some((frame, rest)) = bytes.split_at_checked(frame_bytes(bytes)?)
-            {
-                messages.push(M::decode(&frame[PREFIX_BYTES..])?);
-                bytes = rest;
-                continue;
-            }
-            let missing = frame_bytes(&self.partial)? - self.partial.len();
-            let (piece, rest) = bytes.split_at(missing.min(bytes.len()));
-            self.partial.reserve(missing);
-            self.partial.extend_from_slice(piece);
-            bytes = rest;
-            if self.partial.len() == frame_bytes(&self.partial)? {
-                messages.push(M::decode(&self.partial[PREFIX_BYTES..])?);
-                self.partial.clear();
-                self.partial.shrink_to(KEPT_BYTES);
+            if self.left > 0 {
+                let piece = take(&mut bytes, self.left);
+                self.left -= piece.len();
+                self.streams[self.class].feed(piece, deliver)?;
+            } else if fill(&mut self.header, CHUNK_HEADER_BYTES, &mut bytes) {
+                self.class = self.header[0].into();
+                self.left = u16::from_le_bytes([self.header[1], self.header[2]]).into();
+                self.header.clear();
+                if self.class >= CLASSES {
+                    return Err(io::Error::other("a chunk is of no known class"));
+                }
             }
         }
         Ok(())
     }
 }
 
-/// The length of the frame that `bytes` begins, as far as they tell.
-fn frame_bytes(bytes: &[u8]) -> io::Result<usize> {
-    let len = bytes.first_chunk().map_or(0, |prefix| u32::from_le_bytes(*prefix) as usize);
-    if len > MAX_MESSAGE_BYTES {
-        return Err(io::Error::other(format!("a message of {len} bytes is too long")));
+/// What has arrived of one class's current message.
+#[derive(Default)]
+struct Stream {
+    /// The prefix and the head.
+    head: Vec<u8>,
+    /// It is aligned, so a record goes from here to flash without another copy.
+    data: Option<BytesMut>,
+}
+
+impl Stream {
+    fn feed<M: Payload>(
+        &mut self,
+        mut bytes: &[u8],
+        deliver: &mut impl FnMut(M),
+    ) -> io::Result<()> {
+        while fill(&mut self.head, PREFIX_BYTES, &mut bytes) {
+            let (head_len, data_len) = self.lengths()?;
+            if !fill(&mut self.head, PREFIX_BYTES + head_len, &mut bytes) {
+                break;
+            }
+            if data_len > 0 {
+                let data = self.data.get_or_insert_with(|| buffer::take(data_len));
+                data.extend_from_slice(take(&mut bytes, data_len - data.len()));
+                if data.len() < data_len {
+                    break;
+                }
+            }
+            let data = self.data.take().map(BytesMut::freeze).unwrap_or_default();
+            deliver(M::join(&self.head[PREFIX_BYTES..], data)?);
+            self.head.clear();
+            self.head.shrink_to(KEPT_BYTES);
+        }
+        Ok(())
     }
-    Ok(PREFIX_BYTES + len)
+
+    fn lengths(&self) -> io::Result<(usize, usize)> {
+        let (words, _) = self.head.as_chunks();
+        let [head, data] = [words[0], words[1]].map(|word| u32::from_le_bytes(word) as usize);
+        match head.saturating_add(data) {
+            ..=MAX_MESSAGE_BYTES => Ok((head, data)),
+            len => Err(io::Error::other(format!("a message of {len} bytes is too long"))),
+        }
+    }
+}
+
+/// Removes up to `limit` bytes from the front of `bytes`.
+fn take<'a>(bytes: &mut &'a [u8], limit: usize) -> &'a [u8] {
+    let piece;
+    (piece, *bytes) = bytes.split_at(limit.min(bytes.len()));
+    piece
+}
+
+/// Moves `bytes` to `buffer` until that has at least `len`. Returns whether it does.
+fn fill(buffer: &mut Vec<u8>, len: usize, bytes: &mut &[u8]) -> bool {
+    buffer.extend_from_slice(take(bytes, len.saturating_sub(buffer.len())));
+    buffer.len() >= len
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// These all keep their order.
     impl Payload for Vec<u8> {
-        fn encode(&self, out: &mut Vec<u8>) {
-            out.extend_from_slice(self);
+        fn split(self, head: &mut Vec<u8>) -> Bytes {
+            let mut data = Bytes::from(self);
+            head.extend_from_slice(&data.split_to(data.len().min(4)));
+            data
         }
 
-        fn decode(bytes: &[u8]) -> io::Result<Self> {
-            Ok(bytes.to_vec())
+        fn join(head: &[u8], data: Bytes) -> io::Result<Self> {
+            assert!(data.is_empty() || data.as_ptr().addr().is_multiple_of(buffer::ALIGN));
+            Ok([head, &data].concat())
         }
 
         fn size_hint(&self) -> usize {
             self.len()
         }
-    }
 
-    #[test]
-    fn messages_are_found_however_the_stream_is_cut() {
-        let sent: Vec<_> = [3, 0, 1, 70, 0, 5].map(|len| vec![len; len.into()]).into();
-        let mut stream = Vec::new();
-        sent.iter().for_each(|message| write(message, &mut stream));
-        for piece in 1..=stream.len() {
-            let (mut reader, mut received) = (Reader::default(), Vec::<Vec<u8>>::new());
-            stream.chunks(piece).for_each(|bytes| reader.feed(bytes, &mut received).unwrap());
-            assert_eq!(received, sent, "pieces of {piece}");
+        fn appends_to(&self) -> Option<DiskId> {
+            Some(DiskId(0))
         }
     }
 
     #[test]
+    fn messages_are_found_however_the_stream_is_cut() {
+        let sent: Vec<Vec<u8>> = [3, 0, 1, 70, 0, 5].map(|len| (0..len).collect()).into();
+        for chunk in [1, 2, 7, 11, 100] {
+            let (mut writer, mut stream) = (Writer::default(), Vec::new());
+            for message in &sent {
+                writer.start(message.clone());
+                while !writer.is_finished() {
+                    writer.write_chunk(Class::Long, chunk, &mut stream);
+                }
+            }
+            for piece in 1..=stream.len() {
+                let (mut reader, mut received) = (Reader::default(), Vec::<Vec<u8>>::new());
+                for bytes in stream.chunks(piece) {
+                    reader.feed(bytes, &mut |message| received.push(message)).unwrap();
+                }
+                assert_eq!(received, sent, "chunks of {chunk} in pieces of {piece}");
+            }
+        }
+    }
+
+    fn is_refused(bytes: &[u8]) -> bool {
+        Reader::default().feed::<Vec<u8>>(bytes, &mut drop).is_err()
+    }
+
+    #[test]
     fn an_overlong_message_is_refused_before_it_arrives() {
-        let prefix = (MAX_MESSAGE_BYTES as u32 + 1).to_le_bytes();
-        assert!(Reader::default().feed::<Vec<u8>>(&prefix, &mut Vec::new()).is_err());
+        let most = MAX_MESSAGE_BYTES as u32;
+        let chunk =
+            |lengths: [u32; 2]| [&[0, 8, 0], lengths.map(u32::to_le_bytes).as_flattened()].concat();
+        for lengths in [[most + 1, 0], [0, most + 1], [most, 1], [u32::MAX, u32::MAX]] {
+            assert!(is_refused(&chunk(lengths)));
+        }
+        assert!(!is_refused(&chunk([1, most - 1])));
+    }
+
+    #[test]
+    fn a_chunk_of_an_unknown_class_is_refused() {
+        assert!(is_refused(&[CLASSES as u8, 1, 0]));
     }
 }

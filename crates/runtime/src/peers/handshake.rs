@@ -10,13 +10,12 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tandem_log::HostId;
 use tandem_protocol::{Identity, Lane, WIRE_VERSION};
-use tandem_tls::{Credentials, Role};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tandem_tls::{Credentials, Role, Session};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::connection::Connection;
+use super::connection::{Connection, SEND_BYTES};
 
 /// TCP doubles its wait after every lost SYN. Starting again finds a healed network sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
@@ -91,16 +90,17 @@ impl Local {
         let mut socket = timeout(CONNECT_TIMEOUT, socket.connect(address)).await??;
         configure(&socket)?;
         let handshake = async {
-            let Some(credentials) = &self.credentials else {
-                let peer = self.introduce(&mut socket, caller, to, lane).await?;
-                return finish(peer, caller, lane, socket, None);
-            };
-            let name = Role::Host(to).server_name().map_err(io::Error::other)?;
-            let connector = TlsConnector::from(credentials.client_config());
-            let mut stream = connector.connect(name, socket).await?;
-            let peer = self.introduce(&mut stream, caller, to, lane).await?;
-            let (socket, tls) = stream.into_inner();
-            finish(peer, caller, lane, socket, Some(tls.into()))
+            let mut tls = None;
+            if let Some(credentials) = &self.credentials {
+                tls = Some(Session::connect(&mut socket, credentials, Role::Host(to)).await?);
+            }
+            let mut channel = Channel { socket, tls };
+            channel.write(&self.hello(caller, to, lane)?).await?;
+            let Hello { from, .. } = self.read_hello(&mut channel).await?;
+            if from.host != to {
+                return Err(HandshakeError::WrongHost(from.host));
+            }
+            Ok(channel.into_connection(from, caller, lane)?)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -109,65 +109,41 @@ impl Local {
     pub async fn accept(&self, mut socket: TcpStream) -> Result<Connection, HandshakeError> {
         configure(&socket)?;
         let handshake = async {
-            let Some(credentials) = &self.credentials else {
-                let hello = self.welcome(&mut socket, |_| true).await?;
-                return finish(hello.from, hello.caller, hello.lane, socket, None);
-            };
-            let mut stream = TlsAcceptor::from(credentials.server_config()).accept(socket).await?;
-            let role = Role::of_peer(stream.get_ref().1);
-            let hello = self.welcome(&mut stream, |host| role == Some(Role::Host(host))).await?;
-            let (socket, tls) = stream.into_inner();
-            finish(hello.from, hello.caller, hello.lane, socket, Some(tls.into()))
+            let (mut tls, mut role) = (None, None);
+            if let Some(credentials) = &self.credentials {
+                let (session, certified) = Session::accept(&mut socket, credentials).await?;
+                (tls, role) = (Some(session), certified);
+            }
+            let mut channel = Channel { socket, tls };
+            let Hello { from, lane, caller, .. } = self.read_hello(&mut channel).await?;
+            if self.credentials.is_some() && role != Some(Role::Host(from.host)) {
+                return Err(HandshakeError::Impostor(from.host));
+            }
+            channel.write(&self.hello(caller, from.host, lane)?).await?;
+            Ok(channel.into_connection(from, caller, lane)?)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
-    async fn introduce(
-        &self,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-        caller: ShardIndex,
-        to: HostId,
-        lane: Lane,
-    ) -> Result<Identity, HandshakeError> {
-        self.write_hello(stream, caller, to, lane).await?;
-        let Hello { from, .. } = self.read_hello(stream).await?;
-        if from.host != to {
-            return Err(HandshakeError::WrongHost(from.host));
-        }
-        Ok(from)
-    }
-
-    async fn welcome(
-        &self,
-        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-        is_certified: impl Fn(HostId) -> bool,
-    ) -> Result<Hello, HandshakeError> {
-        let hello = self.read_hello(stream).await?;
-        if !is_certified(hello.from.host) {
-            return Err(HandshakeError::Impostor(hello.from.host));
-        }
-        self.write_hello(stream, hello.caller, hello.from.host, hello.lane).await?;
-        Ok(hello)
-    }
-
-    async fn write_hello(
-        &self,
-        stream: &mut (impl AsyncWrite + Unpin),
-        caller: ShardIndex,
-        to: HostId,
-        lane: Lane,
-    ) -> io::Result<()> {
+    fn hello(&self, caller: ShardIndex, to: HostId, lane: Lane) -> io::Result<Vec<u8>> {
         let hello =
             Hello { from: self.identity, to, lane, sector_bytes: self.sector_bytes, caller };
         let body = postcard::to_stdvec(&hello).map_err(io::Error::other)?;
         let len = u8::try_from(body.len()).map_err(io::Error::other)?;
-        stream
-            .write_all(&[&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &[len], &body].concat())
-            .await?;
-        stream.flush().await
+        Ok([&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &[len], &body].concat())
     }
 
-    async fn read_hello(
+    /// Reads nothing beyond the hello, which with TLS is a record of its own.
+    async fn read_hello(&self, channel: &mut Channel) -> Result<Hello, HandshakeError> {
+        let Some(tls) = &mut channel.tls else {
+            return self.parse_hello(&mut channel.socket).await;
+        };
+        let mut record = &tls.read_record(&mut channel.socket).await?[..];
+        let hello = self.parse_hello(&mut record).await?;
+        if record.is_empty() { Ok(hello) } else { Err(HandshakeError::Garbage) }
+    }
+
+    async fn parse_hello(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
     ) -> Result<Hello, HandshakeError> {
@@ -202,12 +178,32 @@ fn configure(socket: &TcpStream) -> io::Result<()> {
     socket.set_tcp_keepalive(&keepalive)
 }
 
-fn finish(
-    peer: Identity,
-    caller: ShardIndex,
-    lane: Lane,
+/// A connection on which the hellos have yet to be exchanged.
+struct Channel {
     socket: TcpStream,
-    tls: Option<rustls::Connection>,
-) -> Result<Connection, HandshakeError> {
-    Ok(Connection::new(peer, caller, lane, mio::net::TcpStream::from_std(socket.into_std()?), tls))
+    tls: Option<Session>,
+}
+
+impl Channel {
+    async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return self.socket.write_all(bytes).await };
+        let mut record = Vec::new();
+        tls.seal(bytes, &mut record)?;
+        self.socket.write_all(&record).await
+    }
+
+    fn into_connection(
+        self,
+        peer: Identity,
+        caller: ShardIndex,
+        lane: Lane,
+    ) -> io::Result<Connection> {
+        if lane == Lane::Fast {
+            // Nothing can overtake what the kernel already has. So on a link that is slower than
+            // this thread, the backlog must stay in our queue.
+            SockRef::from(&self.socket).set_tcp_notsent_lowat(SEND_BYTES as u32)?;
+        }
+        let socket = mio::net::TcpStream::from_std(self.socket.into_std()?);
+        Ok(Connection::new(peer, caller, lane, socket, self.tls))
+    }
 }

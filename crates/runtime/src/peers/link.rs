@@ -6,8 +6,8 @@ use std::time::Duration;
 use tandem_log::HostId;
 use tandem_protocol::Lane;
 
-use super::connection::Queue;
 use super::handshake::ShardIndex;
+use super::queue::Queue;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
@@ -31,6 +31,8 @@ pub struct Link<M> {
     /// The keys of its connections.
     dialled: Option<usize>,
     accepted: BTreeMap<ShardIndex, usize>,
+    /// The connection that has only part of a message so far, and must be given the rest.
+    pub unfinished: Option<usize>,
     pub dialling: bool,
     failures: u32,
 }
@@ -41,6 +43,7 @@ impl<M> Default for Link<M> {
             queue: Queue::default(),
             dialled: None,
             accepted: BTreeMap::new(),
+            unfinished: None,
             dialling: false,
             failures: 0,
         }
@@ -53,7 +56,7 @@ impl<M> Link<M> {
     /// lowest has this shard's own number, and so the most disks in common with it.
     pub fn sender(&self, local: HostId, peer: HostId) -> Option<usize> {
         let (dialled, accepted) = (self.dialled, self.accepted.values().next().copied());
-        if local < peer { dialled.or(accepted) } else { accepted.or(dialled) }
+        self.unfinished.or(if local < peer { dialled.or(accepted) } else { accepted.or(dialled) })
     }
 
     pub fn connection(&self, origin: Origin) -> Option<usize> {
@@ -74,6 +77,9 @@ impl<M> Link<M> {
     pub fn detach(&mut self, key: usize) {
         self.dialled.take_if(|held| *held == key);
         self.accepted.retain(|_, held| *held != key);
+        if self.unfinished.take_if(|held| *held == key).is_some() {
+            self.queue.rewind();
+        }
     }
 
     /// Counts a failed dial. Returns how many have failed in a row.

@@ -3,6 +3,8 @@
 //! A link promises nothing but to try. When it may have lost messages it says so, and the
 //! protocol sends again what still matters.
 //!
+//! No call that sends or receives "once" takes much more than 15 µs, however long the messages.
+//!
 //! Each shard of a daemon has links of its own, behind one port ([`listen`]). A call from shard `i`
 //! reaches the peer's shard `i % count`, so hosts with equally many shards pair them off. Otherwise
 //! a message may arrive at any shard of its host.
@@ -12,6 +14,7 @@ mod connector;
 mod frame;
 mod handshake;
 mod link;
+mod queue;
 #[cfg(test)]
 mod tests;
 
@@ -27,24 +30,15 @@ use slab::Slab;
 use tandem_log::HostId;
 use tandem_protocol::{Identity, Lane};
 
-use self::connection::{Connection, Queue};
+use self::connection::{Connection, Scratch};
 use self::connector::{Dialler, Report};
 use self::frame::Payload;
 use self::link::{Link, LinkKey, Origin};
+use self::queue::{Queue, Sizes};
 use crate::doorbell::Doorbell;
 
 /// A peer that is further behind than this has stopped reading, and its link is dropped.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
-
-/// The most that one system call moves.
-fn step_bytes(lane: Lane) -> usize {
-    match lane {
-        // Enough for a busy turn's records.
-        Lane::Fast => 128 << 10,
-        // One TLS record, which takes about ten microseconds.
-        Lane::Bulk => 16 << 10,
-    }
-}
 
 /// What the host must be told.
 #[derive(Debug, PartialEq)]
@@ -77,8 +71,7 @@ pub struct Peers<M> {
     dialler: Dialler,
     reports: mpsc::Receiver<Report>,
     news: VecDeque<PeerEvent<M>>,
-    scratch: Vec<u8>,
-    received: Vec<M>,
+    scratch: Scratch,
 }
 
 impl<M: Payload> Peers<M> {
@@ -99,8 +92,7 @@ impl<M: Payload> Peers<M> {
             dialler: endpoint.attach(report),
             reports,
             news: VecDeque::new(),
-            scratch: vec![0; step_bytes(Lane::Fast)],
-            received: Vec::new(),
+            scratch: Scratch::default(),
         }
     }
 
@@ -113,7 +105,7 @@ impl<M: Payload> Peers<M> {
         if connection.ready(event) {
             schedule(&mut agenda.receive, key);
         }
-        if self.links.get(&link).is_some_and(|link| connection.can_send(&link.queue)) {
+        if self.links.get(&link).is_some_and(|link| connection.can_send(&link.queue, Sizes::All)) {
             schedule(&mut agenda.send, link);
         }
     }
@@ -146,11 +138,17 @@ impl<M: Payload> Peers<M> {
         }
     }
 
-    /// Writes once to each fast link that has something.
-    pub fn send_fast(&mut self) {
+    /// Writes once to each fast link that has small messages, and sends nothing else.
+    pub fn send_small(&mut self) {
         for _ in 0..self.agendas[Lane::Fast as usize].send.len() {
-            self.send_once(Lane::Fast);
+            self.send_next(Lane::Fast, Sizes::Small);
         }
+    }
+
+    /// Sends the fast lane's small messages, and then one step of its large ones.
+    pub fn send_fast(&mut self) {
+        self.send_small();
+        self.send_once(Lane::Fast);
     }
 
     pub fn next_news(&mut self) -> Option<PeerEvent<M>> {
@@ -167,13 +165,10 @@ impl<M: Payload> Peers<M> {
     pub fn receive_once(&mut self, lane: Lane) -> bool {
         let Some(key) = self.agendas[lane as usize].receive.pop_front() else { return false };
         let connection = &mut self.connections[key];
-        let result = connection.receive(&mut self.scratch[..step_bytes(lane)], &mut self.received);
         let from = connection.peer;
-        self.news.extend(self.received.drain(..).map(|message| PeerEvent::Message {
-            from,
-            lane,
-            message,
-        }));
+        let result = connection.receive(&mut self.scratch, |message| {
+            self.news.push_back(PeerEvent::Message { from, lane, message });
+        });
         match result {
             Ok(true) => self.agendas[lane as usize].receive.push_back(key),
             Ok(false) => {}
@@ -184,6 +179,10 @@ impl<M: Payload> Peers<M> {
 
     /// Writes to the link whose turn it is. Returns whether any was ready.
     pub fn send_once(&mut self, lane: Lane) -> bool {
+        self.send_next(lane, Sizes::All)
+    }
+
+    fn send_next(&mut self, lane: Lane, sizes: Sizes) -> bool {
         let Some((to, _)) = self.agendas[lane as usize].send.pop_front() else { return false };
         let link = self.links.entry((to, lane)).or_default();
         let Some(key) = link.sender(self.local, to) else {
@@ -193,14 +192,16 @@ impl<M: Payload> Peers<M> {
             return true;
         };
         let connection = &mut self.connections[key];
-        if connection.can_send(&link.queue) {
-            match connection.send(&mut link.queue, step_bytes(lane)) {
-                Ok(()) if connection.can_send(&link.queue) => {
-                    self.agendas[lane as usize].send.push_back((to, lane));
-                }
-                Ok(()) => {}
-                Err(error) => self.close(key, error),
+        if connection.can_send(&link.queue, sizes) {
+            let result = connection.send(&mut link.queue, sizes, &mut self.scratch);
+            link.unfinished = (connection.has_unsent() || link.queue.is_midway()).then_some(key);
+            if let Err(error) = result {
+                self.close(key, error);
+                return true;
             }
+        }
+        if connection.can_send(&link.queue, Sizes::All) {
+            self.agendas[lane as usize].send.push_back((to, lane));
         }
         true
     }

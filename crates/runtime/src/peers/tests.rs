@@ -164,6 +164,37 @@ fn hosts_that_dial_each_other_at_once_lose_nothing() {
     assert_eq!((a.unreachable, b.unreachable), (vec![], vec![]));
 }
 
+#[test]
+fn a_long_message_is_finished_on_its_connection_although_a_better_one_appears() {
+    let [a, b, _] = certificates();
+    let (mut a, mut b) = (Node::new("a", a), Node::new("b", b));
+    a.addresses.send_replace([(host("b"), b.address)].into());
+    b.send(&a, Lane::Fast, vec![1]);
+    run_until(&mut a, &mut b, |a, _| !a.messages.is_empty());
+    let long: Vec<_> = (0..1 << 20).map(|i| (i / 7) as u8).collect();
+    a.send(&b, Lane::Fast, long.clone());
+    a.send(&b, Lane::Fast, vec![2]);
+    a.peers.send_fast();
+
+    // As if it had dialled at the same time as its peer, and had only now got through.
+    a.peers.dialler.dial(host("b"), Lane::Fast, Duration::ZERO);
+    let report = a.peers.reports.recv_timeout(TIMEOUT).unwrap();
+    a.peers.take_report(report);
+    run_until(&mut a, &mut b, |a, b| b.messages.len() == 2 || !a.unreachable.is_empty());
+    assert!(b.messages.into_iter().map(|it| it.2).eq([long, vec![2]]));
+}
+
+#[test]
+fn a_message_that_was_cut_off_goes_whole_by_the_next_connection() {
+    let (mut a, mut b) = connected();
+    let long: Vec<_> = (0..1 << 20).map(|i| (i / 7) as u8).collect();
+    a.send(&b, Lane::Fast, long.clone());
+    a.peers.send_fast();
+    a.peers.close(0, "the test cuts it");
+    run_until(&mut a, &mut b, |_, b| b.messages.len() == 2);
+    assert!(b.messages[1].2 == long);
+}
+
 #[track_caller]
 fn run_shards_until(a: &mut [Node], b: &mut [Node], done: impl Fn(&[Node], &[Node]) -> bool) {
     let started = Instant::now();

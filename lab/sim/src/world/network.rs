@@ -88,13 +88,9 @@ impl Network {
 }
 
 fn through_the_wire(message: &Message) -> Verdict<Message> {
-    let mut wire = Vec::new();
-    message.encode(&mut wire);
-    ensure!(
-        wire.len() <= MAX_MESSAGE_BYTES,
-        Promise::Boundary,
-        "a message of {} bytes",
-        wire.len()
-    );
-    Message::decode(&wire).map_err(|error| Promise::Boundary.broken(error.to_string()))
+    let mut head = Vec::new();
+    let data = message.clone().split(&mut head);
+    let len = head.len() + data.len();
+    ensure!(len <= MAX_MESSAGE_BYTES, Promise::Boundary, "a message of {len} bytes");
+    Message::join(&head, data).map_err(|error| Promise::Boundary.broken(error.to_string()))
 }
