@@ -42,7 +42,7 @@ async fn advance(registry: &Registry, id: u64, watermark: u64) {
         let holders =
             (id..id + 4).map(|it| Holder { host: host(it), flash: FlashId(!it) }).collect();
         let entry = Entry { holders, watermark: Seq(watermark), ..stored.entry.unwrap() };
-        if let Ok(Ok(_)) = registry.swap(stored.revision, &entry).await {
+        if let Ok(Ok(_)) = registry.compare_and_swap(stored.revision, &entry).await {
             return;
         }
     }

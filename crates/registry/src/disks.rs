@@ -84,7 +84,7 @@ fn hosts_with_a_role(entry: &Entry) -> BTreeSet<HostId> {
 impl Registry {
     /// Carries out a host's request. A compare-and-swap is sent at most once.
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
-        // A little over one call's time limit, so that a silent connection is found out and replaced.
+        // A little over one call's timeout, so that a silent connection is found out and replaced.
         let calls =
             if matches!(request, RegistryOp::Scan(_) | RegistryOp::Halt { .. }) { 3 } else { 1 };
         match timeout(calls * TIMEOUT + RETRY_PAUSE, self.attempt(request)).await {
@@ -103,7 +103,7 @@ impl Registry {
         Ok(match request {
             RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
             RegistryOp::CompareAndSwap { expected, entry } => {
-                match self.swap(expected, &entry).await? {
+                match self.compare_and_swap(expected, &entry).await? {
                     Ok(revision) => {
                         self.note_version(entry.era, revision);
                         RegistryReply::Swapped(revision)
@@ -157,7 +157,7 @@ impl Registry {
 
     /// Replaces an entry if it is still at `expected`, or else returns it as it is. A client
     /// that has joined is refused once a later run has taken its host's name.
-    pub async fn swap(
+    pub async fn compare_and_swap(
         &self,
         expected: Revision,
         entry: &Entry,

@@ -1,4 +1,4 @@
-//! One connection to one member of etcd, replaced at the first sign of trouble.
+//! One connection to one member of etcd, replaced as soon as a call on it fails.
 //!
 //! Spreading calls over all members would make every third one wait for a member that is cut off.
 //! Keeping a connection through a partition would leave it deep in TCP's back-off when that heals.

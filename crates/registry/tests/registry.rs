@@ -62,7 +62,7 @@ async fn amend(registry: &Registry, id: u64, change: impl Fn(&mut Entry)) {
         let stored = answered(async || registry.get(DiskId(id)).await).await;
         let mut entry = stored.entry.unwrap();
         change(&mut entry);
-        if let Ok(Ok(_)) = registry.swap(stored.revision, &entry).await {
+        if let Ok(Ok(_)) = registry.compare_and_swap(stored.revision, &entry).await {
             return;
         }
     }
@@ -128,13 +128,15 @@ async fn a_stale_swap_or_removal_changes_nothing_and_no_swap_revives_a_disk() {
     let stale = create(&registry, 1).await;
     amend(&registry, 1, |entry| entry.watermark = Seq(8)).await;
 
-    let refused = answered(async || registry.swap(stale.revision, &stale.entry).await).await;
+    let refused =
+        answered(async || registry.compare_and_swap(stale.revision, &stale.entry).await).await;
     assert_eq!(refused.unwrap_err().entry.unwrap().watermark, Seq(8));
     assert!(!answered(async || registry.remove(&stale).await).await);
 
     let current = answered(async || registry.find("d1").await).await.unwrap();
     answered(async || registry.remove(&current).await).await;
-    let refused = answered(async || registry.swap(Revision(0), &stale.entry).await).await;
+    let refused =
+        answered(async || registry.compare_and_swap(Revision(0), &stale.entry).await).await;
     let gone = refused.unwrap_err();
     assert!(gone.entry.as_ref().is_some_and(|it| it.removed) && gone.revision > current.revision);
 }
@@ -314,7 +316,7 @@ async fn a_run_that_was_replaced_during_a_pause_can_neither_swap_nor_be_live_aga
     let disk = create(&paused, 1).await;
     in_time("the lease's end", twin.join(h1, &record(1), &run_on("b"))).await.unwrap();
 
-    let swap = async || match paused.swap(disk.revision, &disk.entry).await {
+    let swap = async || match paused.compare_and_swap(disk.revision, &disk.entry).await {
         Err(Error::Displaced(_)) => Ok("refused"),
         other => other.map(|_| "answered"),
     };
@@ -349,7 +351,10 @@ async fn a_host_that_is_ahead_of_etcd_halts_it_before_anything_else() {
     let (registry, ahead) = (etcd.registry(), etcd.registry());
     let disk = create(&registry, 1).await;
     ahead.enter(None, (disk.entry.era, Revision(disk.revision.0 + 1000))).await.unwrap();
-    assert!(matches!(registry.swap(disk.revision, &disk.entry).await, Err(Error::Halted(_))));
+    assert!(matches!(
+        registry.compare_and_swap(disk.revision, &disk.entry).await,
+        Err(Error::Halted(_))
+    ));
 }
 
 #[tokio::test]
@@ -366,8 +371,8 @@ async fn a_swap_from_before_a_recovery_never_lands_after_it() {
     registry.finish_recovery(halt, &Default::default(), Era(1)).await.unwrap();
 
     let now = registry.get(DiskId(1)).await.unwrap().revision;
-    assert!(registry.swap(now, &disk.entry).await.unwrap().is_err());
-    assert!(registry.swap(now, &rebuilt).await.unwrap().is_ok());
+    assert!(registry.compare_and_swap(now, &disk.entry).await.unwrap().is_err());
+    assert!(registry.compare_and_swap(now, &rebuilt).await.unwrap().is_ok());
 }
 
 #[tokio::test]

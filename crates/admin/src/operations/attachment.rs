@@ -46,7 +46,7 @@ impl Operator {
     }
 
     async fn is_live(&self, host: HostId) -> Result<bool> {
-        let fleet = self.patiently(|| self.registry.fleet()).await?;
+        let fleet = self.with_retries(|| self.registry.fleet()).await?;
         Ok(fleet.get(&host).is_some_and(|member| member.live))
     }
 

@@ -161,7 +161,10 @@ impl Operator {
             if !keep_fence {
                 // An epoch of our own outranks every old owner, and yields to an attach that races.
                 disk.entry.epoch.0 += 1;
-                match self.patiently(|| self.registry.swap(disk.revision, &disk.entry)).await? {
+                match self
+                    .with_retries(|| self.registry.compare_and_swap(disk.revision, &disk.entry))
+                    .await?
+                {
                     Ok(revision) => disk.revision = revision,
                     Err(_) => continue,
                 }
@@ -169,7 +172,7 @@ impl Operator {
                 self.ask_array(|| array.give_back(&disk.entry.spec.volume, disk.entry.epoch))
                     .await?;
             }
-            self.patiently(|| self.registry.remove(&disk)).await?;
+            self.with_retries(|| self.registry.remove(&disk)).await?;
         }
         Ok(())
     }
@@ -185,7 +188,8 @@ impl Operator {
                 return Ok(entry.spec);
             }
             // Whatever came of it, the next reading shows.
-            let _ = self.patiently(|| self.registry.swap(disk.revision, &entry)).await?;
+            let _ =
+                self.with_retries(|| self.registry.compare_and_swap(disk.revision, &entry)).await?;
         }
     }
 
@@ -198,13 +202,13 @@ impl Operator {
         mut prepare: impl AsyncFnMut() -> Result<Entry>,
     ) -> Result<DiskSpec> {
         // Nothing is done to a volume on the word of an etcd that has lost data.
-        self.patiently(|| self.registry.cluster()).await?.era()?;
+        self.with_retries(|| self.registry.cluster()).await?.era()?;
         loop {
             if let Some(existing) = self.find(&new.name).await? {
                 return new.accept(existing.entry.spec, uri, size_bytes);
             }
             let entry = prepare().await?;
-            match self.patiently(|| self.registry.insert(&entry)).await? {
+            match self.with_retries(|| self.registry.insert(&entry)).await? {
                 Insertion::Made => return Ok(entry.spec),
                 Insertion::NameTaken => {}
                 Insertion::VolumeTaken(user) => return Err(Error::VolumeInUse(user)),

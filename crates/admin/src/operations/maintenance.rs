@@ -26,7 +26,8 @@ impl Operator {
         self.amend(host, |record| record.evacuating = true).await?;
         self.spread_the_word(host).await?;
         loop {
-            let disks = self.patiently(|| self.registry.scan(std::slice::from_ref(&host))).await?;
+            let disks =
+                self.with_retries(|| self.registry.scan(std::slice::from_ref(&host))).await?;
             let serves = |entry: &Entry| {
                 entry.attachment.iter().chain(&entry.migration).any(|right| right.host == host)
             };
@@ -51,7 +52,7 @@ impl Operator {
     async fn spread_the_word(&self, host: HostId) -> Result<()> {
         let mut informed = BTreeSet::new();
         loop {
-            let fleet = self.patiently(|| self.registry.fleet()).await?;
+            let fleet = self.with_retries(|| self.registry.fleet()).await?;
             let live = fleet.iter().filter(|(_, it)| it.live).map(|(other, _)| *other);
             let answers = self.ask_all(live.filter(|it| !informed.contains(it)), ready(None)).await;
             let mut all_know = true;
@@ -83,7 +84,7 @@ impl Operator {
         // Read first, so that flash which joins after the last call is not the one retired.
         let record = self.amend(host, |_| {}).await?;
         // Entries can list flash from before the record kept a history.
-        let disks = self.patiently(|| self.registry.scan(std::slice::from_ref(&host))).await?;
+        let disks = self.with_retries(|| self.registry.scan(std::slice::from_ref(&host))).await?;
         let holders = disks.iter().flat_map(|disk| &disk.entry.holders);
         let listed = holders.filter(|holder| holder.host == host).map(|holder| holder.flash);
         let flashes: BTreeSet<_> = listed.chain(record.flashes).chain([record.flash]).collect();
@@ -102,7 +103,7 @@ impl Operator {
             record.iter_mut().for_each(&change);
             record
         };
-        let record = self.patiently(|| self.registry.update_host(host, changed)).await?;
+        let record = self.with_retries(|| self.registry.update_host(host, changed)).await?;
         record.ok_or(Error::NoSuchHost(host))
     }
 }

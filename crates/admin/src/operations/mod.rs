@@ -87,7 +87,7 @@ impl Operator {
         let address = match self.config.hosts.get(&host) {
             Some(section) => section.admin.clone(),
             None => {
-                let mut fleet = self.patiently(|| self.registry.fleet()).await?;
+                let mut fleet = self.with_retries(|| self.registry.fleet()).await?;
                 fleet.remove(&host).ok_or(Error::NoSuchHost(host))?.record.admin
             }
         };
@@ -100,7 +100,7 @@ impl Operator {
     }
 
     /// Repeats a call to the registry until it is answered.
-    async fn patiently<T, F>(&self, call: impl Fn() -> F) -> Result<T>
+    async fn with_retries<T, F>(&self, call: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = std::result::Result<T, tandem_registry::Error>>,
     {
@@ -114,7 +114,7 @@ impl Operator {
     }
 
     async fn find(&self, name: &str) -> Result<Option<Disk>> {
-        self.patiently(|| self.registry.find(name)).await
+        self.with_retries(|| self.registry.find(name)).await
     }
 
     async fn disk(&self, name: &str) -> Result<Disk> {
@@ -122,7 +122,7 @@ impl Operator {
             return Ok(disk);
         }
         // An etcd that has lost data cannot say that there is no such disk.
-        self.patiently(|| self.registry.cluster()).await?.era()?;
+        self.with_retries(|| self.registry.cluster()).await?.era()?;
         Err(Error::NoSuchDisk(name.to_owned()))
     }
 }

@@ -42,7 +42,7 @@ impl Operator {
         route: impl AsyncFn(&Disk) -> Result<Step>,
     ) -> Result<()> {
         // A restored entry may say that the disk is drained when it is not.
-        self.patiently(|| self.registry.cluster()).await?.era()?;
+        self.with_retries(|| self.registry.cluster()).await?.era()?;
         if let Some(reason) = self.disk(name).await?.entry.stopped {
             return Err(Error::Stopped { name: name.to_owned(), reason });
         }
@@ -80,7 +80,7 @@ impl Operator {
         overrides: Overrides,
     ) -> Result<T> {
         let client = self.client(host).await?;
-        self.patiently(|| self.registry.cluster()).await?.era()?;
+        self.with_retries(|| self.registry.cluster()).await?.era()?;
         self.note(format!("{host} has not answered"));
         loop {
             let error = tokio::select! {
@@ -107,7 +107,7 @@ impl Operator {
         entry: &Entry,
         tried: &BTreeSet<HostId>,
     ) -> Result<Option<HostId>> {
-        let fleet = self.patiently(|| self.registry.fleet()).await?;
+        let fleet = self.with_retries(|| self.registry.fleet()).await?;
         let involved = entry.migration.iter().chain(&entry.attachment).map(|right| right.host);
         let live = |host: &HostId| fleet.get(host).is_some_and(|member| member.live);
         Ok(involved.chain(fleet.keys().copied()).filter(live).find(|host| !tried.contains(host)))

@@ -164,7 +164,7 @@ impl Operator {
         let Some(diagnosis) = first.diagnosis() else {
             return self.reopen_stopped_disks(&first, options).await;
         };
-        let halt = self.patiently(|| self.registry.begin_recovery()).await?;
+        let halt = self.with_retries(|| self.registry.begin_recovery()).await?;
         let era = first.next_era();
         let evidence = self.gather(options, era).await?;
         let decisions = self.decide(&evidence, options).await?;
@@ -178,7 +178,7 @@ impl Operator {
         self.restore_hosts(&evidence).await?;
         self.write(&evidence, &decisions, era, |_| Precondition::Halt(halt)).await?;
         let clusters = evidence.survey.ledgers.iter().filter_map(|it| it.cluster).collect();
-        self.patiently(|| self.registry.finish_recovery(halt, &clusters, era)).await?;
+        self.with_retries(|| self.registry.finish_recovery(halt, &clusters, era)).await?;
         Ok(RecoveryPlan { applied: true, ..plan })
     }
 
@@ -201,7 +201,7 @@ impl Operator {
 
     /// Reads the ledgers, and then etcd: the other order would make any new entry look like a lost one.
     async fn gather(&self, options: &RecoveryOptions, freeze: Era) -> Result<Evidence> {
-        let fleet = self.patiently(|| self.registry.fleet()).await?;
+        let fleet = self.with_retries(|| self.registry.fleet()).await?;
         let hosts: BTreeSet<_> = self.config.hosts.keys().chain(fleet.keys()).copied().collect();
         if let Some(unknown) = options.gone.iter().find(|host| !hosts.contains(host)) {
             return Err(Error::NoSuchHost(*unknown));
@@ -246,8 +246,8 @@ impl Operator {
         let gone: Vec<_> = gone.collect();
         silent.retain(|host, _| !gone.contains(host));
 
-        let cluster = self.patiently(|| self.registry.cluster()).await?;
-        let entries = self.patiently(|| self.registry.entries()).await?;
+        let cluster = self.with_retries(|| self.registry.cluster()).await?;
+        let entries = self.with_retries(|| self.registry.entries()).await?;
         let entries = entries.into_iter().map(|disk| (disk.entry.spec.id, disk)).collect();
         let ledgers = answers.values().map(|answer| answer.ledger.clone()).collect();
         Ok(Evidence { survey: Survey { ledgers, gone }, answers, silent, cluster, entries })
@@ -328,7 +328,7 @@ impl Operator {
                     (Vec::from_iter(flashes), Vec::from_iter(retired));
                 Some(record)
             };
-            self.patiently(|| self.registry.update_host(host, merge)).await?;
+            self.with_retries(|| self.registry.update_host(host, merge)).await?;
         }
         Ok(())
     }
@@ -356,7 +356,7 @@ impl Operator {
             let old = evidence.registry_entry(entry.spec.id).unwrap_or(&finding.newest);
             let listing = if *is_listed { Listing::Listed } else { Listing::Unlisted(&old.spec) };
             self.note(format!("{} has not been written to etcd", plan.name));
-            self.patiently(|| self.registry.rewrite(&entry, listing, only_if(entry.spec.id)))
+            self.with_retries(|| self.registry.rewrite(&entry, listing, only_if(entry.spec.id)))
                 .await?;
         }
         Ok(())

@@ -26,7 +26,7 @@ impl Operator {
     pub async fn status(&self) -> Result<ClusterView> {
         let registered = async {
             tokio::select! {
-                fleet = self.patiently(|| self.registry.fleet()) => fleet.ok(),
+                fleet = self.with_retries(|| self.registry.fleet()) => fleet.ok(),
                 () = self.etcd_seems_down() => None,
             }
         };

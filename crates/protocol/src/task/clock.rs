@@ -60,7 +60,7 @@ impl Clock {
         self.sleep_until(self.now() + span)
     }
 
-    /// Sleeps to the next multiple of `period`, so that an idle host's chores share one wake-up.
+    /// Sleeps to the next multiple of `period`, so that an idle host's timers share one wake-up.
     pub fn tick(&self, period: Duration) -> impl Future<Output = ()> {
         self.sleep_until(Time((self.now().0 + 1).next_multiple_of(period.as_nanos() as u64)))
     }

@@ -5,8 +5,8 @@
 
 mod buffers;
 mod clock;
+mod disk_load;
 mod guest;
-mod lane;
 mod ledger;
 mod sample;
 mod source;
@@ -21,8 +21,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use tandem_guest::Client;
 
 use self::clock::Clock;
+use self::disk_load::DiskLoad;
 pub use self::guest::{Guest, Seat};
-use self::lane::DiskLoad;
 pub use self::ledger::Expect;
 pub use self::sample::{Fate, Kind, Record, Sample};
 use self::worker::{Order, Worker};
@@ -59,7 +59,7 @@ pub struct Threads {
 pub struct Control<'a> {
     clock: &'a Clock,
     running: &'a AtomicUsize,
-    lanes: HashMap<String, (mpsc::SyncSender<Order>, usize)>,
+    disk_loads: HashMap<String, (mpsc::SyncSender<Order>, usize)>,
 }
 
 impl Control<'_> {
@@ -82,13 +82,13 @@ impl Control<'_> {
     /// Moves a guest as a VMM does: it finishes what is in flight, and goes on over the connection
     /// that `connect` returns. Requests fall due all the while.
     pub fn reconnect(&self, disk: &str, connect: impl FnOnce() -> Result<Client>) -> Result<()> {
-        let (worker, lane) = self.lanes.get(disk).context("the disk has no load")?;
+        let (worker, disk_load) = self.disk_loads.get(disk).context("the disk has no load")?;
         let send = |order| worker.send(order).map_err(|_| anyhow!("the generator stopped"));
         let (reply, handed_over) = mpsc::sync_channel(1);
-        send(Order::Pause(*lane, reply))?;
+        send(Order::Pause(*disk_load, reply))?;
         // It is closed only once the guest runs again, which a VMM's source does not hold up.
         let _old = handed_over.recv_timeout(tandem_cluster::harness::TIMEOUT)?;
-        send(Order::Resume(*lane, connect()?))
+        send(Order::Resume(*disk_load, connect()?))
     }
 }
 
@@ -116,16 +116,18 @@ impl Load {
         let cores = self.threads.cores[..groups.len()].to_vec();
         let threads = Threads { cores, polling: self.threads.polling };
         let (running, ready) = (AtomicUsize::new(groups.len()), Barrier::new(groups.len() + 1));
-        let mut control = Control { clock: &clock, running: &running, lanes: HashMap::new() };
+        let mut control = Control { clock: &clock, running: &running, disk_loads: HashMap::new() };
 
         std::thread::scope(|scope| {
             let mut handles = Vec::new();
-            for (lanes, cores) in groups.into_iter().zip(threads.cores.clone()) {
-                let (sender, orders) = mpsc::sync_channel(lanes.len());
-                for (place, lane) in lanes.iter().enumerate() {
-                    control.lanes.insert(lane.guest.seat.name.clone(), (sender.clone(), place));
+            for (disk_loads, cores) in groups.into_iter().zip(threads.cores.clone()) {
+                let (sender, orders) = mpsc::sync_channel(disk_loads.len());
+                for (place, disk_load) in disk_loads.iter().enumerate() {
+                    control
+                        .disk_loads
+                        .insert(disk_load.guest.seat.name.clone(), (sender.clone(), place));
                 }
-                let worker = Worker { lanes, orders, polling: threads.polling, cores };
+                let worker = Worker { disk_loads, orders, polling: threads.polling, cores };
                 handles.push(scope.spawn(|| {
                     ready.wait();
                     let tracks = worker.run(&clock).inspect_err(|_| clock.stop());
@@ -162,11 +164,16 @@ impl Load {
         let mut groups: Vec<(f64, Vec<DiskLoad>)> = Vec::new();
         groups.resize_with(self.threads.cores.len().min(jobs.len().max(1)), Default::default);
         for (job, guest) in jobs {
-            if let Some((share, lanes)) = groups.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0)) {
+            if let Some((share, disk_loads)) = groups.iter_mut().min_by(|a, b| a.0.total_cmp(&b.0))
+            {
                 *share += guest.seat.share;
-                lanes.push(DiskLoad::new(guest, job, self.warm_up_seconds + self.expected_seconds));
+                disk_loads.push(DiskLoad::new(
+                    guest,
+                    job,
+                    self.warm_up_seconds + self.expected_seconds,
+                ));
             }
         }
-        groups.into_iter().map(|(_, lanes)| lanes).collect()
+        groups.into_iter().map(|(_, disk_loads)| disk_loads).collect()
     }
 }

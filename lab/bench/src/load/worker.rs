@@ -9,13 +9,13 @@ use tandem_cluster::harness::TIMEOUT;
 use tandem_guest::{Client, wait_for_any};
 
 use super::clock::Clock;
-use super::lane::DiskLoad;
+use super::disk_load::DiskLoad;
 use super::sample::Track;
 use crate::interrupt;
 
 /// The longest that a sleeping thread leaves an order unread.
 const MAX_SLEEP_SECONDS: f64 = 0.002;
-/// How long making and checking data may go on before every lane is looked at again.
+/// How long making and checking data may go on before every disk is looked at again.
 const BACKGROUND_SECONDS: f64 = 1.5e-6;
 
 /// Lanes are named by their place in the thread.
@@ -26,7 +26,7 @@ pub(super) enum Order {
 }
 
 pub(super) struct Worker<'a> {
-    pub lanes: Vec<DiskLoad<'a>>,
+    pub disk_loads: Vec<DiskLoad<'a>>,
     pub orders: Receiver<Order>,
     pub polling: bool,
     /// Where it may run.
@@ -40,11 +40,13 @@ impl Worker<'_> {
         rustix::thread::set_current_timer_slack(Some(std::num::NonZeroU64::MIN))?;
         cores::confine_this_thread(&self.cores)?;
         let (mut pausing, mut busy_seconds) = (Vec::new(), 0.0);
-        while !self.lanes.iter().all(DiskLoad::is_done) {
+        while !self.disk_loads.iter().all(DiskLoad::is_done) {
             let (now, end) = (clock.now(), clock.end());
             let mut busy = false;
-            for lane in &mut self.lanes {
-                busy |= lane.step(clock, now, end).with_context(|| lane.guest.seat.name.clone())?;
+            for disk_load in &mut self.disk_loads {
+                busy |= disk_load
+                    .step(clock, now, end)
+                    .with_context(|| disk_load.guest.seat.name.clone())?;
             }
             busy |= self.work_in_background(clock)?;
             self.take_orders(&mut pausing);
@@ -59,7 +61,10 @@ impl Worker<'_> {
                 self.sleep(clock);
             }
         }
-        Ok((self.lanes.into_iter().map(DiskLoad::into_track).collect(), busy_seconds / clock.now()))
+        Ok((
+            self.disk_loads.into_iter().map(DiskLoad::into_track).collect(),
+            busy_seconds / clock.now(),
+        ))
     }
 
     /// Makes and checks data for a moment, the most urgent first. Returns whether there was any to do.
@@ -67,12 +72,16 @@ impl Worker<'_> {
         let started = clock.now();
         let (mut now, mut worked) = (started, false);
         while now < started + BACKGROUND_SECONDS {
-            let tasks = self.lanes.iter_mut().filter_map(|lane| Some((lane.next_task(now)?, lane)));
-            let Some((task, lane)) = tasks.min_by(|a, b| a.0.deadline.total_cmp(&b.0.deadline))
+            let tasks = self
+                .disk_loads
+                .iter_mut()
+                .filter_map(|disk_load| Some((disk_load.next_task(now)?, disk_load)));
+            let Some((task, disk_load)) =
+                tasks.min_by(|a, b| a.0.deadline.total_cmp(&b.0.deadline))
             else {
                 break;
             };
-            lane.work(task, now).with_context(|| lane.guest.seat.name.clone())?;
+            disk_load.work(task, now).with_context(|| disk_load.guest.seat.name.clone())?;
             (now, worked) = (clock.now(), true);
         }
         Ok(worked)
@@ -80,25 +89,26 @@ impl Worker<'_> {
 
     fn take_orders(&mut self, pausing: &mut Vec<(usize, SyncSender<Client>)>) {
         match self.orders.try_recv() {
-            Ok(Order::Pause(lane, reply)) => {
-                self.lanes[lane].paused = true;
-                pausing.push((lane, reply));
+            Ok(Order::Pause(disk_load, reply)) => {
+                self.disk_loads[disk_load].paused = true;
+                pausing.push((disk_load, reply));
             }
-            Ok(Order::Resume(lane, client)) => self.lanes[lane].resume(client),
+            Ok(Order::Resume(disk_load, client)) => self.disk_loads[disk_load].resume(client),
             Err(_) => {}
         }
-        pausing.retain(|(lane, reply)| {
-            let lane = &mut self.lanes[*lane];
-            let quiet = lane.is_quiet();
-            lane.guest.client.take_if(|_| quiet).map(|client| reply.send(client)).is_none()
+        pausing.retain(|(disk_load, reply)| {
+            let disk_load = &mut self.disk_loads[*disk_load];
+            let quiet = disk_load.is_quiet();
+            disk_load.guest.client.take_if(|_| quiet).map(|client| reply.send(client)).is_none()
         });
     }
 
     fn sleep(&self, clock: &Clock) {
-        let due = self.lanes.iter().filter_map(DiskLoad::next_due).fold(f64::INFINITY, f64::min);
+        let due =
+            self.disk_loads.iter().filter_map(DiskLoad::next_due).fold(f64::INFINITY, f64::min);
         let seconds = (due - clock.now()).clamp(0.0, MAX_SLEEP_SECONDS);
         wait_for_any(
-            self.lanes.iter().filter_map(DiskLoad::awaited),
+            self.disk_loads.iter().filter_map(DiskLoad::awaited),
             Duration::from_secs_f64(seconds),
         );
     }

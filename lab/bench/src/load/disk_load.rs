@@ -156,7 +156,7 @@ impl<'a> DiskLoad<'a> {
     /// The most urgent background work, if there is any.
     pub fn next_task(&self, now: f64) -> Option<Task> {
         self.guest.client.as_ref()?;
-        // In a closed loop nothing has a time, and lanes take turns.
+        // In a closed loop nothing has a time, and disks take turns.
         let task =
             |step, due: Option<f64>| Task { deadline: due.unwrap_or(self.last_worked), step };
         let prepare = match (self.planned.get(self.ready), &self.wanted) {
