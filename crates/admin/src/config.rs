@@ -102,7 +102,8 @@ pub struct HostSection {
     /// How its data path waits for work.
     #[serde(default)]
     pub polling: Polling,
-    /// The cores that the daemon runs on, by the kernel's numbers. With none, it may use any.
+    /// The cores that the daemon runs on, by the kernel's numbers. Each but the first gets a thread of
+    /// the data path to itself. With none, there is one such thread, and it may use any core.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cores: Vec<usize>,
 }

@@ -121,6 +121,11 @@ impl Summary {
         Self { disk, committed: Seq(0), runs: Vec::new(), packed: Vec::new() }
     }
 
+    /// The same runs, without the list of their records, which is most of its size.
+    pub fn without_records(self) -> Self {
+        Self { packed: Vec::new(), ..self }
+    }
+
     /// How many records it lists.
     pub fn records(&self) -> usize {
         self.packed.len()

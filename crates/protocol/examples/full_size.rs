@@ -206,6 +206,7 @@ fn restart() {
     let now = || Time(began.elapsed().as_nanos() as u64);
     let mut host = Host::new(
         HostConfig { identity, geometry: wreck.geometry, flash_failure: None, tuning },
+        Shard::only(),
         now(),
     );
     let (mut reads, mut read_count, mut recovered) = (VecDeque::new(), 0, None);

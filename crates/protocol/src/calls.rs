@@ -15,7 +15,7 @@ use crate::limits::CALL_WINDOW_BYTES;
 use crate::message::{Body, Health, HolderRequest, Reply, Request, SourceRequest};
 use crate::node::Node;
 use crate::task::{OnDrop, unless};
-use crate::{Identity, Lane, Urgency};
+use crate::{Identity, Lane, MAX_SHARDS, Urgency};
 
 /// A reply, and exactly who gave it.
 pub struct Answer {
@@ -85,7 +85,7 @@ impl Node {
         request: Request,
     ) -> Option<Answer> {
         // Random, so that a late reply to an earlier incarnation matches nothing.
-        let call = self.rng.borrow_mut().u64(..);
+        let call = self.shard.tag(self.rng.borrow_mut().u64(..u64::MAX / MAX_SHARDS as u64));
         let (sender, mut receiver) = oneshot::channel();
         self.calls.borrow_mut().waiting.insert(call, (to, sender));
         let _forget = OnDrop(|| drop(self.calls.borrow_mut().waiting.remove(&call)));

@@ -14,7 +14,7 @@ use crate::fullness::Fullness;
 use crate::limits::{
     HEARTBEAT, MISSED_PINGS_TO_BE_DOWN, PROOF_OF_LIFE_LASTS, SILENCE_TO_BE_ABSENT,
 };
-use crate::message::{Body, Health};
+use crate::message::{Body, Health, Ping};
 use crate::node::{Node, Stage, Totals};
 use crate::rules::{Rule, holds};
 use crate::write::replica_set;
@@ -155,7 +155,7 @@ impl Fleet {
 
 impl Node {
     pub fn health(&self) -> Health {
-        let health = self.store.borrow().health(self.flash_state());
+        let health = self.store.borrow().health(self.flash_report.get());
         // A host that cannot record a disk's entry is of no use as its mirror.
         if self.ledger.is_full() { Health { fullness: Fullness::FULL, ..health } } else { health }
     }
@@ -182,7 +182,11 @@ impl Node {
         Fullness::of(self.totals.get().index_bytes, self.tuning.index_budget_bytes)
     }
 
-    pub fn pong(&self, to: HostId, pinged: Option<Time>) {
+    fn new_ping(&self) -> Ping {
+        Ping { at: self.now(), shard: self.shard.index() as u8 }
+    }
+
+    pub fn pong(&self, to: HostId, pinged: Option<Ping>) {
         if self.stage.get() > Stage::Recovering {
             self.send(to, Lane::Fast, Body::Pong { pinged, health: self.health() });
         }
@@ -225,7 +229,7 @@ impl Node {
         self.calls.borrow_mut().fail_all_to(host);
         if self.fleet.borrow_mut().peers.get_mut(&host).and_then(|peer| peer.up.take()).is_some() {
             tracing::info!(peer = %host, "peer is not answering");
-            self.send(host, Lane::Fast, Body::Ping(self.now()));
+            self.send(host, Lane::Fast, Body::Ping(self.new_ping()));
             self.fleet_changed.notify();
         }
     }
@@ -252,7 +256,7 @@ impl Node {
     pub fn probe_unknown_peers(&self) {
         for host in self.hosts_of_interest() {
             if self.fleet.borrow().up(host).is_none() {
-                self.send(host, Lane::Fast, Body::Ping(self.now()));
+                self.send(host, Lane::Fast, Body::Ping(self.new_ping()));
             }
         }
     }
@@ -265,7 +269,7 @@ impl Node {
             silent.extend(owner.entry().holders.iter().map(|holder| holder.host));
         }
         silent.retain(|host| self.fleet.borrow().is_prompt(*host));
-        silent.iter().for_each(|host| self.send(*host, Lane::Fast, Body::Ping(self.now())));
+        silent.iter().for_each(|host| self.send(*host, Lane::Fast, Body::Ping(self.new_ping())));
         while !silent.is_empty() {
             self.clock.sleep(PROBE_POLL).await;
             let fleet = self.fleet.borrow();
@@ -291,7 +295,7 @@ impl Node {
             };
             match missed {
                 Some(MISSED_PINGS_TO_BE_DOWN..) => self.lost_touch(host),
-                _ => self.send(host, Lane::Fast, Body::Ping(self.now())),
+                _ => self.send(host, Lane::Fast, Body::Ping(self.new_ping())),
             }
         }
     }
@@ -330,7 +334,12 @@ pub async fn heartbeat(node: Rc<Node>) {
             });
             owner.heartbeat();
         }
-        node.totals.set(totals);
+        node.totals.set({
+            let mut all = node.shard.common().totals.lock();
+            all[node.shard.index()] = totals;
+            all.iter().copied().sum()
+        });
+        node.recheck_segment_pool();
         node.share.set_need(need);
         node.held_trend.sample(node.now(), node.store.borrow().held_bytes());
         node.clock.tick(HEARTBEAT).await;

@@ -26,7 +26,7 @@ pub struct HostConfig {
     pub tuning: Tuning,
 }
 
-/// One host. It starts by reading its flash and the registry, and lives on one thread.
+/// One host, or one [`Shard`] of it. It starts by reading its flash and the registry, and lives on one thread.
 pub struct Host {
     node: Rc<Node>,
     /// Dropping a command's sender abandons it.
@@ -35,8 +35,8 @@ pub struct Host {
 
 impl Host {
     /// Starts a host on whatever its flash holds. New flash reads as zeros.
-    pub fn new(config: HostConfig, now: Time) -> Self {
-        let node = Rc::new(Node::new(config));
+    pub fn new(config: HostConfig, shard: Shard, now: Time) -> Self {
+        let node = Rc::new(Node::new(config, shard));
         node.clock.set(now);
         node.spawn(Urgency::Background, start(node.clone()));
         node.spawn(Urgency::Guest, fleet::heartbeat(node.clone()));
@@ -50,7 +50,7 @@ impl Host {
     pub fn handle(&mut self, now: Time, event: Event) {
         let node = &self.node;
         node.clock.set(now);
-        let waiter = |op: OpId| node.ops.borrow_mut().try_remove(op.0 as usize);
+        let waiter = |op: OpId| node.ops.borrow_mut().try_remove(node.shard.untag(op.0) as usize);
         match event {
             Event::Guest(request) => match node.known_disk(request.disk) {
                 Some(disk) => disk.submit(request),
@@ -89,6 +89,12 @@ impl Host {
                 node.probe_unknown_peers();
                 node.fleet_changed.notify();
             }
+            Event::ShardsChanged => {
+                node.refresh_flash_report();
+                node.recheck_segment_pool();
+                node.ledger.refresh();
+                node.changed.notify();
+            }
             Event::Joined(cluster) => node.ledger.join(cluster),
             Event::Command { id, command } => self.command(id, command),
             Event::Abandon(id) => drop(self.commands.remove(&id)),
@@ -112,6 +118,7 @@ impl Host {
     pub fn work(&mut self, now: Time) -> bool {
         self.node.clock.set(now);
         self.node.clock.wake_due();
+        self.node.tend_segment_pool();
         self.node.tasks.run_one()
     }
 
@@ -131,7 +138,8 @@ impl Host {
     /// The next thing for the driver to do. A disk's records join its last flash write until that
     /// is taken here, so tell the host of all that has arrived before asking.
     pub fn next_action(&mut self) -> Option<Action> {
-        self.node.actions.borrow_mut().pop()
+        let action = self.node.actions.borrow_mut().pop();
+        action.or_else(|| self.node.shard.take_wake().then_some(Action::WakeShards))
     }
 
     /// When [`Host::work`] is next needed if nothing happens.
@@ -152,7 +160,10 @@ impl Drop for Host {
 
 /// Every start goes through recovery: there is no other way in.
 async fn start(node: Rc<Node>) {
-    node.spawn(Urgency::Guest, ledger::keep(node.clone()));
+    if node.shard.index() == 0 {
+        node.spawn(Urgency::Guest, ledger::keep(node.clone()));
+    }
+    node.spawn(Urgency::Guest, ledger::follow(node.clone()));
     node.spawn(Urgency::Background, holder::recover(node.clone()));
     // A host whose flash has failed serves its guests from peers and the array.
     node.changed
@@ -177,11 +188,11 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
     }
     node.heard_from(from);
     match body {
-        Body::Ping(at) => node.pong(from.host, Some(at)),
+        Body::Ping(ping) => node.pong(from.host, Some(ping)),
         Body::Pong { pinged, health } => {
             node.answered_by(from, health);
             if let Some(pinged) = pinged {
-                node.ping_answered(from, pinged);
+                node.ping_answered(from, pinged.at);
             }
         }
         Body::Remind(disk) if node.stage.get() == Stage::Running => drop(Disk::follow(node, disk)),

@@ -11,6 +11,7 @@ use tandem_log::{DiskId, Epoch, HostId, Sector, Seq};
 
 use crate::fullness::Fullness;
 use crate::journal::Frame;
+use crate::routing::{shard_of, shard_of_tag};
 use crate::{FlashState, Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
@@ -82,6 +83,19 @@ impl Message {
         }
     }
 
+    /// Which of `count` shards must take it, unless any will do.
+    pub fn shard(&self, count: usize) -> Option<usize> {
+        match &self.0 {
+            Body::Ping(_) | Body::Pong { pinged: None, .. } => None,
+            Body::Pong { pinged: Some(ping), .. } => Some(usize::from(ping.shard) % count),
+            Body::Remind(disk) | Body::Request { disk, .. } => Some(shard_of(*disk, count)),
+            Body::Append { asked, .. } | Body::Renew { asked } | Body::Ack { asked, .. } => {
+                Some(shard_of(asked.disk, count))
+            }
+            Body::Reply { call, .. } => Some(shard_of_tag(*call, count)),
+        }
+    }
+
     /// Whether it is part of a guest's I/O, if it comes on the fast lane. More is likely to follow.
     pub fn is_for_a_guest(&self) -> bool {
         matches!(self.0, Body::Append { .. } | Body::Ack { .. }) || self.size_hint() >= 1024
@@ -117,11 +131,10 @@ impl From<Urgency> for Lane {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Carries the sender's time, for the answer to echo.
-    Ping(Time),
+    Ping(Ping),
     Pong {
         /// `None` if it answers no ping, and only reports a change of health.
-        pinged: Option<Time>,
+        pinged: Option<Ping>,
         health: Health,
     },
     /// The disk's entry names the receiver as its taker, which it may not know.
@@ -152,6 +165,13 @@ pub(crate) enum Body {
         reply: Reply,
         health: Health,
     },
+}
+
+/// Echoed in the answer, so that the shard that asked knows how recently its peer was alive.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ping {
+    pub at: Time,
+    pub shard: u8,
 }
 
 /// Echoed in an acknowledgement, so that the lease counts from when the owner asked.

@@ -13,8 +13,8 @@ use tandem_log::{DiskId, Geometry, HostId};
 use crate::calls::Calls;
 use crate::disk::Disk;
 use crate::fleet::Fleet;
-use crate::holder::{self, CopyPace, Device, Examinations, Store};
-use crate::ledger::SharedLedger;
+use crate::holder::{self, Device, Examinations, FlashReport, Store};
+use crate::ledger::Ledger;
 use crate::message::Body;
 use crate::outbox::Outbox;
 use crate::owner::Owner;
@@ -25,6 +25,7 @@ use crate::*;
 
 pub struct Node {
     pub me: Identity,
+    pub shard: Rc<Shard>,
     pub geometry: Geometry,
     pub tuning: Tuning,
     pub clock: Rc<Clock>,
@@ -34,13 +35,14 @@ pub struct Node {
     pub store: RefCell<Store>,
     pub device: RefCell<Device<holder::Waiter>>,
     pub batches: RefCell<holder::Batches>,
+    /// The state of the whole host's flash, as this shard last looked.
+    pub flash_report: Cell<FlashReport>,
     pub examinations: Examinations,
-    pub ledger: SharedLedger,
+    pub ledger: Ledger,
     pub fleet: RefCell<Fleet>,
     pub fleet_changed: Signal,
     pub disks: RefCell<BTreeMap<DiskId, Rc<Disk>>>,
     pub share: ArrayShare,
-    pub copy_pace: CopyPace,
 
     pub stage: Cell<Stage>,
     /// The stage or the flash's state has changed, or a segment has been verified.
@@ -73,6 +75,16 @@ pub struct Totals {
     pub index_bytes: u64,
 }
 
+impl std::iter::Sum for Totals {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, one| Self {
+            disks: sum.disks + one.disks,
+            weight: sum.weight + one.weight,
+            index_bytes: sum.index_bytes + one.index_bytes,
+        })
+    }
+}
+
 /// Who waits for an operation that the driver has.
 pub enum Op {
     Array(oneshot::Sender<Result<Bytes, ArrayError>>),
@@ -88,24 +100,25 @@ async fn completion<T>(receiver: oneshot::Receiver<T>) -> T {
 }
 
 impl Node {
-    pub fn new(config: HostConfig) -> Self {
+    pub fn new(config: HostConfig, shard: Shard) -> Self {
+        let shard = Rc::new(shard);
         let HostConfig { identity: me, geometry, flash_failure, tuning } = config;
         Self {
             me,
             geometry,
             clock: Rc::default(),
             tasks: Tasks::default(),
-            rng: fastrand::Rng::with_seed(me.incarnation.0).into(),
-            store: Store::new(geometry).into(),
+            rng: fastrand::Rng::with_seed(me.incarnation.0 ^ shard.index() as u64).into(),
+            store: Store::new(geometry, shard.clone()).into(),
             device: Device::new(flash_failure).into(),
             batches: RefCell::default(),
+            flash_report: Cell::default(),
             examinations: Examinations::default(),
-            ledger: SharedLedger::default(),
+            ledger: Ledger::new(shard.clone()),
             fleet: Fleet::new(me.host, tuning.partners).into(),
             fleet_changed: Signal::default(),
             disks: RefCell::default(),
-            share: ArrayShare::default(),
-            copy_pace: CopyPace::default(),
+            share: ArrayShare::new(shard.count()),
             stage: Stage::Recovering.into(),
             changed: Signal::default(),
             totals: Cell::default(),
@@ -116,6 +129,7 @@ impl Node {
             calls: RefCell::default(),
             forever: Scope::default(),
             tuning,
+            shard,
         }
     }
 
@@ -154,7 +168,7 @@ impl Node {
     }
 
     pub fn expect(&self, op: Op) -> OpId {
-        OpId(self.ops.borrow_mut().insert(op) as u64)
+        OpId(self.shard.tag(self.ops.borrow_mut().insert(op) as u64))
     }
 
     pub async fn array(

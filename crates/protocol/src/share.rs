@@ -26,11 +26,12 @@ const READS_MAY_TAKE: f64 = 1.25;
 /// How long destage leaves the array's reads alone after a guest's read has had to queue.
 const READS_RESERVED_FOR: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub struct ArrayShare(Rc<State>);
 
 #[derive(Default)]
 struct State {
+    /// How many shards divide the host's share among them.
+    shards: usize,
     /// The window, less the one request that is always allowed.
     extra_window: Cell<f64>,
     in_flight: Cell<u32>,
@@ -95,6 +96,10 @@ impl State {
 }
 
 impl ArrayShare {
+    pub fn new(shards: usize) -> Self {
+        Self(Rc::new(State { shards, ..State::default() }))
+    }
+
     pub async fn permit(&self, turn: &Turn, weight: u64) -> Permit {
         let state = &self.0;
         turn.0.set(turn.0.get().max(state.virtual_now.get()) + (1 << 20) / weight.max(1));
@@ -114,7 +119,8 @@ impl ArrayShare {
         let speed = (unqueued.as_secs_f64() / latency.as_secs_f64().max(1e-9)).min(JITTER);
         state.write_latency.add(latency);
 
-        let (window, queued) = (state.window(), 1.0 + 7.0 * state.need.get().fraction());
+        let window = state.window();
+        let queued = (1.0 + 7.0 * state.need.get().fraction()) / state.shards as f64;
         let step = (window * speed + queued - window) / window / 2.0;
         // A window that is not being used has not been tested, and must not grow.
         if step < 0.0 || !state.waiting.borrow().is_empty() {

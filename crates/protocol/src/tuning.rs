@@ -30,6 +30,8 @@ pub struct Tuning {
     pub index_budget_bytes: u64,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,
+    /// How many threads a host's data path has. With 0, it has one for each of its `cores` but the first.
+    pub shards: usize,
     /// How long an array command may take before its connection is replaced. The deadline doubles
     /// each time that it is missed, so an array that is slower than this still makes progress.
     #[serde(with = "humantime_serde")]
@@ -49,6 +51,7 @@ impl Default for Tuning {
             large_write_window_bytes: 32 << 10,
             index_budget_bytes: 12 << 30,
             bridge_from_array: true,
+            shards: 0,
             array_deadline: Duration::from_secs(15),
         }
     }

@@ -68,7 +68,7 @@ impl Pair {
         };
         let fleet = || Event::Fleet([OWNER, MIRROR].map(identity).map(info).into());
         let mut pair = Self {
-            hosts: [OWNER, MIRROR].map(|index| Host::new(config(index), Time(0))),
+            hosts: [OWNER, MIRROR].map(|index| Host::new(config(index), Shard::only(), Time(0))),
             inboxes: [(); 2].map(|()| [Event::Joined(ClusterId(1)), fleet()].into()),
             tallies: Default::default(),
             stored: Stored { disk: DISK, revision: Revision(1), entry: Some(entry) },

@@ -1,45 +1,46 @@
-//! The data path. Each turn is: wait, take in what has arrived, send out what guests are waiting
-//! for, and only then spend a short slice on everything else.
+//! One shard's thread. A small request goes from the guest's ring to the socket and the flash, and
+//! back, without leaving it.
+//!
+//! Each turn serves all small requests that are ready, then takes one step of a large request, and
+//! then perhaps some background work. A step takes a few microseconds, which is all that a small
+//! request ever waits for.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll, Token};
-use tandem_protocol::{Action, Event, Host, Lane, Time, Urgency};
+use tandem_protocol::{Action, Event, Host, Lane, Message, Time, Urgency};
 
 use crate::Polling;
 use crate::clock::{self, Alarm};
+use crate::control_channel::{ControlChannel, DeferredCall};
 use crate::doorbell::Doorbell;
 use crate::flash::Flash;
 use crate::guests::Guests;
 use crate::handle::RegistryCall;
-use crate::mailroom::{Errand, Mailroom};
-use crate::network::Network;
-use crate::pacing::{Load, Lulls, Poller};
-use crate::peers::PeerEvent;
+use crate::pacing::{BackgroundShare, Poller};
+use crate::peers::{PeerEvent, Peers};
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
-pub const NETWORK: Token = Token(1);
-pub const FIRST_GUEST: Token = Token(2);
+pub const FIRST_GUEST: Token = Token(1);
+pub const FIRST_PEER: Token = Token(1 << 30);
 
 /// Setting a timer, sleeping and waking use more of the core than spinning for this long does.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
-/// How many steps of guests' reads are taken at a time, ahead of background work.
+/// How many steps of guests' reads are taken at a time.
 const GUEST_STEPS: usize = 8;
 const EVENTS_PER_TURN: usize = 256;
-/// A thread that works for this share of its time makes requests queue.
-const HELP_FROM_LOAD: f64 = 0.08;
 
 /// The kinds of background work, which take it in turns. Each returns whether it did anything.
-const CHORES: [fn(&mut EventLoop) -> bool; 6] = [
+const BACKGROUND: [fn(&mut EventLoop) -> bool; 6] = [
     |this| this.work_left && this.work(),
-    |this| this.mailroom.run_errands(),
-    EventLoop::read_mail,
+    |this| this.control.make_deferred_calls(),
+    EventLoop::take_control_message,
     |this| this.flash.step(),
-    |this| this.network.peers().is_some_and(|peers| peers.send_once(Lane::Bulk)),
-    |this| this.network.peers().is_some_and(|peers| peers.receive_once(Lane::Bulk)),
+    |this| this.peers.send_once(Lane::Bulk),
+    |this| this.peers.receive_once(Lane::Bulk),
 ];
 
 /// The ways out for what guests wait for. A backlog, such as the answer to a large read, moves on
@@ -55,14 +56,15 @@ impl Outlets {
     const NONE: Self = Self { peers: false, guests: false, flash: false };
 }
 
-/// All that the host is connected to.
+/// All that the shard is connected to.
 pub struct Wiring {
     pub poll: Poll,
     pub alarm: Alarm,
     pub bell: Arc<Doorbell>,
     pub flash: Flash,
-    pub network: Network,
+    pub peers: Peers<Message>,
     pub guests: Guests,
+    pub control: ControlChannel,
 }
 
 pub struct EventLoop {
@@ -72,24 +74,21 @@ pub struct EventLoop {
     alarm: Alarm,
     bell: Arc<Doorbell>,
     flash: Flash,
-    network: Network,
+    peers: Peers<Message>,
     guests: Guests,
-    mailroom: Mailroom,
+    control: ControlChannel,
     poller: Poller,
-    lulls: Lulls,
-    load: Load,
+    background: BackgroundShare,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
-    /// It has had an event in this turn.
-    told: bool,
-    /// The last turn found no background work to do.
+    /// The last turn looked for background work, and found none.
     rested: bool,
-    next_chore: usize,
+    next_background: usize,
 }
 
 impl EventLoop {
-    pub fn new(host: Host, wiring: Wiring, mailroom: Mailroom, polling: Polling) -> Self {
-        let Wiring { poll, alarm, bell, flash, network, guests } = wiring;
+    pub fn new(host: Host, wiring: Wiring, polling: Polling) -> Self {
+        let Wiring { poll, alarm, bell, flash, peers, guests, control } = wiring;
         Self {
             host,
             poll,
@@ -97,54 +96,36 @@ impl EventLoop {
             alarm,
             bell,
             flash,
-            network,
+            peers,
             guests,
-            mailroom,
+            control,
             poller: Poller::new(polling),
-            lulls: Lulls::default(),
-            load: Load::assume(0.0, clock::now()),
+            background: BackgroundShare::default(),
             work_left: true,
-            told: false,
             rested: false,
-            next_chore: 0,
+            next_background: 0,
         }
     }
 
     /// Runs until told to stop.
     pub fn run(mut self) -> io::Result<()> {
         let mut busy = true;
-        while !self.mailroom.is_stopped() {
-            let woken = self.wait(busy)?;
-            busy = self.take_input();
-            self.send_output(Outlets::ALL);
-            busy |= self.use_slice();
-            busy |= !self.network.is_idle();
-            if std::mem::take(&mut self.told) || busy {
-                let now = clock::now();
-                self.load.add(now - woken);
-                if self.wants_help(now) {
-                    self.network.lend(now)?;
-                }
-            }
+        while !self.control.is_stopped() {
+            self.wait(busy)?;
+            busy = self.serve_guests();
+            busy |= self.do_background_work();
+            busy |= !self.peers.is_idle();
         }
         Ok(())
     }
 
-    /// Whether a second thread would shorten this one's queue.
-    fn wants_help(&mut self, now: Time) -> bool {
-        self.load.share(now) >= HELP_FROM_LOAD
-            && self.poller.mode() == Polling::Adaptive
-            && self.poller.should_poll(now)
-    }
-
-    /// Collects what is ready, sleeping first if that is best. Returns when the wait ended.
-    fn wait(&mut self, busy: bool) -> io::Result<Time> {
-        let started = clock::now();
-        let polling = !busy && self.poller.should_poll(started);
+    /// Collects what is ready, sleeping first if that is best.
+    fn wait(&mut self, busy: bool) -> io::Result<()> {
+        let now = clock::now();
         let mut timeout = Some(Duration::ZERO);
-        if polling {
-            self.poller.offer_core(started);
-        } else if !busy && self.rested && self.prepare_to_sleep(started)? {
+        if !busy && self.poller.should_poll(now) {
+            self.poller.offer_core(now);
+        } else if !busy && self.rested && self.prepare_to_sleep(now)? {
             timeout = None;
         }
         match self.poll.poll(&mut self.events, timeout) {
@@ -154,11 +135,11 @@ impl EventLoop {
         for event in &self.events {
             match event.token() {
                 WAKE => {}
-                NETWORK => self.network.ready(),
+                token if token >= FIRST_PEER => self.peers.ready(event),
                 _ => self.guests.frontends.ready(event),
             }
         }
-        Ok(clock::now())
+        Ok(())
     }
 
     /// Arranges to be woken by anything that matters. Returns false if something already does.
@@ -172,11 +153,12 @@ impl EventLoop {
         Ok(self.guests.frontends.prepare_to_sleep() && self.bell.prepare_to_sleep())
     }
 
-    /// Tells the host of all that guests may be waiting for. Returns whether more may be ready.
-    fn take_input(&mut self) -> bool {
-        self.network.receive_fast();
+    /// Does all that guests may be waiting for. Returns whether more may be ready.
+    fn serve_guests(&mut self) -> bool {
+        self.peers.take_reports();
+        self.peers.receive_fast();
         self.take_completions();
-        self.read_mail();
+        self.take_control_message();
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
@@ -188,15 +170,7 @@ impl EventLoop {
         });
         self.serve_reads();
         busy |= self.serve_large_reads();
-        // This host's own copy is ahead of the mirror's, so answers need not wait for it either.
-        if self.network.is_lent() {
-            while let Some(action) = self.host.next_action() {
-                self.route(action);
-            }
-            self.take_completions();
-            // A guest's read may be among them, and the array's thread needs no waking now.
-            self.mailroom.run_errands();
-        }
+        self.send_output(Outlets::ALL);
         busy
     }
 
@@ -205,7 +179,6 @@ impl EventLoop {
             if !self.work_left || !self.host.work_for_guests(clock::now()) {
                 break;
             }
-            self.told = true;
         }
     }
 
@@ -223,15 +196,19 @@ impl EventLoop {
             self.tell(Event::FlashDone { op, result });
             any = true;
         }
-        while let Some(news) = self.network.next_news() {
-            if news.is_guest_traffic() {
-                self.poller.guest_is_active(clock::now());
+        while let Some(event) = self.peers.next_news() {
+            match event {
+                PeerEvent::Message { from, lane, message } => {
+                    if lane == Lane::Fast && message.is_for_a_guest() {
+                        self.poller.guest_is_active(clock::now());
+                    }
+                    // A peer with another number of shards cannot know which of ours has a disk.
+                    let is_ours = self.control.is_for_this_shard(&message);
+                    let event = Event::Message { from, message };
+                    if is_ours { self.tell(event) } else { self.control.forward(event) }
+                }
+                PeerEvent::Unreachable(host) => self.tell(Event::Unreachable(host)),
             }
-            let event = match news {
-                PeerEvent::Message { from, message, .. } => Event::Message { from, message },
-                PeerEvent::Unreachable(host) => Event::Unreachable(host),
-            };
-            self.tell(event);
             any = true;
         }
         any
@@ -240,7 +217,7 @@ impl EventLoop {
     fn tell(&mut self, event: Event) {
         // Read afresh for each event: the process may have been paused since the last.
         self.host.handle(clock::now(), event);
-        (self.work_left, self.told) = (true, true);
+        self.work_left = true;
     }
 
     /// Carries out the host's urgent actions, and queues the others.
@@ -253,12 +230,12 @@ impl EventLoop {
             outlets.flash |= matches!(action, Action::Flash { urgency: Urgency::Guest, .. });
             self.route(action);
         }
-        // The mirror's copy has the longest way to go, so it leaves before our own is written.
-        if let Some(peers) = self.network.peers().filter(|_| outlets.peers) {
-            peers.send_fast();
-        }
+        // An answer costs next to nothing. The mirror's copy has further to go than our own.
         if outlets.guests {
             self.guests.frontends.flush();
+        }
+        if outlets.peers {
+            self.peers.send_fast();
         }
         if outlets.flash {
             self.flash.start_urgent();
@@ -268,7 +245,7 @@ impl EventLoop {
     fn route(&mut self, action: Action) {
         match action {
             Action::Answer { id, result } => self.guests.answer(id, result),
-            Action::Send { to, lane, message } => self.network.enqueue(to, lane, message),
+            Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
                 if urgency != Urgency::Background {
                     self.poller.guest_is_active(clock::now());
@@ -278,46 +255,49 @@ impl EventLoop {
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
             Action::Array { op, volume, token, request } => {
-                self.mailroom.post(Errand::Array { op, volume, token, request });
+                self.control.defer(DeferredCall::Array { op, volume, token, request });
             }
             Action::ReleaseVolume { volume, token } => {
-                self.mailroom.post(Errand::Release { volume, token });
+                self.control.defer(DeferredCall::Release { volume, token });
             }
             Action::Registry { op, request } => {
-                self.mailroom.post(RegistryCall::Op { op, request })
+                self.control.defer(RegistryCall::Op { op, request })
             }
-            Action::Watch(disk) => self.mailroom.post(RegistryCall::Watch(disk)),
-            Action::Unwatch(disk) => self.mailroom.post(RegistryCall::Unwatch(disk)),
-            Action::CommandDone { id, result } => self.mailroom.post(Errand::Reply { id, result }),
+            Action::Watch(disk) => self.control.defer(RegistryCall::Watch(disk)),
+            Action::Unwatch(disk) => self.control.defer(RegistryCall::Unwatch(disk)),
+            Action::CommandDone { id, result } => {
+                self.control.defer(DeferredCall::Reply { id, result })
+            }
+            Action::WakeShards => self.control.defer(DeferredCall::WakeShards),
         }
     }
 
-    /// Does background work for one slice. Returns whether there may be more.
-    fn use_slice(&mut self) -> bool {
+    /// Does background work if it is its turn. Returns whether there may be more.
+    fn do_background_work(&mut self) -> bool {
         let now = clock::now();
         self.rested = false;
-        let Some(slice) = self.lulls.slice(now, self.poller.quiet(now)) else { return false };
-        let end = now + slice;
-        // This is not left to its turn, because timers fire here.
-        if self.work_left || self.host.deadline().is_some_and(|deadline| deadline <= now) {
+        // Timers do not wait for a turn: one of them sends a late record to a standby.
+        if self.host.deadline().is_some_and(|deadline| deadline <= now) {
             self.work();
         }
-        // At least one chore is done however late it is, so none can starve.
-        let (mut any, mut idle_chores) = (false, 0);
-        while idle_chores < CHORES.len() {
-            self.next_chore = (self.next_chore + 1) % CHORES.len();
-            if !CHORES[self.next_chore](self) {
-                idle_chores += 1;
+        let Some(slice) = self.background.slice(now, self.poller.quiet(now)) else { return false };
+        let mut idle_kinds = 0;
+        let mut any = false;
+        while idle_kinds < BACKGROUND.len() {
+            self.next_background = (self.next_background + 1) % BACKGROUND.len();
+            if !BACKGROUND[self.next_background](self) {
+                idle_kinds += 1;
                 continue;
             }
-            (any, idle_chores) = (true, 0);
+            (any, idle_kinds) = (true, 0);
             if self.take_completions() {
                 self.send_output(Outlets::NONE);
             }
-            if clock::now() >= end {
+            if clock::now() >= now + slice {
                 break;
             }
         }
+        self.background.end_slice(clock::now(), idle_kinds < BACKGROUND.len());
         self.rested = !any && !self.work_left;
         any
     }
@@ -328,9 +308,9 @@ impl EventLoop {
         true
     }
 
-    fn read_mail(&mut self) -> bool {
-        let Some(mail) = self.mailroom.next_mail() else { return false };
-        if let Some(event) = self.mailroom.open(mail, &self.guests) {
+    fn take_control_message(&mut self) -> bool {
+        let Some(message) = self.control.next_message() else { return false };
+        if let Some(event) = self.control.open(message, &self.guests) {
             self.tell(event);
             self.send_output(Outlets::NONE);
         }

@@ -1,10 +1,13 @@
-//! How other threads reach the event loop.
+//! How other threads reach the shards.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use futures_util::future::{join_all, try_join_all};
 use tandem_log::DiskId;
-use tandem_protocol::{Command, CommandId, Event, OpId, Outcome, Refusal, RegistryOp};
+use tandem_protocol::{
+    Command, CommandId, Event, OpId, Outcome, Recipient, Refusal, RegistryOp, shard_of,
+};
 use tokio::sync::{oneshot, watch};
 
 use crate::peers::Addresses;
@@ -31,8 +34,8 @@ pub enum RegistryCall {
 pub(crate) type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
 
 /// What other threads send to the loop.
-#[allow(clippy::large_enum_variant, reason = "nearly all mail is events")]
-pub(crate) enum Mail {
+#[allow(clippy::large_enum_variant, reason = "nearly all of them are events")]
+pub(crate) enum ControlMessage {
     Event(Event),
     Command { id: CommandId, command: Command, reply: Reply },
     Abandon(CommandId),
@@ -44,30 +47,75 @@ pub(crate) enum Mail {
 /// The way into a [`Runtime`](crate::Runtime) from any thread. Nothing here blocks.
 #[derive(Clone)]
 pub struct Handle {
-    mail: doorbell::Sender<Mail>,
+    shards: Arc<[doorbell::Sender<ControlMessage>]>,
     addresses: watch::Sender<Addresses>,
     commands: Arc<AtomicU64>,
 }
 
 impl Handle {
-    pub(crate) fn new(mail: doorbell::Sender<Mail>, addresses: watch::Sender<Addresses>) -> Self {
-        Self { mail, addresses, commands: Arc::default() }
+    pub(crate) fn new(
+        shards: Vec<doorbell::Sender<ControlMessage>>,
+        addresses: watch::Sender<Addresses>,
+    ) -> Self {
+        Self { shards: shards.into(), addresses, commands: Arc::default() }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.shards.len()
+    }
+
+    pub(crate) fn wake_all_but(&self, shard: usize) {
+        let others = self.shards.iter().enumerate().filter(|(other, _)| *other != shard);
+        others.for_each(|(_, other)| other.send(ControlMessage::Event(Event::ShardsChanged)));
     }
 
     /// Runs a command until it is done or refused. Dropping the future abandons the command.
     pub async fn command(&self, command: Command) -> Result<Result<Outcome, Refusal>, Stopped> {
+        if let Some(disk) = command.disk() {
+            return self.command_at(&self.shards[shard_of(disk, self.count())], command).await;
+        }
+        let answers = self.shards.iter().map(|shard| self.command_at(shard, command.clone()));
+        let outcomes: Result<Vec<_>, _> = try_join_all(answers).await?.into_iter().collect();
+        Ok(outcomes.map(|all| all.into_iter().reduce(Outcome::merge).expect("there is a shard")))
+    }
+
+    async fn command_at(
+        &self,
+        shard: &doorbell::Sender<ControlMessage>,
+        command: Command,
+    ) -> Result<Result<Outcome, Refusal>, Stopped> {
         let id = CommandId(self.commands.fetch_add(1, Ordering::Relaxed));
         let (reply, result) = oneshot::channel();
-        self.mail.send(Mail::Command { id, command, reply });
-        let mut waiting = Waiting { mail: &self.mail, command: Some(id) };
+        shard.send(ControlMessage::Command { id, command, reply });
+        let mut waiting = Waiting { shard, command: Some(id) };
         let result = result.await;
         waiting.command = None;
         result.map_err(|_| Stopped)
     }
 
-    /// Passes on an event from the registry: `RegistryDone`, `Entry` or `Fleet`.
+    /// Gives an event to the shard that it is for, or to all of them.
     pub fn deliver(&self, event: Event) {
-        self.mail.send(Mail::Event(event));
+        match event.recipient(self.count()) {
+            Recipient::Shard(shard) => self.shards[shard].send(ControlMessage::Event(event)),
+            Recipient::Any => self.shards[0].send(ControlMessage::Event(event)),
+            Recipient::All => {
+                self.shards
+                    .iter()
+                    .for_each(|shard| shard.send(ControlMessage::Event(event.clone())));
+            }
+        }
+    }
+
+    /// Asks every shard something.
+    fn ask_all<T>(
+        &self,
+        question: fn(oneshot::Sender<T>) -> ControlMessage,
+    ) -> impl Iterator<Item = oneshot::Receiver<T>> {
+        self.shards.iter().map(move |shard| {
+            let (reply, answer) = oneshot::channel();
+            shard.send(question(reply));
+            answer
+        })
     }
 
     /// Says where every host's peer port is, replacing what was said before.
@@ -77,36 +125,34 @@ impl Handle {
 
     /// A copy of the latency histograms.
     pub async fn latencies(&self) -> Result<Latencies, Stopped> {
-        let (reply, latencies) = oneshot::channel();
-        self.mail.send(Mail::Latencies(reply));
-        latencies.await.map_err(|_| Stopped)
+        let each =
+            try_join_all(self.ask_all(ControlMessage::Latencies)).await.map_err(|_| Stopped)?;
+        Ok(each.into_iter().reduce(Latencies::merge).expect("there is a shard"))
     }
 
     /// Returns when every data thread has taken a turn, or has ended. No data thread ever waits for
     /// flash, etcd or the array, so this stays pending only if one of them is stuck.
     pub async fn probe(&self) {
-        let (reply, answered) = oneshot::channel();
-        self.mail.send(Mail::Probe(reply));
-        answered.await.ok();
+        join_all(self.ask_all(ControlMessage::Probe)).await;
     }
 
     /// Makes [`Runtime::run`](crate::Runtime::run) return. For a clean exit, run
     /// [`Command::Shutdown`] first.
     pub fn stop(&self) {
-        self.mail.send(Mail::Stop);
+        self.shards.iter().for_each(|shard| shard.send(ControlMessage::Stop));
     }
 }
 
 /// Abandons its command if it is dropped while it has one.
 struct Waiting<'a> {
-    mail: &'a doorbell::Sender<Mail>,
+    shard: &'a doorbell::Sender<ControlMessage>,
     command: Option<CommandId>,
 }
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
         if let Some(id) = self.command {
-            self.mail.send(Mail::Abandon(id));
+            self.shard.send(ControlMessage::Abandon(id));
         }
     }
 }
@@ -122,18 +168,21 @@ mod tests {
     fn only_a_command_that_is_dropped_unfinished_is_abandoned() {
         let poll = mio::Poll::new().unwrap();
         let (mail, inbox) = Doorbell::new(poll.registry(), mio::Token(0)).unwrap().channel();
-        let handle = Handle::new(mail, watch::Sender::default());
+        let handle = Handle::new(vec![mail], watch::Sender::default());
         let mut context = Context::from_waker(Waker::noop());
         for finish in [true, false] {
             let mut future = Box::pin(handle.command(Command::Report));
             assert!(future.as_mut().poll(&mut context).is_pending());
-            let Ok(Mail::Command { id, reply, .. }) = inbox.try_recv() else { panic!() };
+            let Ok(ControlMessage::Command { id, reply, .. }) = inbox.try_recv() else { panic!() };
             if finish {
                 reply.send(Ok(Outcome::Done)).unwrap();
                 assert!(future.as_mut().poll(&mut context).is_ready());
             }
             drop(future);
-            assert_eq!(matches!(inbox.try_recv(), Ok(Mail::Abandon(it)) if it == id), !finish);
+            assert_eq!(
+                matches!(inbox.try_recv(), Ok(ControlMessage::Abandon(it)) if it == id),
+                !finish
+            );
         }
     }
 }

@@ -25,6 +25,17 @@ pub struct Latencies {
     pub disk_writes: BTreeMap<DiskId, Histogram<u64>>,
 }
 
+impl Latencies {
+    /// Adds another shard's, whose disks are others.
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        self.read += other.read;
+        self.write += other.write;
+        self.flush += other.flush;
+        self.disk_writes.extend(other.disk_writes);
+        self
+    }
+}
+
 fn histogram(digits: u8) -> Histogram<u64> {
     Histogram::new_with_max(LONGEST_NANOS, digits).expect("the bounds are valid")
 }

@@ -1,13 +1,14 @@
 //! The daemon's driver for [`tandem_protocol::Host`].
 //!
-//! One thread is the whole data path: it takes a guest's write, sends it to the mirror, writes it
-//! to flash and answers. Under load it lends the peer links to a second (`network/`). Whatever
-//! is slow and not urgent (TLS handshakes, the array, the registry, operators) runs elsewhere and
-//! reaches that thread through a channel.
+//! The data path is one or more *shards*, each a thread with its own disks, peer links and queue at
+//! the flash. A shard takes a guest's write, sends it to the mirror, writes it to flash and answers.
+//! Whatever is slow and not urgent (TLS handshakes, the array, the registry, operators) runs on
+//! other threads, and reaches a shard through a channel.
 //!
 //! Start with `event_loop.rs`. [`Runtime`] sets it up, and a [`Handle`] talks to it.
 
 mod clock;
+mod control_channel;
 mod doorbell;
 mod event_loop;
 mod flash;
@@ -15,8 +16,6 @@ mod guests;
 mod handle;
 pub mod inspect;
 mod latency;
-mod mailroom;
-mod network;
 mod pacing;
 mod peers;
 mod runtime;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
+use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -11,21 +12,22 @@ use tandem_array::{ArrayClient, ClientOptions};
 use tandem_frontend::{Frontends, Relay, SocketDirectory, SocketStore};
 use tandem_log::FlashId;
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Event, FlashFailure, Host, HostConfig, Identity, Incarnation};
+use tandem_protocol::{
+    Event, FlashFailure, Host, HostConfig, Identity, Incarnation, Shard, shard_of,
+};
 use tokio::sync::watch;
 
 use crate::Settings;
 use crate::clock::{self, Alarm};
-use crate::doorbell::Doorbell;
-use crate::event_loop::{EventLoop, FIRST_GUEST, NETWORK, WAKE, Wiring};
+use crate::control_channel::{ControlChannel, Services};
+use crate::doorbell::{self, Doorbell};
+use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
 use crate::flash::device::Drive;
 use crate::flash::{Flash, FlashError, Medium, Superblock, deadline};
 use crate::guests::Guests;
-use crate::handle::{Handle, Mail, RegistryCall};
-use crate::mailroom::Mailroom;
-use crate::network::Network;
+use crate::handle::{ControlMessage, Handle, RegistryCall};
 use crate::pacing::scheduler;
-use crate::peers::{self, Addresses, Local, Peers};
+use crate::peers::{self, Addresses, Endpoint, Local, Peers};
 
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;
@@ -52,14 +54,12 @@ pub struct Runtime {
     settings: Settings,
     config: HostConfig,
     ledger: HostLedger,
-    poll: mio::Poll,
-    bell: Arc<Doorbell>,
+    inboxes: Vec<Inbox>,
     drive: Drive,
     listener: TcpListener,
     kept_sockets: SocketStore,
     relay: Option<Relay>,
     handle: Handle,
-    inbox: mpsc::Receiver<Mail>,
     addresses: watch::Receiver<Addresses>,
 }
 
@@ -68,9 +68,6 @@ impl Runtime {
     /// absent, fails or hangs, the daemon runs without it.
     pub fn open(settings: Settings) -> Result<Self, Error> {
         let kept_sockets = SocketStore::from_systemd();
-        let poll = mio::Poll::new()?;
-        let bell = Doorbell::new(poll.registry(), WAKE)?;
-
         let path = settings.flash.path.clone();
         let ((Superblock { flash, geometry, .. }, ledger, drive), flash_failure) =
             match open_flash(&settings) {
@@ -89,7 +86,8 @@ impl Runtime {
         let identity = Identity { host: settings.name, incarnation, flash };
 
         let address = settings.listen;
-        let (mail, inbox) = bell.channel();
+        let channels = settings.shard_cores.iter().map(|_| Inbox::new());
+        let (senders, inboxes) = channels.collect::<io::Result<(Vec<_>, Vec<_>)>>()?;
         let (publish, addresses) = watch::channel(Addresses::new());
         Ok(Self {
             ledger: HostLedger::from_flash(identity, geometry, &ledger),
@@ -99,14 +97,12 @@ impl Runtime {
                 flash_failure,
                 tuning: settings.tuning.clone(),
             },
-            poll,
-            bell,
+            inboxes,
             drive,
             listener: listen(address).map_err(|error| Error::Listen { address, error })?,
             kept_sockets,
             relay: None,
-            handle: Handle::new(mail, publish),
-            inbox,
+            handle: Handle::new(senders, publish),
             addresses,
             settings,
         })
@@ -137,47 +133,106 @@ impl Runtime {
         self.handle.clone()
     }
 
-    /// Makes this thread the data path, until [`Handle::stop`]. `registry` must not block.
-    pub fn run(self, registry: impl FnMut(RegistryCall) + 'static) -> Result<(), Error> {
-        let Self { settings, config, poll, bell, drive, handle, .. } = self;
-        let flash = Flash::new(drive.device(poll.registry(), WAKE, &bell)?, settings.flash.latency);
-        let Settings { listen, socket_dir, credentials, .. } = settings;
+    /// Runs the first shard on this thread and the others on their own, until [`Handle::stop`].
+    /// `registry` must not block.
+    pub fn run(self, registry: impl Fn(RegistryCall) + Send + Sync + 'static) -> Result<(), Error> {
+        let Self { settings, config, inboxes, drive, handle, .. } = self;
+        let (count, credentials) = (inboxes.len(), settings.credentials.clone());
 
-        let source = Some(listen.ip()).filter(|ip| !ip.is_unspecified());
-        let options = ClientOptions { credentials: credentials.clone(), source };
+        let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
+        let (options, shards) =
+            (ClientOptions { credentials: credentials.clone(), source }, handle.clone());
         let array = ArrayClient::start(options, move |op, result| {
-            handle.deliver(Event::ArrayDone { op, result });
+            shards.deliver(Event::ArrayDone { op, result });
         })?;
+        let services =
+            Services { array: Arc::new(array), registry: Arc::new(registry), shards: handle };
 
         let sector_bytes = config.geometry.sector_bytes;
         let local = Local { identity: config.identity, source, sector_bytes, credentials };
-        let sockets = mio::Poll::new()?;
-        let tokens = (sockets.registry().try_clone()?, mio::Token(0));
-        let endpoint = peers::listen(local, self.listener, self.addresses, 1)?.remove(0);
-        let peers = Peers::new(endpoint, tokens, &bell);
-        let tokens = (poll.registry().try_clone()?, NETWORK);
-        let network =
-            Network::new(peers, sockets, tokens, &bell, &array, scheduler::cores_are_spare)?;
-        let mailroom = Mailroom::new(self.inbox, array, Box::new(registry));
-
-        let tokens = poll.registry().try_clone()?;
-        let directory = SocketDirectory::open(socket_dir.clone(), self.kept_sockets, 1)
-            .map_err(|error| Error::SocketDir { path: socket_dir, error })?;
+        let endpoints = peers::listen(local, self.listener, self.addresses, count)?;
+        let path = settings.socket_dir.clone();
+        let directory = SocketDirectory::open(path.clone(), self.kept_sockets, count)
+            .map_err(|error| Error::SocketDir { path, error })?;
         if let Some(relay) = self.relay {
             directory.set_relay(relay);
         }
-        let frontends = Frontends::new(tokens, FIRST_GUEST, directory, |_| true)?;
-        let former_exports = frontends.former_exports();
 
-        let alarm = Alarm::new(poll.registry(), WAKE)?;
-        let wiring = Wiring { poll, alarm, bell, flash, network, guests: Guests::new(frontends) };
-        // Only now, because new threads would inherit it.
+        let common = &Common { settings, config, drive, directory, services };
+        let mut shards = Shard::split(count).into_iter().zip(inboxes).zip(endpoints);
+        let ((first, inbox), endpoint) = shards.next().expect("there is a shard");
+        std::thread::scope(|scope| {
+            let spawn = |((shard, inbox), endpoint): ((Shard, _), _)| {
+                let thread = std::thread::Builder::new().name(format!("shard-{}", shard.index()));
+                thread.spawn_scoped(scope, move || common.run_shard(shard, inbox, endpoint))
+            };
+            let others = shards.map(spawn).collect::<io::Result<Vec<_>>>();
+            let others = others.inspect_err(|_| common.services.shards.stop())?;
+            let result = common.run_shard(first, inbox, endpoint);
+            let joined =
+                others.into_iter().map(|it| it.join().unwrap_or_else(|panic| resume_unwind(panic)));
+            Ok(joined.fold(result, Result::and)?)
+        })
+    }
+}
+
+/// How other threads reach one shard, and what it sleeps on.
+struct Inbox {
+    poll: mio::Poll,
+    bell: Arc<Doorbell>,
+    messages: mpsc::Receiver<ControlMessage>,
+}
+
+impl Inbox {
+    fn new() -> io::Result<(doorbell::Sender<ControlMessage>, Self)> {
+        let poll = mio::Poll::new()?;
+        let bell = Doorbell::new(poll.registry(), WAKE)?;
+        let (sender, messages) = bell.channel();
+        Ok((sender, Self { poll, bell, messages }))
+    }
+}
+
+/// What every shard starts from.
+struct Common {
+    settings: Settings,
+    config: HostConfig,
+    drive: Drive,
+    directory: SocketDirectory,
+    services: Services,
+}
+
+impl Common {
+    /// A host with one shard missing would look alive and serve only some disks, so all end together.
+    fn run_shard(&self, shard: Shard, inbox: Inbox, endpoint: Endpoint) -> io::Result<()> {
+        let result = self.start_shard(shard, inbox, endpoint).and_then(EventLoop::run);
+        self.services.shards.stop();
+        result
+    }
+
+    fn start_shard(&self, shard: Shard, inbox: Inbox, endpoint: Endpoint) -> io::Result<EventLoop> {
+        let (Inbox { poll, bell, messages }, index, count) = (inbox, shard.index(), shard.count());
+        let tokens = || poll.registry().try_clone();
+        let device = self.drive.device(poll.registry(), WAKE, &bell)?;
+        // Only now, because threads that the device has started would inherit these.
+        self.settings.shard_cores[index].map_or(Ok(()), scheduler::pin_to)?;
         scheduler::ask_for_short_slices();
-        let mut host = Host::new(config, clock::now());
-        for (disk, generation) in former_exports {
+
+        let serves = move |disk| shard_of(disk, count) == index;
+        let frontends = Frontends::new(tokens()?, FIRST_GUEST, self.directory.clone(), serves)?;
+        let mut host = Host::new(self.config.clone(), shard, clock::now());
+        for (disk, generation) in frontends.former_exports() {
             host.handle(clock::now(), Event::FormerExport { disk, generation });
         }
-        Ok(EventLoop::new(host, wiring, mailroom, settings.polling).run()?)
+        let wiring = Wiring {
+            alarm: Alarm::new(poll.registry(), WAKE)?,
+            flash: Flash::new(device, self.settings.flash.latency),
+            peers: Peers::new(endpoint, (tokens()?, FIRST_PEER), &bell),
+            guests: Guests::new(frontends),
+            control: ControlChannel::new(index, messages, self.services.clone()),
+            poll,
+            bell,
+        };
+        Ok(EventLoop::new(host, wiring, self.settings.polling))
     }
 }
 

@@ -26,6 +26,8 @@ pub struct Settings {
     pub tuning: Tuning,
     /// How it waits for work.
     pub polling: Polling,
+    /// Its data threads: for each, the core that it is pinned to, if any. There is at least one.
+    pub shard_cores: Vec<Option<usize>>,
 }
 
 /// A host's flash.

@@ -37,6 +37,7 @@ impl Daemon {
             credentials: None,
             tuning: Tuning::default(),
             polling,
+            shard_cores: vec![None; 3],
         };
         let runtime = Runtime::open(settings).expect("a runtime");
         let (identity, handle, replies) = (runtime.identity(), runtime.handle(), runtime.handle());

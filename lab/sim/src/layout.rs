@@ -43,6 +43,8 @@ pub struct HostLayout {
     pub tuning: Tuning,
     /// The nanoseconds that its clock counts in a true microsecond.
     pub clock_rate: u64,
+    /// How many threads its data path has.
+    pub shards: usize,
 }
 
 /// One disk.
@@ -152,6 +154,7 @@ impl Layout {
             geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 128 },
             tuning: Tuning::default(),
             clock_rate: 1000,
+            shards: 1,
         };
         Self {
             hosts: (0..hosts).map(host).collect(),

@@ -24,9 +24,9 @@ fn overfill(message: &Message) -> Option<Message> {
     if bytes[0] != PONG {
         return None;
     }
-    // The ping's time stays: a byte that says whether there is one, and then a varint.
+    // The ping's time stays: a byte that says whether there is one, a varint, and then the shard.
     let time = bytes[2..].iter().position(|byte| byte & 0x80 == 0).expect("a varint ends") + 1;
-    bytes.truncate(2 + time * usize::from(bytes[1]));
+    bytes.truncate(2 + (time + 1) * usize::from(bytes[1]));
     bytes.extend([0xff, 0xff, 0x03, 0, 0]);
     let garbled = Message::decode(&bytes).expect("a fullness of 65,535, and no damage");
     assert!(format!("{garbled:?}").contains("65535"), "the encoding has changed: {garbled:?}");

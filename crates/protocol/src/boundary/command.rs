@@ -42,6 +42,21 @@ pub enum Command {
     Shutdown,
 }
 
+impl Command {
+    /// The disk that it is about, or `None` if it is about the whole host.
+    pub fn disk(&self) -> Option<DiskId> {
+        match self {
+            Self::Attach { disk, .. }
+            | Self::PrepareMigration(disk)
+            | Self::FinishMigration(disk)
+            | Self::AbortMigration(disk)
+            | Self::Drain(disk)
+            | Self::Detach { disk, .. } => Some(*disk),
+            Self::ProbeReplicas | Self::Report | Self::ReadLedger { .. } | Self::Shutdown => None,
+        }
+    }
+}
+
 /// The result of a command that was carried out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -53,6 +68,20 @@ pub enum Outcome {
     Report(HostReport),
     /// The answer to [`Command::ReadLedger`].
     Ledger(HostLedger),
+}
+
+impl Outcome {
+    /// Puts together what two shards have answered to one command.
+    pub fn merge(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Report(one), Self::Report(other)) => Self::Report(one.merge(other)),
+            (Self::Ledger(one), Self::Ledger(other)) => Self::Ledger(one.merge(other)),
+            (one, other) => {
+                assert_eq!(one, other, "shards answer one command in one way");
+                one
+            }
+        }
+    }
 }
 
 /// Why a command was not carried out.
@@ -118,6 +147,22 @@ pub struct HostReport {
     pub disks: Vec<DiskReport>,
 }
 
+impl HostReport {
+    /// The figures of the flash as a whole are the same in every shard's report.
+    fn merge(mut self, other: Self) -> Self {
+        self.ready &= other.ready;
+        self.cached_bytes += other.cached_bytes;
+        self.index_bytes += other.index_bytes;
+        self.seconds_to_drain =
+            self.seconds_to_drain.zip(other.seconds_to_drain).map(|(one, other)| one.max(other));
+        self.array_window += other.array_window;
+        self.counters.add(other.counters);
+        self.disks.extend(other.disks);
+        self.disks.sort_by_key(|report| report.disk);
+        self
+    }
+}
+
 /// Totals since a host started.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
@@ -145,6 +190,38 @@ pub struct Counters {
     pub array_logins: u64,
     /// Records from peers that were dropped because they did not pass their checks.
     pub rejected_records: u64,
+}
+
+impl Counters {
+    fn add(&mut self, other: Self) {
+        // No `..`, so that a new counter cannot be left out.
+        let Self {
+            takeovers,
+            handovers,
+            hedges,
+            write_throughs,
+            journal_bytes,
+            repaired_bytes,
+            damaged_segments,
+            array_medium_errors,
+            array_rejections,
+            array_timeouts,
+            array_logins,
+            rejected_records,
+        } = other;
+        self.takeovers += takeovers;
+        self.handovers += handovers;
+        self.hedges += hedges;
+        self.write_throughs += write_throughs;
+        self.journal_bytes += journal_bytes;
+        self.repaired_bytes += repaired_bytes;
+        self.damaged_segments += damaged_segments;
+        self.array_medium_errors += array_medium_errors;
+        self.array_rejections += array_rejections;
+        self.array_timeouts += array_timeouts;
+        self.array_logins += array_logins;
+        self.rejected_records += rejected_records;
+    }
 }
 
 /// What a disk is doing.

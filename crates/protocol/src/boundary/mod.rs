@@ -19,6 +19,7 @@ pub use registry::*;
 use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, HostId};
 
+use crate::routing::{shard_of, shard_of_tag};
 use crate::{Generation, Identity, Lane, Message, Volume};
 
 /// Nanoseconds on a clock that never goes back, runs through a pause, and drifts by at most a
@@ -56,7 +57,7 @@ pub enum Urgency {
 }
 
 /// Something that happened.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 #[allow(missing_docs)]
 #[allow(clippy::large_enum_variant, reason = "events are passed on, never stored in bulk")]
 pub enum Event {
@@ -88,6 +89,45 @@ pub enum Event {
     Command { id: CommandId, command: Command },
     /// Nobody waits for this command any more. What it has set in motion goes on.
     Abandon(CommandId),
+    /// Another shard of this host has returned [`Action::WakeShards`].
+    ShardsChanged,
+}
+
+/// Which of a host's shards an event is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    /// The one with this index.
+    Shard(usize),
+    /// Whichever it has reached.
+    Any,
+    /// Every one.
+    All,
+}
+
+impl Event {
+    /// Which of `count` shards must take it. A command for all of them is answered by each, and
+    /// [`Outcome::merge`] makes one answer of those.
+    pub fn recipient(&self, count: usize) -> Recipient {
+        let with = |disk| Recipient::Shard(shard_of(disk, count));
+        match self {
+            Self::Guest(GuestRequest { disk, .. })
+            | Self::Clients(Clients { disk, .. })
+            | Self::FormerExport { disk, .. }
+            | Self::Entry(Stored { disk, .. }) => with(*disk),
+            Self::Message { message, .. } => {
+                message.shard(count).map_or(Recipient::Any, Recipient::Shard)
+            }
+            Self::FlashDone { op, .. }
+            | Self::ArrayDone { op, .. }
+            | Self::RegistryDone { op, .. } => Recipient::Shard(shard_of_tag(op.0, count)),
+            Self::Command { command, .. } => command.disk().map_or(Recipient::All, with),
+            Self::Unreachable(_)
+            | Self::Fleet(_)
+            | Self::Joined(_)
+            | Self::Abandon(_)
+            | Self::ShardsChanged => Recipient::All,
+        }
+    }
 }
 
 /// Something for the driver to do.
@@ -117,4 +157,6 @@ pub enum Action {
     Withdraw(DiskId),
     /// Completes [`Event::Command`].
     CommandDone { id: CommandId, result: Result<Outcome, Refusal> },
+    /// Give every other shard of this host [`Event::ShardsChanged`], soon and without fail.
+    WakeShards,
 }

@@ -111,7 +111,7 @@ pub async fn find_orphans(node: Rc<Node>) {
             continue;
         }
         if let RegistryReply::Found(found) = node.registry(RegistryOp::Scan(absent)).await {
-            for stored in found {
+            for stored in found.into_iter().filter(|stored| node.shard.has(stored.disk)) {
                 Disk::follow(&node, stored.disk).observe(stored);
             }
             interval = (interval * 2).min(SCAN_INTERVALS.end);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
 
@@ -209,7 +210,7 @@ async fn read_ledger(node: &Rc<Node>, freeze: Era) -> HostLedger {
     let records =
         node.ledger.records().into_iter().chain(disks.values().filter_map(|it| it.known()));
     let newest: BTreeMap<_, _> = records.map(|record| (record.entry.spec.id, record)).collect();
-    let records = newest.into_values().map(Rc::unwrap_or_clone).collect();
+    let records = newest.into_values().map(Arc::unwrap_or_clone).collect();
     HostLedger { identity: node.me, cluster: node.ledger.cluster(), records, frozen_until }
 }
 

@@ -54,6 +54,7 @@ pub async fn keep(disk: Rc<Disk>) {
     }
 
     disk.watched.set(false);
+    node.ledger.set_in_use(disk.id, false);
     node.act(Action::Unwatch(disk.id));
     if disk.entry().is_none() && disk.is_settled() {
         node.disks.borrow_mut().remove(&disk.id);

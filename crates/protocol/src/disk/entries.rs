@@ -6,6 +6,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tandem_log::Epoch;
@@ -20,7 +21,7 @@ const HALT_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Entries {
-    accepted: RefCell<Option<Rc<LedgerRecord>>>,
+    accepted: RefCell<Option<Arc<LedgerRecord>>>,
     applied: Cell<Option<(Era, Revision)>>,
     /// The registry has been heard from, if only that it has no such entry.
     has_heard: Cell<bool>,
@@ -67,16 +68,16 @@ fn compare(known: Option<&LedgerRecord>, stored: &Stored, is_frozen: bool) -> Co
 
 impl Disk {
     /// The newest version that this host has accepted, in this run or an earlier one.
-    pub(super) fn known(&self) -> Option<Rc<LedgerRecord>> {
+    pub(super) fn known(&self) -> Option<Arc<LedgerRecord>> {
         let accepted = self.entries.accepted.borrow().clone();
         self.ledger_ahead().or(accepted).or_else(|| self.node.ledger.latest(self.id))
     }
 
     /// The ledger's record, if it could not be read until after an older version had been accepted.
-    fn ledger_ahead(&self) -> Option<Rc<LedgerRecord>> {
+    fn ledger_ahead(&self) -> Option<Arc<LedgerRecord>> {
         let (accepted, recorded) =
             (self.entries.accepted.borrow().clone()?, self.node.ledger.latest(self.id)?);
-        let is_behind = !Rc::ptr_eq(&accepted, &recorded)
+        let is_behind = !Arc::ptr_eq(&accepted, &recorded)
             && !recorded.is_followed_by(&accepted.entry, accepted.revision);
         (is_behind && holds(Rule::DetectRollback)).then_some(recorded)
     }
@@ -145,7 +146,7 @@ impl Disk {
             && (entry.epoch > entry.log.opened || entry.write_set.first() == Some(&me));
         let owned_before = self.known().map(|it| it.owned).unwrap_or_default();
         let owned = if is_own_claim { entry.epoch } else { owned_before };
-        let record = Rc::new(LedgerRecord { revision: stored.revision, entry, owned });
+        let record = Arc::new(LedgerRecord { revision: stored.revision, entry, owned });
         self.entries.accepted.replace(Some(record.clone()));
         self.offer_to_ledger();
         let disk = self.clone();
@@ -195,15 +196,14 @@ impl Disk {
         if self.ledger_ahead().is_some() {
             return self.verify_soon();
         }
-        let in_use = |id| self.node.known_disk(id).is_some_and(|disk| disk.watched.get());
         if let Some(record) = self.entries.accepted.borrow().as_ref() {
-            self.node.ledger.offer(record, in_use);
+            self.node.ledger.offer(record);
         }
     }
 
     /// Does what had to wait until the entry in force was durable.
     pub fn ledger_advanced(&self) {
-        let in_force = |it: &Rc<LedgerRecord>| Some(it.position()) <= self.entries.applied.get();
+        let in_force = |it: &Arc<LedgerRecord>| Some(it.position()) <= self.entries.applied.get();
         let Some(record) = self.node.ledger.durable(self.id).filter(in_force) else { return };
         if self.entries.released.replace(Some(record.position())) == Some(record.position()) {
             return;

@@ -69,6 +69,7 @@ impl Disk {
     pub fn follow(node: &Rc<Node>, id: DiskId) -> Rc<Self> {
         let disk = Self::get(node, id);
         if !disk.watched.replace(true) {
+            node.ledger.set_in_use(id, true);
             node.act(Action::Watch(id));
             node.spawn(Urgency::Guest, duty::keep(disk.clone()));
         }
@@ -81,6 +82,7 @@ impl Disk {
     }
 
     fn new(node: &Rc<Node>, id: DiskId) -> Rc<Self> {
+        assert!(node.shard.has(id), "a disk is known to its own shard alone");
         Rc::new(Self {
             id,
             node: node.clone(),

@@ -15,11 +15,14 @@ const HALTED_RETRY: Duration = Duration::from_secs(1);
 /// The registry is waiting for `tandem recover`.
 pub struct Halted;
 
-/// The entries that concern any of `hosts`, however long the registry takes to answer.
+/// This shard's entries that concern any of `hosts`, however long the registry takes to answer.
 pub async fn scan(node: &Node, hosts: Vec<HostId>) -> Result<Vec<Stored>, Halted> {
     loop {
         match node.registry(RegistryOp::Scan(hosts.clone())).await {
-            RegistryReply::Found(found) => return Ok(found),
+            RegistryReply::Found(mut found) => {
+                found.retain(|stored| node.shard.has(stored.disk));
+                return Ok(found);
+            }
             RegistryReply::Halted => return Err(Halted),
             _ => node.clock.sleep(RETRY).await,
         }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::pool::EvictionCost;
 use super::store::{SegmentId, Store};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,7 +23,6 @@ pub(super) struct CachePosition(Class, u64);
 #[derive(Default)]
 pub(super) struct Cache {
     queues: [BTreeMap<u64, SegmentId>; 4],
-    insertions: u64,
 }
 
 /// A segment earns protection with one read for this much of its size, and one more.
@@ -31,11 +31,9 @@ const BYTES_PER_HIT: u64 = 512 << 10;
 const MAX_PROMOTIONS: usize = 64;
 
 impl Cache {
-    pub fn insert(&mut self, segment: SegmentId, class: Class) -> CachePosition {
-        self.insertions += 1;
+    pub fn insert(&mut self, segment: SegmentId, class: Class, insertion: u64) -> CachePosition {
         // The newest spare goes first: its pages or blocks are the likeliest to be mapped.
-        let place =
-            if class == Class::Spare { u64::MAX - self.insertions } else { self.insertions };
+        let place = if class == Class::Spare { u64::MAX - insertion } else { insertion };
         self.queues[class as usize].insert(place, segment);
         CachePosition(class, place)
     }
@@ -65,15 +63,35 @@ impl Cache {
 }
 
 impl Store {
-    /// Takes a segment out of the cache. One with a write in flight is passed over.
+    /// The next segment to evict. One with a write in flight is passed over.
+    fn next_victim(&self) -> Option<(CachePosition, SegmentId)> {
+        let idle = |(_, id): &(&u64, &SegmentId)| {
+            self.segments[id.0 as usize].writer.as_ref().is_none_or(|writer| writer.is_idle())
+        };
+        self.cache.order().into_iter().find_map(|class| {
+            let (place, id) = self.cache.queues[class as usize].iter().find(idle)?;
+            Some((CachePosition(class, *place), *id))
+        })
+    }
+
+    pub(super) fn has_spare(&self) -> bool {
+        self.eviction_cost() == Some(0)
+    }
+
+    /// Data that nobody will read costs nothing, a scan's costs little, and the rest goes by age.
+    pub(super) fn eviction_cost(&self) -> EvictionCost {
+        self.next_victim().map(|(CachePosition(class, place), _)| match class {
+            Class::Spare => 0,
+            Class::Scan => 1,
+            Class::Probation | Class::Protected => 1 + place,
+        })
+    }
+
+    /// Takes a segment out of the cache.
     pub(super) fn evict(&mut self) -> Option<SegmentId> {
         let earned = (1 + self.geometry.segment_bytes / BYTES_PER_HIT) as u16;
         for promotions in 0.. {
-            let idle = |id: &&SegmentId| {
-                self.segments[id.0 as usize].writer.as_ref().is_none_or(|writer| writer.is_idle())
-            };
-            let queues = self.cache.order().map(|class| &self.cache.queues[class as usize]);
-            let id = *queues.iter().find_map(|queue| queue.values().find(idle))?;
+            let id = self.next_victim()?.1;
             let segment = self.segment(id);
             let (cache_position, hits) =
                 (segment.cache_position.take()?, std::mem::take(&mut segment.hits));

@@ -35,7 +35,7 @@ impl Node {
     pub fn pace_copy(&self, bytes: u64, needed: bool) -> Time {
         let share = if needed { 1.0 } else { OPTIONAL_SHARE };
         let rate = self.tuning.repair_bytes_per_second as f64 * share;
-        self.copy_pace.taken.charge(self.now(), bytes, rate)
+        self.shard.common().copy_pace.lock().taken.charge(self.now(), bytes, rate)
     }
 
     /// Reads records for a holder that is copying them. The seal does not apply: a position always
@@ -43,7 +43,8 @@ impl Node {
     pub async fn lend(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Reply {
         let records = Record::join(&self.read_records(disk, seqs, Urgency::Background).await);
         let rate = self.tuning.repair_bytes_per_second as f64;
-        let pause = self.copy_pace.lent.charge(self.now(), records.len() as u64, rate) - self.now();
+        let pace = self.shard.common().copy_pace.lock();
+        let pause = pace.lent.charge(self.now(), records.len() as u64, rate) - self.now();
         Reply::Lent { records, pause }
     }
 }

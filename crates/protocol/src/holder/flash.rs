@@ -51,7 +51,30 @@ pub struct Examinations {
 
 impl Node {
     pub fn flash_state(&self) -> FlashState {
-        self.device.borrow().state()
+        self.flash_report.get().state
+    }
+
+    /// Takes in what any shard has found out about the flash.
+    pub fn refresh_flash_report(&self) {
+        let report = self.shard.common().flash.lock().report();
+        if self.flash_report.replace(report) != report {
+            self.fleet_changed.notify();
+            self.changed.notify();
+        }
+    }
+
+    /// Looks after the shards' pool of free segments, if that is due. A shard whose device has
+    /// failed gives nothing, since a write that it has given up on may still land.
+    pub fn tend_segment_pool(&self) {
+        let mut store = self.store.borrow_mut();
+        if store.pool_is_stale && self.device.borrow().takes_operations() {
+            store.refill_pool();
+        }
+    }
+
+    /// Makes [`Self::tend_segment_pool`] look again.
+    pub fn recheck_segment_pool(&self) {
+        self.store.borrow_mut().pool_is_stale = true;
     }
 
     /// A read that fails is tried again if the device passes an examination, because the error may
@@ -123,16 +146,17 @@ impl Node {
 
     /// A change of state raises the damage count, so that every owner asks again what is here.
     pub(super) fn change_device<T>(&self, change: impl FnOnce(&mut Device<Waiter>) -> T) -> T {
-        let before = self.flash_state();
         let result = change(&mut self.device.borrow_mut());
-        let state = self.flash_state();
-        if std::mem::discriminant(&state) != std::mem::discriminant(&before) {
-            match state {
+        let (device, mut status) = (self.device.borrow(), self.shard.common().flash.lock());
+        let changed = status.update(self.shard.index(), device.state(), device.is_recovered());
+        drop(status);
+        self.refresh_flash_report();
+        if changed {
+            match self.flash_state() {
                 FlashState::Working => tracing::info!("this host's flash works again"),
-                _ => tracing::error!("this host's flash {state}"),
+                state => tracing::error!("this host's flash {state}"),
             }
-            self.store.borrow_mut().damage += 1;
-            self.fleet_changed.notify();
+            self.shard.wake_others();
         }
         self.changed.notify();
         result
@@ -194,12 +218,14 @@ impl Node {
 
 /// Probes the device at every heartbeat, so that a mirror that gets no writes notices its death too.
 pub async fn monitor_flash(node: Rc<Node>) {
+    // The device may have failed before the host started.
+    node.change_device(|_| ());
     let Examinations { waiting, wanted } = &node.examinations;
     loop {
         either(wanted.until(|| !waiting.borrow().is_empty()), node.clock.tick(HEARTBEAT)).await;
         let waiting = waiting.take();
         let healthy = waiting.is_empty()
-            && node.flash_state() == FlashState::Working
+            && node.device.borrow().state().is_working()
             && join(node.probe_sector(), node.probe_records(1)).await == (true, Vec::new());
         if !healthy && node.device.borrow().takes_probes() {
             node.examine().await;

@@ -13,51 +13,119 @@ use tandem_log::{DiskId, SECTOR_BYTES, Span};
 
 use super::Device;
 use super::read::DeviceFailed;
-use super::store::{Location, SegmentId};
-use crate::Urgency;
+use super::store::{Location, SegmentId, Store};
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::pace::Pacer;
 use crate::rules::{Rule, holds};
+use crate::task::yield_now;
+use crate::{Urgency, shard_of};
 
 const SEGMENTS_AT_ONCE: usize = 32;
 const SCAN_STEP_BYTES: u64 = 64 << 10;
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
 
+/// What the shards have found so far. Each reads a part of the flash, and passes what it finds to
+/// the shard whose disk that is.
+pub struct Recovery {
+    shards_reading: usize,
+    /// By the shard that will take them.
+    found: Vec<Vec<Found>>,
+    empty: Vec<SegmentId>,
+    met_bad_sectors: bool,
+    /// Every shard has read its part, and the empty segments are in the pool.
+    is_complete: bool,
+}
+
+struct Found {
+    id: SegmentId,
+    summary: Summary,
+    /// Whether the segment's own summary is intact, so that this one is not needed for its records.
+    on_flash: bool,
+}
+
+impl Recovery {
+    pub fn new(shards: usize) -> Self {
+        let found = (0..shards).map(|_| Vec::new()).collect();
+        Self {
+            shards_reading: shards,
+            found,
+            empty: Vec::new(),
+            met_bad_sectors: false,
+            is_complete: false,
+        }
+    }
+
+    fn add(&mut self, id: SegmentId, identified: Option<(Summary, bool)>) {
+        let has_log = |summary: &Summary| summary.runs.iter().any(|run| !run.seqs.start.is_fill());
+        match identified.filter(|(summary, _)| has_log(summary)) {
+            Some((summary, on_flash)) => {
+                let shard = shard_of(summary.disk, self.found.len());
+                let summary = if on_flash { summary.without_records() } else { summary };
+                self.found[shard].push(Found { id, summary, on_flash });
+            }
+            None => self.empty.push(id),
+        }
+    }
+}
+
 /// Reads every segment's first sector and summary. Only those left open are read through.
 ///
 /// If the device fails meanwhile, this goes on when it works again.
 pub async fn recover(node: Rc<Node>) {
-    let node = &node;
+    let (node, shard) = (&node, &node.shard);
+    let recovery = &shard.common().recovery;
     let identify = async |id| loop {
         node.changed.until(|| node.device.borrow().takes_operations()).await;
         match identify(node, id).await {
-            Ok(identified) => return (id, identified),
+            Ok(identified) => return recovery.lock().add(id, identified),
             Err(DeviceFailed) if holds(Rule::UnreadIsNotEmpty) => {}
-            Err(DeviceFailed) => return (id, None),
+            Err(DeviceFailed) => return recovery.lock().add(id, None),
         }
     };
-    let segments = stream::iter((0..node.geometry.segments).map(SegmentId));
-    let mut found = segments.map(identify).buffer_unordered(SEGMENTS_AT_ONCE);
-    while let Some((id, identified)) = found.next().await {
-        let Some((summary, on_flash)) = identified else { continue };
-        let mut store = node.store.borrow_mut();
-        store.segment(id).disk = summary.disk;
-        for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
-            store.hold(id, run.seqs.end);
-            store.add_run(id, run.clone());
-        }
-        let extents = store.extents(summary.disk);
-        extents.committed = extents.committed.max(summary.committed);
-        store.segment(id).summary = (!on_flash).then(|| Box::new(summary));
+    let share = (shard.index() as u32..node.geometry.segments).step_by(shard.count());
+    stream::iter(share.map(SegmentId)).for_each_concurrent(SEGMENTS_AT_ONCE, identify).await;
+
+    let empty = {
+        let mut recovery = recovery.lock();
+        recovery.shards_reading -= 1;
+        (recovery.shards_reading == 0).then(|| std::mem::take(&mut recovery.empty))
+    };
+    if let Some(empty) = empty {
+        shard.common().pool.lock().fill(empty, node.geometry.segments);
+        recovery.lock().is_complete = true;
+        shard.wake_others();
     }
+    node.changed.until(|| recovery.lock().is_complete).await;
+    node.store.borrow_mut().unreadable_at_start = recovery.lock().met_bad_sectors;
+    let found = std::mem::take(&mut recovery.lock().found[shard.index()]);
+    for (count, found) in (1u32..).zip(found) {
+        node.store.borrow_mut().load(found);
+        if count.is_multiple_of(64) {
+            yield_now().await;
+        }
+    }
+
     let disks = node.store.borrow().disks();
     for disk in disks {
         node.store.borrow_mut().release_again(disk);
         Disk::follow(node, disk);
     }
     node.change_device(Device::mark_recovered);
-    tracing::info!(held_bytes = node.store.borrow().held_bytes(), "read the flash");
+    tracing::info!(shard = shard.index(), "read the flash");
+}
+
+impl Store {
+    fn load(&mut self, Found { id, summary, on_flash }: Found) {
+        self.segment(id).disk = summary.disk;
+        for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
+            self.hold(id, run.seqs.end);
+            self.add_run(id, run.clone());
+        }
+        let extents = self.extents(summary.disk);
+        extents.committed = extents.committed.max(summary.committed);
+        self.segment(id).summary = (!on_flash).then(|| Box::new(summary));
+    }
 }
 
 /// What log records a segment has, and whether its own summary says so.
@@ -102,7 +170,7 @@ impl Node {
             let passed = summary.as_mut().map_or(0, |summary| summary.scan(&window, offset, step));
             offset += (passed.max(step) as u64).next_multiple_of(self.geometry.sector_bytes);
             if let Some(pacer) = pacer {
-                let rate = self.tuning.scrub_bytes_per_second as f64;
+                let rate = self.tuning.scrub_bytes_per_second as f64 / self.shard.count() as f64;
                 self.clock.sleep_until(pacer.charge(self.now(), step as u64, rate)).await;
             }
         }
@@ -122,7 +190,7 @@ impl Node {
         for offset in bytes.step_by(sector as usize) {
             let read = self.read_unless_damaged(id, offset..offset + sector).await?;
             if read.is_none() && !self.device.borrow().is_recovered() {
-                self.store.borrow_mut().unreadable_at_start = true;
+                self.shard.common().recovery.lock().met_bad_sectors = true;
             }
             window.extend_from_slice(&read.unwrap_or_else(|| vec![0; sector as usize].into()));
         }
@@ -170,13 +238,14 @@ impl Node {
             tracing::warn!(%disk, segment = id.0, damaged_bytes, "a segment's damage has changed");
             segment.holes = holes;
             store.remap(id);
-            store.damage += 1;
             self.counters.borrow_mut().damaged_segments += 1;
-            self.fleet_changed.notify();
             // A start knows an open segment by its first record. If that is gone, whatever were
             // added from now on would be gone with it.
             drop(store);
             self.close_segment(id);
+            self.shard.common().flash.lock().count_damage();
+            self.shard.wake_others();
+            self.refresh_flash_report();
         }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rangemap::{RangeMap, RangeSet};
 use tandem_log::segment::{Run, Summary};
@@ -9,7 +11,8 @@ use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 
 use super::append::{Stream, Writer};
 use super::cache::{Cache, CachePosition, Class};
-use crate::FlashState;
+use super::status::FlashReport;
+use crate::Shard;
 use crate::fullness::Fullness;
 use crate::limits::MAX_INVENTORY_RUNS;
 use crate::message::{Health, Inventory};
@@ -76,25 +79,25 @@ pub struct Store {
     pub(super) segments: Vec<Segment>,
     pub(super) extents: BTreeMap<DiskId, DiskExtents>,
     pub(super) cache: Cache,
-    pub(super) damage: u64,
+    pub(super) shard: Rc<Shard>,
     /// Recovery met bad sectors, which may have held records of any disk.
     pub(super) unreadable_at_start: bool,
+    /// Segments have been taken or freed since the shards' pool was last looked after.
+    pub(super) pool_is_stale: bool,
 }
 
 impl Store {
-    pub fn new(geometry: Geometry) -> Self {
-        let mut store = Self {
+    /// A store with no segments. It gets them from recovery, and then from the shards' pool.
+    pub fn new(geometry: Geometry, shard: Rc<Shard>) -> Self {
+        Self {
             geometry,
             segments: (0..geometry.segments).map(|_| Segment::default()).collect(),
             extents: BTreeMap::new(),
             cache: Cache::default(),
-            damage: 0,
+            shard,
             unreadable_at_start: false,
-        };
-        for id in (0..geometry.segments).rev() {
-            store.offer(SegmentId(id), Class::Spare);
+            pool_is_stale: false,
         }
-        store
     }
 
     pub(super) fn segment(&mut self, id: SegmentId) -> &mut Segment {
@@ -113,8 +116,9 @@ impl Store {
         self.extents.get(&disk).is_some_and(|extents| !extents.held.is_empty())
     }
 
+    /// The flash that holds records still needed, in all shards.
     pub fn held_bytes(&self) -> u64 {
-        (self.segments.len() - self.cache.len()) as u64 * self.geometry.segment_bytes
+        u64::from(self.shard.held_segments()) * self.geometry.segment_bytes
     }
 
     pub fn cached_bytes(&self) -> u64 {
@@ -127,12 +131,12 @@ impl Store {
     }
 
     /// Flash that does not work says that it is full, which keeps everyone's writes away from it.
-    pub fn health(&self, flash: FlashState) -> Health {
+    pub fn health(&self, FlashReport { state: flash, damage }: FlashReport) -> Health {
         let fullness = match flash.is_working() {
             true => Fullness::of(self.held_bytes(), self.geometry.bytes()),
             false => Fullness::FULL,
         };
-        Health { fullness, damage: self.damage, flash }
+        Health { fullness, damage, flash }
     }
 
     /// A segment that is still needed, of a random disk.
@@ -193,9 +197,9 @@ impl Store {
     pub(super) fn hold(&mut self, id: SegmentId, end: Seq) {
         let segment = &mut self.segments[id.0 as usize];
         let extents = self.extents.entry(segment.disk).or_default();
-        match segment.cache_position.take() {
-            Some(cache_position) => self.cache.remove(cache_position),
-            None => drop(extents.held.remove(&(segment.end, id))),
+        segment.cache_position.take().into_iter().for_each(|position| self.cache.remove(position));
+        if !extents.held.remove(&(segment.end, id)) {
+            self.shard.common().held_segments.fetch_add(1, Relaxed);
         }
         segment.end = segment.end.max(end);
         extents.held.insert((segment.end, id));
@@ -203,7 +207,8 @@ impl Store {
 
     /// Lets a segment be reused. Until it is, it can still be read.
     pub(super) fn offer(&mut self, id: SegmentId, class: Class) {
-        self.segments[id.0 as usize].cache_position = Some(self.cache.insert(id, class));
+        self.segments[id.0 as usize].cache_position =
+            Some(self.cache.insert(id, class, self.shard.next_insertion()));
     }
 
     /// Frees what lies below a watermark that the registry has.
@@ -215,7 +220,9 @@ impl Store {
             && end <= watermark
         {
             self.extents(disk).held.pop_first();
+            self.shard.common().held_segments.fetch_sub(1, Relaxed);
             self.offer(id, class);
+            self.pool_is_stale = true;
         }
     }
 
@@ -237,7 +244,34 @@ impl Store {
 
     /// Empties the segment that is least worth keeping, and gives it to `disk` as clean.
     pub(super) fn recycle(&mut self, disk: DiskId, class: Class) -> Option<SegmentId> {
-        let id = self.evict()?;
+        let from_pool = || self.shard.common().pool.lock().take();
+        let free = if self.has_spare() { None } else { from_pool() };
+        let id = free.or_else(|| self.evict())?;
+        self.clear(id, disk);
+        self.offer(id, class);
+        self.pool_is_stale = true;
+        Some(id)
+    }
+
+    /// Gives the pool some segments if it is short and this shard has least to lose, or else wakes
+    /// the shard that has.
+    pub fn refill_pool(&mut self) {
+        const SEGMENTS_AT_ONCE: usize = 8;
+        for _ in 0..SEGMENTS_AT_ONCE {
+            let cost = self.eviction_cost();
+            let donor = self.shard.common().pool.lock().next_donor(self.shard.index(), cost);
+            if donor != Some(self.shard.index()) {
+                self.pool_is_stale = false;
+                return donor.into_iter().for_each(|_| self.shard.wake_others());
+            }
+            let id = self.evict().expect("a shard that can name a cost can evict");
+            self.clear(id, DiskId::default());
+            self.shard.common().pool.lock().give(id);
+        }
+    }
+
+    /// Forgets what a segment held. Its `life` tells a read in flight that this is no damage.
+    fn clear(&mut self, id: SegmentId, disk: DiskId) {
         let life = self.segment(id).life + 1;
         let old = std::mem::replace(self.segment(id), Segment { disk, life, ..Segment::default() });
         if let Some(extents) = self.extents.get_mut(&old.disk) {
@@ -247,8 +281,6 @@ impl Store {
                 extents.evicted_sectors += extents.unmap(&run.seqs, id);
             }
         }
-        self.offer(id, class);
-        Some(id)
     }
 
     /// Records that a run is durable.
@@ -319,7 +351,7 @@ mod tests {
     #[test]
     fn a_log_in_too_many_pieces_for_one_message_is_listed_whole_in_pages_that_fit() {
         let geometry = Geometry { sector_bytes: 512, segment_bytes: 8 << 20, segments: 400_000 };
-        let (mut store, disk) = (Store::new(geometry), DiskId(1));
+        let (mut store, disk) = (Store::new(geometry, Shard::only().into()), DiskId(1));
         let starts = (0..500_000).map(|piece| (1 << 30) + 4 * piece);
         let pieces: Vec<_> = starts.map(|start| Seq(start)..Seq(start + 2)).collect();
         for piece in pieces.iter().cloned() {

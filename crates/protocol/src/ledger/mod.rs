@@ -8,8 +8,10 @@
 mod frame;
 mod table;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -21,7 +23,7 @@ use crate::holder::FlashError;
 use crate::limits::LEDGER_WRITE_TIMEOUT;
 use crate::node::Node;
 use crate::task::Signal;
-use crate::{Entry, Era, FlashOp, Revision, Urgency};
+use crate::{Entry, Era, FlashOp, Revision, Shard, Urgency};
 
 const RETRY: Duration = Duration::from_millis(500);
 const READ_BYTES: u64 = 64 << 10;
@@ -54,30 +56,71 @@ impl LedgerRecord {
     }
 }
 
-/// The ledger as a host's tasks share it.
+/// The ledger, which a host's shards share. The first of them reads and writes it.
 #[derive(Default)]
-pub struct SharedLedger {
+pub struct LedgerState {
     /// `None` until the flash has been read.
-    table: RefCell<Option<Table>>,
-    has_tried_to_read: Cell<bool>,
+    table: Option<Table>,
+    has_tried_to_read: bool,
     /// The last write failed or is overdue. Nothing new is taken until one succeeds.
-    failing: Cell<bool>,
+    failing: bool,
+    full: bool,
+    cluster: Option<ClusterId>,
+    /// The disks whose entries some shard watches. Their records are never dropped for room.
+    in_use: BTreeSet<DiskId>,
+    /// Counts the writes that have succeeded.
+    writes: u64,
+    /// Counts the times that the ledger may have become able to take records that it had refused.
+    reopenings: u64,
+}
+
+/// One shard's handle on the ledger.
+pub struct Ledger {
+    shard: Rc<Shard>,
+    /// A copy, because every answer to a peer depends on it.
     full: Cell<bool>,
-    cluster: Cell<Option<ClusterId>>,
     /// `tandem recover` has read this ledger in order to begin that era.
     frozen_until: Cell<Era>,
     changed: Signal,
 }
 
-impl SharedLedger {
+impl Ledger {
+    pub fn new(shard: Rc<Shard>) -> Self {
+        Self {
+            shard,
+            full: false.into(),
+            frozen_until: Cell::default(),
+            changed: Signal::default(),
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, LedgerState> {
+        self.shard.common().ledger.lock()
+    }
+
     fn look<T>(&self, at: impl FnOnce(&Table) -> Option<T>) -> Option<T> {
-        self.table.borrow().as_ref().and_then(at)
+        self.state().table.as_ref().and_then(at)
+    }
+
+    /// Makes a change, and tells every shard of it.
+    fn change<T>(&self, change: impl FnOnce(&mut LedgerState) -> T) -> T {
+        let result = change(&mut self.state());
+        self.refresh();
+        self.shard.wake_others();
+        result
+    }
+
+    /// Some shard may have changed the ledger.
+    pub fn refresh(&self) {
+        self.full.set(self.state().full);
+        self.changed.notify();
     }
 
     pub fn join(&self, cluster: ClusterId) {
-        self.cluster.set(Some(cluster));
-        self.table.borrow_mut().iter_mut().for_each(|table| table.set_cluster(cluster));
-        self.changed.notify();
+        self.change(|state| {
+            state.cluster = Some(cluster);
+            state.table.iter_mut().for_each(|table| table.set_cluster(cluster));
+        });
     }
 
     /// The cluster that the ledger belongs to, or `None` if it cannot be read or belongs to none.
@@ -87,26 +130,27 @@ impl SharedLedger {
 
     /// Waits until the ledger has been read, or has once failed to be.
     pub async fn first_read(&self) {
-        self.changed.until(|| self.has_tried_to_read.get()).await;
+        self.changed.until(|| self.state().has_tried_to_read).await;
     }
 
-    pub fn records(&self) -> Vec<Rc<LedgerRecord>> {
+    /// The records of every shard's disks.
+    pub fn records(&self) -> Vec<Arc<LedgerRecord>> {
         self.look(|table| Some(table.records().cloned().collect())).unwrap_or_default()
     }
 
-    /// The disks in which `host` had a role, as far as the ledger knows.
+    /// This shard's disks in which `host` had a role, as far as the ledger knows.
     pub fn disks_of(&self, host: HostId) -> Vec<DiskId> {
         let records = self.records().into_iter().filter(|record| record.entry.concerns(host));
-        records.map(|record| record.entry.spec.id).collect()
+        records.map(|record| record.entry.spec.id).filter(|disk| self.shard.has(*disk)).collect()
     }
 
     /// The newest record of a disk that flash may have.
-    pub fn latest(&self, disk: DiskId) -> Option<Rc<LedgerRecord>> {
+    pub fn latest(&self, disk: DiskId) -> Option<Arc<LedgerRecord>> {
         self.look(|table| table.latest(disk).cloned())
     }
 
     /// The newest record of a disk that flash is known to have.
-    pub fn durable(&self, disk: DiskId) -> Option<Rc<LedgerRecord>> {
+    pub fn durable(&self, disk: DiskId) -> Option<Arc<LedgerRecord>> {
         self.look(|table| table.durable(disk).cloned())
     }
 
@@ -123,88 +167,111 @@ impl SharedLedger {
         self.frozen_until.get()
     }
 
+    pub fn set_in_use(&self, disk: DiskId, in_use: bool) {
+        let disks = &mut self.state().in_use;
+        if in_use {
+            disks.insert(disk);
+        } else {
+            disks.remove(&disk);
+        }
+    }
+
     /// Starts to make a record durable, if the ledger works and has room. It is offered again later.
-    pub fn offer(&self, record: &Rc<LedgerRecord>, in_use: impl Fn(DiskId) -> bool) {
-        let mut table = self.table.borrow_mut();
-        let Some(table) = table.as_mut().filter(|_| !self.failing.get()) else { return };
-        if table.latest(record.entry.spec.id).is_some_and(|it| it.position() >= record.position()) {
-            return;
-        }
-        if table.put(record.clone(), in_use).is_err() {
-            self.full.set(true);
-        }
-        self.changed.notify();
+    pub fn offer(&self, record: &Arc<LedgerRecord>) {
+        self.change(|LedgerState { table, failing, full, in_use, .. }| {
+            let Some(table) = table.as_mut().filter(|_| !*failing) else { return };
+            if table.latest(record.entry.spec.id).is_none_or(|it| it.position() < record.position())
+            {
+                *full |= table.put(record.clone(), |disk| in_use.contains(&disk)).is_err();
+            }
+        });
     }
 
     /// Waits until a record that has been offered is durable, or will not be soon.
     pub async fn written(&self, record: &LedgerRecord) {
         let disk = record.entry.spec.id;
         let covers =
-            |it: Option<Rc<LedgerRecord>>| it.is_some_and(|it| it.position() >= record.position());
+            |it: Option<Arc<LedgerRecord>>| it.is_some_and(|it| it.position() >= record.position());
+        let is_failing = || self.state().failing;
         let is_settled =
-            || self.failing.get() || covers(self.durable(disk)) || !covers(self.latest(disk));
+            || is_failing() || covers(self.durable(disk)) || !covers(self.latest(disk));
         self.changed.until(is_settled).await;
     }
 }
 
-/// The one task that reads and writes the ledger.
-pub async fn keep(node: Rc<Node>) {
+/// Each shard's task: tells its disks when the ledger has their records, or would now take them.
+pub async fn follow(node: Rc<Node>) {
     let ledger = &node.ledger;
-    let mut table = read(&node).await;
-    ledger.cluster.get().into_iter().for_each(|cluster| table.set_cluster(cluster));
-    ledger.table.replace(Some(table));
-    ledger.has_tried_to_read.set(true);
-    ledger.changed.notify();
-
-    let needs_write = || ledger.look(|table| Some(table.needs_write())) == Some(true);
-    let mut has_missed_records = true;
+    let progress = || {
+        let state = ledger.state();
+        (state.writes, state.reopenings)
+    };
+    let mut seen = (0, 0);
     loop {
-        let was_full = ledger.full.take();
-        if std::mem::take(&mut has_missed_records) || was_full {
-            let disks = node.disks.borrow();
-            let in_use = disks.values().filter(|disk| disk.watched_entry().is_some());
-            in_use.for_each(|disk| disk.offer_to_ledger());
-        }
-        if ledger.is_full() {
-            if !was_full {
-                tracing::error!("the ledger is full: move disks away, or use larger flash");
+        ledger.changed.until(|| progress() != seen).await;
+        let (_, reopenings) = std::mem::replace(&mut seen, progress());
+        let disks: Vec<_> = node.disks.borrow().values().cloned().collect();
+        for disk in disks {
+            disk.ledger_advanced();
+            if seen.1 != reopenings && disk.watched_entry().is_some() {
+                disk.offer_to_ledger();
             }
-            node.clock.within(RETRY, ledger.changed.until(needs_write)).await;
-        } else {
-            ledger.changed.until(|| needs_write() || ledger.is_full()).await;
-        }
-        if needs_write() {
-            has_missed_records = write(&node).await;
         }
     }
 }
 
-/// Makes one write. Returns whether the ledger had been refusing records, and now takes them again.
-async fn write(node: &Rc<Node>) -> bool {
+/// The one task in a host that reads and writes the ledger.
+pub async fn keep(node: Rc<Node>) {
     let ledger = &node.ledger;
-    let request = ledger.table.borrow_mut().as_mut().expect("it has been read").begin_write();
+    let mut table = read(&node).await;
+    ledger.change(|state| {
+        state.cluster.into_iter().for_each(|cluster| table.set_cluster(cluster));
+        (state.table, state.has_tried_to_read) = (Some(table), true);
+        state.reopenings += 1;
+    });
+
+    let needs_write = || ledger.look(|table| Some(table.needs_write())) == Some(true);
+    let mut was_full = false;
+    loop {
+        ledger.changed.until(|| needs_write() || ledger.is_full()).await;
+        if ledger.is_full() && !std::mem::replace(&mut was_full, true) {
+            tracing::error!("the ledger is full: move disks away, or use larger flash");
+        }
+        if node.clock.within(RETRY, ledger.changed.until(needs_write)).await.is_some() {
+            write(&node).await;
+        }
+        // The disks that were refused offer their records again, and say so if there is still no room.
+        if ledger.is_full() {
+            ledger.change(|state| (state.full, state.reopenings) = (false, state.reopenings + 1));
+        } else {
+            was_full = false;
+        }
+    }
+}
+
+async fn write(node: &Rc<Node>) {
+    let ledger = &node.ledger;
+    let request = ledger.state().table.as_mut().expect("it has been read").begin_write();
     let mut write = std::pin::pin!(node.flash(Urgency::Guest, request));
     let succeeded = match node.clock.within(LEDGER_WRITE_TIMEOUT, &mut write).await {
         Some(result) => result.is_ok(),
         None => {
-            ledger.failing.set(true);
-            ledger.changed.notify();
+            ledger.change(|state| state.failing = true);
             write.await.is_ok()
         }
     };
-    ledger.table.borrow_mut().as_mut().expect("it has been read").finish_write(succeeded);
-    let was_failing = ledger.failing.replace(!succeeded);
-    ledger.changed.notify();
+    let was_failing = ledger.change(|state| {
+        state.table.as_mut().expect("it has been read").finish_write(succeeded);
+        state.writes += u64::from(succeeded);
+        state.reopenings += u64::from(succeeded && state.failing);
+        std::mem::replace(&mut state.failing, !succeeded)
+    });
     if !succeeded {
         if !was_failing {
             tracing::error!("cannot write the ledger: this host goes on without it");
         }
         node.clock.sleep(RETRY).await;
-    } else {
-        let disks: Vec<_> = node.disks.borrow().values().cloned().collect();
-        disks.iter().for_each(|disk| disk.ledger_advanced());
     }
-    succeeded && was_failing
 }
 
 /// Reads the ledger, however long the device takes to allow that. Sectors that fail twice running
@@ -224,10 +291,9 @@ async fn read(node: &Node) -> Table {
             Ok((_, bad)) if bad_before.is_empty() => bad_before = bad,
             outcome => {
                 bad_before = outcome.map(|(_, bad)| bad).unwrap_or_default();
-                if !node.ledger.has_tried_to_read.replace(true) {
+                if !node.ledger.change(|it| std::mem::replace(&mut it.has_tried_to_read, true)) {
                     tracing::error!("cannot read the ledger: this host goes on without it");
                 }
-                node.ledger.changed.notify();
                 node.clock.sleep(RETRY).await;
             }
         }

@@ -1,7 +1,7 @@
 //! The ledger's records, and the flash writes that make them durable. It does no I/O itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry};
@@ -31,15 +31,15 @@ pub struct Table {
 }
 
 struct Row {
-    latest: Rc<LedgerRecord>,
+    latest: Arc<LedgerRecord>,
     encoded: Bytes,
-    durable: Option<Rc<LedgerRecord>>,
+    durable: Option<Arc<LedgerRecord>>,
     /// The serial of the last frame before it changed, which orders evictions.
     changed_at: u64,
 }
 
 struct Write {
-    records: Vec<Rc<LedgerRecord>>,
+    records: Vec<Arc<LedgerRecord>>,
     half: u64,
     end: u64,
 }
@@ -73,7 +73,7 @@ impl Table {
             table.cluster = frame.cluster;
             for encoded in &frame.records {
                 if let Ok(record) = serde_json::from_slice::<LedgerRecord>(encoded) {
-                    newest.insert(record.entry.spec.id, (Rc::new(record), encoded, frame.serial));
+                    newest.insert(record.entry.spec.id, (Arc::new(record), encoded, frame.serial));
                 }
             }
         }
@@ -90,7 +90,7 @@ impl Table {
     pub fn allow_for_lost_frames(&mut self) {
         self.serial += 1 << 32;
         for row in self.rows.values_mut() {
-            Rc::make_mut(&mut row.latest).owned = Epoch(0);
+            Arc::make_mut(&mut row.latest).owned = Epoch(0);
             row.encoded = encode(&row.latest);
         }
         self.used_bytes = self.rows.values().map(|row| row.encoded.len() as u64).sum();
@@ -107,17 +107,17 @@ impl Table {
     }
 
     /// The newest record of every disk, durable or not.
-    pub fn records(&self) -> impl Iterator<Item = &Rc<LedgerRecord>> {
+    pub fn records(&self) -> impl Iterator<Item = &Arc<LedgerRecord>> {
         self.rows.values().map(|row| &row.latest)
     }
 
     /// The newest record of a disk that flash may have.
-    pub fn latest(&self, disk: DiskId) -> Option<&Rc<LedgerRecord>> {
+    pub fn latest(&self, disk: DiskId) -> Option<&Arc<LedgerRecord>> {
         Some(&self.rows.get(&disk)?.latest)
     }
 
     /// The newest record of a disk that flash is known to have.
-    pub fn durable(&self, disk: DiskId) -> Option<&Rc<LedgerRecord>> {
+    pub fn durable(&self, disk: DiskId) -> Option<&Arc<LedgerRecord>> {
         self.rows.get(&disk)?.durable.as_ref()
     }
 
@@ -128,7 +128,7 @@ impl Table {
     /// Replaces a disk's record, evicting those of disks that are not `in_use` if need be.
     pub fn put(
         &mut self,
-        record: Rc<LedgerRecord>,
+        record: Arc<LedgerRecord>,
         in_use: impl Fn(DiskId) -> bool,
     ) -> Result<(), LedgerFull> {
         let disk = record.entry.spec.id;
@@ -224,10 +224,10 @@ mod tests {
         vec![0; GEOMETRY.ledger().end as usize]
     }
 
-    fn record(disk: u64, revision: u64) -> Rc<LedgerRecord> {
+    fn record(disk: u64, revision: u64) -> Arc<LedgerRecord> {
         let mut entry = attached_entry();
         entry.spec.id = DiskId(disk);
-        Rc::new(LedgerRecord { revision: Revision(revision), entry, owned: Epoch(0) })
+        Arc::new(LedgerRecord { revision: Revision(revision), entry, owned: Epoch(0) })
     }
 
     fn next_write(table: &mut Table) -> (usize, Bytes) {
@@ -304,7 +304,7 @@ mod tests {
         let mut region = blank();
         let mut table = Table::load(FLASH, GEOMETRY, &region);
         let entry = Entry { attachment: None, ..record(0, 1).entry.clone() };
-        table.put(Rc::new(LedgerRecord { entry, ..(*record(0, 1)).clone() }), |_| true).unwrap();
+        table.put(Arc::new(LedgerRecord { entry, ..(*record(0, 1)).clone() }), |_| true).unwrap();
         let refused = (1..).find(|disk| table.put(record(*disk, 1), |_| true).is_err()).unwrap();
         assert_eq!(table.put(record(1, 1000), |_| true), Ok(()), "a disk that is here can change");
 

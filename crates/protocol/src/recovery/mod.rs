@@ -35,6 +35,14 @@ pub struct HostLedger {
 }
 
 impl HostLedger {
+    /// Puts together what two shards know. Each may be ahead on its own disks.
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        self.records.extend(other.records);
+        self.records.sort_by_key(|it| (it.entry.spec.id, std::cmp::Reverse(it.position())));
+        self.records.dedup_by_key(|it| it.entry.spec.id);
+        Self { frozen_until: self.frozen_until.max(other.frozen_until), ..self }
+    }
+
     /// Reads the bytes of [`Geometry::ledger`], for a host that is not running yet.
     pub fn from_flash(identity: Identity, geometry: Geometry, region: &[u8]) -> Self {
         let table = Table::load(identity.flash, geometry, region);

@@ -1,11 +1,8 @@
-//! How a data thread spends its time: whether it polls or sleeps, when it does background work,
-//! and how busy it is.
+//! How a shard's thread spends its time: whether it polls or sleeps, and when it does background work.
 
-mod load;
-mod lulls;
+mod background;
 mod polling;
 pub mod scheduler;
 
-pub use self::load::Load;
-pub use self::lulls::Lulls;
+pub use self::background::BackgroundShare;
 pub use self::polling::Poller;

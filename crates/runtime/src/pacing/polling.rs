@@ -53,10 +53,6 @@ impl Poller {
         }
     }
 
-    pub fn mode(&self) -> Polling {
-        self.mode
-    }
-
     /// Some guest, here or on another host, is doing I/O.
     pub fn guest_is_active(&mut self, now: Time) {
         self.guest_seen = Some(now);
@@ -75,10 +71,6 @@ impl Poller {
 
     pub fn should_poll(&self, now: Time) -> bool {
         self.quiet(now).is_some()
-    }
-
-    pub fn retreat_until(&self) -> Time {
-        self.retreat_until
     }
 
     /// Ends an empty turn. Now and then that lets anything else that wants this core have it.

@@ -2,15 +2,13 @@
 
 #![allow(unsafe_code)]
 
-/// Whether one more polling thread would leave an eighth of this process's cores idle. Every
-/// runnable thread on the machine counts, even on cores that this process may not use.
-pub fn cores_are_spare() -> bool {
-    let runnable = || {
-        let load = std::fs::read_to_string("/proc/loadavg").ok()?;
-        load.split([' ', '/']).nth(3)?.parse::<usize>().ok()
-    };
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    runnable().is_some_and(|runnable| runnable <= cores * 7 / 8)
+use rustix::thread::{CpuSet, sched_setaffinity};
+
+/// Keeps this thread on one core.
+pub fn pin_to(core: usize) -> std::io::Result<()> {
+    let mut cores = CpuSet::new();
+    cores.set(core);
+    Ok(sched_setaffinity(None, &cores)?)
 }
 
 /// How often this thread has given its core to another while it could have run.

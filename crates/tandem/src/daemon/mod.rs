@@ -1,4 +1,5 @@
-//! `tandem host run`: the data path on the main thread, and all else on one thread beside it.
+//! `tandem host run`: the data path on the main thread and one more for each further shard, and
+//! all else beside it.
 
 mod control;
 mod cores;
@@ -29,10 +30,15 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let config = global.load_config()?;
     let section = config.host(host)?;
     let credentials = config.credentials(Role::Host(host))?;
-    // Before any other thread starts, so that they all inherit it.
-    cores::confine_to(&section.cores).with_context(|| format!("correct hosts.{host}.cores"))?;
+    // A thread inherits its cores from the one that starts it.
+    let confine_to =
+        |cores| cores::confine_to(cores).with_context(|| format!("correct hosts.{host}.cores"));
+    let placement = cores::Placement::new(&section.cores, config.tuning.shards);
+    confine_to(&placement.others)?;
     let _logs = prepare_process(global)?;
     memory::prepare(section.flash_size).context("cannot set memory aside")?;
+    // Formatting the flash can use every core.
+    confine_to(&section.cores)?;
 
     let listen = listen_address(&section.peer, section.peer_listen);
     let mut runtime = Runtime::open(Settings {
@@ -48,7 +54,9 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
         credentials: credentials.clone(),
         tuning: config.tuning.clone(),
         polling: section.polling,
+        shard_cores: placement.shards.clone(),
     })?;
+    confine_to(&placement.others)?;
     runtime.set_relay(relay::spawn(global)?);
     let address = listen_address(&section.admin, section.admin_listen);
     let listener = TcpListener::bind(address).with_context(|| {

@@ -188,7 +188,8 @@ impl Trial {
             .hosts(setup.hosts)
             .flash_size(&setup.flash_bytes.to_string())
             .flash_latency(FLASH_LATENCY)
-            .array_iops(setup.array_iops);
+            .array_iops(setup.array_iops)
+            .set("shards", &(2 + options.seed % 2).to_string());
         let builder = match setup.short_array_deadline {
             true => builder.set("array_deadline", SHORT_ARRAY_DEADLINE),
             false => builder,

@@ -24,6 +24,7 @@ pub fn layout(rng: &mut Rng) -> Layout {
             segments: if tight { rng.u32(24..48) } else { rng.u32(48..160) },
         },
         tuning: if mixed { tuning(rng) } else { shared.clone() },
+        shards: rng.pick(&[1, 1, 2, 3, 3]),
         // The slowest and the fastest are a tenth apart.
         clock_rate: rng.pick(&[953, 1000, 1000, 1048]),
     };
@@ -55,6 +56,7 @@ fn tuning(rng: &mut Rng) -> Tuning {
         index_budget_bytes: rng.pick(&[1 << 20, 12 << 30]),
         bridge_from_array: !rng.one_in(4),
         array_deadline: rng.pick(&[ms(300), secs(2), secs(15)]),
+        ..Tuning::default()
     }
 }
 

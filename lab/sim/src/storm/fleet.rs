@@ -77,6 +77,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
         geometry: Geometry { sector_bytes: 512, segment_bytes: SEGMENT_BYTES, segments },
         tuning: tuning.clone(),
         clock_rate: 1000,
+        shards: 1,
     };
     let disk = |index| {
         let bytes = match report.storm {

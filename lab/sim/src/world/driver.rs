@@ -5,7 +5,7 @@ use std::fmt;
 
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
-    Action, Event, Export, FlashFailure, Generation, Host, HostConfig, Identity, Incarnation, Time,
+    Action, Event, Export, FlashFailure, Generation, HostConfig, Identity, Incarnation, Time,
 };
 use tracing::info;
 
@@ -14,9 +14,10 @@ use super::array::Request;
 use super::flash::Flash;
 use super::network::Envelope;
 use super::registry::RegistryStep;
+use super::shards::Shards;
 use super::twin::Displaced;
 use super::{Fault, World};
-use crate::dice::{Dice, us};
+use crate::dice::{Dice, ms, us};
 use crate::promises::{Promise, Verdict, ensure};
 use crate::{Node, trace};
 
@@ -64,7 +65,7 @@ pub(crate) struct Daemon {
     pub exports: BTreeMap<DiskId, Generation>,
     /// The disks whose addresses are open: those that this run has exported or withdrawn.
     pub listening: BTreeSet<DiskId>,
-    host: Host,
+    host: Shards,
     clock: Clock,
     /// Events that came during a pause.
     inbox: VecDeque<Event>,
@@ -117,7 +118,7 @@ impl World {
             identity,
             exports: BTreeMap::new(),
             listening: BTreeSet::new(),
-            host: Host::new(config, clock.read(self.agenda.now)),
+            host: Shards::new(&config, layout.shards, clock.read(self.agenda.now)),
             clock,
             inbox: former
                 .into_iter()
@@ -271,6 +272,13 @@ impl World {
                 self.guests.disconnect(by, disk);
                 self.reconnect_stale_vm(by, disk);
             }
+            Action::WakeShards => {
+                // Now and then another thread has lost its core for a while.
+                let longest =
+                    if agenda.rng.one_in(agenda.weather.deferred_work) { ms(20) } else { us(50) };
+                let delay = agenda.rng.span(us(1)..longest);
+                agenda.after(delay, Step::Deliver(by, Event::ShardsChanged));
+            }
             Action::CommandDone { id, result } => self.command_done(id, result)?,
         }
         Ok(())
@@ -291,7 +299,7 @@ mod tests {
         let ping = || Action::Send {
             to: "h9".parse().expect("a host name"),
             lane: Lane::Fast,
-            message: Message::decode(&[0, 0]).expect("a ping"),
+            message: Message::decode(&[0, 0, 0]).expect("a ping"),
         };
         assert!(world.carry_out(by, ping()).is_err());
         world.tamper_with_messages(|message| message);

@@ -13,6 +13,7 @@ mod network;
 mod operator;
 mod recovery;
 mod registry;
+mod shards;
 mod twin;
 mod volume;
 

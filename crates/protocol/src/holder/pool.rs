@@ -1,0 +1,79 @@
+//! The free segments that a host's shards draw on, so that one disk can use the whole flash.
+//!
+//! Every segment is either here or in exactly one shard's store. When few are left here, the shard
+//! whose next eviction costs least gives one up, so the shards' caches age as one.
+
+use super::store::SegmentId;
+
+/// The reserve lets a shard go on writing while the shard that must refill it is busy or asleep.
+const RESERVE_SEGMENTS: std::ops::RangeInclusive<u32> = 4..=256;
+const SEGMENTS_PER_RESERVE_SEGMENT: u32 = 64;
+
+/// What a shard would lose by its next eviction. The lowest goes first, and `None` cannot evict.
+pub type EvictionCost = Option<u64>;
+
+pub struct SegmentPool {
+    /// The last is taken first.
+    free: Vec<SegmentId>,
+    reserve: usize,
+    costs: Vec<EvictionCost>,
+}
+
+impl SegmentPool {
+    pub fn new(shards: usize) -> Self {
+        Self { free: Vec::new(), reserve: 0, costs: vec![None; shards] }
+    }
+
+    /// Starts with the segments that recovery found empty, out of `total`.
+    pub fn fill(&mut self, mut free: Vec<SegmentId>, total: u32) {
+        free.sort_unstable_by(|one, other| other.cmp(one));
+        self.free = free;
+        let reserve = (total / SEGMENTS_PER_RESERVE_SEGMENT)
+            .clamp(*RESERVE_SEGMENTS.start(), *RESERVE_SEGMENTS.end());
+        self.reserve = if self.costs.len() > 1 { reserve as usize } else { 0 };
+    }
+
+    pub fn take(&mut self) -> Option<SegmentId> {
+        self.free.pop()
+    }
+
+    pub fn give(&mut self, id: SegmentId) {
+        self.free.push(id);
+    }
+
+    /// Notes what an eviction would cost one shard. Returns the shard that should give up a segment
+    /// now, if the reserve is short and any can.
+    pub fn next_donor(&mut self, shard: usize, cost: EvictionCost) -> Option<usize> {
+        self.costs[shard] = cost;
+        let able =
+            self.costs.iter().enumerate().filter_map(|(shard, cost)| Some(((*cost)?, shard)));
+        able.min().map(|(_, shard)| shard).filter(|_| self.free.len() < self.reserve)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pool(shards: usize, free: u32) -> SegmentPool {
+        let mut pool = SegmentPool::new(shards);
+        pool.fill((0..free).map(SegmentId).collect(), 64);
+        pool
+    }
+
+    #[test]
+    fn the_shard_with_least_to_lose_refills_the_reserve_and_no_more() {
+        let mut pool = pool(3, 4);
+        assert_eq!(pool.next_donor(0, Some(9)), None);
+        assert_eq!(pool.take(), Some(SegmentId(0)));
+        assert_eq!(pool.next_donor(1, None), Some(0));
+        assert_eq!(pool.next_donor(2, Some(3)), Some(2));
+        pool.give(SegmentId(7));
+        assert_eq!(pool.next_donor(2, Some(3)), None);
+    }
+
+    #[test]
+    fn a_single_shard_keeps_no_reserve() {
+        assert_eq!(pool(1, 0).next_donor(0, Some(0)), None);
+    }
+}

@@ -1,0 +1,123 @@
+//! A host that runs on several threads.
+//!
+//! Each thread runs a [`Host`](crate::Host) of its own, called a *shard*. A disk belongs to one
+//! shard, as owner and as holder, so everything about one disk happens on one thread, in one order.
+//! To other hosts the shards are one host: they have one identity, and share what is in [`Common`].
+//!
+//! Nothing here is touched for a guest's request. A shard that changes something that the others
+//! must look at returns [`Action::WakeShards`](crate::Action::WakeShards).
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tandem_log::DiskId;
+
+use crate::holder::{CopyPace, FlashStatus, Recovery, SegmentPool};
+use crate::ledger::LedgerState;
+use crate::node::Totals;
+use crate::{MAX_SHARDS, shard_of};
+
+/// One thread's part of a host, and its handle on what the parts share.
+pub struct Shard {
+    index: usize,
+    common: Arc<Common>,
+    must_wake_others: Cell<bool>,
+}
+
+/// What a host's shards share. Each lock is held for a few instructions, and never with another.
+pub(crate) struct Common {
+    count: usize,
+    /// The segments that hold records still needed, in all shards.
+    pub held_segments: AtomicU32,
+    /// Counts the segments that have entered any shard's cache, which puts them all in one order.
+    insertions: AtomicU64,
+    pub pool: Locked<SegmentPool>,
+    pub recovery: Locked<Recovery>,
+    pub flash: Locked<FlashStatus>,
+    pub ledger: Locked<LedgerState>,
+    pub copy_pace: Locked<CopyPace>,
+    pub totals: Locked<Vec<Totals>>,
+}
+
+/// A mutex that ignores poisoning, because a panic on any thread ends the daemon.
+#[derive(Default)]
+pub(crate) struct Locked<T>(Mutex<T>);
+
+impl<T> Locked<T> {
+    fn new(value: T) -> Self {
+        Self(Mutex::new(value))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, T> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Shard {
+    /// The shards of one run of a host.
+    pub fn split(count: usize) -> Vec<Self> {
+        assert!((1..=MAX_SHARDS).contains(&count));
+        let common = Arc::new(Common {
+            count,
+            held_segments: AtomicU32::new(0),
+            insertions: AtomicU64::new(1),
+            pool: Locked::new(SegmentPool::new(count)),
+            recovery: Locked::new(Recovery::new(count)),
+            flash: Locked::new(FlashStatus::new(count)),
+            ledger: Locked::default(),
+            copy_pace: Locked::default(),
+            totals: Locked::new(vec![Totals::default(); count]),
+        });
+        let shard = |index| Self { index, common: common.clone(), must_wake_others: false.into() };
+        (0..count).map(shard).collect()
+    }
+
+    /// The only shard of a host that runs on one thread.
+    pub fn only() -> Self {
+        Self::split(1).remove(0)
+    }
+
+    /// Makes a number into one that says which shard made it, so that its answer finds its way back.
+    pub(crate) fn tag(&self, number: u64) -> u64 {
+        number * self.count() as u64 + self.index as u64
+    }
+
+    pub(crate) fn untag(&self, number: u64) -> u64 {
+        number / self.count() as u64
+    }
+
+    /// Its place among the host's shards.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// How many shards the host has.
+    pub fn count(&self) -> usize {
+        self.common.count
+    }
+
+    pub(crate) fn has(&self, disk: DiskId) -> bool {
+        shard_of(disk, self.count()) == self.index
+    }
+
+    pub(crate) fn common(&self) -> &Common {
+        &self.common
+    }
+
+    pub(crate) fn held_segments(&self) -> u32 {
+        self.common.held_segments.load(Relaxed)
+    }
+
+    pub(crate) fn next_insertion(&self) -> u64 {
+        self.common.insertions.fetch_add(1, Relaxed)
+    }
+
+    pub(crate) fn wake_others(&self) {
+        self.must_wake_others.set(self.count() > 1);
+    }
+
+    pub(crate) fn take_wake(&self) -> bool {
+        self.must_wake_others.take()
+    }
+}

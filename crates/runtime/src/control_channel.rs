@@ -1,0 +1,120 @@
+//! A shard's dealings with other threads: the array client, the registry, operators and other shards.
+
+use std::collections::HashMap;
+use std::sync::{Arc, mpsc};
+
+use tandem_array::ArrayClient;
+use tandem_protocol::{ArrayOp, CommandId, Event, Message, OpId, Outcome, Refusal, Token, Volume};
+
+use crate::guests::Guests;
+use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
+
+/// An action that another thread carries out.
+pub enum DeferredCall {
+    Array { op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp },
+    Release { volume: Arc<Volume>, token: Token },
+    Registry(RegistryCall),
+    Reply { id: CommandId, result: Result<Outcome, Refusal> },
+    WakeShards,
+}
+
+impl From<RegistryCall> for DeferredCall {
+    fn from(call: RegistryCall) -> Self {
+        Self::Registry(call)
+    }
+}
+
+/// The threads that all shards call on.
+#[derive(Clone)]
+pub struct Services {
+    pub array: Arc<ArrayClient>,
+    pub registry: Arc<dyn Fn(RegistryCall) + Send + Sync>,
+    pub shards: Handle,
+}
+
+pub struct ControlChannel {
+    shard: usize,
+    inbox: mpsc::Receiver<ControlMessage>,
+    services: Services,
+    commands: HashMap<CommandId, Reply>,
+    /// Waking a thread takes microseconds, so these calls wait until guests have been answered.
+    deferred: Vec<DeferredCall>,
+    stopped: bool,
+}
+
+impl ControlChannel {
+    pub fn new(shard: usize, inbox: mpsc::Receiver<ControlMessage>, services: Services) -> Self {
+        let (commands, deferred) = Default::default();
+        Self { shard, inbox, services, commands, deferred, stopped: false }
+    }
+
+    pub fn is_for_this_shard(&self, message: &Message) -> bool {
+        message.shard(self.services.shards.count()).is_none_or(|shard| shard == self.shard)
+    }
+
+    /// Passes an event on to the shard that it is for.
+    pub fn forward(&self, event: Event) {
+        self.services.shards.deliver(event);
+    }
+
+    pub fn defer(&mut self, call: impl Into<DeferredCall>) {
+        self.deferred.push(call.into());
+    }
+
+    /// Hands over all that was deferred, in order. Returns whether there was anything.
+    pub fn make_deferred_calls(&mut self) -> bool {
+        let any = !self.deferred.is_empty();
+        for call in self.deferred.drain(..) {
+            match call {
+                DeferredCall::Array { op, volume, token, request } => {
+                    self.services.array.submit(op, volume, token, request);
+                }
+                DeferredCall::Release { volume, token } => {
+                    self.services.array.release(volume, token)
+                }
+                DeferredCall::Registry(call) => (self.services.registry)(call),
+                DeferredCall::WakeShards => self.services.shards.wake_all_but(self.shard),
+                DeferredCall::Reply { id, result } => {
+                    // The operator may have just given up.
+                    if let Some(reply) = self.commands.remove(&id) {
+                        reply.send(result).ok();
+                    }
+                }
+            }
+        }
+        any
+    }
+
+    pub fn next_message(&self) -> Option<ControlMessage> {
+        self.inbox.try_recv().ok()
+    }
+
+    /// Deals with `message`, and returns what the host must be told of it.
+    pub fn open(&mut self, message: ControlMessage, guests: &Guests) -> Option<Event> {
+        match message {
+            ControlMessage::Event(event) => Some(event),
+            ControlMessage::Command { id, command, reply } => {
+                self.commands.insert(id, reply);
+                Some(Event::Command { id, command })
+            }
+            ControlMessage::Abandon(id) => self.commands.remove(&id).map(|_| Event::Abandon(id)),
+            ControlMessage::Latencies(reply) => {
+                reply.send(guests.latencies()).ok();
+                None
+            }
+            ControlMessage::Probe(reply) => {
+                // The array client's thread answers, so that one probe covers both.
+                self.services.array.share_thread(async move { reply.send(()).unwrap_or_default() });
+                None
+            }
+            ControlMessage::Stop => {
+                self.stopped = true;
+                None
+            }
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stopped
+    }
+}

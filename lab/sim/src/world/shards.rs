@@ -1,0 +1,102 @@
+//! A daemon's shards. Their threads are modelled by taking steps of them in a random order.
+
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use tandem_protocol::{
+    Action, CommandId, Event, Host, HostConfig, OpId, Outcome, Recipient, Shard, Time,
+};
+
+/// It has the face of one [`Host`].
+pub(super) struct Shards {
+    hosts: Vec<Host>,
+    /// Which of them may have work that is ready.
+    busy: Vec<bool>,
+    /// Commands that every shard answers: how many have yet to, and what the others have said.
+    merging: BTreeMap<CommandId, (usize, Option<Outcome>)>,
+    rng: Rng,
+}
+
+impl Shards {
+    pub fn new(config: &HostConfig, count: usize, now: Time) -> Self {
+        let start = |shard| Host::new(config.clone(), shard, now);
+        Self {
+            hosts: Shard::split(count).into_iter().map(start).collect(),
+            busy: vec![true; count],
+            merging: BTreeMap::new(),
+            rng: Rng::with_seed(config.identity.incarnation.0),
+        }
+    }
+
+    /// Every shard once, starting with a random one.
+    fn in_turn(&mut self) -> impl Iterator<Item = usize> + use<> {
+        let (first, count) = (self.rng.usize(..self.hosts.len()), self.hosts.len());
+        (0..count).map(move |step| (first + step) % count)
+    }
+
+    pub fn handle(&mut self, now: Time, mut event: Event) {
+        let count = self.hosts.len();
+        let recipient = event.recipient(count);
+        match &mut event {
+            Event::FlashDone { op, .. } => op.0 /= count as u64,
+            Event::Command { id, .. } if recipient == Recipient::All => {
+                self.merging.insert(*id, (count, None));
+            }
+            _ => {}
+        }
+        let last = match recipient {
+            Recipient::Shard(shard) => shard,
+            Recipient::Any => self.rng.usize(..count),
+            Recipient::All => {
+                self.hosts[1..].iter_mut().for_each(|host| host.handle(now, event.clone()));
+                self.busy.fill(true);
+                0
+            }
+        };
+        self.hosts[last].handle(now, event);
+        self.busy[last] = true;
+    }
+
+    /// Takes one step of one shard. Returns whether any has more to do.
+    pub fn work(&mut self, now: Time) -> bool {
+        for (busy, host) in self.busy.iter_mut().zip(&self.hosts) {
+            *busy |= host.deadline().is_some_and(|deadline| deadline <= now);
+        }
+        if let Some(shard) = self.in_turn().find(|shard| self.busy[*shard]) {
+            self.busy[shard] = self.hosts[shard].work(now);
+        }
+        self.busy.contains(&true)
+    }
+
+    pub fn next_action(&mut self) -> Option<Action> {
+        let count = self.hosts.len() as u64;
+        loop {
+            let mut hosts = (0..).zip(&mut self.hosts);
+            match hosts.find_map(|(shard, host)| Some((shard, host.next_action()?)))? {
+                // In the daemon each shard has its own queue at the device, so its ids are its own.
+                (shard, Action::Flash { op, urgency, request }) => {
+                    return Some(Action::Flash {
+                        op: OpId(op.0 * count + shard),
+                        urgency,
+                        request,
+                    });
+                }
+                (_, Action::CommandDone { id, result }) if self.merging.contains_key(&id) => {
+                    let (left, so_far) = self.merging.remove(&id).expect("it is there");
+                    let outcome = result.expect("a command for the whole host is never refused");
+                    let merged =
+                        so_far.into_iter().fold(outcome, |last, so_far| so_far.merge(last));
+                    if left == 1 {
+                        return Some(Action::CommandDone { id, result: Ok(merged) });
+                    }
+                    self.merging.insert(id, (left - 1, Some(merged)));
+                }
+                (_, action) => return Some(action),
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.hosts.iter().filter_map(Host::deadline).min()
+    }
+}
