@@ -1,6 +1,6 @@
 //! Gets fuzzed bytes past the magic numbers and checksums, which a fuzzer cannot guess.
 
-use tandem_log::record::{Header, Kind, RecordMeta, Record};
+use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::segment::{NoSummary, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, Sector, Seq, Span};
 

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tandem_fuzz::GEOMETRY;
-use tandem_log::record::{Header, RecordMeta, Record};
+use tandem_log::record::{Header, Record, RecordMeta};
 use tandem_log::segment::Summary;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
