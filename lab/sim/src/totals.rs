@@ -23,6 +23,10 @@ pub struct Totals {
     pub accepted_losses: u64,
     /// Write operations that the array charged.
     pub array_write_ops: u64,
+    /// Flash reads that a guest was waiting for.
+    pub guest_flash_reads: u64,
+    /// The bytes of those reads.
+    pub guest_flash_read_bytes: u64,
     /// Changes to entries.
     pub registry_swaps: u64,
     /// Faults injected, by kind.
@@ -46,6 +50,8 @@ impl Totals {
         self.barriers += other.barriers;
         self.accepted_losses += other.accepted_losses;
         self.array_write_ops += other.array_write_ops;
+        self.guest_flash_reads += other.guest_flash_reads;
+        self.guest_flash_read_bytes += other.guest_flash_read_bytes;
         self.registry_swaps += other.registry_swaps;
         self.fingerprint ^= other.fingerprint;
         for (kind, count) in other.faults {

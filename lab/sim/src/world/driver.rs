@@ -5,7 +5,8 @@ use std::fmt;
 
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
-    Action, Event, Export, FlashFailure, Generation, HostConfig, Identity, Incarnation, Time,
+    Action, Event, Export, FlashFailure, FlashOp, Generation, HostConfig, Identity, Incarnation,
+    Time, Urgency,
 };
 use tracing::info;
 
@@ -243,7 +244,15 @@ impl World {
                 let envelope = Envelope { sender: by, from: daemon.identity, to, lane, message };
                 self.network.send(envelope, self.machines[to.0].daemon.is_some(), agenda)?;
             }
-            Action::Flash { op, request, .. } => flash.submit(by, op, request, agenda)?,
+            Action::Flash { op, urgency, request } => {
+                if let FlashOp::Read { len, .. } = request
+                    && urgency != Urgency::Background
+                {
+                    self.totals.guest_flash_reads += 1;
+                    self.totals.guest_flash_read_bytes += len;
+                }
+                flash.submit(by, op, request, agenda)?;
+            }
             Action::Array { op, volume, token, request: what } => {
                 let disk = self.array.disk_at(&volume.uri);
                 let request = Request { by, op: Some(op), disk, token, what, sent: agenda.now };

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tandem_log::DiskId;
+use tandem_log::record::Kind;
 use tandem_protocol::{Action, Command};
 use tracing::info;
 
@@ -233,6 +234,36 @@ impl World {
     }
 
     /// Damages a few sectors, most often those of records that are still needed.
+    /// Makes one sector of a disk's data rot, in every needed record on a host that has it.
+    pub fn rot_data(&mut self, node: Node, disk: DiskId, sector: u64) {
+        self.damage_data(node, disk, sector, Flash::rot);
+    }
+
+    /// The same, but reads of that sector of flash fail.
+    pub fn lose_data(&mut self, node: Node, disk: DiskId, sector: u64) {
+        self.damage_data(node, disk, sector, Flash::lose_sector);
+    }
+
+    fn damage_data(
+        &mut self,
+        node: Node,
+        disk: DiskId,
+        sector: u64,
+        damage: fn(&mut Flash, u64, &mut Rng),
+    ) {
+        let places = self.needed_records(node).filter_map(|(first, header)| {
+            let range = header.meta.range.start.0..header.meta.range.end.0;
+            let has_it =
+                header.disk == disk && header.meta.kind == Kind::Data && range.contains(&sector);
+            has_it.then(|| first + 1 + sector - range.start)
+        });
+        let places: Vec<_> = places.collect();
+        assert!(!places.is_empty(), "{node:?} has no record of sector {sector}");
+        for place in places {
+            damage(&mut self.machines[node.0].flash, place, &mut self.agenda.rng);
+        }
+    }
+
     fn damage_somewhere(&mut self, node: Node, damage: fn(&mut Flash, u64, &mut Rng)) {
         let mut targets = self.machines[node.0].flash.used_sectors();
         let needed: Vec<_> = self
