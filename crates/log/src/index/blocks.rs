@@ -7,11 +7,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::Version;
+use super::{Search, Version};
 
 pub(super) const CHUNK_BLOCKS: u64 = 1 << (u64::BITS - Version::BITS);
 /// A chunk's share of the tree's nodes, and its allocation's header.
 const CHUNK_OVERHEAD_BYTES: usize = 72;
+/// One step of a search looks at this many words, which takes a few microseconds.
+const SEARCH_STEP_WORDS: usize = CHUNK_BLOCKS as usize;
+/// Going on to another chunk is a cache miss, which takes as long as this many words.
+const CHUNK_COST_WORDS: usize = 128;
 
 #[derive(Debug, Default)]
 pub(super) struct Blocks {
@@ -29,10 +33,12 @@ fn version(word: u64) -> Version {
 
 /// Where `block`, or else the next one after it, is in the words of `chunk`.
 fn position(words: &[u64], chunk: u64, block: u64) -> usize {
-    match block.saturating_sub(chunk * CHUNK_BLOCKS) {
-        0 => 0,
-        slot => words.partition_point(|word| word >> Version::BITS < slot),
-    }
+    let slot = block.saturating_sub(chunk * CHUNK_BLOCKS).min(CHUNK_BLOCKS);
+    // Only absent blocks move a word from its own slot. Each probe of a cold chunk is a cache miss,
+    // and a chunk that is nearly full needs few.
+    let absent = CHUNK_BLOCKS as usize - words.len();
+    let (low, high) = ((slot as usize).saturating_sub(absent), words.len().min(slot as usize));
+    low + words[low..high].partition_point(|word| word >> Version::BITS < slot)
 }
 
 fn chunks_of(blocks: &Range<u64>) -> Range<u64> {
@@ -119,14 +125,20 @@ impl Blocks {
         })
     }
 
-    /// The first block in a range that is wanted. Sweeps spend their time in this loop.
-    pub fn find(&self, blocks: Range<u64>, wanted: impl Fn(Version) -> bool) -> Option<u64> {
-        let found = self.chunks.range(chunks_of(&blocks)).find_map(|(&chunk, words)| {
-            let rest = &words[position(words, chunk, blocks.start)..];
-            let word = rest.iter().find(|word| wanted(version(**word)))?;
-            Some(chunk * CHUNK_BLOCKS + (word >> Version::BITS))
-        });
-        found.filter(|block| *block < blocks.end)
+    /// One step of a search for a wanted block, from `from` on. Sweeps spend their time in this loop.
+    pub fn search(&self, from: u64, wanted: impl Fn(Version) -> bool) -> Search<u64> {
+        let mut cost = 0;
+        for (&chunk, words) in self.chunks.range(from / CHUNK_BLOCKS..) {
+            let rest = &words[position(words, chunk, from)..];
+            if cost > 0 && cost + rest.len() > SEARCH_STEP_WORDS {
+                return Search::ResumeAt(chunk * CHUNK_BLOCKS);
+            }
+            if let Some(word) = rest.iter().find(|word| wanted(version(**word))) {
+                return Search::Found(chunk * CHUNK_BLOCKS + (word >> Version::BITS));
+            }
+            cost += CHUNK_COST_WORDS + rest.len();
+        }
+        Search::Exhausted
     }
 
     pub fn dismantle(self) -> impl Iterator<Item = ()> {

@@ -24,6 +24,8 @@ pub const BLOCK_SECTORS: u64 = 8;
 const WINDOW_SECTORS: u64 = CHUNK_BLOCKS * BLOCK_SECTORS;
 /// An entry in a B-tree whose nodes are two thirds full.
 const EXTENT_BYTES: usize = 40;
+/// One step of a search looks at this many extents, which takes a few microseconds.
+const SEARCH_STEP_EXTENTS: usize = 128;
 
 /// Which record some sectors' data is in, and whether the array has it yet.
 ///
@@ -108,6 +110,17 @@ impl Piece {
         let fits = version.is_zero() || range.sectors() <= MAX_DATA_SECTORS;
         fits && version.0 < Version::ZERO << 1
     }
+}
+
+/// How one step of a search ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search<T> {
+    /// This is the first.
+    Found(T),
+    /// There is none before this, and the step has taken long enough.
+    ResumeAt(T),
+    /// There is none.
+    Exhausted,
 }
 
 /// One disk's index.
@@ -224,13 +237,25 @@ impl Index {
         Some(start..Sector((start.0 + 1).next_multiple_of(WINDOW_SECTORS)))
     }
 
-    /// The first dirty sector in a range whose record is older than `before`.
-    pub fn first_dirty(&self, range: Range<Sector>, before: Seq) -> Option<Sector> {
+    /// One short step of a search, from `from` on, for a dirty sector whose record is older than
+    /// `before`.
+    pub fn search_dirty(&self, from: Sector, before: Seq) -> Search<Sector> {
         let due = |version: Version| version.is_dirty() && version.seq() < before;
-        let block = self.blocks.find(blocks_of(&range), due).map(|n| Sector(n * BLOCK_SECTORS));
-        let earlier = range.start..block.unwrap_or(range.end).max(range.start);
-        let extent = self.extents.overlapping(earlier).find(|(_, version)| due(**version));
-        extent.map(|(at, _)| at.start).or(block).map(|first| first.max(range.start))
+        let sector = |block: u64| Sector(block * BLOCK_SECTORS).max(from);
+        let (in_blocks, reached) = match self.blocks.search(from.0 / BLOCK_SECTORS, due) {
+            Search::Found(block) => (Search::Found(sector(block)), sector(block)),
+            Search::ResumeAt(block) => (Search::ResumeAt(sector(block)), sector(block)),
+            Search::Exhausted => (Search::Exhausted, SECTOR_LIMIT.max(from)),
+        };
+        for (passed, (at, version)) in self.extents.overlapping(from..reached).enumerate() {
+            if due(*version) {
+                return Search::Found(at.start.max(from));
+            }
+            if passed == SEARCH_STEP_EXTENTS {
+                return Search::ResumeAt(at.end);
+            }
+        }
+        in_blocks
     }
 
     /// Frees a little more of its memory at each step.

@@ -7,6 +7,48 @@ fn meta(seq: u64, kind: Kind, range: Range<u64>) -> RecordMeta {
     RecordMeta::new(Seq(seq), kind, Sector(range.start)..Sector(range.end), 512)
 }
 
+/// What a search finds, and in how many steps.
+fn search_to_the_end(index: &Index, mut from: Sector, before: Seq) -> (Option<Sector>, usize) {
+    for steps in 1.. {
+        match index.search_dirty(from, before) {
+            Search::Found(sector) => return (Some(sector), steps),
+            Search::ResumeAt(sector) => assert!(std::mem::replace(&mut from, sector) < sector),
+            Search::Exhausted => return (None, steps),
+        }
+    }
+    unreachable!()
+}
+
+#[test]
+fn a_step_of_a_search_passes_a_dense_chunk_or_some_sparse_ones_or_some_extents() {
+    // 16,384 records that are not due, of this length and this far apart, and then one that is.
+    for (len, stride, steps) in [(8, 8, 4..6), (8, WINDOW_SECTORS, 400..600), (1, 2, 120..140)] {
+        let mut index = Index::default();
+        for start in (0..16_384).map(|i| i * stride) {
+            index.apply(&meta(100 + start, Kind::Data, start..start + len));
+        }
+        let last = 16_384 * stride;
+        index.apply(&meta(0, Kind::Data, last..last + len));
+        let (found, taken) = search_to_the_end(&index, Sector(0), Seq(100));
+        assert_eq!(found, Some(Sector(last)));
+        assert!(steps.contains(&taken), "{taken} steps");
+    }
+}
+
+#[test]
+fn every_block_is_found_however_full_its_chunk_is() {
+    let mut blocks: Vec<_> = (0..CHUNK_BLOCKS).collect();
+    fastrand::Rng::with_seed(1).shuffle(&mut blocks);
+    let (mut index, sectors) = (Index::default(), |block: u64| block * 8..block * 8 + 8);
+    for (count, block) in blocks.iter().enumerate() {
+        index.apply(&meta(*block, Kind::Data, sectors(*block)));
+        for (at, block) in blocks.iter().enumerate().skip(count % 61).step_by(61) {
+            let found = index.pieces(sectors_of(*block..block + 1)).next();
+            assert_eq!(found.map(|it| it.version.seq()), (at <= count).then_some(Seq(*block)));
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn it_agrees_with_a_table_of_every_sector(
@@ -39,7 +81,7 @@ proptest! {
         prop_assert_eq!(&found, &table);
         for from in 0..320 {
             let due = |at: &u64| table[*at as usize].is_some_and(|(seq, _)| seq < Seq(2000));
-            let first = index.first_dirty(Sector(base + from)..Sector(base + 320), Seq(2000));
+            let first = search_to_the_end(&index, Sector(base + from), Seq(2000)).0;
             prop_assert_eq!(first, (from..320).find(due).map(|at| Sector(base + at)));
         }
         prop_assert_eq!(index.dirty_sectors(), table.iter().flatten().count() as u64);

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::index::{BLOCK_SECTORS, Piece, Version};
+use tandem_log::index::{BLOCK_SECTORS, Piece, Search, Version};
 use tandem_log::record::MAX_RANGE_SECTORS;
 use tandem_log::{Sector, Seq, Span};
 
@@ -23,7 +23,7 @@ use super::fetch::{Part, join};
 use super::locks::Mode;
 use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
-use crate::task::{Signal, yield_now};
+use crate::task::{Signal, Steps, yield_now};
 use crate::{ArrayOp, Token, Urgency};
 
 /// A long pass flushes as it goes, so that a broken connection costs little of its work.
@@ -131,10 +131,13 @@ impl Owner {
         loop {
             yield_now().await;
             let index = self.index.borrow();
-            let window = index.window(from).filter(|_| index.dirty_sectors() > 0)?;
-            from = window.end;
-            if let Some(start) = index.first_dirty(window, due) {
-                return Some(start);
+            if index.dirty_sectors() == 0 {
+                return None;
+            }
+            match index.search_dirty(from, due) {
+                Search::Found(start) => return Some(start),
+                Search::ResumeAt(sector) => from = sector,
+                Search::Exhausted => return None,
             }
         }
     }
@@ -289,9 +292,11 @@ impl Owner {
             true => self.attempt(ArrayOp::Flush).await.ok()?.1,
             false => last.token,
         };
-        for some in written.chunks(16) {
-            some.iter().filter(|it| it.token == flushed).for_each(|it| self.settle(it));
-            yield_now().await;
+        let mut steps = Steps::default();
+        for written in written.iter().filter(|it| it.token == flushed) {
+            // Settling a block in the index takes about as long as copying it does.
+            steps.make_room_for(written.range.bytes()).await;
+            self.settle(written);
         }
         written.iter().all(|it| it.token == flushed).then_some(())
     }
