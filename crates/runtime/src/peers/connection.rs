@@ -11,9 +11,10 @@ use super::frame::{self, Payload};
 use super::handshake::ShardIndex;
 use super::queue::{Queue, Sizes};
 
-/// The most that one send takes from a queue, which costs 10 to 15 µs with its encryption. The
-/// kernel handles up to 64 KiB as one packet, and takes far longer for a byte more.
+/// The most that one send takes from a queue. The kernel handles up to 64 KiB as one packet.
 pub const SEND_BYTES: usize = 60 << 10;
+/// The most if large messages are among them: the largest record, which takes about 12 µs.
+const LARGE_SEND_BYTES: usize = 37 << 10;
 /// The most that one receive takes: a whole send, with its TLS records' overhead.
 const RECEIVE_BYTES: usize = SEND_BYTES + 1024;
 
@@ -133,7 +134,8 @@ impl Connection {
             return Ok(());
         }
         scratch.plaintext.clear();
-        queue.write(sizes, SEND_BYTES, &mut scratch.plaintext);
+        let limit = if sizes == Sizes::Small { SEND_BYTES } else { LARGE_SEND_BYTES };
+        queue.write(sizes, limit, &mut scratch.plaintext);
         let bytes = match &mut self.tls {
             Some(tls) => {
                 scratch.ciphertext.clear();

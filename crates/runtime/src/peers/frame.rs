@@ -272,6 +272,20 @@ mod tests {
     }
 
     #[test]
+    fn garbage_never_makes_the_reader_panic_or_hoard_memory() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..2000 {
+            // Mostly zeros, so that many lengths are possible ones.
+            let byte = |_| if rng.u8(..4) == 0 { rng.u8(..12) } else { 0 };
+            let (bytes, mut reader): (Vec<_>, _) =
+                ((0..500).map(byte).collect(), Reader::default());
+            let _ = reader.feed::<Vec<u8>>(&bytes, &mut drop);
+            let mut buffers = reader.streams.iter().flat_map(|stream| &stream.data);
+            assert!(buffers.all(|data| data.capacity() <= MAX_MESSAGE_BYTES));
+        }
+    }
+
+    #[test]
     fn a_chunk_of_an_unknown_class_is_refused() {
         assert!(is_refused(&[CLASSES as u8, 1, 0]));
     }

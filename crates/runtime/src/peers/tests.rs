@@ -185,6 +185,18 @@ fn a_long_message_is_finished_on_its_connection_although_a_better_one_appears() 
 }
 
 #[test]
+fn sending_small_messages_leaves_large_ones_for_their_own_steps() {
+    let (mut a, mut b) = connected();
+    a.send(&b, Lane::Fast, vec![2]);
+    a.send(&b, Lane::Fast, vec![3; 32 << 10]);
+    a.peers.send_small();
+    let queue = &a.peers.links[&(host("b"), Lane::Fast)].queue;
+    assert!(!queue.has(Sizes::Small) && queue.has(Sizes::All) && !queue.is_midway());
+    assert!(!a.peers.is_idle());
+    run_until(&mut a, &mut b, |_, b| b.messages.len() == 3);
+}
+
+#[test]
 fn a_message_that_was_cut_off_goes_whole_by_the_next_connection() {
     let (mut a, mut b) = connected();
     let long: Vec<_> = (0..1 << 20).map(|i| (i / 7) as u8).collect();
