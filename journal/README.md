@@ -13,6 +13,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [large-writes.md](large-writes.md): how large writes are kept from delaying small ones.
 - [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.
 - [event-loop.md](event-loop.md): polling, sleeping or adapting, and how the loop reaches flash and peers.
+- [peer-links.md](peer-links.md): what a message between hosts costs, our own TLS records, and small messages passing large ones.
 - [real-disk.md](real-disk.md): flash on a real disk: unwritten extents, and one sync for many writes.
 - [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
 - [vhost-migration.md](vhost-migration.md): keeping a migrating guest's memory and rings right when its daemon dies, without completing in order.
