@@ -11,7 +11,7 @@ use virtio_bindings::virtio_ring::{VIRTIO_RING_F_EVENT_IDX, VIRTIO_RING_F_INDIRE
 use vm_memory::GuestAddress;
 
 use super::Fault;
-use super::chain::{Buffers, Chain};
+use super::chain::{Buffers, Chain, Spares};
 use super::memory::Memory;
 use crate::connection::{SECTOR_BYTES, check_range};
 
@@ -23,7 +23,6 @@ const MAX_SEGMENT_BYTES: u32 = (MAX_REQUEST_BYTES / 128) as u32;
 const MAX_ZERO_SECTORS: u32 = 1 << 22;
 /// Guests that can are asked to align to 4 KiB, the cache's block.
 const SECTORS_PER_BLOCK: u32 = 8;
-const HEADER_BYTES: usize = 16;
 const RANGE_BYTES: usize = 16;
 
 /// A running guest keeps these through migrations and upgrades, so none may ever be taken away.
@@ -114,9 +113,10 @@ impl Request {
         Chain { mut readable, mut writable, descriptors }: Chain,
         memory: &Memory,
         export: &Export,
+        spares: &mut Spares,
     ) -> Result<Self, Fault> {
         let status_address = writable.split_off_last_byte()?;
-        let header = readable.read::<HEADER_BYTES>(memory)?;
+        let header = readable.read_record(memory)?;
         let (kind, sector) = ((&header[..]).get_u32_le(), (&header[8..]).get_u64_le());
         let (mut data, unused) = match kind {
             VIRTIO_BLK_T_IN | VIRTIO_BLK_T_GET_ID => (writable, readable),
@@ -125,12 +125,13 @@ impl Request {
         let (len, mut written_bytes) = (data.len() as u64, 0);
         let offset = locate(sector, len, export).filter(|_| len <= MAX_REQUEST_BYTES);
         let offset = offset.filter(|_| unused.len() == 0);
+        spares.put(unused);
         let command = match kind {
             VIRTIO_BLK_T_IN => offset.map(|offset| Command::Read { offset, len }),
             VIRTIO_BLK_T_OUT => offset.map(|offset| Command::Write { offset, len }),
             VIRTIO_BLK_T_FLUSH => Some(Command::Flush),
             VIRTIO_BLK_T_DISCARD | VIRTIO_BLK_T_WRITE_ZEROES if data.len() == RANGE_BYTES => {
-                parse_zero(kind, &data.read::<RANGE_BYTES>(memory)?, export)
+                parse_zero(kind, &data.read_record(memory)?, export)
             }
             VIRTIO_BLK_T_GET_ID => {
                 let mut serial = export.name.clone().into_bytes();

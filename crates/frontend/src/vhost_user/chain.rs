@@ -5,8 +5,9 @@
 
 use std::collections::VecDeque;
 
+use bytes::BytesMut;
 use virtio_queue::desc::split::Descriptor;
-use vm_memory::{Address, Bytes, GuestAddress, GuestMemoryBackend};
+use vm_memory::{Address, ByteValued, Bytes, GuestAddress};
 
 use super::Fault;
 use super::memory::Memory;
@@ -28,16 +29,25 @@ impl Buffers {
     }
 
     /// Moves `len` bytes from the front to the end of `data`.
-    pub fn gather(&mut self, memory: &Memory, data: &mut Vec<u8>, len: usize) -> Result<(), Fault> {
-        self.take(len, |address, _, len| {
-            Ok(memory.guest.write_all_volatile_to(address, data, len)?)
-        })
+    pub fn gather(
+        &mut self,
+        memory: &Memory,
+        data: &mut BytesMut,
+        len: usize,
+    ) -> Result<(), Fault> {
+        self.take(len, |address, _, len| memory.read_onto(data, address, len))
     }
 
-    pub fn read<const N: usize>(&mut self, memory: &Memory) -> Result<[u8; N], Fault> {
-        let mut bytes = [0; N];
-        self.take(N, |address, at, len| {
-            Ok(memory.guest.read_slice(&mut bytes[at..][..len], address)?)
+    /// Takes a request's header, or the range of a discard, from the front.
+    pub fn read_record(&mut self, memory: &Memory) -> Result<[u8; 16], Fault> {
+        let mut bytes = [0; 16];
+        self.take(bytes.len(), |address, at, len| {
+            if len == bytes.len() {
+                bytes = memory.read_record(address)?;
+            } else {
+                memory.guest.read_slice(&mut bytes[at..][..len], address)?;
+            }
+            Ok(())
         })?;
         Ok(bytes)
     }
@@ -82,7 +92,28 @@ impl Buffers {
     }
 }
 
+/// Empty [`Buffers`] that keep their memory, so that a request allocates none.
 #[derive(Debug, Default)]
+pub struct Spares(Vec<Buffers>);
+
+impl Spares {
+    const MAX_COUNT: usize = 256;
+    /// As many as a guest that keeps to `seg_max` can need.
+    const MAX_PIECES: usize = 128;
+
+    pub fn take(&mut self) -> Buffers {
+        self.0.pop().unwrap_or_default()
+    }
+
+    pub fn put(&mut self, Buffers { mut pieces, .. }: Buffers) {
+        if self.0.len() < Self::MAX_COUNT && pieces.capacity() <= Self::MAX_PIECES {
+            pieces.clear();
+            self.0.push(Buffers { pieces, len: 0 });
+        }
+    }
+}
+
+#[derive(Debug)]
 pub struct Chain {
     pub readable: Buffers,
     pub writable: Buffers,
@@ -105,9 +136,12 @@ impl Table {
     fn get(self, memory: &Memory, index: u16) -> Result<Descriptor, Fault> {
         self.check(index)?;
         let offset = u64::from(index) * u64::from(DESCRIPTOR_BYTES);
-        let descriptor: Descriptor = memory.guest.read_obj(self.address.unchecked_add(offset))?;
+        let mut descriptor = Descriptor::default();
+        descriptor
+            .as_mut_slice()
+            .copy_from_slice(&memory.read_record(self.address.unchecked_add(offset))?);
         let (address, len) = (descriptor.addr(), descriptor.len());
-        if !memory.guest.check_range(address, len as usize) {
+        if !memory.contains(address, len as usize) {
             return Err(Fault::OutsideMemory { address: address.0, len });
         }
         Ok(descriptor)
@@ -115,8 +149,14 @@ impl Table {
 }
 
 impl Chain {
-    pub fn walk(memory: &Memory, mut table: Table, head: u16) -> Result<Self, Fault> {
-        let (mut chain, mut index, mut indirect) = (Self::default(), head, false);
+    pub fn walk(
+        memory: &Memory,
+        mut table: Table,
+        head: u16,
+        spares: &mut Spares,
+    ) -> Result<Self, Fault> {
+        let mut chain = Self { readable: spares.take(), writable: spares.take(), descriptors: 0 };
+        let (mut index, mut indirect) = (head, false);
         for _ in 0..=MAX_DESCRIPTORS {
             let descriptor = table.get(memory, index)?;
             chain.descriptors += 1;

@@ -3,8 +3,9 @@
 //! The `vhost` crate waits for a whole message and for room to reply, and answers at once. So each
 //! message is looked at first, and handed over only when none of that can go wrong.
 
+use std::mem;
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Buf;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -32,14 +33,19 @@ enum Front {
 pub struct Control {
     socket: UnixStream,
     handler: BackendReqHandler<Mutex<Device>>,
+    /// The `vhost` crate insists on a lock, which would be most of what an idle poll costs. So this
+    /// holds a blank device, and the real one only while a message is handled.
+    handled: Arc<Mutex<Device>>,
     front: Front,
     closed: bool,
 }
 
 impl Control {
-    pub fn new(socket: UnixStream, device: Arc<Mutex<Device>>) -> std::io::Result<Self> {
-        let handler = BackendReqHandler::from_stream(socket.try_clone()?, device);
-        Ok(Self { socket, handler, front: Front::Unknown, closed: false })
+    pub fn new(socket: UnixStream, blank: Device) -> std::io::Result<Self> {
+        #[expect(clippy::arc_with_non_send_sync, reason = "the `vhost` crate takes an `Arc`")]
+        let handled = Arc::new(Mutex::new(blank));
+        let handler = BackendReqHandler::from_stream(socket.try_clone()?, Arc::clone(&handled));
+        Ok(Self { socket, handler, handled, front: Front::Unknown, closed: false })
     }
 
     pub fn ready(&mut self, event: &mio::event::Event) {
@@ -55,7 +61,7 @@ impl Control {
     }
 
     /// Handles at most one message. Returns whether it did.
-    pub fn poll(&mut self, is_drained: bool) -> Result<bool, Hangup> {
+    pub fn poll(&mut self, device: &mut Device, is_drained: bool) -> Result<bool, Hangup> {
         if self.closed {
             return Err(Hangup::Left);
         }
@@ -69,7 +75,12 @@ impl Control {
         if rustix::io::retry_on_intr(|| poll(&mut room, Some(&Timespec::default())))? == 0 {
             return Err(Violation::Deaf.into());
         }
-        self.handler.handle_request().map_err(Violation::from)?;
+        let mut exchange =
+            || mem::swap(device, &mut self.handled.lock().unwrap_or_else(PoisonError::into_inner));
+        exchange();
+        let outcome = self.handler.handle_request();
+        exchange();
+        outcome.map_err(Violation::from)?;
         self.front = Front::Unknown;
         Ok(true)
     }

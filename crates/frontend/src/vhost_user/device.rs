@@ -9,6 +9,7 @@ use virtio_queue::{Queue, QueueState, QueueT};
 
 use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, Request, Status};
+use super::chain::Spares;
 use super::inflight::InflightRegion;
 use super::interrupt::Interrupt;
 use super::memory::Memory;
@@ -59,6 +60,7 @@ pub struct Device {
     complaints: Complaints,
     /// Where the search for the next request begins, so that queues take turns.
     next_slot: usize,
+    spares: Spares,
 }
 
 impl Device {
@@ -74,6 +76,7 @@ impl Device {
             broken: false,
             complaints: Complaints::default(),
             next_slot: 0,
+            spares: Spares::default(),
         }
     }
 
@@ -131,6 +134,12 @@ impl Device {
         self.broken &= self.is_running();
     }
 
+    /// Whether [`Self::take`] would find nothing.
+    pub fn is_empty(&self) -> bool {
+        let mut rings = self.slots.iter().filter(|slot| slot.enabled).flat_map(|slot| &slot.ring);
+        self.broken || rings.all(|ring| ring.is_empty(&self.memory))
+    }
+
     /// The next request from any ring.
     pub fn take(&mut self) -> Result<Option<Request>, Fault> {
         let count = if self.broken { 0 } else { self.slots.len() };
@@ -138,15 +147,23 @@ impl Device {
             let Slot { ring: Some(ring), enabled: true, .. } = &mut self.slots[index] else {
                 continue;
             };
-            if let Some((head, chain)) = ring.take(&self.memory)? {
+            if let Some((head, chain)) = ring.take(&self.memory, &mut self.spares)? {
                 self.next_slot = index + 1;
-                return Request::parse((index, head), chain, &self.memory, &self.export).map(Some);
+                return Request::parse(
+                    (index, head),
+                    chain,
+                    &self.memory,
+                    &self.export,
+                    &mut self.spares,
+                )
+                .map(Some);
             }
         }
         Ok(None)
     }
 
-    pub fn complete(&mut self, request: &Request, status: Status) -> Result<(), Fault> {
+    pub fn complete(&mut self, request: Request, status: Status) -> Result<(), Fault> {
+        self.spares.put(request.data);
         self.memory.write(&[status as u8], request.status_address)?;
         let Some(ring) = &mut self.slots[request.ring].ring else { return Ok(()) };
         ring.give_back(&self.memory, request.head, request.written_bytes as u32 + 1)

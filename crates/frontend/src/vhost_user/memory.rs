@@ -1,13 +1,20 @@
 //! The guest's memory, and the log of pages that a live migration must send again.
+//!
+//! Nearly every access lies within one region, and goes straight through a pointer. `vm-memory`
+//! takes several times as long, and is left those that cross regions or fail.
+#![allow(unsafe_code)]
 
 use std::fs::File;
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, Ordering};
+use std::{io, ptr};
 
+use bytes::BytesMut;
 use tandem_mapping::{Fuse, Mapping};
 use vhost::vhost_user::message::VhostUserMemoryRegion;
-use vm_memory::{Bytes, GuestAddress, GuestMemoryMmap, GuestRegionMmap, VolatileMemory};
+use vm_memory::{
+    Bytes, GuestAddress, GuestMemoryBackend, GuestMemoryMmap, GuestRegionMmap, VolatileMemory,
+};
 
 use super::Fault;
 
@@ -23,6 +30,8 @@ struct Region {
     guest_address: u64,
     vmm_address: u64,
     len: u64,
+    /// The first of the `len` bytes that `_mapping` keeps mapped.
+    start: *mut u8,
     _mapping: Mapping,
 }
 
@@ -54,8 +63,8 @@ impl Memory {
             GuestRegionMmap::with_arc(Arc::clone(mapping.region()), GuestAddress(guest_address))
                 .ok_or_else(|| io::Error::other("a region runs past the last address"))?;
         self.guest = self.guest.insert_region(Arc::new(placed)).map_err(io::Error::other)?;
-        let vmm_address = region.user_addr;
-        self.regions.push(Region { guest_address, vmm_address, len, _mapping: mapping });
+        let (vmm_address, start) = (region.user_addr, mapping.region().as_ptr());
+        self.regions.push(Region { guest_address, vmm_address, len, start, _mapping: mapping });
         Ok(())
     }
 
@@ -99,9 +108,77 @@ impl Memory {
         regions.try_for_each(|it| self.mark_dirty(GuestAddress(it.guest_address), it.len))
     }
 
+    /// Where a range is mapped, if it lies within one region. It stays so while `self` is borrowed.
+    fn locate(&self, GuestAddress(address): GuestAddress, len: usize) -> Option<*mut u8> {
+        self.regions.iter().find_map(|region| {
+            let offset = address.wrapping_sub(region.guest_address);
+            (offset < region.len && len as u64 <= region.len - offset)
+                .then(|| region.start.wrapping_add(offset as usize))
+        })
+    }
+
+    pub fn contains(&self, address: GuestAddress, len: usize) -> bool {
+        self.locate(address, len).is_some() || self.guest.check_range(address, len)
+    }
+
+    /// Copies a descriptor or a request's header, which the guest can then no longer change.
+    pub fn read_record(&self, address: GuestAddress) -> Result<[u8; 16], Fault> {
+        match self.locate(address, 16).map(|source| source.cast::<[u64; 2]>()) {
+            Some(source) if source.is_aligned() => {
+                // SAFETY: it is mapped and aligned, and any bits are valid integers.
+                let [low, high] = unsafe { source.read_volatile() }.map(u64::from_le);
+                Ok((u128::from(low) | u128::from(high) << 64).to_le_bytes())
+            }
+            _ => Ok(self.guest.read_obj(address)?),
+        }
+    }
+
+    /// Appends `len` bytes to `data`, which must have room for them.
+    pub fn read_onto(
+        &self,
+        data: &mut BytesMut,
+        address: GuestAddress,
+        len: usize,
+    ) -> Result<(), Fault> {
+        let (filled, room) = (data.len(), &mut data.spare_capacity_mut()[..len]);
+        let Some(source) = self.locate(address, len) else {
+            data.resize(filled + len, 0);
+            return Ok(self.guest.read_slice(&mut data[filled..], address)?);
+        };
+        // SAFETY: the source is mapped and apart from `room`, and the copy fills all `len` bytes.
+        unsafe {
+            ptr::copy_nonoverlapping(source, room.as_mut_ptr().cast(), len);
+            data.set_len(filled + len);
+        }
+        Ok(())
+    }
+
     pub fn write(&self, data: &[u8], address: GuestAddress) -> Result<(), Fault> {
-        self.guest.write_slice(data, address)?;
+        match self.locate(address, data.len()) {
+            // SAFETY: the target is mapped, and no slice ever refers to guest memory.
+            Some(target) => unsafe { ptr::copy_nonoverlapping(data.as_ptr(), target, data.len()) },
+            None => self.guest.write_slice(data, address)?,
+        }
         self.mark_dirty(address, data.len() as u64)
+    }
+
+    /// Reads a field of a ring, before anything that the guest wrote earlier is read.
+    pub fn load(&self, address: GuestAddress) -> Result<u16, Fault> {
+        Ok(u16::from_le(self.field(address)?.load(Ordering::Acquire)))
+    }
+
+    /// Writes a field of a ring, after all that was written earlier.
+    pub fn store(&self, address: GuestAddress, value: u16) -> Result<(), Fault> {
+        self.field(address)?.store(value.to_le(), Ordering::Release);
+        self.mark_dirty(address, 2)
+    }
+
+    fn field(&self, address: GuestAddress) -> Result<&AtomicU16, Fault> {
+        match self.locate(address, 2).map(|field| field.cast::<u16>()) {
+            // SAFETY: it is aligned, and mapped for as long as `self` is borrowed.
+            Some(field) if field.is_aligned() => Ok(unsafe { AtomicU16::from_ptr(field) }),
+            _ => Err(Fault::OutsideMemory { address: address.0, len: 2 }),
+        }
     }
 
     /// Comes after the write: the VMM clears a page's bit before it sends the page.
@@ -128,5 +205,31 @@ impl Memory {
         let mut memory = Self::default();
         memory.add(&VhostUserMemoryRegion::new(0, len, 0, 0), file).unwrap();
         memory
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_access_may_cross_into_the_next_region_and_not_into_a_hole() {
+        let mut memory = Memory::blank(4096);
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(4096).unwrap();
+        memory.add(&VhostUserMemoryRegion::new(4096, 4096, 1 << 20, 0), file).unwrap();
+        let record: [u8; 16] = std::array::from_fn(|at| at as u8);
+        for address in [0, 3, 4080, 4088, 8176].map(GuestAddress) {
+            memory.write(&record, address).unwrap();
+            let mut data = BytesMut::with_capacity(16);
+            memory.read_onto(&mut data, address, 16).unwrap();
+            assert_eq!((memory.read_record(address).unwrap(), &data[..]), (record, &record[..]));
+        }
+        for address in [8177, 8184, 8192, u64::MAX - 7].map(GuestAddress) {
+            assert!(!memory.contains(address, 16) && memory.read_record(address).is_err());
+            assert!(memory.write(&record, address).is_err());
+            assert!(memory.read_onto(&mut BytesMut::with_capacity(16), address, 16).is_err());
+        }
+        assert!(memory.load(GuestAddress(1)).is_err() && memory.load(GuestAddress(8192)).is_err());
     }
 }

@@ -52,8 +52,6 @@ enum Fault {
     #[error("a ring is larger than the in-flight region allows")]
     InflightTooSmall,
     #[error(transparent)]
-    Ring(#[from] virtio_queue::Error),
-    #[error(transparent)]
     Memory(#[from] vm_memory::GuestMemoryError),
     #[error("the dirty log or the in-flight region is too small: {0}")]
     Shared(#[from] vm_memory::VolatileMemoryError),

@@ -15,10 +15,9 @@
 //! A driver writes each entry once, at the available index, and never depends on it afterwards.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
 
 use virtio_queue::{Queue, QueueT};
-use vm_memory::{Address, Bytes, GuestAddress};
+use vm_memory::{Address, GuestAddress};
 
 use super::Fault;
 use super::memory::Memory;
@@ -33,18 +32,35 @@ const USED_ENTRY_BYTES: u64 = 8;
 pub struct Rings {
     pub available: GuestAddress,
     pub used: GuestAddress,
+    /// A power of two, in a ring that runs.
     pub size: u16,
 }
 
 impl Rings {
-    fn of(queue: &Queue) -> Self {
+    pub fn of(queue: &Queue) -> Self {
         let (available, used) = (GuestAddress(queue.avail_ring()), GuestAddress(queue.used_ring()));
         Self { available, used, size: queue.size() }
     }
 
+    /// How many requests have ever been offered, modulo 2¹⁶.
+    pub fn available_index(self, memory: &Memory) -> Result<u16, Fault> {
+        memory.load(self.available.unchecked_add(2))
+    }
+
     /// How many requests have ever completed, modulo 2¹⁶.
     pub fn used_index(self, memory: &Memory) -> Result<u16, Fault> {
-        load(memory, self.used.unchecked_add(2))
+        memory.load(self.used.unchecked_add(2))
+    }
+
+    /// The index after which the guest wants an interrupt, with `VIRTIO_RING_F_EVENT_IDX`.
+    pub fn used_event(self) -> GuestAddress {
+        self.available
+            .unchecked_add(RING_HEADER_BYTES + AVAILABLE_ENTRY_BYTES * u64::from(self.size))
+    }
+
+    /// The index after which the back end wants a kick, with `VIRTIO_RING_F_EVENT_IDX`.
+    pub fn available_event(self) -> GuestAddress {
+        self.used.unchecked_add(RING_HEADER_BYTES + USED_ENTRY_BYTES * u64::from(self.size))
     }
 
     /// Logs all of both rings for a live migration.
@@ -54,25 +70,16 @@ impl Rings {
         memory.mark_dirty(self.used, bytes(USED_ENTRY_BYTES))
     }
 
-    fn available_entry(self, position: u16) -> GuestAddress {
-        let offset = AVAILABLE_ENTRY_BYTES * u64::from(position % self.size);
+    pub fn available_entry(self, position: u16) -> GuestAddress {
+        let offset = AVAILABLE_ENTRY_BYTES * u64::from(position & (self.size - 1));
         self.available.unchecked_add(RING_HEADER_BYTES + offset)
     }
 
     /// An entry begins with its head, in little-endian order.
-    fn used_entry(self, position: u16) -> GuestAddress {
-        let offset = USED_ENTRY_BYTES * u64::from(position % self.size);
+    pub fn used_entry(self, position: u16) -> GuestAddress {
+        let offset = USED_ENTRY_BYTES * u64::from(position & (self.size - 1));
         self.used.unchecked_add(RING_HEADER_BYTES + offset)
     }
-}
-
-fn load(memory: &Memory, address: GuestAddress) -> Result<u16, Fault> {
-    Ok(u16::from_le(memory.guest.load(address, Ordering::Acquire)?))
-}
-
-fn store(memory: &Memory, address: GuestAddress, value: u16) -> Result<(), Fault> {
-    memory.guest.store(value.to_le(), address, Ordering::Release)?;
-    memory.mark_dirty(address, 2)
 }
 
 /// The requests that have been taken from one ring and not completed.
@@ -93,12 +100,12 @@ impl Outstanding {
 
         // No driver offers a head twice. If the oldest is there twice, its back end died between
         // `completing` and the used index, and the head that was replaced is in the used ring.
-        let available_index = queue.avail_idx(&memory.guest, Ordering::Acquire)?.0;
-        let oldest = load(memory, rings.available_entry(used_index))?;
+        let available_index = rings.available_index(memory)?;
+        let oldest = memory.load(rings.available_entry(used_index))?;
         for distance in 1..available_index.wrapping_sub(used_index).min(rings.size) {
             let entry = rings.available_entry(used_index.wrapping_add(distance));
-            if load(memory, entry)? == oldest {
-                store(memory, entry, load(memory, rings.used_entry(used_index))?)?;
+            if memory.load(entry)? == oldest {
+                memory.store(entry, memory.load(rings.used_entry(used_index))?)?;
                 break;
             }
         }
@@ -110,7 +117,7 @@ impl Outstanding {
         let rings = Rings::of(queue);
         let used_index = rings.used_index(memory)?;
         (0..).zip(heads).try_for_each(|(distance, &head)| {
-            store(memory, rings.available_entry(used_index.wrapping_add(distance)), head)
+            memory.store(rings.available_entry(used_index.wrapping_add(distance)), head)
         })
     }
 
@@ -133,8 +140,8 @@ impl Outstanding {
             return Ok(());
         }
         // In this order, so that `recover` can undo the second store.
-        store(memory, self.rings.used_entry(used_index), head)?;
-        store(memory, self.rings.available_entry(used_index.wrapping_add(distance as u16)), oldest)
+        memory.store(self.rings.used_entry(used_index), head)?;
+        memory.store(self.rings.available_entry(used_index.wrapping_add(distance as u16)), oldest)
     }
 }
 
@@ -191,7 +198,7 @@ mod tests {
         ) {
             let memory = Memory::blank(4096);
             for ring in [RINGS.available, RINGS.used] {
-                store(&memory, ring.unchecked_add(2), first_index).unwrap();
+                memory.store(ring.unchecked_add(2), first_index).unwrap();
             }
             let (mut available_index, mut unfinished) = (first_index, BTreeSet::new());
             let (mut queue, mut outstanding) = start(&memory);
@@ -199,9 +206,9 @@ mod tests {
                 match step {
                     Step::Offer => {
                         let Some(head) = (0..SIZE).find(|&it| unfinished.insert(it)) else { continue };
-                        store(&memory, RINGS.available_entry(available_index), head).unwrap();
+                        memory.store(RINGS.available_entry(available_index), head).unwrap();
                         available_index = available_index.wrapping_add(1);
-                        store(&memory, RINGS.available.unchecked_add(2), available_index).unwrap();
+                        memory.store(RINGS.available.unchecked_add(2), available_index).unwrap();
                     }
                     Step::Take => {
                         take(&mut queue, &memory).inspect(|&head| outstanding.taken(head).unwrap());

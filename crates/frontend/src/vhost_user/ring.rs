@@ -4,19 +4,19 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{Ordering, fence};
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
-use virtio_queue::{Queue, QueueOwnedT, QueueT};
-use vm_memory::{Bytes, GuestAddress};
+use virtio_bindings::virtio_ring::{VRING_AVAIL_F_NO_INTERRUPT, VRING_USED_F_NO_NOTIFY};
+use virtio_queue::{Queue, QueueT};
+use vm_memory::{Address, GuestAddress};
 
 use super::Fault;
-use super::chain::{Chain, Table};
+use super::chain::{Chain, Spares, Table};
 use super::inflight::Inflight;
 use super::memory::Memory;
-use super::outstanding::Outstanding;
+use super::outstanding::{Outstanding, Rings};
 
 /// Where kicks are reported. They only end the loop's sleep: every ring is polled anyway.
 #[derive(Clone, Debug)]
@@ -46,14 +46,20 @@ impl Drop for Kick {
     }
 }
 
+/// `virtio-queue` checks a ring's shape, but does not run it: its every access is a search through
+/// the regions, and an idle ring is looked at a million times a second.
 #[derive(Debug)]
 pub struct Ring {
-    queue: Queue,
+    rings: Rings,
+    table: Table,
+    has_event_index: bool,
+    next_available: u16,
+    next_used: u16,
+    /// What `next_used` was when the guest was last considered for an interrupt.
+    announced: u16,
     outstanding: Outstanding,
     /// The guest may have been told to kick for its next request.
     armed: bool,
-    /// Requests have been returned since the guest was last considered for an interrupt.
-    unannounced: bool,
 }
 
 impl Ring {
@@ -64,66 +70,163 @@ impl Ring {
         memory: &Memory,
     ) -> Result<Self, Fault> {
         if let Some(record) = inflight {
-            let used_index = queue.used_idx(&memory.guest, Ordering::Acquire)?.0;
+            let used_index = Rings::of(&queue).used_index(memory)?;
             Outstanding::restore(&queue, memory, &record.unfinished(used_index)?)?;
             record.erase()?;
         }
         let outstanding = Outstanding::recover(&mut queue, memory)?;
-        Ok(Self { queue, outstanding, armed: true, unannounced: false })
+        Ok(Self {
+            rings: Rings::of(&queue),
+            table: Table { address: GuestAddress(queue.desc_table()), len: queue.size().into() },
+            has_event_index: queue.event_idx_enabled(),
+            next_available: queue.next_avail(),
+            next_used: queue.next_used(),
+            announced: queue.next_used(),
+            outstanding,
+            armed: true,
+        })
     }
 
     /// Returns the index of the first request that was never taken.
     pub fn stop(mut self, memory: &Memory) -> u16 {
         // The next back end may not poll. If the ring is unreachable there is nobody to ask.
         let _ = self.arm(memory);
-        self.queue.next_avail()
+        self.next_available
+    }
+
+    /// Whether there is certainly nothing to take.
+    pub fn is_empty(&self, memory: &Memory) -> bool {
+        self.rings.available_index(memory).is_ok_and(|index| index == self.next_available)
     }
 
     /// The next request, if there is one.
-    pub fn take(&mut self, memory: &Memory) -> Result<Option<(u16, Chain)>, Fault> {
-        let Some(chain) = self.queue.iter(&memory.guest)?.next() else { return Ok(None) };
-        let head = chain.head_index();
-        self.outstanding.taken(head)?;
-        if std::mem::take(&mut self.armed) {
-            self.queue.disable_notification(&memory.guest)?;
-            self.mark_used_ring_dirty(memory)?;
+    pub fn take(
+        &mut self,
+        memory: &Memory,
+        spares: &mut Spares,
+    ) -> Result<Option<(u16, Chain)>, Fault> {
+        match self.rings.available_index(memory)?.wrapping_sub(self.next_available) {
+            0 => return Ok(None),
+            offered if offered > self.rings.size => return Err(Fault::RingOverrun),
+            _ => {}
         }
-        let address = GuestAddress(self.queue.desc_table());
-        let table = Table { address, len: self.queue.size().into() };
-        Ok(Some((head, Chain::walk(memory, table, head)?)))
+        let head = memory.load(self.rings.available_entry(self.next_available))?;
+        self.next_available = self.next_available.wrapping_add(1);
+        self.outstanding.taken(head)?;
+        // An event index that has been passed asks for no more kicks by itself.
+        if std::mem::take(&mut self.armed) && !self.has_event_index {
+            memory.store(self.rings.used, VRING_USED_F_NO_NOTIFY as u16)?;
+        }
+        Ok(Some((head, Chain::walk(memory, self.table, head, spares)?)))
     }
 
     pub fn give_back(&mut self, memory: &Memory, head: u16, written: u32) -> Result<(), Fault> {
-        self.outstanding.completing(memory, head, self.queue.next_used())?;
-        self.queue.add_used(&memory.guest, head, written)?;
-        self.unannounced = true;
-        self.mark_used_ring_dirty(memory)
+        self.outstanding.completing(memory, head, self.next_used)?;
+        let entry = u64::from(head) | u64::from(written) << 32;
+        memory.write(&entry.to_le_bytes(), self.rings.used_entry(self.next_used))?;
+        self.next_used = self.next_used.wrapping_add(1);
+        memory.store(self.rings.used.unchecked_add(2), self.next_used)
     }
 
     /// Whether the guest wants an interrupt for what was given back since the last call.
     pub fn wants_interrupt(&mut self, memory: &Memory) -> Result<bool, Fault> {
-        if !std::mem::take(&mut self.unannounced)
-            || !self.queue.needs_notification(&memory.guest)?
-        {
+        let count = self.next_used.wrapping_sub(self.announced);
+        if count == 0 {
             return Ok(false);
         }
-        let flags: u16 =
-            memory.guest.load(GuestAddress(self.queue.avail_ring()), Ordering::Relaxed)?;
-        let declined = u32::from(u16::from_le(flags)) & VRING_AVAIL_F_NO_INTERRUPT != 0;
-        Ok(self.queue.event_idx_enabled() || !declined)
+        let first = std::mem::replace(&mut self.announced, self.next_used);
+        // The guest says what it wants and then looks at the used index, so one of us sees the other.
+        fence(Ordering::SeqCst);
+        Ok(match self.has_event_index {
+            true => memory.load(self.rings.used_event())?.wrapping_sub(first) < count,
+            false => {
+                u32::from(memory.load(self.rings.available)?) & VRING_AVAIL_F_NO_INTERRUPT == 0
+            }
+        })
     }
 
     /// Asks for a kick. Returns whether a request got in first.
     pub fn arm(&mut self, memory: &Memory) -> Result<bool, Fault> {
         self.armed = true;
-        let overtaken = self.queue.enable_notification(&memory.guest)?;
-        self.mark_used_ring_dirty(memory)?;
-        Ok(overtaken)
+        match self.has_event_index {
+            true => memory.store(self.rings.available_event(), self.next_available)?,
+            false => memory.store(self.rings.used, 0)?,
+        }
+        // The guest moves the available index and then looks at what we want.
+        fence(Ordering::SeqCst);
+        Ok(self.rings.available_index(memory)? != self.next_available)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use virtio_queue::QueueState;
+
+    use super::*;
+
+    const RINGS: Rings =
+        Rings { available: GuestAddress(0x100), used: GuestAddress(0x200), size: 8 };
+
+    /// A ring whose indexes are about to wrap, on which the guest has offered `count` requests.
+    fn ring(event_idx_enabled: bool, count: u16) -> (Ring, Memory) {
+        let (memory, first) = (Memory::blank(4096), u16::MAX - 1);
+        memory.store(RINGS.used.unchecked_add(2), first).unwrap();
+        memory.store(RINGS.available.unchecked_add(2), first.wrapping_add(count)).unwrap();
+        for head in 0..count {
+            memory.store(RINGS.available_entry(first.wrapping_add(head)), head).unwrap();
+        }
+        let (avail_ring, used_ring, size) = (RINGS.available.0, RINGS.used.0, RINGS.size);
+        let shape = QueueState { max_size: size, size, ready: true, ..Default::default() };
+        let state = QueueState { avail_ring, used_ring, event_idx_enabled, ..shape };
+        (Ring::start(state.try_into().unwrap(), None, &memory).unwrap(), memory)
     }
 
-    /// All of it, which is at most three pages: flags, index, elements and the event index.
-    fn mark_used_ring_dirty(&self, memory: &Memory) -> Result<(), Fault> {
-        let len = 2 + 2 + 8 * u64::from(self.queue.size()) + 2;
-        memory.mark_dirty(GuestAddress(self.queue.used_ring()), len)
+    /// Completes `count` requests, and returns whether that interrupts the guest.
+    fn complete(ring: &mut Ring, memory: &Memory, count: u16) -> bool {
+        for _ in 0..count {
+            let (head, _) = ring.take(memory, &mut Spares::default()).unwrap().unwrap();
+            ring.give_back(memory, head, 1).unwrap();
+        }
+        ring.wants_interrupt(memory).unwrap()
+    }
+
+    #[test]
+    fn a_guest_is_interrupted_exactly_when_its_event_index_is_passed() {
+        for (event, wanted) in [(65533, 9), (65534, 0), (65535, 1), (0, 1), (1, 1), (2, 2), (3, 9)]
+        {
+            let (mut ring, memory) = ring(true, 5);
+            memory.store(RINGS.used_event(), event).unwrap();
+            for (batch, count) in [1, 3, 1, 0].into_iter().enumerate() {
+                assert_eq!(complete(&mut ring, &memory, count), batch == wanted, "{event}");
+            }
+        }
+    }
+
+    #[test]
+    fn without_event_indexes_the_flags_suppress_kicks_and_interrupts() {
+        let (mut ring, memory) = ring(false, 2);
+        assert!(complete(&mut ring, &memory, 1));
+        memory.store(RINGS.available, VRING_AVAIL_F_NO_INTERRUPT as u16).unwrap();
+        assert!(!complete(&mut ring, &memory, 1));
+        assert_eq!(memory.load(RINGS.used).unwrap(), VRING_USED_F_NO_NOTIFY as u16);
+        assert!(!ring.arm(&memory).unwrap());
+        assert_eq!(memory.load(RINGS.used).unwrap(), 0);
+    }
+
+    #[test]
+    fn arming_asks_for_a_kick_at_the_next_request_and_sees_one_that_came_first() {
+        let (mut ring, memory) = ring(true, 4);
+        complete(&mut ring, &memory, 3);
+        assert!(ring.arm(&memory).unwrap());
+        assert_eq!(memory.load(RINGS.available_event()).unwrap(), 1);
+        complete(&mut ring, &memory, 1);
+        assert!(!ring.arm(&memory).unwrap());
+    }
+
+    #[test]
+    fn an_available_index_that_runs_ahead_of_the_ring_is_a_fault() {
+        let (mut ring, memory) = ring(true, 0);
+        memory.store(RINGS.available.unchecked_add(2), 7).unwrap();
+        assert!(matches!(ring.take(&memory, &mut Spares::default()), Err(Fault::RingOverrun)));
     }
 }

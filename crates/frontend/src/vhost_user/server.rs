@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use slab::Slab;
+use tandem_log::buffer;
 use tandem_protocol::{Export, GuestError, GuestOp};
 
 use super::block::{Command, Request, Status};
@@ -23,8 +23,7 @@ const TURN_DESCRIPTORS: usize = 256;
 
 pub struct Server {
     control: Control,
-    /// The `vhost` crate insists on a lock. It is never contended.
-    device: Arc<Mutex<Device>>,
+    device: Device,
     traffic: Traffic,
 }
 
@@ -32,7 +31,7 @@ pub struct Server {
 struct Incoming {
     request: Request,
     permit: Option<Permit>,
-    data: Vec<u8>,
+    data: BytesMut,
 }
 
 /// A read whose data is being copied to the guest.
@@ -67,11 +66,11 @@ impl Traffic {
             let mut incoming = match self.incoming.take() {
                 Some(incoming) => incoming,
                 None if descriptors >= TURN_DESCRIPTORS => return Ok(true),
-                None if !open => break,
+                None if !open || device.is_empty() => break,
                 None => match device.take()? {
                     Some(request) => {
                         descriptors += request.descriptors;
-                        Incoming { request, permit: None, data: Vec::new() }
+                        Incoming { request, permit: None, data: BytesMut::new() }
                     }
                     None => break,
                 },
@@ -82,7 +81,7 @@ impl Traffic {
                 // What was read since is not the guest's.
                 _ if device.memory.fuse.is_blown() => return Ok(true),
                 (_, Command::Finish(status), Some(_)) => {
-                    device.complete(&incoming.request, status)?
+                    device.complete(incoming.request, status)?
                 }
                 (Some(op), _, Some(permit)) => {
                     let tag = self.submitted.insert(incoming.request) as u64;
@@ -109,7 +108,7 @@ impl Traffic {
                 self.outgoing.push_front(read);
                 break;
             }
-            device.complete(&read.request, Status::Ok)?;
+            device.complete(read.request, Status::Ok)?;
         }
         Ok(())
     }
@@ -140,7 +139,9 @@ impl Incoming {
                 let source = &mut self.request.data;
                 let count = source.len().min(*room_bytes);
                 *room_bytes -= count;
-                self.data.reserve_exact(source.len());
+                if self.data.capacity() == 0 {
+                    self.data = buffer::take(source.len());
+                }
                 source.gather(&device.memory, &mut self.data, count)?;
                 let whole = source.len() == 0;
                 whole
@@ -150,16 +151,10 @@ impl Incoming {
     }
 }
 
-fn lock(device: &Mutex<Device>) -> MutexGuard<'_, Device> {
-    device.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 impl Server {
     pub fn new(socket: UnixStream, export: &Export, kicks: Kicks) -> io::Result<Self> {
-        #[expect(clippy::arc_with_non_send_sync, reason = "the `vhost` crate takes an `Arc`")]
-        let device = Arc::new(Mutex::new(Device::new(export.clone(), kicks)));
-        let control = Control::new(socket, Arc::clone(&device))?;
-        Ok(Self { control, device, traffic: Traffic::default() })
+        let [device, blank] = [(); 2].map(|()| Device::new(export.clone(), kicks.clone()));
+        Ok(Self { control: Control::new(socket, blank)?, device, traffic: Traffic::default() })
     }
 }
 
@@ -169,8 +164,8 @@ impl Connection for Server {
     }
 
     fn poll(&mut self, session: &Session, intake: &mut Intake) -> Result<bool, Hangup> {
-        let mut progressed = self.control.poll(self.traffic.is_empty())?;
-        let device = &mut *lock(&self.device);
+        let mut progressed = self.control.poll(&mut self.device, self.traffic.is_empty())?;
+        let device = &mut self.device;
         if device.arrived
             && let Some(permit) = session.budget.admit(0, Effect::None)
         {
@@ -199,14 +194,14 @@ impl Connection for Server {
             }
             Err(_) => Status::IoError,
         };
-        let device = &mut *lock(&self.device);
-        let completed = device.complete(&request, status);
+        let device = &mut self.device;
+        let completed = device.complete(request, status);
         device.contain(completed);
     }
 
     fn flush(&mut self) -> Result<bool, Hangup> {
         let progressed = !self.traffic.outgoing.is_empty();
-        let device = &mut *lock(&self.device);
+        let device = &mut self.device;
         let delivered = self.traffic.deliver(device);
         device.contain(delivered);
         device.announce();
@@ -219,7 +214,7 @@ impl Connection for Server {
     }
 
     fn is_established(&self) -> bool {
-        !lock(&self.device).slots.is_empty()
+        !self.device.slots.is_empty()
     }
 
     fn prepare_to_sleep(&mut self) -> bool {
@@ -227,7 +222,7 @@ impl Connection for Server {
         if self.control.is_stopping() || self.traffic.incoming.is_some() {
             return true;
         }
-        let device = &mut *lock(&self.device);
+        let device = &mut self.device;
         let overtaken = device.arm();
         device.contain(overtaken) == Some(false)
     }
