@@ -1,92 +1,158 @@
-//! How much memory guests' requests may hold. A request that does not fit stays where it is, in
-//! its socket or its ring, until others have finished.
+//! How much of a disk's traffic may be in the daemon. A request that does not fit stays where it
+//! is, in its socket or in the guest's memory, until others have finished.
+//!
+//! Two things are bounded. A [`Permit`] is for memory. The *window* is for writes that the host has
+//! been given: more than keep a disk busy would only queue there, ahead of other disks' writes.
+//! Reads have no window, because misses would fill it and keep hits out.
+//!
+//! Each [`Class`] of request is counted apart, so that none can use up another's room.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
-/// What the smallest request counts as, so that bytes bound the number of requests too.
-const MIN_CHARGE_BYTES: u64 = 16 << 10;
-/// The largest request fits beside a stream of small ones.
-const CONNECTION_LIMIT_BYTES: u64 = 40 << 20;
-const DISK_LIMIT_BYTES: u64 = 96 << 20;
-/// A disk may always hold this much, or one request of any size, whatever its neighbours hold.
+/// The most data in a small request. Every request counts as at least this, so that bytes bound the
+/// number of requests too.
+pub const SMALL_BYTES: u64 = 16 << 10;
+/// In each class, a disk may always hold this much, or one request of any size, whatever its
+/// neighbours hold.
 const DISK_RESERVE_BYTES: u64 = 4 << 20;
 const HOST_LIMIT_BYTES: u64 = 1 << 30;
+/// At a round trip of 300 µs, this many are 100,000 writes a second.
+const SMALL_WINDOW_BYTES: u64 = 32 * SMALL_BYTES;
+/// As much as a disk's log may have uncommitted.
+const LARGE_WINDOW_BYTES: u64 = 2 << 20;
 
-/// A count shared with everything that must undo its part of it later.
-#[derive(Clone, Debug, Default)]
-struct Tally(Rc<Cell<u64>>);
+/// What a request competes with. One without a range counts as a small read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    SmallWrite,
+    SmallRead,
+    LargeWrite,
+    LargeRead,
+}
+
+impl Class {
+    pub const ALL: [Self; 4] =
+        [Self::SmallWrite, Self::SmallRead, Self::LargeWrite, Self::LargeRead];
+
+    pub fn of_read(len: u64) -> Self {
+        if len <= SMALL_BYTES { Self::SmallRead } else { Self::LargeRead }
+    }
+
+    pub fn of_write(len: u64) -> Self {
+        if len <= SMALL_BYTES { Self::SmallWrite } else { Self::LargeWrite }
+    }
+
+    fn writes(self) -> bool {
+        matches!(self, Self::SmallWrite | Self::LargeWrite)
+    }
+
+    fn connection_limit_bytes(self) -> u64 {
+        match self {
+            Self::SmallWrite => 4 << 20,
+            Self::SmallRead => 16 << 20,
+            // The largest request fits beside a stream of others.
+            Self::LargeWrite | Self::LargeRead => 40 << 20,
+        }
+    }
+
+    /// One connection that is stuck leaves as much again for the others.
+    fn disk_limit_bytes(self) -> u64 {
+        2 * self.connection_limit_bytes()
+    }
+
+    fn window_bytes(self) -> u64 {
+        match self {
+            Self::SmallWrite => SMALL_WINDOW_BYTES,
+            Self::LargeWrite => LARGE_WINDOW_BYTES,
+            Self::SmallRead | Self::LargeRead => u64::MAX,
+        }
+    }
+}
+
+/// Bytes of each class.
+#[derive(Debug, Default)]
+struct Tally([Cell<u64>; Class::ALL.len()]);
 
 impl Tally {
-    fn get(&self) -> u64 {
-        self.0.get()
+    fn get(&self, class: Class) -> u64 {
+        self.0[class as usize].get()
     }
 
-    fn add(&self, amount: u64) {
-        self.0.set(self.get() + amount);
+    fn total(&self) -> u64 {
+        self.0.iter().map(Cell::get).sum()
     }
 
-    fn subtract(&self, amount: u64) {
-        self.0.set(self.get() - amount);
+    fn add(&self, class: Class, bytes: u64) {
+        self.0[class as usize].update(|held| held + bytes);
+    }
+
+    fn subtract(&self, class: Class, bytes: u64) {
+        self.0[class as usize].update(|held| held - bytes);
     }
 }
 
 /// What all the disks of one shard share.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct HostBudget {
     limit_bytes: u64,
-    held_bytes: Tally,
+    held: Rc<Tally>,
 }
 
 impl HostBudget {
     /// One shard's part of the host's limit.
     pub fn share(shards: usize) -> Self {
-        Self { limit_bytes: HOST_LIMIT_BYTES / shards as u64, held_bytes: Tally::default() }
+        Self { limit_bytes: HOST_LIMIT_BYTES / shards as u64, held: Rc::default() }
     }
 
     pub fn open_disk(&self) -> DiskBudget {
-        let (host_limit_bytes, host_held_bytes) = (self.limit_bytes, self.held_bytes.clone());
-        DiskBudget { host_limit_bytes, host_held_bytes, ..DiskBudget::default() }
+        let (held, window, orphan_writes) = Default::default();
+        DiskBudget(Rc::new(DiskAccount { host: self.clone(), held, window, orphan_writes }))
+    }
+}
+
+#[derive(Debug)]
+struct DiskAccount {
+    host: HostBudget,
+    held: Tally,
+    window: Tally,
+    /// Unanswered writes whose connection has gone.
+    orphan_writes: Cell<u64>,
+}
+
+impl DiskAccount {
+    fn has_room_for(&self, class: Class, bytes: u64) -> bool {
+        let wanted_bytes = self.held.get(class) + bytes;
+        let reserved = wanted_bytes == bytes || wanted_bytes <= DISK_RESERVE_BYTES;
+        reserved
+            || (wanted_bytes <= class.disk_limit_bytes()
+                && self.host.held.total() + bytes <= self.host.limit_bytes)
     }
 }
 
 /// What all connections to one disk share.
-#[derive(Clone, Debug, Default)]
-pub struct DiskBudget {
-    host_limit_bytes: u64,
-    host_held_bytes: Tally,
-    held_bytes: Tally,
-    /// Unanswered writes whose connection has gone.
-    orphan_writes: Tally,
-}
+#[derive(Debug)]
+pub struct DiskBudget(Rc<DiskAccount>);
 
 impl DiskBudget {
     pub fn open_connection(&self) -> Budget {
-        Budget(Rc::new(Account { disk: self.clone(), ..Account::default() }))
-    }
-
-    fn has_room_for(&self, bytes: u64) -> bool {
-        let wanted_bytes = self.held_bytes.get() + bytes;
-        let reserved = self.held_bytes.get() == 0 || wanted_bytes <= DISK_RESERVE_BYTES;
-        let shared = wanted_bytes <= DISK_LIMIT_BYTES
-            && self.host_held_bytes.get() + bytes <= self.host_limit_bytes;
-        reserved || shared
+        let (held, writes, closed) = Default::default();
+        Budget(Rc::new(Account { disk: Rc::clone(&self.0), held, writes, closed }))
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Account {
-    disk: DiskBudget,
-    held_bytes: Cell<u64>,
+    disk: Rc<DiskAccount>,
+    held: Tally,
     writes: Cell<u64>,
     closed: Cell<bool>,
 }
 
-/// Whether a request changes the disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Effect {
-    Writes,
-    None,
+impl Account {
+    fn tallies(&self) -> [&Tally; 3] {
+        [&self.held, &self.disk.held, &self.disk.host.held]
+    }
 }
 
 /// One connection's share. Dropping it makes orphans of the permits that are still out.
@@ -94,64 +160,82 @@ pub enum Effect {
 pub struct Budget(Rc<Account>);
 
 impl Budget {
-    /// Admits a request that holds `data_bytes`, or says that it must wait.
-    pub fn admit(&self, data_bytes: u64, effect: Effect) -> Option<Permit> {
-        let account = &self.0;
-        let bytes = data_bytes.max(MIN_CHARGE_BYTES);
-        // A client that reconnects sends its unanswered writes again, and then newer ones. The
-        // originals must not land on top of those.
-        let must_follow_orphans = effect == Effect::Writes && account.disk.orphan_writes.get() > 0;
-        if must_follow_orphans
-            || account.held_bytes.get() + bytes > CONNECTION_LIMIT_BYTES
-            || !account.disk.has_room_for(bytes)
+    /// Gives memory to a request that holds `data_bytes`, or says that it must wait.
+    pub fn admit(&self, class: Class, data_bytes: u64) -> Option<Permit> {
+        let (account, bytes) = (&self.0, data_bytes.max(SMALL_BYTES));
+        if account.held.get(class) + bytes > class.connection_limit_bytes()
+            || !account.disk.has_room_for(class, bytes)
         {
             return None;
         }
-        let writes = u64::from(effect == Effect::Writes);
-        account.writes.update(|count| count + writes);
-        account.held_bytes.update(|held| held + bytes);
-        account.disk.held_bytes.add(bytes);
-        account.disk.host_held_bytes.add(bytes);
-        Some(Permit { account: Rc::clone(account), bytes, writes })
+        account.writes.update(|count| count + u64::from(class.writes()));
+        account.tallies().iter().for_each(|tally| tally.add(class, bytes));
+        Some(Permit { account: Rc::clone(account), class, bytes, in_window: false })
+    }
+
+    /// Whether a request may go to the host now. The last one in may overfill the window.
+    pub fn is_window_open(&self, class: Class) -> bool {
+        let disk = &self.0.disk;
+        // A client that reconnects sends its unanswered writes again, and then newer ones. The
+        // originals must not land on top of those.
+        let must_follow_orphans = class.writes() && disk.orphan_writes.get() > 0;
+        !must_follow_orphans && disk.window.get(class) < class.window_bytes()
     }
 
     /// Whether every request has been answered, and the answer delivered.
     pub fn is_unused(&self) -> bool {
-        self.0.held_bytes.get() == 0
+        self.0.held.total() == 0
     }
 }
 
 impl Drop for Budget {
     fn drop(&mut self) {
         self.0.closed.set(true);
-        self.0.disk.orphan_writes.add(self.0.writes.get());
+        self.0.disk.orphan_writes.update(|count| count + self.0.writes.get());
     }
 }
 
-/// Room for one request, held until its answer has been delivered.
+/// Memory for one request, held until its answer has been delivered.
 #[derive(Debug)]
 pub struct Permit {
     account: Rc<Account>,
+    class: Class,
     bytes: u64,
-    writes: u64,
+    in_window: bool,
 }
 
 impl Permit {
+    pub fn class(&self) -> Class {
+        self.class
+    }
+
     /// Whether its connection has gone.
     pub fn is_orphan(&self) -> bool {
         self.account.closed.get()
+    }
+
+    /// Its request goes to the host.
+    pub fn enter_window(&mut self) {
+        assert!(!std::mem::replace(&mut self.in_window, true), "a request is submitted once");
+        self.account.disk.window.add(self.class, self.bytes);
+    }
+
+    /// The host has answered. A client that is slow to hear so must not hold up the disk.
+    pub fn leave_window(&mut self) {
+        if std::mem::take(&mut self.in_window) {
+            self.account.disk.window.subtract(self.class, self.bytes);
+        }
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        let account = &self.account;
-        account.writes.update(|count| count - self.writes);
-        account.held_bytes.update(|held| held - self.bytes);
-        account.disk.held_bytes.subtract(self.bytes);
-        account.disk.host_held_bytes.subtract(self.bytes);
+        self.leave_window();
+        let (account, writes) = (&self.account, u64::from(self.class.writes()));
+        account.writes.update(|count| count - writes);
+        account.tallies().iter().for_each(|tally| tally.subtract(self.class, self.bytes));
         if self.is_orphan() {
-            account.disk.orphan_writes.subtract(self.writes);
+            account.disk.orphan_writes.update(|count| count - writes);
         }
     }
 }
@@ -165,40 +249,50 @@ mod tests {
     fn hoard(disk: &DiskBudget) -> Vec<Permit> {
         let take_all = |_| {
             let budget = disk.open_connection();
-            std::iter::from_fn(move || budget.admit(1 << 20, Effect::None))
+            std::iter::from_fn(move || budget.admit(Class::LargeRead, 1 << 20))
         };
         (0..10).flat_map(take_all).collect()
     }
 
     #[test]
     fn more_connections_do_not_get_a_disk_more_memory() {
-        let disk = HostBudget::share(1).open_disk();
-        let permits = hoard(&disk);
-        assert_eq!(permits.len() as u64, DISK_LIMIT_BYTES >> 20);
+        let host = HostBudget::share(1);
+        let permits = hoard(&host.open_disk());
+        assert_eq!(permits.len() as u64, Class::LargeRead.disk_limit_bytes() >> 20);
         drop(permits);
-        assert_eq!(disk.host_held_bytes.get(), 0);
+        assert_eq!(host.held.total(), 0);
     }
 
     #[test]
     fn a_disk_is_served_when_its_neighbours_hold_all_that_they_can() {
         let host = HostBudget::share(1);
         let _hoards: Vec<_> = (0..20).map(|_| hoard(&host.open_disk())).collect();
-        assert!(host.held_bytes.get() <= HOST_LIMIT_BYTES + 20 * DISK_RESERVE_BYTES);
+        assert!(host.held.total() <= HOST_LIMIT_BYTES + 20 * DISK_RESERVE_BYTES);
 
         let budget = host.open_disk().open_connection();
-        assert!(budget.admit(MAX_REQUEST_BYTES, Effect::Writes).is_some());
-        let small: Vec<_> = std::iter::from_fn(|| budget.admit(4096, Effect::Writes)).collect();
-        assert_eq!(small.len() as u64, DISK_RESERVE_BYTES / MIN_CHARGE_BYTES);
+        assert!(budget.admit(Class::LargeWrite, MAX_REQUEST_BYTES).is_some());
+        let small: Vec<_> = std::iter::from_fn(|| budget.admit(Class::SmallRead, 4096)).collect();
+        assert_eq!(small.len() as u64, DISK_RESERVE_BYTES / SMALL_BYTES);
     }
 
     #[test]
     fn writes_wait_for_those_that_a_closed_connection_left_behind() {
         let disk = HostBudget::share(1).open_disk();
-        let left_behind = disk.open_connection().admit(4096, Effect::Writes);
+        let left_behind = disk.open_connection().admit(Class::SmallWrite, 4096);
         let next = disk.open_connection();
-        assert!(next.admit(4096, Effect::Writes).is_none());
-        assert!(next.admit(4096, Effect::None).is_some());
+        assert_eq!(Class::ALL.map(|class| next.is_window_open(class)), [false, true, false, true]);
         drop(left_behind);
-        assert!(next.admit(4096, Effect::Writes).is_some());
+        assert!(Class::ALL.iter().all(|class| next.is_window_open(*class)));
+    }
+
+    #[test]
+    fn a_disks_connections_share_its_window_and_an_answer_opens_it() {
+        let disk = HostBudget::share(1).open_disk();
+        let (one, other) = (disk.open_connection(), disk.open_connection());
+        let mut permit = one.admit(Class::LargeWrite, LARGE_WINDOW_BYTES).unwrap();
+        permit.enter_window();
+        assert_eq!(Class::ALL.map(|class| other.is_window_open(class)), [true, true, false, true]);
+        permit.leave_window();
+        assert!(other.is_window_open(Class::LargeWrite));
     }
 }

@@ -8,11 +8,13 @@ use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest};
 
 use crate::budget::{Budget, Permit};
 
-/// The most data that one connection moves in each direction in one turn. Copying it takes a few
-/// microseconds, which is all that a large request may cost its neighbours.
+/// About the most data of small requests that one connection moves at a time.
 pub const TURN_BYTES: usize = 64 << 10;
-/// The most requests taken from one socket or ring in one turn.
-pub const TURN_REQUESTS: usize = 32;
+/// The most requests of one class that a connection submits in one turn.
+pub const TURN_REQUESTS: usize = 16;
+/// The most data of a large request that is moved at a time. That takes a few microseconds, which
+/// is all that a large request may cost its neighbours.
+pub const STEP_BYTES: usize = 32 << 10;
 /// The unit of every offset and length.
 pub const SECTOR_BYTES: u64 = 512;
 
@@ -44,6 +46,14 @@ impl From<rustix::io::Errno> for Hangup {
     }
 }
 
+/// The methods of a [`Connection`] that have work to do.
+#[derive(Clone, Copy, Debug)]
+pub struct Needs {
+    pub poll: bool,
+    pub flush: bool,
+    pub step: bool,
+}
+
 /// One client of one disk. `poll` and `flush` return whether they got anywhere.
 pub trait Connection {
     /// Its socket has an event.
@@ -52,10 +62,12 @@ pub trait Connection {
     fn poll(&mut self, session: &Session, intake: &mut Intake) -> Result<bool, Hangup>;
     /// Accepts the answer to the request that it submitted with `tag`.
     fn answer(&mut self, tag: u64, result: Result<Bytes, GuestError>, permit: Permit);
-    /// Delivers one turn's worth of answers.
+    /// Delivers one turn's worth of small answers.
     fn flush(&mut self) -> Result<bool, Hangup>;
-    /// Whether it needs no more turns until the next event or answer.
-    fn is_idle(&self) -> bool;
+    /// Moves at most [`STEP_BYTES`] of a large request.
+    fn step(&mut self, session: &Session, intake: &mut Intake) -> Result<(), Hangup>;
+    /// Which calls it needs, until its next event or answer, or a call that gets somewhere.
+    fn needs(&self) -> Needs;
     /// Whether it has got through its handshake.
     fn is_established(&self) -> bool;
     /// Makes sure that new requests cause an event. Returns false if some have come already.
@@ -89,7 +101,8 @@ pub struct Intake<'a> {
 
 impl Intake<'_> {
     /// Passes a request to the host. The answer comes back with `tag` and `permit`.
-    pub fn submit(&mut self, session: &Session, tag: u64, permit: Permit, op: GuestOp) {
+    pub fn submit(&mut self, session: &Session, tag: u64, mut permit: Permit, op: GuestOp) {
+        permit.enter_window();
         let id = self.unanswered.insert(Unanswered { key: session.key, tag, permit });
         let Export { disk, generation, .. } = session.export;
         self.requests.push(GuestRequest { id: GuestId(id as u64), disk, generation, op });

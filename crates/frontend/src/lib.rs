@@ -2,7 +2,8 @@
 //!
 //! [`Frontends`] lives on one shard's thread, inside its `mio` loop, and never blocks. One turn
 //! of that loop is: `ready` for each event, `poll`, `answer` for whatever has finished, `flush`;
-//! and `prepare_to_sleep` before any wait that is not zero.
+//! and `prepare_to_sleep` before any wait that is not zero. Those calls do only small work. The data
+//! of large requests is moved by `step`, which the loop calls when it has a few microseconds.
 
 mod address;
 mod budget;

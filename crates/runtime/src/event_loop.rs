@@ -31,6 +31,8 @@ pub const FIRST_PEER: Token = Token(1 << 30);
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// How many steps of guests' reads are taken at a time.
 const GUEST_STEPS: usize = 8;
+/// How many pieces of guests' large requests are copied in a turn.
+const BULK_STEPS: usize = 2;
 const EVENTS_PER_TURN: usize = 256;
 
 /// The kinds of background work, which take it in turns. Each returns whether it did anything.
@@ -162,12 +164,16 @@ impl EventLoop {
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
-        let mut busy = self.guests.poll(|event| {
+        let mut take = |event| {
             let now = clock::now();
             self.poller.guest_is_active(now);
             self.host.handle(now, event);
             self.work_left = true;
-        });
+        };
+        let mut busy = self.guests.poll(&mut take);
+        for _ in 0..BULK_STEPS {
+            self.guests.step(&mut take);
+        }
         self.serve_reads();
         busy |= self.serve_large_reads();
         self.send_output(Outlets::ALL);

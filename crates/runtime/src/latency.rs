@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
 use hdrhistogram::Histogram;
 use tandem_log::DiskId;
 use tandem_protocol::{GuestId, GuestOp, GuestRequest, Time};
@@ -48,7 +47,8 @@ enum Kind {
 
 /// Times every request.
 pub(crate) struct Stopwatch {
-    running: HashMap<GuestId, (Kind, Time)>,
+    /// By id. The front ends reuse ids, so they stay small.
+    running: Vec<Option<(Kind, Time)>>,
     pub latencies: Latencies,
 }
 
@@ -56,7 +56,7 @@ impl Stopwatch {
     pub fn new() -> Self {
         let [read, write, flush] = [HOST_DIGITS; 3].map(histogram);
         let latencies = Latencies { read, write, flush, disk_writes: BTreeMap::new() };
-        Self { running: HashMap::default(), latencies }
+        Self { running: Vec::new(), latencies }
     }
 
     pub fn add_disk(&mut self, disk: DiskId) {
@@ -74,11 +74,18 @@ impl Stopwatch {
             GuestOp::Flush => Kind::Flush,
             GuestOp::Arrive => return,
         };
-        self.running.insert(request.id, (kind, now));
+        let index = request.id.0 as usize;
+        if index >= self.running.len() {
+            self.running.resize_with(index + 1, || None);
+        }
+        self.running[index] = Some((kind, now));
     }
 
     pub fn stop(&mut self, id: GuestId, now: Time) {
-        let Some((kind, started)) = self.running.remove(&id) else { return };
+        let Some((kind, started)) = self.running.get_mut(id.0 as usize).and_then(Option::take)
+        else {
+            return;
+        };
         let nanos = (now - started).as_nanos() as u64;
         match kind {
             Kind::Read => self.latencies.read.saturating_record(nanos),

@@ -21,14 +21,14 @@ const RESERVED_CONNECTIONS: usize = 4;
 impl Frontends {
     /// Takes one connection from a listener's backlog. Returns whether there was one.
     pub(super) fn accept(&mut self, key: usize) -> bool {
-        let Role::Listener(listener) = &self.endpoints[key].role else { return false };
+        let Role::Listener(listener) = &self.endpoints[key] else { return false };
         let (disk, scope, protocol) = (listener.disk, listener.scope, listener.protocol);
         let accepted = listener.socket.accept();
         if accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
-            self.deactivate(key);
+            self.to_poll.remove(key);
             return false;
         }
-        // After an error the listener stays active, because its backlog causes no second event.
+        // After an error the listener stays queued, because its backlog causes no second event.
         let progressed = accepted.is_ok();
         if let Err(error) =
             accepted.and_then(|(socket, _)| self.admit(socket, disk, scope, protocol))

@@ -230,7 +230,7 @@ impl Frontends {
 
     fn listener(&self, disk: DiskId, scope: Scope, protocol: Protocol) -> Option<usize> {
         self.offers.get(&disk)?.listeners.iter().copied().find(|&key| {
-            let role = &self.endpoints[key].role;
+            let role = &self.endpoints[key];
             matches!(role, Role::Listener(it) if (it.scope, it.protocol) == (scope, protocol))
         })
     }

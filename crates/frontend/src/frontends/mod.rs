@@ -2,6 +2,7 @@
 
 mod admission;
 mod exports;
+mod run_queue;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use exports::{Listener, Offer};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use run_queue::RunQueue;
 use slab::Slab;
 use tandem_log::DiskId;
 use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest};
@@ -22,6 +24,10 @@ use crate::budget::HostBudget;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::directory::SocketDirectory;
 use crate::listener::Protocol;
+
+/// A poll stops after the connection that brings it to this many requests. Answers can then leave
+/// between batches however much is offered.
+const POLL_REQUESTS: usize = 32;
 
 /// Every export of one shard, with its connections. It stays on the thread that made it.
 pub struct Frontends {
@@ -38,17 +44,14 @@ pub struct Frontends {
     offers: BTreeMap<DiskId, Offer>,
     /// The disks whose clients have come or gone since the host was last told.
     recount: BTreeSet<DiskId>,
-    endpoints: Slab<Endpoint>,
-    /// The endpoints that get a turn. Idle ones cost nothing.
-    active: Vec<usize>,
+    endpoints: Slab<Role>,
+    /// The endpoints that need each kind of turn. Idle ones cost nothing.
+    to_poll: RunQueue,
+    to_flush: RunQueue,
+    to_step: RunQueue,
     unanswered: Slab<Unanswered>,
     /// Something has happened since the last `poll` began, so the next may have work.
     stirred: bool,
-}
-
-struct Endpoint {
-    active: bool,
-    role: Role,
 }
 
 enum Role {
@@ -91,7 +94,9 @@ impl Frontends {
             offers: BTreeMap::new(),
             recount: BTreeSet::new(),
             endpoints: Slab::new(),
-            active: Vec::new(),
+            to_poll: RunQueue::default(),
+            to_flush: RunQueue::default(),
+            to_step: RunQueue::default(),
             unanswered: Slab::new(),
             stirred: false,
         })
@@ -106,24 +111,68 @@ impl Frontends {
         if let Some(client) = self.client(key) {
             client.connection.ready(event);
         }
-        self.activate(key);
+        if self.endpoints.contains(key) {
+            self.to_poll.push(key);
+            self.schedule(key);
+        }
     }
 
-    /// Gives every connection one short turn, and appends what the guests ask for. Returns
+    /// Gives connections one short turn each, and appends what the guests ask for. It takes a
+    /// bounded batch, starts where the last call stopped, and copies no large request. Returns
     /// whether anything happened or is left to do, in which case the loop should keep polling.
     pub fn poll(&mut self, requests: &mut Vec<GuestRequest>) -> bool {
         let stirred_before = mem::take(&mut self.stirred);
         if mem::take(&mut self.directory_changed) {
             self.expire(Instant::now());
         }
-        self.for_each_active(|this, key| match &mut this.endpoints[key].role {
-            Role::Listener(_) => Ok(this.accept(key)),
-            Role::Client(client) => {
-                let mut intake = Intake { unanswered: &mut this.unanswered, requests };
-                client.connection.poll(&client.session, &mut intake)
+        let enough = requests.len() + POLL_REQUESTS;
+        let mut first_served = None;
+        for _ in 0..self.to_poll.len() {
+            let Some(key) = self.to_poll.pop() else { break };
+            let before = requests.len();
+            self.poll_endpoint(key, requests);
+            first_served = first_served.or((requests.len() > before).then_some(key));
+            if requests.len() >= enough {
+                return true;
             }
-        });
-        stirred_before || self.stirred
+        }
+        // A disk's connections share its window, so the same one must not always come first.
+        if let Some(key) = first_served {
+            self.to_poll.send_to_back(key);
+        }
+        stirred_before || self.stirred || self.has_bulk()
+    }
+
+    fn poll_endpoint(&mut self, key: usize, requests: &mut Vec<GuestRequest>) {
+        let Role::Client(client) = &mut self.endpoints[key] else {
+            self.to_poll.push(key);
+            self.stirred |= self.accept(key);
+            return;
+        };
+        let mut intake = Intake { unanswered: &mut self.unanswered, requests };
+        match client.connection.poll(&client.session, &mut intake) {
+            // This is nearly every turn of a busy loop, so it takes the short way.
+            Ok(false) if client.protocol == Protocol::VhostUser => self.to_poll.push(key),
+            outcome => self.conclude(key, outcome),
+        }
+    }
+
+    /// Whether [`Self::step`] has anything to do.
+    pub fn has_bulk(&self) -> bool {
+        !self.to_step.is_empty()
+    }
+
+    /// Moves at most 32 KiB of one large request, in or out. Connections take turns. A write that
+    /// is now whole is appended to `requests`. Returns whether there was anything to do.
+    pub fn step(&mut self, requests: &mut Vec<GuestRequest>) -> bool {
+        let Some(key) = self.to_step.pop() else { return false };
+        let Role::Client(client) = &mut self.endpoints[key] else {
+            unreachable!("a listener has no requests");
+        };
+        let mut intake = Intake { unanswered: &mut self.unanswered, requests };
+        let outcome = client.connection.step(&client.session, &mut intake);
+        self.conclude(key, outcome.map(|()| true));
+        true
     }
 
     /// The next change in how many clients use a disk's attachment. Call it after [`Self::poll`].
@@ -139,50 +188,63 @@ impl Frontends {
 
     /// Queues the answer to a request from [`Self::poll`]. Every request must get exactly one.
     pub fn answer(&mut self, id: GuestId, result: Result<Bytes, GuestError>) {
-        let Some(Unanswered { key, tag, permit }) = self.unanswered.try_remove(id.0 as usize)
+        let Some(Unanswered { key, tag, mut permit }) = self.unanswered.try_remove(id.0 as usize)
         else {
             return tracing::error!(id = id.0, "a request was answered twice");
         };
         self.stirred = true;
+        permit.leave_window();
         if !permit.is_orphan()
             && let Some(client) = self.client(key)
         {
             client.connection.answer(tag, result, permit);
-            self.activate(key);
+            self.schedule(key);
         }
     }
 
-    /// Sends queued answers, a bounded amount for each connection.
+    /// Sends queued small answers, a bounded amount for each connection that has any.
     pub fn flush(&mut self) {
-        self.for_each_active(|this, key| {
-            this.client(key).map_or(Ok(false), |client| client.connection.flush())
-        });
-        self.active.retain(|&key| {
-            let endpoint = &mut self.endpoints[key];
-            endpoint.active =
-                !matches!(&endpoint.role, Role::Client(client) if client.connection.is_idle());
-            endpoint.active
-        });
+        for _ in 0..self.to_flush.len() {
+            let Some(key) = self.to_flush.pop() else { break };
+            let outcome = self.client(key).expect("a listener has no answers").connection.flush();
+            self.conclude(key, outcome);
+        }
     }
 
-    /// Asks guests to wake the loop again. Returns whether it may sleep now; if not, poll again.
+    /// Asks guests to wake the loop again. Returns whether it may sleep now; if not, go round again.
     pub fn prepare_to_sleep(&mut self) -> bool {
         !self.stirred
-            && self.active.iter().all(|&key| match &mut self.endpoints[key].role {
+            && !self.has_bulk()
+            && self.to_flush.is_empty()
+            && self.to_poll.iter().all(|key| match &mut self.endpoints[key] {
                 Role::Listener(_) => true,
                 Role::Client(client) => client.connection.prepare_to_sleep(),
             })
     }
 
-    /// A turn may add and remove endpoints. One that is skipped for that is reached next time.
-    fn for_each_active(&mut self, mut turn: impl FnMut(&mut Self, usize) -> Result<bool, Hangup>) {
-        let mut position = 0;
-        while let Some(&key) = self.active.get(position) {
-            match turn(self, key) {
-                Ok(progressed) => self.stirred |= progressed,
-                Err(hangup) => self.hang_up(key, &hangup),
+    /// Follows a client's turn, whose `outcome` says whether it got anywhere.
+    fn conclude(&mut self, key: usize, outcome: Result<bool, Hangup>) {
+        match outcome {
+            Ok(progressed) => {
+                self.stirred |= progressed;
+                self.schedule(key);
             }
-            position += usize::from(self.active.get(position) == Some(&key));
+            Err(hangup) => self.hang_up(key, &hangup),
+        }
+    }
+
+    /// Queues a client for the turns that it needs.
+    fn schedule(&mut self, key: usize) {
+        let Some(needs) = self.client(key).map(|client| client.connection.needs()) else { return };
+        let queues = [
+            (needs.poll, &mut self.to_poll),
+            (needs.flush, &mut self.to_flush),
+            (needs.step, &mut self.to_step),
+        ];
+        for (is_needed, queue) in queues {
+            if is_needed {
+                queue.push(key);
+            }
         }
     }
 
@@ -198,34 +260,22 @@ impl Frontends {
         }
     }
 
-    fn insert(&mut self, role: Role) -> usize {
-        let key = self.endpoints.insert(Endpoint { active: false, role });
-        self.activate(key);
+    fn insert(&mut self, role: Role) {
+        let key = self.endpoints.insert(role);
+        self.to_poll.push(key);
         self.stirred = true;
-        key
     }
 
     fn remove(&mut self, key: usize) -> Role {
-        self.deactivate(key);
-        self.stirred = true;
-        self.endpoints.remove(key).role
-    }
-
-    fn activate(&mut self, key: usize) {
-        if let Some(endpoint) = self.endpoints.get_mut(key)
-            && !mem::replace(&mut endpoint.active, true)
-        {
-            self.active.push(key);
+        for queue in [&mut self.to_poll, &mut self.to_flush, &mut self.to_step] {
+            queue.remove(key);
         }
-    }
-
-    fn deactivate(&mut self, key: usize) {
-        self.endpoints[key].active = false;
-        self.active.retain(|&other| other != key);
+        self.stirred = true;
+        self.endpoints.remove(key)
     }
 
     fn client(&mut self, key: usize) -> Option<&mut Client> {
-        match &mut self.endpoints.get_mut(key)?.role {
+        match self.endpoints.get_mut(key)? {
             Role::Client(client) => Some(client),
             Role::Listener(_) => None,
         }
@@ -233,7 +283,7 @@ impl Frontends {
 
     /// A disk's clients, oldest first.
     fn clients(&self, disk: DiskId) -> impl Iterator<Item = &Client> + Clone {
-        self.offers[&disk].clients.iter().map(|&key| match &self.endpoints[key].role {
+        self.offers[&disk].clients.iter().map(|&key| match &self.endpoints[key] {
             Role::Client(client) => client,
             Role::Listener(_) => unreachable!("an offer lists a listener as a client"),
         })

@@ -2,12 +2,14 @@
 
 use std::io::{ErrorKind, Read};
 
+use bytes::{Bytes, BytesMut};
 use mio::net::UnixStream;
+use tandem_log::buffer;
 
-use crate::connection::{Hangup, TURN_BYTES};
+use crate::connection::{Hangup, STEP_BYTES};
 
 /// A small write arrives in one read, header and all.
-const BUFFER_BYTES: usize = TURN_BYTES;
+const BUFFER_BYTES: usize = STEP_BYTES;
 
 /// Whether a read would find anything. Events come on edges, so this has to be remembered.
 #[derive(Debug, Default)]
@@ -84,7 +86,7 @@ impl Inbox {
     /// Reads once, straight into a payload. Only for when nothing is unread.
     pub fn read_into(&mut self, socket: &UnixStream, payload: &mut Payload) -> Result<(), Hangup> {
         // Touching a large buffer's pages costs as much as filling them, so that is spread out too.
-        let reach = payload.len.min(payload.filled + TURN_BYTES);
+        let reach = payload.len.min(payload.filled + STEP_BYTES);
         payload.data.resize(reach, 0);
         payload.filled += self.readiness.read(socket, &mut payload.data[payload.filled..])?;
         Ok(())
@@ -103,25 +105,25 @@ impl Inbox {
     }
 }
 
-/// The data of a write, as it arrives. It has an allocation of its own, so that however long the
+/// The data of a write, as it arrives. It has a buffer of its own, so that however long the
 /// host keeps it, it pins nothing else.
 #[derive(Debug)]
 pub struct Payload {
-    data: Vec<u8>,
+    data: BytesMut,
     filled: usize,
     len: usize,
 }
 
 impl Payload {
     pub fn new(len: usize) -> Self {
-        Self { data: Vec::with_capacity(len), filled: 0, len }
+        Self { data: buffer::take(len), filled: 0, len }
     }
 
     pub fn missing_bytes(&self) -> usize {
         self.len - self.filled
     }
 
-    pub fn into_bytes(self) -> bytes::Bytes {
-        self.data.into()
+    pub fn into_bytes(self) -> Bytes {
+        self.data.freeze()
     }
 }

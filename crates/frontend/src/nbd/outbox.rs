@@ -1,4 +1,7 @@
 //! Replies on their way to a client, many to a system call.
+//!
+//! A simple reply cannot be interrupted. So a small one overtakes every large one that has not been
+//! begun, and waits for at most one.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
@@ -12,8 +15,8 @@ use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tandem_nbd::REPLY_HEADER_BYTES;
 
-use crate::budget::Permit;
-use crate::connection::{Hangup, TURN_BYTES};
+use crate::budget::{Permit, SMALL_BYTES};
+use crate::connection::{Hangup, STEP_BYTES, TURN_BYTES};
 
 const MAX_SLICES: usize = 128;
 
@@ -27,7 +30,12 @@ struct Reply {
 
 #[derive(Debug)]
 pub struct Outbox {
+    /// In the order in which they go out. At most one is large.
     replies: VecDeque<Reply>,
+    /// The place of the large one.
+    large_at: Option<usize>,
+    /// Large replies that have no place yet.
+    large: VecDeque<Reply>,
     /// The socket is full, and only then is it watched for room: otherwise every reply that the
     /// client reads would cause an event.
     blocked: bool,
@@ -38,7 +46,15 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(registry: Rc<Registry>, token: Token) -> Self {
-        Self { replies: VecDeque::new(), blocked: false, watching: false, registry, token }
+        Self {
+            replies: VecDeque::new(),
+            large_at: None,
+            large: VecDeque::new(),
+            blocked: false,
+            watching: false,
+            registry,
+            token,
+        }
     }
 
     pub fn ready(&mut self, event: &mio::event::Event) {
@@ -46,11 +62,20 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.replies.is_empty()
+        self.replies.is_empty() && self.large.is_empty()
     }
 
-    pub fn can_send(&self) -> bool {
-        !self.blocked && !self.is_empty()
+    /// How many replies can go before any large one.
+    fn leading_small(&self) -> usize {
+        self.large_at.unwrap_or(self.replies.len())
+    }
+
+    pub fn can_send_small(&self) -> bool {
+        !self.blocked && self.leading_small() > 0
+    }
+
+    pub fn can_send_large(&self) -> bool {
+        !self.blocked && (self.large_at.is_some() || !self.large.is_empty())
     }
 
     /// Queues a part of the handshake.
@@ -61,16 +86,45 @@ impl Outbox {
     }
 
     pub fn push_reply(&mut self, header: [u8; REPLY_HEADER_BYTES], data: Bytes, permit: Permit) {
-        self.replies.push_back(Reply { header: header.into(), data, _permit: Some(permit) });
+        let queue =
+            if data.len() as u64 > SMALL_BYTES { &mut self.large } else { &mut self.replies };
+        queue.push_back(Reply { header: header.into(), data, _permit: Some(permit) });
     }
 
-    /// Writes once, if there is anything to write. Returns whether anything went.
-    pub fn send(&mut self, socket: &mut UnixStream) -> Result<bool, Hangup> {
-        if !self.can_send() {
-            return Ok(false);
+    /// Writes small replies once, if any can go. Returns whether anything went.
+    pub fn send_small(&mut self, socket: &mut UnixStream) -> Result<bool, Hangup> {
+        if self.can_send_small() {
+            self.send(socket, self.leading_small(), TURN_BYTES)
+        } else {
+            Ok(false)
         }
+    }
+
+    /// Writes one piece of a large reply, and what small ones fit before and after it.
+    pub fn send_large(&mut self, socket: &mut UnixStream) -> Result<(), Hangup> {
+        if self.large_at.is_none()
+            && let Some(reply) = self.large.pop_front()
+        {
+            self.large_at = Some(self.replies.len());
+            self.replies.push_back(reply);
+        }
+        self.send(socket, self.replies.len(), REPLY_HEADER_BYTES + STEP_BYTES).map(drop)
+    }
+
+    /// Writes at most `room_bytes` of the first `count` replies. Returns whether anything went.
+    fn send(
+        &mut self,
+        socket: &mut UnixStream,
+        count: usize,
+        room_bytes: usize,
+    ) -> Result<bool, Hangup> {
         let mut no_files = SendAncillaryBuffer::default();
-        let sent = match sendmsg(&*socket, &self.slices(), &mut no_files, SendFlags::NOSIGNAL) {
+        let sent = match sendmsg(
+            &*socket,
+            &self.slices(count, room_bytes),
+            &mut no_files,
+            SendFlags::NOSIGNAL,
+        ) {
             Err(Errno::AGAIN) => 0,
             result => result?,
         };
@@ -86,9 +140,9 @@ impl Outbox {
         Ok(sent > 0)
     }
 
-    fn slices(&self) -> ArrayVec<IoSlice<'_>, MAX_SLICES> {
-        let parts = self.replies.iter().flat_map(|reply| [&reply.header[..], &reply.data]);
-        let mut room_bytes = REPLY_HEADER_BYTES + TURN_BYTES;
+    fn slices(&self, count: usize, mut room_bytes: usize) -> ArrayVec<IoSlice<'_>, MAX_SLICES> {
+        let parts =
+            self.replies.iter().take(count).flat_map(|reply| [&reply.header[..], &reply.data]);
         let clipped = parts.filter(|part| !part.is_empty()).map_while(|part| {
             let len = part.len().min(room_bytes);
             room_bytes -= len;
@@ -108,6 +162,7 @@ impl Outbox {
             }
             bytes -= len;
             self.replies.pop_front();
+            self.large_at = self.large_at.and_then(|at| at.checked_sub(1));
         }
     }
 }

@@ -1,5 +1,9 @@
 //! One NBD connection.
+//!
+//! Nothing in a stream can be read before what precedes it. So writes are read for as long as there
+//! is memory, and wait here for their disk's window, where requests of another class can pass them.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::rc::Rc;
 
@@ -12,8 +16,8 @@ use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
 use super::request::reply_header;
 use super::{Command, Errno, Handshake, Request, Step};
-use crate::budget::{Effect, Permit};
-use crate::connection::{Connection, Hangup, Intake, Session, TURN_BYTES, TURN_REQUESTS};
+use crate::budget::{Class, Permit};
+use crate::connection::{Connection, Hangup, Intake, Needs, Session, TURN_REQUESTS};
 
 /// What the next bytes from the client are.
 #[derive(Debug)]
@@ -37,12 +41,21 @@ enum Expect {
     Nothing,
 }
 
-/// How far one step got.
+/// How far the decoding got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Progress {
     Made,
     NeedsInput,
     NeedsRoom,
+    /// The payload of a large write is next, and only [`Connection::step`] moves that.
+    NeedsSteps,
+}
+
+/// A request that has been read whole.
+struct Waiting {
+    cookie: u64,
+    permit: Permit,
+    op: GuestOp,
 }
 
 pub struct Server {
@@ -50,7 +63,11 @@ pub struct Server {
     inbox: Inbox,
     outbox: Outbox,
     expect: Expect,
-    last_step: Progress,
+    progress: Progress,
+    /// Requests that the host has not been given, by class.
+    waiting: [VecDeque<Waiting>; Class::ALL.len()],
+    /// Steps go in and out by turns.
+    last_step_was_in: bool,
     /// The client can hear no answer, so what it left unread in the socket is dropped. It may be
     /// sending the same again on a new connection.
     abandoned: bool,
@@ -61,20 +78,55 @@ impl Server {
         let mut outbox = Outbox::new(registry, token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
         let expect = Expect::Option(Handshake::default());
-        let last_step = Progress::NeedsInput;
-        Self { socket, inbox: Inbox::new(), outbox, expect, last_step, abandoned: false }
-    }
-
-    fn receive(&mut self) -> Result<(), Hangup> {
-        match &mut self.expect {
-            Expect::Payload { payload, .. } if payload.missing_bytes() >= TURN_BYTES / 2 => {
-                self.inbox.read_into(&self.socket, payload)
-            }
-            _ => self.inbox.refill(&self.socket),
+        let progress = Progress::NeedsInput;
+        Self {
+            socket,
+            inbox: Inbox::new(),
+            outbox,
+            expect,
+            progress,
+            waiting: Default::default(),
+            last_step_was_in: false,
+            abandoned: false,
         }
     }
 
-    fn step(&mut self, session: &Session, intake: &mut Intake) -> Result<Progress, Hangup> {
+    fn enqueue(&mut self, cookie: u64, permit: Permit, op: GuestOp) {
+        self.waiting[permit.class() as usize].push_back(Waiting { cookie, permit, op });
+    }
+
+    /// Returns whether any request fitted in its window.
+    fn submit(&mut self, session: &Session, intake: &mut Intake) -> bool {
+        let mut progressed = false;
+        for (class, queue) in Class::ALL.into_iter().zip(&mut self.waiting) {
+            for _ in 0..TURN_REQUESTS {
+                let Some(next) = queue.pop_front_if(|_| session.budget.is_window_open(class))
+                else {
+                    break;
+                };
+                intake.submit(session, next.cookie, next.permit, next.op);
+                progressed = true;
+            }
+        }
+        progressed
+    }
+
+    fn receive_large(&mut self) -> Result<(), Hangup> {
+        let Expect::Payload { payload, .. } = &mut self.expect else {
+            unreachable!("only a payload needs steps");
+        };
+        if self.inbox.unread().is_empty() {
+            self.inbox.read_into(&self.socket, payload)?;
+        }
+        if self.inbox.drain_into(payload) {
+            self.progress = self.end_request();
+        } else if !self.inbox.is_readable() {
+            self.progress = Progress::NeedsInput;
+        }
+        Ok(())
+    }
+
+    fn decode(&mut self, session: &Session) -> Result<Progress, Hangup> {
         match &mut self.expect {
             // One answer at a time bounds what a client that never reads can make us hold.
             Expect::Option(_) if !self.outbox.is_empty() => Ok(Progress::NeedsRoom),
@@ -91,17 +143,21 @@ impl Server {
                 }
                 Ok(Progress::Made)
             }
-            Expect::Request => self.begin_request(session, intake),
+            Expect::Request => self.begin_request(session),
+            Expect::Payload { permit, .. } if permit.class() == Class::LargeWrite => {
+                let has_input = self.inbox.is_readable() || !self.inbox.unread().is_empty();
+                Ok(if has_input { Progress::NeedsSteps } else { Progress::NeedsInput })
+            }
             Expect::Payload { payload, .. } => {
                 let whole = self.inbox.drain_into(payload);
-                Ok(if whole { self.end_request(session, intake) } else { Progress::NeedsInput })
+                Ok(if whole { self.end_request() } else { Progress::NeedsInput })
             }
             Expect::Refuse { skip_bytes, .. } => {
                 let count = self.inbox.unread().len().min(*skip_bytes);
                 self.inbox.consume(count);
                 *skip_bytes -= count;
                 let whole = *skip_bytes == 0;
-                Ok(if whole { self.end_request(session, intake) } else { Progress::NeedsInput })
+                Ok(if whole { self.end_request() } else { Progress::NeedsInput })
             }
             Expect::Nothing if self.outbox.is_empty() && session.budget.is_unused() => {
                 Err(Hangup::Left)
@@ -110,35 +166,32 @@ impl Server {
         }
     }
 
-    fn begin_request(
-        &mut self,
-        session: &Session,
-        intake: &mut Intake,
-    ) -> Result<Progress, Hangup> {
+    fn begin_request(&mut self, session: &Session) -> Result<Progress, Hangup> {
         let Some(Request { cookie, payload_bytes, command }) =
             Request::decode(self.inbox.unread(), session.export.size_bytes)?
         else {
             return Ok(Progress::NeedsInput);
         };
-        let (data_bytes, effect) = match command {
-            Ok(Command::Read { len, .. }) => (len, Effect::None),
-            Ok(Command::Write { .. } | Command::Zero { .. }) => {
-                (payload_bytes as u64, Effect::Writes)
+        let (class, data_bytes) = match command {
+            Ok(Command::Read { len, .. }) => (Class::of_read(len), len),
+            Ok(Command::Write { .. }) => {
+                (Class::of_write(payload_bytes as u64), payload_bytes as u64)
             }
-            _ => (0, Effect::None),
+            Ok(Command::Zero { len, .. }) => (Class::of_write(len), 0),
+            _ => (Class::SmallRead, 0),
         };
-        let Some(permit) = session.budget.admit(data_bytes, effect) else {
+        let Some(permit) = session.budget.admit(class, data_bytes) else {
             return Ok(Progress::NeedsRoom);
         };
         self.inbox.consume(Request::HEADER_BYTES);
         match command {
             Ok(Command::Read { offset, len }) => {
-                intake.submit(session, cookie, permit, GuestOp::Read { offset, len });
+                self.enqueue(cookie, permit, GuestOp::Read { offset, len });
             }
             Ok(Command::Zero { offset, len }) => {
-                intake.submit(session, cookie, permit, GuestOp::Zero { offset, len });
+                self.enqueue(cookie, permit, GuestOp::Zero { offset, len });
             }
-            Ok(Command::Flush) => intake.submit(session, cookie, permit, GuestOp::Flush),
+            Ok(Command::Flush) => self.enqueue(cookie, permit, GuestOp::Flush),
             Ok(Command::Write { offset }) => {
                 let payload = Payload::new(payload_bytes);
                 self.expect = Expect::Payload { cookie, offset, payload, permit };
@@ -151,11 +204,11 @@ impl Server {
         Ok(Progress::Made)
     }
 
-    fn end_request(&mut self, session: &Session, intake: &mut Intake) -> Progress {
+    fn end_request(&mut self) -> Progress {
         match mem::replace(&mut self.expect, Expect::Request) {
             Expect::Payload { cookie, offset, payload, permit } => {
                 let write = GuestOp::Write { offset, data: payload.into_bytes() };
-                intake.submit(session, cookie, permit, write);
+                self.enqueue(cookie, permit, write);
             }
             Expect::Refuse { cookie, errno, permit, .. } => {
                 self.outbox.push_reply(reply_header(cookie, Some(errno)), Bytes::new(), permit);
@@ -177,20 +230,24 @@ impl Connection for Server {
         if self.abandoned {
             return Err(Hangup::Left);
         }
-        let mut progressed = self.last_step == Progress::NeedsInput && self.inbox.is_readable();
-        if progressed {
-            self.receive()?;
-        }
-        // A write takes two steps.
+        let (mut progressed, mut has_read) = (false, false);
+        // A write is decoded in two parts.
         for _ in 0..2 * TURN_REQUESTS {
-            self.last_step = self.step(session, intake)?;
-            match self.last_step {
+            self.progress = self.decode(session)?;
+            match self.progress {
                 Progress::Made => progressed = true,
-                Progress::NeedsInput if self.inbox.has_ended() => self.expect = Expect::Nothing,
-                Progress::NeedsInput | Progress::NeedsRoom => break,
+                Progress::NeedsInput if self.inbox.has_ended() => {
+                    (self.expect, self.progress) = (Expect::Nothing, Progress::Made);
+                    progressed = true;
+                }
+                Progress::NeedsInput if self.inbox.is_readable() && !has_read => {
+                    self.inbox.refill(&self.socket)?;
+                    (self.progress, progressed, has_read) = (Progress::Made, true, true);
+                }
+                Progress::NeedsInput | Progress::NeedsRoom | Progress::NeedsSteps => break,
             }
         }
-        Ok(progressed)
+        Ok(self.submit(session, intake) || progressed)
     }
 
     fn answer(&mut self, cookie: u64, result: Result<Bytes, GuestError>, permit: Permit) {
@@ -199,12 +256,34 @@ impl Connection for Server {
     }
 
     fn flush(&mut self) -> Result<bool, Hangup> {
-        self.outbox.send(&mut self.socket)
+        self.outbox.send_small(&mut self.socket)
     }
 
-    fn is_idle(&self) -> bool {
-        let awaits_input = self.last_step == Progress::NeedsInput && !self.inbox.has_ended();
-        awaits_input && !self.inbox.is_readable() && !self.outbox.can_send() && !self.abandoned
+    fn step(&mut self, session: &Session, intake: &mut Intake) -> Result<(), Hangup> {
+        if self.abandoned {
+            return Err(Hangup::Left);
+        }
+        let can_send = self.outbox.can_send_large();
+        self.last_step_was_in =
+            self.progress == Progress::NeedsSteps && !(can_send && self.last_step_was_in);
+        if self.last_step_was_in {
+            self.receive_large()?;
+            self.submit(session, intake);
+        } else if can_send {
+            self.outbox.send_large(&mut self.socket)?;
+        }
+        Ok(())
+    }
+
+    fn needs(&self) -> Needs {
+        let awaits_event = self.progress == Progress::NeedsInput
+            && !self.inbox.has_ended()
+            && !self.inbox.is_readable();
+        Needs {
+            poll: !awaits_event || self.abandoned || self.waiting.iter().any(|it| !it.is_empty()),
+            flush: self.outbox.can_send_small(),
+            step: self.progress == Progress::NeedsSteps || self.outbox.can_send_large(),
+        }
     }
 
     fn is_established(&self) -> bool {

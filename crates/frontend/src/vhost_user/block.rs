@@ -145,6 +145,12 @@ impl Request {
         let command = command.unwrap_or(Command::Finish(Status::IoError));
         Ok(Self { ring, head, descriptors, command, data, status_address, written_bytes })
     }
+
+    /// Copies the next part of a read's data to the guest.
+    pub fn fill(&mut self, memory: &Memory, data: &[u8]) -> Result<(), Fault> {
+        self.written_bytes += data.len();
+        self.data.scatter(memory, data)
+    }
 }
 
 /// The offset of a range that is on the disk.

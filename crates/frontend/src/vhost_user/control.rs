@@ -55,6 +55,10 @@ impl Control {
         }
     }
 
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
     /// Whether the VMM is waiting for the requests in flight to finish.
     pub fn is_stopping(&self) -> bool {
         self.front == Front::Stop
@@ -62,9 +66,16 @@ impl Control {
 
     /// Handles at most one message. Returns whether it did.
     pub fn poll(&mut self, device: &mut Device, is_drained: bool) -> Result<bool, Hangup> {
-        if self.closed {
-            return Err(Hangup::Left);
+        match self.front {
+            _ if self.closed => Err(Hangup::Left),
+            Front::Incomplete => Ok(false),
+            _ => self.handle(device, is_drained),
         }
+    }
+
+    /// Kept apart, because its buffer would cost every idle poll a stack probe.
+    #[cold]
+    fn handle(&mut self, device: &mut Device, is_drained: bool) -> Result<bool, Hangup> {
         if self.front == Front::Unknown {
             self.front = self.peek()?;
         }

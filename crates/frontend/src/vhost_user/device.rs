@@ -169,6 +169,12 @@ impl Device {
         ring.give_back(&self.memory, request.head, request.written_bytes as u32 + 1)
     }
 
+    /// Undoes a [`Self::take`]. Only for when no request of that ring has been begun and is unfinished.
+    pub fn put_back(&mut self, request: Request) {
+        self.spares.put(request.data);
+        self.slots[request.ring].ring.as_mut().expect("a ring stops only when empty").put_back();
+    }
+
     /// Interrupts the guest for the requests completed since the last call, if it wants that.
     pub fn announce(&mut self) {
         for slot in &mut self.slots {

@@ -109,6 +109,7 @@ impl Memory {
     }
 
     /// Where a range is mapped, if it lies within one region. It stays so while `self` is borrowed.
+    #[inline]
     fn locate(&self, GuestAddress(address): GuestAddress, len: usize) -> Option<*mut u8> {
         self.regions.iter().find_map(|region| {
             let offset = address.wrapping_sub(region.guest_address);
@@ -163,6 +164,7 @@ impl Memory {
     }
 
     /// Reads a field of a ring, before anything that the guest wrote earlier is read.
+    #[inline]
     pub fn load(&self, address: GuestAddress) -> Result<u16, Fault> {
         Ok(u16::from_le(self.field(address)?.load(Ordering::Acquire)))
     }
@@ -173,6 +175,7 @@ impl Memory {
         self.mark_dirty(address, 2)
     }
 
+    #[inline]
     fn field(&self, address: GuestAddress) -> Result<&AtomicU16, Fault> {
         match self.locate(address, 2).map(|field| field.cast::<u16>()) {
             // SAFETY: it is aligned, and mapped for as long as `self` is borrowed.

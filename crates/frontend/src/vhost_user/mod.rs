@@ -16,6 +16,7 @@ mod outstanding;
 mod relay;
 mod ring;
 mod server;
+mod traffic;
 
 pub use relay::Relay;
 pub use ring::Kicks;

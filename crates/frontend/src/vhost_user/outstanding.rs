@@ -130,6 +130,11 @@ impl Outstanding {
         Ok(())
     }
 
+    /// Forgets the last head.
+    pub fn untaken(&mut self) {
+        self.heads.pop_back().expect("only a request that was taken is put back");
+    }
+
     /// Comes just before `head` goes on the used ring at `used_index`.
     pub fn completing(&mut self, memory: &Memory, head: u16, used_index: u16) -> Result<(), Fault> {
         let distance = self.heads.iter().position(|&other| other == head);

@@ -120,6 +120,12 @@ impl Ring {
         Ok(Some((head, Chain::walk(memory, self.table, head, spares)?)))
     }
 
+    /// Leaves the last unfinished entry of the available ring to be taken again.
+    pub fn put_back(&mut self) {
+        self.outstanding.untaken();
+        self.next_available = self.next_available.wrapping_sub(1);
+    }
+
     pub fn give_back(&mut self, memory: &Memory, head: u16, written: u32) -> Result<(), Fault> {
         self.outstanding.completing(memory, head, self.next_used)?;
         let entry = u64::from(head) | u64::from(written) << 32;

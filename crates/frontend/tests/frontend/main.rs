@@ -6,6 +6,7 @@ mod nbd_tools;
 mod nbd_wire;
 mod raw_nbd;
 mod raw_vhost;
+mod scheduling;
 mod sockets;
 mod systemd;
 mod vhost_relay;

@@ -1,0 +1,251 @@
+//! What waits for what. Most of these tests run on the loop's thread and make its calls themselves.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::thread;
+
+use bytes::Bytes;
+use tandem_protocol::{GuestOp, GuestRequest};
+use tempfile::{TempDir, tempdir};
+use vhost::VhostBackend;
+use vhost::vhost_user::Frontend;
+use virtio_bindings::virtio_blk::{
+    VIRTIO_BLK_T_FLUSH, VIRTIO_BLK_T_IN as IN, VIRTIO_BLK_T_OUT as OUT,
+};
+
+use crate::memory_host::{MemoryHost, State, wait_until};
+use crate::raw_nbd::{READ, RawNbd, header};
+use crate::raw_vhost::*;
+
+const MIB: u32 = 1 << 20;
+
+thread_local! {
+    static ALLOCATIONS: Cell<u64> = const { Cell::new(0) };
+}
+
+struct Counting;
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+// SAFETY: it only counts, and leaves all else to the system's allocator.
+#[allow(unsafe_code)]
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        // SAFETY: the caller's promises are the same.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        // SAFETY: as above.
+        unsafe { System.alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+fn start() -> (TempDir, MemoryHost) {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    (dir, host)
+}
+
+/// A guest whose arrival has been answered. It has completed one request on its second queue.
+fn boot(host: &MemoryHost, name: &str) -> (Guest, Frontend) {
+    let (guest, vmm) = Guest::boot(host, name);
+    guest.ask(1, VIRTIO_BLK_T_FLUSH, 0, &[]);
+    (guest, vmm)
+}
+
+/// Offers a request that uses the three descriptors from `3 * slot`.
+fn offer(guest: &Guest, queue: usize, slot: u16, kind: u32, len: u32) {
+    let flags = if kind == IN { WRITABLE } else { 0 };
+    guest.submit(queue, 3 * slot, kind, slot.into(), &[(DATA, len, flags)]);
+}
+
+/// The kind and length of each request.
+fn shapes(requests: &[GuestRequest]) -> Vec<(u32, u32)> {
+    let shape = |request: &GuestRequest| match &request.op {
+        GuestOp::Read { len, .. } => (IN, *len as u32),
+        GuestOp::Write { data, .. } => (OUT, data.len() as u32),
+        other => panic!("{other:?} was not offered"),
+    };
+    requests.iter().map(shape).collect()
+}
+
+/// Takes all that the front ends will give without an answer.
+fn take_all(state: &mut State) {
+    while state.frontends.poll(&mut state.waiting) | state.frontends.step(&mut state.waiting) {}
+}
+
+#[test]
+fn a_small_write_overtakes_a_large_one_which_is_copied_in_steps() {
+    let (_dir, host) = start();
+    let (guest, _vmm) = boot(&host, "a");
+    host.with(move |State { frontends, waiting, .. }| {
+        offer(&guest, 0, 0, OUT, MIB);
+        offer(&guest, 0, 1, OUT, 4096);
+        (0..100).for_each(|_| _ = frontends.poll(waiting));
+        assert_eq!(shapes(waiting), [(OUT, 4096)]);
+        assert_eq!((0..).take_while(|_| frontends.step(waiting)).count(), 32);
+        assert_eq!(shapes(waiting), [(OUT, 4096), (OUT, MIB)]);
+    });
+}
+
+#[test]
+fn a_small_read_overtakes_a_large_one_and_connections_step_in_turn() {
+    let (_dir, host) = start();
+    host.export("b", 1);
+    let [(one, _vmm), (other, _other_vmm)] = ["a", "b"].map(|name| boot(&host, name));
+    host.with(move |state| {
+        for (guest, slot, len) in [(&one, 0, MIB), (&one, 1, 4096), (&other, 0, 64 << 10)] {
+            offer(guest, 0, slot, IN, len);
+            take_all(state);
+        }
+        for ((_, len), request) in shapes(&state.waiting).into_iter().zip(state.waiting.drain(..)) {
+            state.frontends.answer(request.id, Ok(vec![1; len as usize].into()));
+        }
+        state.frontends.flush();
+        assert_eq!((one.completed(0), one.peek_u16(used(0) + 4)), (1, 3));
+        (0..4).for_each(|_| assert!(state.frontends.step(&mut state.waiting)));
+        assert_eq!((one.completed(0), other.completed(0)), (1, 1));
+    });
+}
+
+#[test]
+fn writes_beyond_a_disks_window_wait_and_reads_pass_them() {
+    let (_dir, host) = start();
+    let (guest, _vmm) = boot(&host, "a");
+    let guest = host.with(move |state| {
+        (0..21).for_each(|slot| offer(&guest, 0, slot, OUT, 512));
+        (0..14).for_each(|slot| offer(&guest, 1, slot, OUT, 512));
+        (14..20).for_each(|slot| offer(&guest, 1, slot, OUT, MIB));
+        offer(&guest, 1, 20, IN, 512);
+        take_all(state);
+        let count = |shape| shapes(&state.waiting).iter().filter(|it| **it == shape).count();
+        assert_eq!([(OUT, 512), (OUT, MIB), (IN, 512)].map(count), [32, 2, 1]);
+        guest
+    });
+    wait_until("all complete", || (guest.completed(0), guest.completed(1)) == (21, 22));
+}
+
+#[test]
+fn a_small_read_passes_large_ones_that_have_no_memory() {
+    let (_dir, host) = start();
+    let (guest, _vmm) = boot(&host, "a");
+    host.stall(Some("a"));
+    (0..20).for_each(|slot| offer(&guest, 0, slot, IN, 8 * MIB));
+    wait_until("the budget is used up", || host.waiting() == 5);
+    offer(&guest, 0, 20, IN, 512);
+    wait_until("the small read is in", || host.waiting() == 6);
+}
+
+#[test]
+fn a_poll_takes_a_bounded_batch_and_the_next_begins_with_other_disks() {
+    let (_dir, host) = start();
+    let names = ["a", "b", "c", "d"];
+    names.iter().for_each(|name| host.export(name, 1));
+    let (guests, _vmms): (Vec<_>, Vec<_>) = names.iter().map(|name| boot(&host, name)).unzip();
+    host.with(move |State { frontends, waiting, .. }| {
+        for guest in &guests {
+            (0..21).for_each(|slot| offer(guest, 0, slot, OUT, 512));
+        }
+        for taken in [32, 64] {
+            frontends.poll(waiting);
+            assert_eq!(waiting.len(), taken);
+        }
+        let of_disk = |disk| waiting.iter().filter(|it| it.disk == disk).count();
+        assert!(waiting.iter().all(|request| of_disk(request.disk) == 16));
+    });
+}
+
+#[test]
+fn a_ring_stops_without_the_requests_that_wait_and_they_are_done_when_it_starts_again() {
+    let (_dir, host) = start();
+    let (guest, mut vmm) = boot(&host, "a");
+    host.stall(Some("a"));
+    (0..10).for_each(|slot| offer(&guest, 0, slot, OUT, MIB));
+    offer(&guest, 0, 10, OUT, 512);
+    wait_until("the window is full", || host.waiting() == 3);
+    let base = thread::scope(|scope| {
+        let stop = scope.spawn(|| vmm.get_vring_base(0).unwrap());
+        thread::sleep(std::time::Duration::from_millis(200));
+        host.stall(None);
+        stop.join().unwrap()
+    });
+    // It is 3, unless the machine was so slow that the stop came after the answers.
+    assert_eq!(base, u32::from(guest.completed(0)));
+
+    vmm.get_vring_base(1).unwrap();
+    guest.start_rings(&mut vmm);
+    wait_until("all complete", || guest.completed(0) >= 11);
+    assert_eq!(vmm.get_vring_base(0).unwrap(), 11);
+    let mut slots: Vec<_> = (0..11).map(|at| guest.peek_u16(used(0) + 4 + 8 * at) / 3).collect();
+    slots.sort_unstable();
+    assert_eq!(slots, Vec::from_iter(0..11));
+}
+
+#[test]
+fn a_request_allocates_nothing() {
+    let (_dir, host) = start();
+    let (guest, _vmm) = boot(&host, "a");
+    let allocations = host.with(move |state| {
+        let data = Bytes::from_static(&[1; MIB as usize]);
+        let mut round = |(kind, len)| {
+            offer(&guest, 0, 0, kind, len);
+            let before = ALLOCATIONS.get();
+            take_all(state);
+            let request = state.waiting.pop().unwrap();
+            let answer = data.slice(..if kind == IN { len as usize } else { 0 });
+            state.frontends.answer(request.id, Ok(answer));
+            state.frontends.flush();
+            take_all(state);
+            ALLOCATIONS.get() - before
+        };
+        [(); 5].map(|()| [(OUT, 4096), (IN, 4096), (OUT, MIB), (IN, MIB)].map(&mut round))
+    });
+    assert_eq!(allocations[2..], [[0; 4]; 3]);
+}
+
+#[test]
+fn over_nbd_a_read_passes_writes_that_wait_for_the_window() {
+    let (_dir, host) = start();
+    host.stall(Some("a"));
+    let mut client = RawNbd::open(&host, "a");
+    (0..6).for_each(|_| client.send_write(0, &vec![1; MIB as usize]));
+    (0..40).for_each(|_| client.send_write(0, &[1; 512]));
+    client.send(&header(READ, 0, 512));
+    wait_until("the read is in", || host.with(|state| shapes(&state.waiting).contains(&(IN, 512))));
+    host.with(take_all);
+    assert_eq!(host.waiting(), 2 + 32 + 1);
+    host.stall(None);
+    wait_until("all is answered", || host.waiting() == 0);
+    client.receive(47 * 16 + 512);
+}
+
+#[test]
+fn over_nbd_a_small_reply_waits_for_one_large_reply_at_most() {
+    let (_dir, host) = start();
+    host.stall(Some("a"));
+    let mut client = RawNbd::open(&host, "a");
+    client.send(&header(READ, 0, 8 * MIB).repeat(3));
+    wait_until("the reads are in", || host.waiting() == 3);
+    host.stall(None);
+    assert_eq!(client.reply(), 0);
+    host.stall(Some("a"));
+    client.send(&header(READ, 512, 512));
+    wait_until("the small read is in", || host.waiting() == 1);
+    host.stall(None);
+
+    client.receive(8 * MIB as usize);
+    assert_eq!(client.receive(16 + 512)[8..16], (!512u64).to_be_bytes());
+    for _ in 0..2 {
+        assert_eq!(client.reply(), 0);
+        client.receive(8 * MIB as usize);
+    }
+}
