@@ -202,7 +202,7 @@ impl EventLoop {
             self.tell(Event::FlashDone { op, result });
             any = true;
         }
-        while let Some(event) = self.peers.next_news() {
+        while let Some(event) = self.peers.next_event() {
             match event {
                 PeerEvent::Message { from, lane, message } => {
                     if lane == Lane::Fast && message.is_for_a_guest() {

@@ -70,7 +70,7 @@ pub struct Peers<M> {
     agendas: [Agenda; 2],
     dialler: Dialler,
     reports: mpsc::Receiver<Report>,
-    news: VecDeque<PeerEvent<M>>,
+    events: VecDeque<PeerEvent<M>>,
     scratch: Scratch,
 }
 
@@ -91,7 +91,7 @@ impl<M: Payload> Peers<M> {
             agendas: Default::default(),
             dialler: endpoint.attach(report),
             reports,
-            news: VecDeque::new(),
+            events: VecDeque::new(),
             scratch: Scratch::default(),
         }
     }
@@ -120,7 +120,7 @@ impl<M: Payload> Peers<M> {
         link.queue = Queue::default();
         match link.sender(self.local, to) {
             Some(key) => self.close(key, "the peer is too far behind"),
-            None => self.news.push_back(PeerEvent::Unreachable(to)),
+            None => self.events.push_back(PeerEvent::Unreachable(to)),
         }
     }
 
@@ -151,13 +151,13 @@ impl<M: Payload> Peers<M> {
         self.send_once(Lane::Fast);
     }
 
-    pub fn next_news(&mut self) -> Option<PeerEvent<M>> {
-        self.news.pop_front()
+    pub fn next_event(&mut self) -> Option<PeerEvent<M>> {
+        self.events.pop_front()
     }
 
     /// Whether nothing can be done until a socket or the doorbell says so.
     pub fn is_idle(&self) -> bool {
-        self.news.is_empty()
+        self.events.is_empty()
             && self.agendas.iter().all(|agenda| agenda.receive.is_empty() && agenda.send.is_empty())
     }
 
@@ -167,7 +167,7 @@ impl<M: Payload> Peers<M> {
         let connection = &mut self.connections[key];
         let from = connection.peer;
         let result = connection.receive(&mut self.scratch, |message| {
-            self.news.push_back(PeerEvent::Message { from, lane, message });
+            self.events.push_back(PeerEvent::Message { from, lane, message });
         });
         match result {
             Ok(true) => self.agendas[lane as usize].receive.push_back(key),
@@ -225,7 +225,7 @@ impl<M: Payload> Peers<M> {
                     tracing::warn!(peer = %to, ?lane, %error, "cannot connect");
                 }
                 link.queue = Queue::default();
-                self.news.push_back(PeerEvent::Unreachable(to));
+                self.events.push_back(PeerEvent::Unreachable(to));
             }
         }
     }
@@ -242,7 +242,7 @@ impl<M: Payload> Peers<M> {
         let interest = Interest::READABLE | Interest::WRITABLE;
         if let Err(error) = self.registry.register(&mut connection.socket, token, interest) {
             tracing::warn!(peer = %peer.host, %error, "cannot watch a connection");
-            return self.news.push_back(PeerEvent::Unreachable(peer.host));
+            return self.events.push_back(PeerEvent::Unreachable(peer.host));
         }
         tracing::debug!(peer = %peer.host, ?lane, "connected");
         let key = self.connections.insert(connection);
@@ -270,6 +270,6 @@ impl<M: Payload> Peers<M> {
         // What was never handed to it can go by the next connection.
         schedule(&mut agenda.send, (host, lane));
         self.links.entry((host, lane)).or_default().detach(key);
-        self.news.push_back(PeerEvent::Unreachable(host));
+        self.events.push_back(PeerEvent::Unreachable(host));
     }
 }

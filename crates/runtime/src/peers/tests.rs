@@ -94,8 +94,8 @@ impl Node {
         self.peers.send_fast();
         self.peers.send_once(Lane::Bulk);
         self.peers.receive_once(Lane::Bulk);
-        while let Some(news) = self.peers.next_news() {
-            match news {
+        while let Some(event) = self.peers.next_event() {
+            match event {
                 PeerEvent::Message { from, lane, message } => {
                     self.messages.push((from, lane, message))
                 }
