@@ -38,7 +38,7 @@ enum Traffic {
     ForwardedReads,
 }
 
-/// The data that a request carries or asks for, if there is any.
+/// How many bytes of data a request carries or asks for, and as what traffic, if there are any.
 fn load(request: &Request, lane: Lane) -> Option<(Traffic, u64)> {
     match request {
         Request::Holder(_, HolderRequest::Fetch(seqs)) | Request::Lend(seqs) => {

@@ -26,7 +26,8 @@ pub struct HostConfig {
     pub tuning: Tuning,
 }
 
-/// One host, or one [`Shard`] of it. It starts by reading its flash and the registry, and lives on one thread.
+/// One host, or one [`Shard`] of it. It starts by reading its flash and the registry, and lives on
+/// one thread.
 pub struct Host {
     node: Rc<Node>,
     /// Dropping a command's sender abandons it.

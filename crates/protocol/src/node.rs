@@ -1,4 +1,4 @@
-//! The state that all of a host's tasks share, and their way to the outside world.
+//! The state that all of a shard's tasks share, and their way to the outside world.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

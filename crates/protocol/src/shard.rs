@@ -4,8 +4,9 @@
 //! shard, as owner and as holder, so everything about one disk happens on one thread, in one order.
 //! To other hosts the shards are one host: they have one identity, and share what is in [`Common`].
 //!
-//! Nothing here is touched for a guest's request. A shard that changes something that the others
-//! must look at returns [`Action::WakeShards`](crate::Action::WakeShards).
+//! A guest's request takes a lock here only when it opens a new segment. A shard that changes
+//! something that the others must look at returns
+//! [`Action::WakeShards`](crate::Action::WakeShards).
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};

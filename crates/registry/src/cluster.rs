@@ -50,7 +50,7 @@ pub(crate) fn open_era(admission: Option<Admission>) -> Result<Era> {
     }
 }
 
-/// What a host's client remembers of its cluster.
+/// What a host's etcd client remembers of the cluster that it has joined.
 #[derive(Clone, Copy)]
 pub(crate) struct Binding {
     cluster: ClusterId,

@@ -234,7 +234,7 @@ impl Registry {
             }
         });
         let channel = Channel::Tonic(endpoint.connect_with_connector_lazy(connector));
-        // A member without a leader then ends its watches, rather than leave them silent.
+        // This makes an etcd member that has no leader end its watches, and not leave them silent.
         let options = ConnectOptions::new().with_require_leader(true);
         let mut client = Client::from_channel(channel, Some(options)).await?;
         self.check_cluster(&mut client).await?;

@@ -45,8 +45,10 @@ const BACKGROUND: [fn(&mut EventLoop) -> bool; 6] = [
     |this| this.peers.receive_once(Lane::Bulk),
 ];
 
-/// The ways out for what guests wait for. A backlog, such as the answer to a large read, moves on
-/// once a turn. If it did at every step of background work, turns would be several times as long.
+/// Which queues of urgent output `send_output` flushes even if the host has added nothing to them.
+///
+/// A backlog, such as the answer to a large read, is flushed once a turn. If it were flushed at
+/// every step of background work, turns would be several times as long.
 struct Outlets {
     peers: bool,
     guests: bool,

@@ -201,7 +201,8 @@ impl Disk {
         }
     }
 
-    /// Does what had to wait until the entry in force was durable.
+    /// Does what had to wait until the entry in force was durable in the ledger: lets this host
+    /// acknowledge in the entry's epoch, and frees its records below the entry's watermark.
     pub fn ledger_advanced(&self) {
         let in_force = |it: &Arc<LedgerRecord>| Some(it.position()) <= self.entries.applied.get();
         let Some(record) = self.node.ledger.durable(self.id).filter(in_force) else { return };

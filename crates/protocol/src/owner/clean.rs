@@ -54,13 +54,14 @@ impl Clean {
 }
 
 impl Owner {
-    /// Whether a fill may stand in for a version. One that a takeover would replay must stay in
-    /// the index, or a write-through would not know to supersede it.
+    /// Whether a fill may replace `version` in the index. A version that a takeover would replay
+    /// must stay there, or a write-through would not know to supersede it.
     fn is_worth_filling(&self, version: Version) -> bool {
         !version.is_dirty() && !version.is_logged(self.watermark()) && !self.is_local(version)
     }
 
-    /// Keeps what came from elsewhere. The caller has held a lock on it since it made the parts.
+    /// Caches on this host's flash the parts that were read from the array or a peer. The caller
+    /// has held a lock on their range since it looked them up in the index.
     pub(super) async fn admit_fills(&self, parts: &[Part], stream: Stream) {
         let wanted = |part: &Part| {
             part.data.is_some()

@@ -1,5 +1,6 @@
 //! Range locks. A write-through changes the array behind the log's back, so it keeps out reads,
-//! destage and other write-throughs. Writes to the log need no lock.
+//! destage and other write-throughs: it locks exclusively, and reads and destage share. Writes to
+//! the log need no lock.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

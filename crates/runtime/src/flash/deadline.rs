@@ -1,4 +1,6 @@
 //! A deadline for opening flash, whose system calls cannot be given one.
+//!
+//! The deadlines for reads and writes are the protocol's: see its `holder/device.rs`.
 
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -9,7 +11,7 @@ use super::FlashError;
 /// The deadline is counted in these, so that a pause of the whole process uses up only one.
 const TICK: Duration = Duration::from_millis(100);
 
-/// How long work shows that it is moving. Formatting may take minutes, but none of its steps does.
+/// Lets slow work show that it is moving. Formatting may take minutes, but none of its steps does.
 pub struct Progress(Option<mpsc::SyncSender<()>>);
 
 impl Progress {
