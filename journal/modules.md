@@ -60,3 +60,32 @@ downwards. A crate for each layer would have the compiler do that, but would mak
 Writing the layers down found two imports that ran upwards. The entry took the superblock's size from the owner, and now takes it from
 `limits.rs`. A command's outcome carries `recovery::HostLedger`, which is plain data, and the test names it as the one exception. Within
 the layer of roles the imports still form cycles: a disk starts an owner, which updates the disk's entry.
+
+## A test on a newcomer
+
+At 0b74ddd, an engineer who had not seen the code, and had read none of its documents, drew five safety rules at random and looked for each
+by names and searches alone. A step is a listing, a search, or opening a file.
+
+| rule | found in | steps | wrong turn |
+| --- | --- | --- | --- |
+| a read needs a lease | `owner/lease.rs` | 2 | none |
+| an array write locks its range | `owner/locks.rs` | 2 | none |
+| the adopted log reaches every commit point | `takeover/verdict.rs` | 2 | none |
+| records are freed only below etcd's watermark | `disk/entries.rs` | 4 | `holder/`, which frees them but does not choose the watermark |
+| all that can hang has a deadline | `holder/device.rs`, `owner/array/deadline.rs`, the daemon's `watchdog.rs` | 4 | the runtime's `flash/deadline.rs`, which covers only opening |
+
+The engineer then drew twenty comments at random, to explain each from the code beside it. The first five and thirteen of the rest were
+clear. The comment on `Outlets` made no sense without the function that uses the type, and in the one on `is_worth_filling` a "one" could
+be either of two things. Those, and the places of both wrong turns, have been reworded. One reader judged their own understanding, so this
+finds obscure comments better than it finds misleading ones.
+
+The engineer also counted again, by reading, the borrows for one mirrored 4 KiB write with nothing else in flight.
+
+| `RefCell`s borrowed, from the guest's request to its answer | borrows |
+| --- | --- |
+| the owner's own fields, as counted above | 10 |
+| inside the two signals and the alarm | 5 |
+| the shard's and the disk's state: the store, the device, the fleet, the outbox, and finding the disk and its claim | 28 |
+
+So the goal of ten holds for the owner's fields, and not for the whole path. The owner's part can be read from top to bottom in
+`owner/write.rs`. The way in is in `host.rs` and `disk/guests.rs`, and the write to flash is in `holder/append.rs`.
