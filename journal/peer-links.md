@@ -40,15 +40,16 @@ We had guessed that copies were the cost. For a small record it is the number of
 We meant to decrypt straight into a record's final buffer. That needs the data in a TLS record of its own, which costs 0.09 µs at each
 end, where the copy costs 0.04. So data is copied once each way, and the copy on the way in also aligns it for direct I/O.
 
-One thread driving both ends, for each record and its acknowledgement:
+One thread driving both ends, for each record and its acknowledgement. The old links varied more with the machine's load, so their lowest figure is the fair one.
 
-| record | records a send | 0.2.0's links, µs | now, µs | allocations before | now |
+| record | records queued at once | before, µs (3 runs) | now, µs | allocations before | now |
 | --- | ---: | ---: | ---: | ---: | ---: |
-| 4.5 KiB | 1 | 17.1 | 13.7 | 7 | 0 |
-| 4.5 KiB | 8 | 4.7 | 3.0 | 2.5 | 0 |
-| 32.5 KiB | 1 | 34.8 | 20.1 | 13 | 0 |
+| 4.5 KiB | 1 | 15.0 to 18.1 | 13.6 | 7 | 0 |
+| 4.5 KiB | 8 | 3.6 to 5.1 | 3.0 | 2.5 | 0 |
+| 32.5 KiB | 1 | 25.7 to 35.5 | 19.4 | 13 | 0 |
+| 32.5 KiB | 8 | 19.9 to 25.9 | 14.9 | 6.8 | 0 |
 
-Of the 13.7 µs, the six system calls take about 12.
+Of the 13.6 µs, the six system calls take about 12.
 
 ## Small messages behind large ones
 
