@@ -245,3 +245,66 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::index::Index;
+    use tandem_log::record::{Header, Kind, Record, RecordMeta};
+    use tandem_log::{FlashId, Geometry, Sector, Seq};
+
+    use super::*;
+    use crate::holder::{Completion, Stream};
+    use crate::{HostConfig, Identity, Incarnation, Shard, Tuning};
+
+    const DISK: DiskId = DiskId(7);
+
+    /// A host with one segment, at the start of which is a fill, and the piece that names it.
+    fn with_a_fill() -> (Rc<Node>, Record, Piece) {
+        let host = "a".parse().unwrap();
+        let config = HostConfig {
+            identity: Identity { host, incarnation: Incarnation(1), flash: FlashId(1) },
+            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 1 },
+            flash_failure: None,
+            tuning: Tuning::default(),
+        };
+        let node = Rc::new(Node::new(config, Shard::only()));
+        node.store.borrow_mut().offer(SegmentId(0), super::super::cache::Class::Spare);
+        let meta = RecordMeta::new(Seq::FIRST_FILL, Kind::Data, Sector(0)..Sector(8), 512);
+        let mut index = Index::default();
+        index.apply(&meta);
+        let record = Record::new(
+            Header { disk: DISK, epoch: Epoch(1), committed: Seq(0), meta },
+            &[1; 4096],
+        );
+        assert_eq!(
+            node.append(DISK, Stream::Fill, std::slice::from_ref(&record), Completion::Nothing),
+            1
+        );
+        finish_operation(&node, Bytes::new());
+        let piece = index.pieces(Sector(0)..Sector(8)).next().unwrap();
+        (node, record, piece)
+    }
+
+    fn finish_operation(node: &Rc<Node>, bytes: Bytes) {
+        let Some(Action::Flash { op, .. }) = node.actions.borrow_mut().pop() else { panic!() };
+        node.flash_done(op, Ok(bytes));
+    }
+
+    /// A guest can give its own block any CRC, so checksums alone do not keep its data out.
+    #[test]
+    fn a_read_from_a_segment_that_was_reused_meanwhile_is_refused_though_its_checksums_are_right() {
+        for is_reused in [false, true] {
+            let (node, record, piece) = with_a_fill();
+            let (mut batch, (sender, mut finished)) = (node.new_batch(), oneshot::channel());
+            assert!(node.add_to_batch(&mut batch, DISK, piece));
+            node.start_batch(batch, Urgency::Background, Reader::Task(sender));
+            if is_reused {
+                assert_eq!(node.store.borrow_mut().empty_segment(), Some(SegmentId(0)));
+            }
+            finish_operation(&node, record.bytes().clone());
+            let batch = finished.try_recv().unwrap().unwrap();
+            assert_eq!(node.excerpt(&batch, &batch.wanted[0]).is_err(), is_reused);
+            assert!(!node.store.borrow_mut().segment(SegmentId(0)).verifying);
+        }
+    }
+}
