@@ -2,9 +2,8 @@
 
 use std::io;
 
-use bytes::Bytes;
 use slab::Slab;
-use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest};
+use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest, ReadData};
 
 use crate::budget::{Budget, Permit};
 
@@ -61,7 +60,7 @@ pub trait Connection {
     /// Takes one turn's worth of requests.
     fn poll(&mut self, session: &Session, intake: &mut Intake) -> Result<bool, Hangup>;
     /// Accepts the answer to the request that it submitted with `tag`.
-    fn answer(&mut self, tag: u64, result: Result<Bytes, GuestError>, permit: Permit);
+    fn answer(&mut self, tag: u64, result: Result<ReadData, GuestError>, permit: Permit);
     /// Delivers one turn's worth of small answers.
     fn flush(&mut self) -> Result<bool, Hangup>;
     /// Moves at most [`STEP_BYTES`] of a large request.

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tandem_frontend::Frontends;
 use tandem_log::DiskId;
-use tandem_protocol::{Event, Export, GuestError, GuestId, GuestRequest, Time};
+use tandem_protocol::{Event, Export, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::latency::Stopwatch;
 use crate::{Latencies, clock};
@@ -73,7 +72,7 @@ impl Guests {
         }
     }
 
-    pub fn answer(&mut self, id: GuestId, result: Result<Bytes, GuestError>) {
+    pub fn answer(&mut self, id: GuestId, result: Result<ReadData, GuestError>) {
         self.frontends.answer(id, result);
         self.stopwatch.stop(id, clock::now());
     }

@@ -11,14 +11,13 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{io, mem};
 
-use bytes::Bytes;
 use exports::{Listener, Offer};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use run_queue::RunQueue;
 use slab::Slab;
 use tandem_log::DiskId;
-use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest};
+use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest, ReadData};
 
 use crate::budget::HostBudget;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
@@ -187,7 +186,7 @@ impl Frontends {
     }
 
     /// Queues the answer to a request from [`Self::poll`]. Every request must get exactly one.
-    pub fn answer(&mut self, id: GuestId, result: Result<Bytes, GuestError>) {
+    pub fn answer(&mut self, id: GuestId, result: Result<ReadData, GuestError>) {
         let Some(Unanswered { key, tag, mut permit }) = self.unanswered.try_remove(id.0 as usize)
         else {
             return tracing::error!(id = id.0, "a request was answered twice");

@@ -8,12 +8,13 @@ use std::io::IoSlice;
 use std::rc::Rc;
 
 use arrayvec::ArrayVec;
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use mio::net::UnixStream;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tandem_nbd::REPLY_HEADER_BYTES;
+use tandem_protocol::ReadData;
 
 use crate::budget::{Permit, SMALL_BYTES};
 use crate::connection::{Hangup, STEP_BYTES, TURN_BYTES};
@@ -23,7 +24,7 @@ const MAX_SLICES: usize = 128;
 #[derive(Debug)]
 struct Reply {
     header: ArrayVec<u8, REPLY_HEADER_BYTES>,
-    data: Bytes,
+    data: ReadData,
     /// A client that does not read its replies soon cannot send requests either.
     _permit: Option<Permit>,
 }
@@ -81,11 +82,15 @@ impl Outbox {
     /// Queues a part of the handshake.
     pub fn push_raw(&mut self, data: Bytes) {
         if !data.is_empty() {
-            self.replies.push_back(Reply { header: ArrayVec::new(), data, _permit: None });
+            self.replies.push_back(Reply {
+                header: ArrayVec::new(),
+                data: data.into(),
+                _permit: None,
+            });
         }
     }
 
-    pub fn push_reply(&mut self, header: [u8; REPLY_HEADER_BYTES], data: Bytes, permit: Permit) {
+    pub fn push_reply(&mut self, header: [u8; REPLY_HEADER_BYTES], data: ReadData, permit: Permit) {
         let queue =
             if data.len() as u64 > SMALL_BYTES { &mut self.large } else { &mut self.replies };
         queue.push_back(Reply { header: header.into(), data, _permit: Some(permit) });
@@ -141,8 +146,11 @@ impl Outbox {
     }
 
     fn slices(&self, count: usize, mut room_bytes: usize) -> ArrayVec<IoSlice<'_>, MAX_SLICES> {
-        let parts =
-            self.replies.iter().take(count).flat_map(|reply| [&reply.header[..], &reply.data]);
+        let parts = self
+            .replies
+            .iter()
+            .take(count)
+            .flat_map(|reply| [&reply.header[..]].into_iter().chain(reply.data.buffers()));
         let clipped = parts.filter(|part| !part.is_empty()).map_while(|part| {
             let len = part.len().min(room_bytes);
             room_bytes -= len;

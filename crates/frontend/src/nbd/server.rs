@@ -10,7 +10,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use mio::net::UnixStream;
 use mio::{Registry, Token};
-use tandem_protocol::{GuestError, GuestOp};
+use tandem_protocol::{GuestError, GuestOp, ReadData};
 
 use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
@@ -211,7 +211,11 @@ impl Server {
                 self.enqueue(cookie, permit, write);
             }
             Expect::Refuse { cookie, errno, permit, .. } => {
-                self.outbox.push_reply(reply_header(cookie, Some(errno)), Bytes::new(), permit);
+                self.outbox.push_reply(
+                    reply_header(cookie, Some(errno)),
+                    ReadData::default(),
+                    permit,
+                );
             }
             other => self.expect = other,
         }
@@ -250,7 +254,7 @@ impl Connection for Server {
         Ok(self.submit(session, intake) || progressed)
     }
 
-    fn answer(&mut self, cookie: u64, result: Result<Bytes, GuestError>, permit: Permit) {
+    fn answer(&mut self, cookie: u64, result: Result<ReadData, GuestError>, permit: Permit) {
         let header = reply_header(cookie, result.as_ref().err().map(|&error| error.into()));
         self.outbox.push_reply(header, result.unwrap_or_default(), permit);
     }

@@ -3,8 +3,7 @@
 use std::io;
 use std::os::unix::net::UnixStream;
 
-use bytes::Bytes;
-use tandem_protocol::{Export, GuestError, GuestOp};
+use tandem_protocol::{Export, GuestError, GuestOp, ReadData};
 
 use super::control::Control;
 use super::device::Device;
@@ -70,7 +69,7 @@ impl Connection for Server {
         self.check_memory().map(|()| progressed)
     }
 
-    fn answer(&mut self, tag: u64, result: Result<Bytes, GuestError>, permit: Permit) {
+    fn answer(&mut self, tag: u64, result: Result<ReadData, GuestError>, permit: Permit) {
         let completed = self.traffic.answer(&mut self.device, tag, result, permit);
         self.device.contain(completed);
         self.unannounced = true;

@@ -6,10 +6,10 @@
 
 use std::collections::VecDeque;
 
-use bytes::{Bytes, BytesMut};
+use bytes::BytesMut;
 use slab::Slab;
 use tandem_log::buffer;
-use tandem_protocol::{GuestError, GuestOp};
+use tandem_protocol::{GuestError, GuestOp, ReadData};
 
 use super::Fault;
 use super::block::{Command, Request, Status};
@@ -33,7 +33,7 @@ struct Incoming {
 /// A large read whose data is being copied to the guest.
 struct Outgoing {
     request: Request,
-    data: Bytes,
+    data: ReadData,
     _permit: Permit,
 }
 
@@ -179,7 +179,7 @@ impl Traffic {
         &mut self,
         device: &mut Device,
         tag: u64,
-        result: Result<Bytes, GuestError>,
+        result: Result<ReadData, GuestError>,
         permit: Permit,
     ) -> Result<(), Fault> {
         let Some(mut request) = self.submitted.try_remove(tag as usize) else { return Ok(()) };
@@ -189,7 +189,7 @@ impl Traffic {
                 Ok(())
             }
             Ok(data) => {
-                request.fill(&device.memory, &data)?;
+                data.buffers().try_for_each(|part| request.fill(&device.memory, part))?;
                 device.complete(request, Status::Ok)
             }
             Err(_) => device.complete(request, Status::IoError),
@@ -216,8 +216,16 @@ impl Traffic {
                 self.submit(write.request, write.permit, op, device, session, intake);
             }
         } else if let Some(mut read) = self.outgoing.pop_front() {
-            let part = read.data.split_to(read.data.len().min(STEP_BYTES));
-            read.request.fill(&device.memory, &part)?;
+            let mut room_bytes = STEP_BYTES;
+            for part in read.data.buffers() {
+                let part = &part[..part.len().min(room_bytes)];
+                read.request.fill(&device.memory, part)?;
+                room_bytes -= part.len();
+                if room_bytes == 0 {
+                    break;
+                }
+            }
+            read.data.advance(STEP_BYTES - room_bytes);
             match read.data.is_empty() {
                 true => device.complete(read.request, Status::Ok)?,
                 false => self.outgoing.push_front(read),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use mio::{Events, Poll, Token, Waker};
 use tandem_frontend::{Addresses, Frontends, Relay, SocketDirectory, SocketStore};
 use tandem_log::DiskId;
-use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest};
+use tandem_protocol::{Export, Generation, GuestError, GuestOp, GuestRequest, ReadData};
 
 pub const DISK_BYTES: u64 = 128 << 20;
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -49,7 +49,7 @@ impl State {
         let due = self.waiting.extract_if(.., |request| Some(request.disk) != self.stalled);
         for request in due.collect::<Vec<_>>() {
             let result = self.execute(&request);
-            self.frontends.answer(request.id, result);
+            self.frontends.answer(request.id, result.map(in_several_buffers));
         }
     }
 
@@ -193,4 +193,16 @@ fn run(
         // A signal ends the wait with an error and no events.
         let _ = poll.poll(&mut events, (!may_sleep).then_some(Duration::ZERO));
     }
+}
+
+/// A host answers a read from as many buffers as it has records.
+fn in_several_buffers(mut bytes: Bytes) -> ReadData {
+    let mut data = ReadData::default();
+    for len in [512, 4096, 48 << 10].into_iter().cycle() {
+        data.push(bytes.split_to(len.min(bytes.len())));
+        if bytes.is_empty() {
+            break;
+        }
+    }
+    data
 }

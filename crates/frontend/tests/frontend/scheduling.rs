@@ -202,7 +202,7 @@ fn a_request_allocates_nothing() {
             take_all(state);
             let request = state.waiting.pop().unwrap();
             let answer = data.slice(..if kind == IN { len as usize } else { 0 });
-            state.frontends.answer(request.id, Ok(answer));
+            state.frontends.answer(request.id, Ok(answer.into()));
             state.frontends.flush();
             take_all(state);
             ALLOCATIONS.get() - before

@@ -4,6 +4,7 @@ mod array;
 mod command;
 mod flash;
 mod guest;
+mod read_data;
 mod registry;
 
 use std::ops::{Add, Sub};
@@ -15,6 +16,7 @@ use bytes::Bytes;
 pub use command::*;
 pub use flash::*;
 pub use guest::*;
+pub use read_data::ReadData;
 pub use registry::*;
 use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, HostId};
@@ -135,7 +137,7 @@ impl Event {
 #[allow(missing_docs)]
 pub enum Action {
     /// Answer a guest. Only a read returns bytes.
-    Answer { id: GuestId, result: Result<Bytes, GuestError> },
+    Answer { id: GuestId, result: Result<ReadData, GuestError> },
     /// Send a message, connecting first if need be. It may be lost, delayed, reordered or repeated.
     Send { to: HostId, lane: Lane, message: Message },
     /// Read or write this host's flash.

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use tandem_log::{Epoch, SECTOR_BYTES, Sector};
 
 use super::Disk;
@@ -39,7 +38,7 @@ impl Disk {
         let answer = |result| self.node.act(Action::Answer { id, result });
         if let GuestOp::Flush = request.op {
             // QEMU's source flushes after its guest has left, so this cannot depend on the attachment.
-            return answer(Ok(Bytes::new()));
+            return answer(Ok(ReadData::default()));
         }
         let Some(entry) = self.entry() else { return answer(Err(GuestError::Moved)) };
         let Some(range) = sectors(&request.op, entry.spec.size_bytes) else {
@@ -53,7 +52,7 @@ impl Disk {
         if self.attached().is_some_and(|right| stamped(&right)) {
             match self.serving() {
                 None => self.waiting.borrow_mut().push((request, doubt)),
-                Some(_) if range.is_empty() => answer(Ok(Bytes::new())),
+                Some(_) if range.is_empty() => answer(Ok(ReadData::default())),
                 Some(owner) if is_read => {
                     if let Err(request) = owner.start_direct_read(request, &range) {
                         self.read_from(owner, request, range);
@@ -92,7 +91,7 @@ impl Disk {
         };
         let range = sectors(&request.op, u64::MAX).expect("the request was valid when it began");
         match owner.finish_direct_read(&range, batch) {
-            Some(data) => self.node.act(Action::Answer { id: request.id, result: Ok(data) }),
+            Some(data) => self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) }),
             None => self.read_from(owner, request, range),
         }
     }
@@ -107,7 +106,7 @@ impl Disk {
         self: &Rc<Self>,
         request: GuestRequest,
         urgency: Urgency,
-        source: impl Future<Output = Option<Result<Bytes, GuestError>>> + 'static,
+        source: impl Future<Output = Option<Result<ReadData, GuestError>>> + 'static,
     ) {
         let disk = self.clone();
         self.node.spawn(urgency, async move {

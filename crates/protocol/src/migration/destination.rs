@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tandem_log::index::{Index, Piece};
 use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{Epoch, HostId, Sector, Span};
@@ -15,7 +14,7 @@ use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
 use crate::owner::Owner;
 use crate::task::{unless, yield_now};
 use crate::write::cut;
-use crate::{Attachment, GuestError, Refusal, Urgency};
+use crate::{Attachment, GuestError, ReadData, Refusal, Urgency};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -183,18 +182,18 @@ pub async fn forward(
     disk: &Disk,
     intent: Attachment,
     range: Range<Sector>,
-) -> Option<Result<Bytes, GuestError>> {
+) -> Option<Result<ReadData, GuestError>> {
     let read = async {
-        let mut all = Vec::with_capacity(range.bytes() as usize);
+        let mut all = ReadData::default();
         for part in cut(range, FORWARDED_READ_SECTORS) {
             loop {
                 match forward_once(disk, intent, part.clone()).await {
-                    Some(data) => break all.extend_from_slice(&data?),
+                    Some(data) => break all.push(data?.into_bytes()),
                     None => disk.node.clock.sleep(FOLLOW_INTERVAL).await,
                 }
             }
         }
-        Ok(all.into())
+        Ok(all)
     };
     unless(disk.changed.until(|| disk.incoming() != Some(intent)), read).await
 }
@@ -203,14 +202,14 @@ async fn forward_once(
     disk: &Disk,
     intent: Attachment,
     range: Range<Sector>,
-) -> Option<Result<Bytes, GuestError>> {
+) -> Option<Result<ReadData, GuestError>> {
     if let Some(caretaker) = disk.serving() {
         return unless(caretaker.ended(), caretaker.read(range)).await;
     }
     let len = range.bytes();
     match ask_source(disk, intent, Urgency::Guest, READ_TIMEOUT, SourceRequest::Read(range)).await?
     {
-        (_, Reply::Bytes(data)) if data.len() as u64 == len => Some(Ok(data)),
+        (_, Reply::Bytes(data)) if data.len() as u64 == len => Some(Ok(data.into())),
         (_, Reply::Damaged) => Some(Err(GuestError::Damaged)),
         _ => None,
     }

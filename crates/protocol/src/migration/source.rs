@@ -55,7 +55,7 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             Some(
                 unless(owner.ended(), owner.read(range))
                     .await?
-                    .map_or(Reply::Damaged, Reply::Bytes),
+                    .map_or(Reply::Damaged, |data| Reply::Bytes(data.into_bytes())),
             )
         }
         SourceRequest::Follow { after, hand_over } => {

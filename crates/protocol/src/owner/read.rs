@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::{StreamExt, future::join_all, stream};
+use tandem_log::index::BLOCK_SECTORS;
 use tandem_log::record::MAX_DATA_SECTORS;
 use tandem_log::{Sector, Span, buffer};
 
@@ -19,9 +20,9 @@ use super::fetch::{Part, join, zeros};
 use super::locks::Mode;
 use crate::holder::{Batch, Reader, Stream};
 use crate::rules::{Rule, holds};
-use crate::task::{Steps, unless};
+use crate::task::{unless, yield_now};
 use crate::write::cut;
-use crate::{Action, ArrayOp, GuestError, GuestRequest, Urgency};
+use crate::{Action, ArrayOp, GuestError, GuestRequest, ReadData, Urgency};
 
 /// Reading this much takes a few microseconds, so it is done in one step and ahead of bulk work.
 const SMALL_READ_SECTORS: u64 = MAX_DATA_SECTORS;
@@ -35,6 +36,16 @@ type Slice = (Vec<Part>, bool);
 
 pub fn read_urgency(range: &Range<Sector>) -> Urgency {
     if range.sectors() <= SMALL_READ_SECTORS { Urgency::Guest } else { Urgency::GuestBulk }
+}
+
+/// Joins a slice's parts if they are tiny, because each keeps a buffer of a block or more in use
+/// until the guest has the answer.
+async fn compact(parts: Vec<Part>, range: &Range<Sector>) -> Vec<Part> {
+    if parts.len() as u64 <= range.sectors().div_ceil(BLOCK_SECTORS) + 1 {
+        return parts;
+    }
+    yield_now().await;
+    vec![Part { range: range.clone(), version: None, data: Some(join(&parts)) }]
 }
 
 impl Owner {
@@ -79,7 +90,7 @@ impl Owner {
         if batch.wanted().is_empty() {
             self.node.recycle_batch(batch);
             self.figures.borrow_mut().read_hits += 1;
-            self.node.act(Action::Answer { id: request.id, result: Ok(zeros(range)) });
+            self.node.act(Action::Answer { id: request.id, result: Ok(zeros(range).into()) });
         } else {
             self.node.start_batch(batch, Urgency::Guest, Reader::Guest(request, self.epoch));
         }
@@ -107,35 +118,26 @@ impl Owner {
     }
 
     /// Any read. The caller must give up on it when the claim ends.
-    pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<Bytes, GuestError> {
+    pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
         self.progress.until(|| !self.is_in_doubt(&range)).await;
         self.await_lease().await;
-        let (parts, missed) = if range.sectors() <= SLICE_SECTORS {
-            self.read_slice(range.clone(), stream, urgency).await?
+        let (mut data, mut any_missed) = (ReadData::default(), false);
+        let mut take = |(parts, missed): Slice| {
+            data.extend(parts.into_iter().map(|part| part.data.expect("a slice has all its data")));
+            any_missed |= missed;
+        };
+        if range.sectors() <= SLICE_SECTORS {
+            take(self.read_slice(range, stream, urgency).await?);
         } else {
-            let slices = cut(range.clone(), SLICE_SECTORS).map(|it| self.spawn_slice(it, stream));
+            let slices = cut(range, SLICE_SECTORS).map(|it| self.spawn_slice(it, stream));
             let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
-            let (mut all, mut any_missed) = (Vec::new(), false);
             while let Some(slice) = slices.next().await {
-                let (parts, missed) = slice?;
-                all.extend(parts);
-                any_missed |= missed;
+                take(slice?);
             }
-            (all, any_missed)
-        };
-        let data = if parts.len() == 1 {
-            join(&parts)
-        } else {
-            let (mut joined, mut steps) = (buffer::take(range.bytes() as usize), Steps::default());
-            for data in parts.into_iter().filter_map(|part| part.data) {
-                steps.make_room_for(data.len() as u64).await;
-                joined.extend_from_slice(&data);
-            }
-            joined.freeze()
-        };
+        }
         let mut figures = self.figures.borrow_mut();
-        *(if missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
+        *(if any_missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
         Ok(data)
     }
 
@@ -180,7 +182,7 @@ impl Owner {
                 self.admit_fills(&parts, stream).await;
                 let unreadable = || parts.iter().filter(|part| part.data.is_none());
                 if unreadable().next().is_none() {
-                    return Ok((parts, missed));
+                    return Ok((compact(parts, &range).await, missed));
                 }
                 if unreadable().any(|part| !self.holders_may_have(part)) {
                     return Err(GuestError::Damaged);

@@ -15,7 +15,6 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_channel::oneshot;
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span};
@@ -307,7 +306,7 @@ impl WritePath<'_> {
     /// Answers the guest once the last part of its write is safe.
     pub fn finish(&mut self, part: &WritePart) {
         if let Some(id) = self.state.admission.finish(part) {
-            self.node.act(Action::Answer { id, result: Ok(Bytes::new()) });
+            self.node.act(Action::Answer { id, result: Ok(crate::ReadData::default()) });
         }
     }
 }

@@ -6,7 +6,7 @@ use std::fmt;
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
     Action, Event, Export, FlashFailure, FlashOp, Generation, HostConfig, Identity, Incarnation,
-    Time, Urgency,
+    ReadData, Time, Urgency,
 };
 use tracing::info;
 
@@ -232,7 +232,7 @@ impl World {
         let (machine, agenda) = (&mut self.machines[by.node.0], &mut self.agenda);
         let (daemon, flash) = machine.running(by).expect("only a running host acts");
         match action {
-            Action::Answer { id, result } => self.answered(id, result)?,
+            Action::Answer { id, result } => self.answered(id, result.map(ReadData::into_bytes))?,
             Action::Send { to, lane, message } => {
                 let Some(to) = self.layout.find(to) else {
                     // Only a garbled message can have named it.
