@@ -1,5 +1,6 @@
 //! Names and positions.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::ops::{Add, Range, Sub};
 use std::str::FromStr;
@@ -111,9 +112,11 @@ impl<T: Copy + Ord + Sub<Output = u64>> Span for Range<T> {
 }
 
 /// A host's name, which is also the name in its certificate.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+// It is padded with zeros, so that the several lookups of each write compare whole words.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(from = "ArrayString<32>", into = "ArrayString<32>")]
 #[schema(value_type = String)]
-pub struct HostId(ArrayString<32>);
+pub struct HostId([u8; 32]);
 
 /// The text is not a usable host name.
 #[derive(Debug, thiserror::Error)]
@@ -123,7 +126,38 @@ pub struct BadHostName(String);
 impl HostId {
     /// The name as text.
     pub fn as_str(&self) -> &str {
-        &self.0
+        let len = self.0.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        str::from_utf8(&self.0[..len]).expect("a name is made from text")
+    }
+}
+
+impl From<ArrayString<32>> for HostId {
+    fn from(name: ArrayString<32>) -> Self {
+        let mut padded = [0; 32];
+        padded[..name.len()].copy_from_slice(name.as_bytes());
+        Self(padded)
+    }
+}
+
+impl From<HostId> for ArrayString<32> {
+    fn from(host: HostId) -> Self {
+        Self::from(host.as_str()).expect("a name fits")
+    }
+}
+
+/// The order of the text.
+impl Ord for HostId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let half = |host: &Self, n: usize| u128::from_be_bytes(host.0.as_chunks().0[n]);
+        half(self, 0).cmp(&half(other, 0)).then_with(|| half(self, 1).cmp(&half(other, 1)))
+    }
+}
+
+impl PartialOrd for HostId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -132,22 +166,38 @@ impl FromStr for HostId {
 
     fn from_str(name: &str) -> Result<Self, BadHostName> {
         let allowed = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-';
-        ArrayString::from(name)
+        ArrayString::<32>::from(name)
             .ok()
             .filter(|name| !name.is_empty() && name.chars().all(allowed))
-            .map(Self)
+            .map(Self::from)
             .ok_or_else(|| BadHostName(name.to_owned()))
     }
 }
 
 impl fmt::Display for HostId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
+        f.pad(self.as_str())
     }
 }
 
 impl fmt::Debug for HostId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&self.0)
+        f.pad(self.as_str())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn host_names_keep_their_text_and_sort_like_it() {
+        let (half, whole) = ("a".repeat(16), "a".repeat(32));
+        let names =
+            ["a", "a-", "h10", "h2", &half, &format!("{half}0"), &format!("{half}b"), &whole];
+        for (one, other) in names.iter().flat_map(|one| names.map(|other| (*one, other))) {
+            let [a, b] = [one, other].map(|name| name.parse::<HostId>().unwrap());
+            assert_eq!((a.as_str(), a.cmp(&b), a == b), (one, one.cmp(other), one == other));
+        }
     }
 }
