@@ -240,13 +240,13 @@ impl Record {
             kind: (*kind as u16).into(),
             block_checksums: Default::default(),
         };
-        let mut bytes = Vec::with_capacity(seqs.bytes() as usize);
+        let mut bytes = crate::buffer::take(seqs.bytes() as usize);
         bytes.extend_from_slice(raw.as_bytes());
         bytes.resize(SECTOR, 0);
         bytes.extend_from_slice(data);
         bytes.resize(seqs.bytes() as usize, 0);
         write_checksums(&mut bytes);
-        Self { header, bytes: bytes.into() }
+        Self { header, bytes: bytes.freeze() }
     }
 
     /// Verifies the record at the start of `bytes`.

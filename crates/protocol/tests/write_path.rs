@@ -183,6 +183,18 @@ fn data(len: usize) -> Bytes {
 }
 
 #[test]
+fn a_mirrored_write_allocates_nothing_unless_it_opens_a_segment_or_makes_its_summary_grow() {
+    const WRITES: u64 = 5000;
+    let (mut pair, data) = (Pair::new(), data(BLOCK));
+    pair.run(&data, WRITES, 1);
+    let allocations = |_| allocation_counter::measure(|| pair.run(&data, 1, 1)).count_total;
+    let counts: Vec<_> = (0..WRITES).map(allocations).collect();
+    let (allocating, total) =
+        (counts.iter().filter(|it| **it > 0).count(), counts.iter().sum::<u64>());
+    assert!(allocating as u64 <= WRITES / 50 && total <= WRITES / 10, "{allocating}, {total}");
+}
+
+#[test]
 fn the_writes_of_one_turn_share_a_flash_write_on_each_host_and_an_acknowledgement() {
     let mut pair = Pair::new();
     pair.run(&data(BLOCK), 8, 8);
