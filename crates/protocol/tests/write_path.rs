@@ -184,9 +184,10 @@ fn data(len: usize) -> Bytes {
 
 #[test]
 fn a_mirrored_write_allocates_nothing_unless_it_opens_a_segment_or_makes_its_summary_grow() {
-    const WRITES: u64 = 5000;
+    const WRITES: u64 = 10_000;
     let (mut pair, data) = (Pair::new(), data(BLOCK));
-    pair.run(&data, WRITES, 1);
+    // Enough for the store's trees to have more than one node.
+    pair.run(&data, 4 * WRITES, 1);
     let allocations = |_| allocation_counter::measure(|| pair.run(&data, 1, 1)).count_total;
     let counts: Vec<_> = (0..WRITES).map(allocations).collect();
     let (allocating, total) =

@@ -10,9 +10,11 @@ mod copy;
 mod device;
 mod excerpts;
 mod flash;
+mod held;
 mod pool;
 mod read;
 mod recovery;
+mod run_map;
 mod status;
 mod store;
 

@@ -5,12 +5,14 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rangemap::{RangeMap, RangeSet};
+use rangemap::RangeSet;
 use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 
 use super::append::{Stream, Writer};
 use super::cache::{Cache, CachePosition, Class};
+use super::held::Held;
+use super::run_map::RunMap;
 use super::status::FlashReport;
 use crate::Shard;
 use crate::fullness::Fullness;
@@ -62,9 +64,9 @@ impl Location {
 /// What this host has of one disk.
 #[derive(Default)]
 pub(super) struct DiskExtents {
-    pub runs: RangeMap<Seq, Location>,
+    pub runs: RunMap<Location>,
     /// The segments still needed, by their ends.
-    pub held: BTreeSet<(Seq, SegmentId)>,
+    pub held: Held<(Seq, SegmentId)>,
     pub open: [Option<SegmentId>; Stream::COUNT],
     pub watermark: Seq,
     pub committed: Seq,
@@ -322,6 +324,9 @@ impl Store {
 
 impl DiskExtents {
     fn map(&mut self, seqs: Range<Seq>, location: Location) {
+        if self.runs.try_extend(&seqs, location) {
+            return;
+        }
         let hidden = self.runs.overlapping(&seqs).filter(|(_, other)| **other != location);
         self.shadowed.extend(hidden.filter(|_| !seqs.start.is_fill()).map(|(_, it)| it.segment));
         self.runs.insert(seqs, location);
