@@ -184,3 +184,17 @@ fn what_is_written_after_damage_was_found_survives_a_restart() -> Verdict {
     world.inject_for(Fault::Wiped(OWNER), ms(1));
     world.read_back(OWNER, DISK)
 }
+
+#[test]
+fn an_owner_on_old_flash_waits_for_a_mirror_whose_flash_has_stalled() -> Verdict {
+    let (mut world, mirror) = dirty_disk()?;
+    world.heal();
+    world.snapshot(OWNER);
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::RolledBack(OWNER));
+    world.inject_for(Fault::FlashStalls(mirror), secs(20));
+    world.run_for(secs(5))?;
+    world.lift(Fault::RolledBack(OWNER));
+    world.run_for(secs(10))?;
+    world.read_back(OWNER, DISK)
+}

@@ -9,7 +9,7 @@ use crate::fleet::Fleet;
 use crate::node::Node;
 use crate::owner::{Owner, SealReply};
 use crate::rules::{Rule, holds};
-use crate::{Entry, FlashState, Identity};
+use crate::{Entry, FlashFailure, FlashState, Identity};
 
 /// All that a takeover has learnt about the old epoch's log.
 pub struct Evidence {
@@ -136,6 +136,9 @@ impl Evidence {
     /// than `copies` members are silent, restarted or lost. They also include it if every member
     /// has answered and fewer than `copies` are lost, because a restarted member still has its
     /// flash.
+    ///
+    /// A device that has hung counts as silent. If it counted as lost, a stall would be enough to
+    /// have a restarted member believed, although its flash may be an old copy.
     fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<BlockedReason> {
         let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
         for listed in entry.counted_members() {
@@ -143,7 +146,11 @@ impl Evidence {
             match answer.map(|it| (it.from, it.health.flash, &it.inventory)) {
                 None if fleet.is_retired(listed.host, listed.flash) => &mut lost,
                 None => &mut silent,
-                Some((_, FlashState::Failed(_), _)) if holds(Rule::FailedFlashIsLost) => &mut lost,
+                Some((_, FlashState::Failed(failure), _)) if holds(Rule::FailedFlashIsLost) => {
+                    let is_only_late = failure == FlashFailure::Hung
+                        && !fleet.is_retired(listed.host, listed.flash);
+                    if is_only_late { &mut silent } else { &mut lost }
+                }
                 Some((it, ..)) if it.is(listed) && it.flash != listed.flash => continue,
                 Some((it, _, has)) if it.flash != listed.flash || has.damaged_until > end => {
                     &mut lost
@@ -234,7 +241,7 @@ mod tests {
 
     use super::*;
     use crate::message::{Health, Inventory};
-    use crate::{FlashFailure, HostInfo, Incarnation};
+    use crate::{HostInfo, Incarnation};
 
     fn listed(host: &str) -> Identity {
         Identity { host: host.parse().unwrap(), incarnation: Incarnation(1), flash: FlashId(1) }
@@ -322,6 +329,17 @@ mod tests {
             retired,
         }]);
         assert_eq!(verdict(&entry(), &evidence, &fleet), Err(String::new()));
+    }
+
+    #[test]
+    fn a_restarted_member_is_not_believed_while_the_other_copy_is_on_a_hung_device() {
+        let beside = |failure| {
+            let mut mirror = intact("mirror", 0..0);
+            mirror.health.flash = FlashState::Failed(failure);
+            judge([restarted(intact("owner", 0..20)), mirror, intact("standby", 0..0)])
+        };
+        assert_eq!(beside(FlashFailure::Hung), Err("mirror".into()));
+        assert_eq!(beside(FlashFailure::ReadErrors), Ok(20));
     }
 
     #[test]
