@@ -167,9 +167,7 @@ async fn start(node: Rc<Node>) {
     node.spawn(Urgency::Guest, ledger::follow(node.clone()));
     node.spawn(Urgency::Background, holder::recover(node.clone()));
     // A host whose flash has failed serves its guests from peers and the array.
-    node.changed
-        .until(|| node.device.borrow().is_recovered() || !node.flash_state().is_readable())
-        .await;
+    node.flash_read_or_failed().await;
     node.ledger.first_read().await;
     node.advance(Stage::Joining);
     for id in node.ledger.disks_of(node.me.host) {

@@ -70,3 +70,29 @@ fn a_segment_that_was_read_in_part_is_completed_later() -> Verdict {
     }
     Ok(())
 }
+
+/// `tandem recover` reaches a host as soon as it has read its ledger, long before the rest.
+#[test]
+fn a_host_does_not_take_over_from_flash_that_it_is_still_reading() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.speeds.flash = ms(50);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.geometry.segments) = (secs(3600), 2000);
+    }
+    let (mut world, owner, mirror, disk) = (World::new(layout, 1), Node(0), Node(1), DiskId(1));
+    world.run_for(secs(20))?;
+    world.attach(owner, disk)?;
+    world.run_for(secs(2))?;
+    world.inject(Fault::ArrayCut(owner));
+    world.write(owner, disk, 0..8)?;
+    world.inject(Fault::Down(owner));
+    world.inject(Fault::FlashDies(mirror));
+    world.run_for(secs(2))?;
+    world.inject(Fault::RegistryEmptied);
+    world.lift(Fault::ArrayCut(owner));
+    world.lift(Fault::Down(owner));
+    world.run_for(ms(300))?;
+    assert_eq!(world.recover(false)?, []);
+    world.run_for(secs(20))?;
+    world.read_back(owner, disk)
+}

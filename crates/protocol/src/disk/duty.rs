@@ -15,6 +15,7 @@ pub async fn keep(disk: Rc<Disk>) {
         let _ = disk.refresh().await;
     }
     disk.changed.until(|| disk.has_heard()).await;
+    node.reached(Stage::Joining).await;
 
     while disk.is_of_interest() {
         let changed = disk.changed.next();

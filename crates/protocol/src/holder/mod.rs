@@ -119,11 +119,12 @@ pub async fn serve(
     urgency: Urgency,
     request: HolderRequest,
 ) -> Option<Reply> {
+    let node = &disk.node;
+    node.flash_read_or_failed().await;
     disk.await_claim(epoch).await?;
     if !disk.is_current_epoch(from, epoch) {
         return None;
     }
-    let node = &disk.node;
     Some(match request {
         HolderRequest::Seal(from) => Reply::Inventory(node.store.borrow().inventory(disk.id, from)),
         HolderRequest::RecordMetas(seqs) => Reply::RecordMetas(node.metas(disk.id, seqs).await),
@@ -151,6 +152,13 @@ pub async fn serve(
 }
 
 impl Node {
+    /// Waits until this host knows what it holds, or else says that its flash has failed. Until
+    /// then it would pass for intact and empty, even to its own takeover.
+    pub async fn flash_read_or_failed(&self) {
+        let is_known = || self.device.borrow().is_recovered() || !self.flash_state().is_readable();
+        self.changed.until(is_known).await;
+    }
+
     /// Whether these log positions need no storing, and this host may say that it has them.
     pub(super) fn has_copy(&self, disk: DiskId, seqs: &Range<Seq>) -> bool {
         self.flash_state().is_working() && self.store.borrow().has(disk, seqs)
