@@ -16,8 +16,8 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use tandem_log::{SECTOR_BYTES, checksum};
 
-use super::Owner;
 use super::array::{Backoff, MediumError};
+use super::{Owner, Phase};
 use crate::limits::JOURNAL_SUPERBLOCK_BYTES;
 use crate::rules::{Rule, holds};
 use crate::share::{Permit, Turn};
@@ -229,7 +229,8 @@ impl Owner {
         }
         // There is no way back from here, so it must not begin while the registry is down.
         let _ = self.disk.refresh().await;
-        if !self.is_entry_recoverable() {
+        // The refresh itself may have ended the claim, and a task is cancelled only where it waits.
+        if !self.is_entry_recoverable() || self.phase() == Phase::Ended {
             self.end("its ledger is behind, and its volume has no journal");
             std::future::pending::<()>().await;
         }
