@@ -26,13 +26,16 @@ impl Disk {
 /// and do not wait for ever.
 ///
 /// Only an entry that has reached the export's generation proves that. If the entry is missing or
-/// older, the registry may have lost it, and the guests go on waiting.
+/// older, or gives that generation to another host, the registry may have gone back in time, and
+/// the guests go on waiting.
 pub async fn settle_former_export(node: Rc<Node>, id: DiskId, generation: Generation) {
     node.reached(Stage::Running).await;
     let disk = Disk::follow(&node, id);
     let _watched = disk.in_use();
     let Ok(entry) = disk.refresh().await else { return };
-    if entry.generation >= generation && disk.export.borrow().is_none() {
+    let mut rights = entry.attachment.iter().chain(&entry.migration);
+    let is_reissued = rights.any(|it| it.generation == generation && it.host != node.me.host);
+    if entry.generation >= generation && !is_reissued && disk.export.borrow().is_none() {
         node.act(Action::Withdraw(id));
     }
 }
