@@ -141,6 +141,7 @@ impl Evidence {
     /// have a restarted member believed, although its flash may be an old copy.
     fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<BlockedReason> {
         let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
+        let mut partly_read = Vec::new();
         for listed in entry.counted_members() {
             let answer = self.answers.get(&listed.host);
             match answer.map(|it| (it.from, it.health.flash, &it.inventory)) {
@@ -155,18 +156,23 @@ impl Evidence {
                 Some((it, _, has)) if it.flash != listed.flash || has.damaged_until > end => {
                     &mut lost
                 }
-                Some((it, _, has)) if !it.is(listed) && has.incomplete => &mut lost,
+                Some((it, _, has)) if !it.is(listed) && has.incomplete => &mut partly_read,
                 Some((it, ..)) if !it.is(listed) => &mut restarted,
                 Some(_) => continue,
             }
             .push(listed.host);
         }
         let spare = entry.spec.copies - 1;
-        let doubtful = silent.len() + lost.len() + restarted.len();
-        if doubtful <= spare || (silent.is_empty() && lost.len() <= spare) || !holds(Rule::Quorum) {
+        let harmed = lost.len() + partly_read.len();
+        let doubtful = silent.len() + harmed + restarted.len();
+        if doubtful <= spare || (silent.is_empty() && harmed <= spare) || !holds(Rule::Quorum) {
             return None;
         }
         let what = match silent.is_empty() {
+            true if lost.len() <= spare => format!(
+                "unreadable sectors at {} may have held the only copy of the last writes",
+                names(&partly_read)
+            ),
             true => {
                 format!("the last writes were on {}, whose flash is gone or damaged", names(&lost))
             }
@@ -340,6 +346,15 @@ mod tests {
         };
         assert_eq!(beside(FlashFailure::Hung), Err("mirror".into()));
         assert_eq!(beside(FlashFailure::ReadErrors), Ok(20));
+    }
+
+    #[test]
+    fn unreadable_sectors_beside_a_lost_copy_are_reported_as_a_doubt() {
+        let mut mirror = restarted(intact("mirror", 0..20));
+        mirror.inventory.incomplete = true;
+        let evidence = evidence([wiped("owner"), mirror, intact("standby", 0..0)]);
+        let reason = evidence.judge(&entry(), &fleet(), false).err().unwrap();
+        assert!(reason.what.starts_with("unreadable sectors at mirror may have held"));
     }
 
     #[test]

@@ -116,12 +116,19 @@ impl World {
             return Ok(None);
         };
         // A bad sector in a journal looks like a loss until it can be read again.
-        let mut disks =
-            report.disks.iter().filter(|it| !self.promises.journal_was_unreadable(it.disk));
-        if let Some(lost) = disks.find(|disk| disk.state == DiskState::Lost) {
-            self.promises.admits_loss(format_args!("{node:?} reports {lost:?}"))?;
+        let disks = report.disks.iter().filter(|it| !self.promises.journal_was_unreadable(it.disk));
+        for lost in disks.filter(|disk| disk.state == DiskState::Lost) {
+            if !self.is_only_unprovable(lost.detail.as_deref().unwrap_or_default()) {
+                self.promises.admits_loss(format_args!("{node:?} reports {lost:?}"))?;
+            }
         }
         Ok(Some(report))
+    }
+
+    /// A host that starts cannot tell a sector that went bad long ago from one that held its newest
+    /// record. It may say so, but no write is forgiven on that account.
+    fn is_only_unprovable(&self, reason: &str) -> bool {
+        reason.contains("may have held") && self.totals.faults.contains_key("BadFlashSectors")
     }
 
     /// A disk as the host with the newest claim on it sees it.
@@ -167,7 +174,10 @@ impl World {
 
     /// Checks that a disk that says it is lost opens when the operator accepts that, and not before.
     pub fn accept_loss(&mut self, disk: DiskId) -> Verdict {
-        self.promises.admits_loss(format_args!("d{} is still lost", disk.0))?;
+        let reason = self.disk_report(disk)?.and_then(|report| report.detail).unwrap_or_default();
+        if !self.is_only_unprovable(&reason) {
+            self.promises.admits_loss(format_args!("d{} is still lost", disk.0))?;
+        }
         let node = Node::of(self.entry(disk).taker.expect("a taker has reported on the disk"));
         let attach = |accept_loss| Command::Attach { disk, force: true, accept_loss };
         // An owner that was already serving goes on with the sectors that it still has.
@@ -176,8 +186,10 @@ impl World {
         let refused = serving || matches!(result, Err(Refusal::DataLost(_)));
         ensure!(refused, Promise::Protection, "d{} is lost, yet attaching gave {result:?}", disk.0);
 
-        let now = self.promises.tick();
-        self.promises.history(disk).forgive(now);
+        if self.promises.loss_possible {
+            let now = self.promises.tick();
+            self.promises.history(disk).forgive(now);
+        }
         self.totals.accepted_losses += 1;
         self.require(node, attach(true))
     }
@@ -217,6 +229,7 @@ impl World {
         }
         match &result {
             Ok(_) => self.carried_out(&pending)?,
+            Err(Refusal::DataLost(reason)) if self.is_only_unprovable(reason) => {}
             Err(refusal @ Refusal::DataLost(_)) => {
                 self.promises.admits_loss(format_args!("{refusal}"))?
             }
