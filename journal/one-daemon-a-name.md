@@ -29,11 +29,21 @@ during the real host's next reboot.
 
 ## The daemon that was displaced
 
-A daemon that is paused or cut off for 3 s can lose its name. Joining writes `runs/HOST`, and each swap and each new lease is
-conditional on that key's revision being no later than the run's own. We first meant to compare the key's value. But then a
-daemon would take an etcd that was emptied or restored for a twin, and exit under its guests. The displaced daemon learns
-its fate when it tries to replace its lapsed lease, and exits with an ordinary failure. Its next start is refused if the
-twin still runs, and takes the name back if not.
+A daemon that is paused or cut off for 3 s can lose its name. Joining writes `runs/HOST`, and each compare-and-swap is
+conditional on that key naming the run. The displaced daemon learns its fate when its lease has lapsed or a compare-and-swap is
+refused, and exits with an ordinary failure. Its next start is refused if the twin still runs, and takes the name back if not.
+
+An etcd that was emptied or restored also fails that condition, and a daemon must not exit under its guests for that.
+
+| how to tell the two apart | why not, or why |
+| --- | --- |
+| The key's revision is later than the run's own | This was the first design, and it was wrong both ways. Revisions go back with etcd. In a random fault run, a daemon that had joined after one restore met its own predecessor at a higher revision after the next, and exited. A twin that joined at a lower revision went unnoticed. |
+| Compare start times | It trusts the clocks of two machines, one of which may have been off for months. |
+| Count starts on the flash | Flash is wiped, rolled back and cloned. |
+| **Joining notes which run it replaced. A run that is not named there joins again** | Chosen. It needs no order among runs. A dead predecessor's lease lapses, and a live twin's is seen to be renewed. |
+
+A daemon checks its keys on each new connection and every 10 s, because deleting them does not end its lease. If a twin is waiting when
+an empty etcd is recovered, whichever joins first keeps the name, and the other stops.
 
 No promise rests on any of this. In the simulator a twin does not even wait for the lease, some peers stay connected to the
 first daemon, and both have guests. The protocol needed no change for that, because it knows holders by incarnation.

@@ -156,7 +156,7 @@ impl Registry {
     }
 
     /// Replaces an entry if it is still at `expected`, or else returns it as it is. A client
-    /// that has joined is refused once a later run has taken its host's name.
+    /// that has joined is refused unless etcd has its run under its host's name.
     pub async fn compare_and_swap(
         &self,
         expected: Revision,
@@ -175,6 +175,7 @@ impl Registry {
         if let Some(registration) = &registration {
             conditions.push(registration.is_latest(self));
             reads.push(TxnOp::get(self.keys().run(registration.host), None));
+            reads.push(TxnOp::get(self.keys().replaced_run(registration.host), None));
         }
         let swap = Txn::new().when(conditions).and_then(writes).or_else(reads);
         let response = self.transact(swap).await?;
@@ -183,9 +184,12 @@ impl Registry {
             return Ok(Ok(Revision(now.cast_unsigned())));
         }
         let mut found = reads_of(&response);
-        let [current, admission, latest_run] = [(); 3].map(|()| found.next().flatten());
+        let [current, admission, latest_run, replaced_run] =
+            [(); 4].map(|()| found.next().flatten());
         open_era(admission.as_ref().map(decode).transpose()?)?;
-        registration.map_or(Ok(()), |it| it.check(latest_run.as_ref()))?;
+        if let Some(registration) = registration {
+            registration.check(self, latest_run.as_ref(), replaced_run.as_ref())?;
+        }
         Ok(Err(stored(disk, current.as_ref(), now)?))
     }
 

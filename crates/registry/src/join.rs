@@ -3,7 +3,11 @@
 //! A run of a daemon takes its host's name in one transaction, which writes the host's record, the
 //! key `runs/HOST` and the leased key `fleet/live/HOST`. It may do so when nobody holds the lease,
 //! or when the holder is provably dead. From then on etcd refuses the compare-and-swaps of every
-//! earlier run.
+//! other run.
+//!
+//! An etcd that was emptied or restored names no run or an earlier one, and its revisions say
+//! nothing about which run came first. So a run knows that it was displaced only if `replaced/HOST`
+//! names it. In any other case it joins again, by the same rule as at its start.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,7 +19,7 @@ use tandem_protocol::{Incarnation, Revision};
 use tokio::time::{Instant, sleep};
 
 use crate::disks::unchanged;
-use crate::keys::{decode, encode, reads_of, revision_of};
+use crate::keys::{decode, encode, reads_of};
 use crate::link::RETRY_PAUSE;
 use crate::{Error, HostRecord, Registry, Result};
 
@@ -50,31 +54,44 @@ impl Run {
         // A run meets itself when a transaction that timed out has landed.
         self.incarnation == holder.incarnation || (self.port.is_some() && self.port == holder.port)
     }
+
+    pub(crate) fn is_named_by(&self, pair: Option<&KeyValue>) -> bool {
+        pair.is_some_and(|pair| pair.value() == encode(self))
+    }
 }
 
 /// What a client remembers of having joined.
 #[derive(Clone)]
 pub(crate) struct Registration {
     pub host: HostId,
+    pub record: HostRecord,
     pub run: Run,
     /// The lease that it took last.
     pub lease: i64,
-    joined_at: i64,
 }
 
 impl Registration {
-    /// Holds unless a later run has joined. A key that is missing or older shows that etcd has lost
-    /// its data, which is no reason to think that another daemon runs.
+    /// Holds while this run has the host's name.
     pub fn is_latest(&self, registry: &Registry) -> Compare {
-        Compare::mod_revision(registry.keys().run(self.host), CompareOp::Less, self.joined_at + 1)
+        Compare::value(registry.keys().run(self.host), CompareOp::Equal, encode(&self.run))
     }
 
-    /// Fails if `latest`, which is the host's key under `runs/`, belongs to a later run.
-    pub fn check(&self, latest: Option<&KeyValue>) -> Result<()> {
-        match latest.is_some_and(|pair| pair.mod_revision() > self.joined_at) {
-            true => Err(Error::Displaced(self.host)),
-            false => Ok(()),
+    /// Fails unless `latest`, which is the host's key under `runs/`, names this run. `replaced` is
+    /// its key under `replaced/`.
+    pub fn check(
+        &self,
+        registry: &Registry,
+        latest: Option<&KeyValue>,
+        replaced: Option<&KeyValue>,
+    ) -> Result<()> {
+        if self.run.is_named_by(latest) {
+            return Ok(());
         }
+        registry.registration_in_doubt().notify_one();
+        Err(match self.run.is_named_by(replaced) {
+            true => Error::Displaced(self.host),
+            false => Error::Unavailable("it has forgotten this run, which must join again".into()),
+        })
     }
 }
 
@@ -146,13 +163,18 @@ impl Registry {
     }
 
     async fn try_to_join(&self, host: HostId, fresh: &HostRecord, run: &Run) -> Result<Attempt> {
-        let keys = [self.keys().record(host), self.keys().live(host), self.keys().run(host)];
+        let keys = self.keys();
+        let keys = [keys.record(host), keys.live(host), keys.run(host), keys.replaced_run(host)];
         let reads = keys.clone().map(|key| TxnOp::get(key, None));
         let found: Vec<_> = reads_of(&self.transact(Txn::new().and_then(reads)).await?).collect();
-        let [record, live, _] = &found[..] else {
+        let [record, live, latest, replaced] = &found[..] else {
             return Err(Error::Unavailable("it left reads unanswered".into()));
         };
 
+        let predecessor = latest.as_ref().filter(|pair| !run.is_named_by(Some(pair)));
+        if predecessor.is_some() && run.is_named_by(replaced.as_ref()) {
+            return Err(Error::Displaced(host));
+        }
         let old: Option<HostRecord> = record.as_ref().map(decode).transpose()?;
         if old.as_ref().is_some_and(|old| old.retired.contains(&fresh.flash)) {
             return Err(Error::Retired { host, flash: fresh.flash });
@@ -171,19 +193,20 @@ impl Registry {
         });
         let take_name = Txn::new().when(as_read.collect::<Vec<_>>());
         let lease = self.grant_lease().await?;
-        let [record_key, live_key, run_key] = keys;
+        let [record_key, live_key, run_key, replaced_key] = keys;
         let record = old.map_or_else(|| fresh.clone(), |old| old.restarted_as(fresh));
-        let writes = [
+        let mut writes = vec![
             TxnOp::put(record_key, encode(&record), None),
             TxnOp::put(live_key, encode(run), Some(PutOptions::new().with_lease(lease))),
             TxnOp::put(run_key, encode(run), None),
         ];
+        writes.extend(predecessor.map(|pair| TxnOp::put(replaced_key, pair.value(), None)));
         let response = self.transact(take_name.and_then(writes)).await?;
         if !response.succeeded() {
             return Ok(Attempt::Raced);
         }
-        let joined_at = revision_of(response.header());
-        *self.registration() = Some(Registration { host, run: run.clone(), lease, joined_at });
+        *self.registration() =
+            Some(Registration { host, record: fresh.clone(), run: run.clone(), lease });
         live.iter().for_each(|live| self.revoke_soon(live.lease()));
         Ok(Attempt::Joined)
     }

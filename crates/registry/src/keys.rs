@@ -11,6 +11,7 @@
 //! fleet/records/HOST    the host's record
 //! fleet/live/HOST       the host's present run; under its lease
 //! runs/HOST             the run that joined last, which alone may change entries for HOST
+//! replaced/HOST         the run that it took the name from
 //! ```
 
 use etcd_client::{KeyValue, ResponseHeader, TxnOpResponse, TxnResponse};
@@ -80,6 +81,10 @@ impl Keys {
 
     pub fn run(&self, host: HostId) -> String {
         format!("{}/runs/{host}", self.prefix)
+    }
+
+    pub fn replaced_run(&self, host: HostId) -> String {
+        format!("{}/replaced/{host}", self.prefix)
     }
 
     pub fn live(&self, host: HostId) -> String {

@@ -12,6 +12,7 @@ use futures_util::future::select_ok;
 use hyper_util::rt::TokioIo;
 use parking_lot::{Mutex, MutexGuard};
 use tandem_tls::{Credentials, Role, dial};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Endpoint;
@@ -56,6 +57,8 @@ struct Shared {
     last_error: Mutex<Option<String>>,
     /// The run that this client acts for, once it has joined.
     registration: Mutex<Option<Registration>>,
+    /// Signalled when a compare-and-swap finds that etcd does not name that run.
+    registration_in_doubt: Notify,
     /// The only cluster that this client may use, once it has entered one.
     binding: Mutex<Option<Binding>>,
     free_to_rejoin: CancellationToken,
@@ -101,6 +104,7 @@ impl Registry {
             link,
             last_error,
             registration,
+            registration_in_doubt: Notify::new(),
             binding,
             free_to_rejoin,
         }))
@@ -117,6 +121,10 @@ impl Registry {
 
     pub(crate) fn registration(&self) -> MutexGuard<'_, Option<Registration>> {
         self.0.registration.lock()
+    }
+
+    pub(crate) fn registration_in_doubt(&self) -> &Notify {
+        &self.0.registration_in_doubt
     }
 
     pub(crate) fn binding(&self) -> MutexGuard<'_, Option<Binding>> {

@@ -5,11 +5,11 @@
 
 use std::time::Duration;
 
-use etcd_client::{PutOptions, Txn, TxnOp};
-use tokio::time::sleep;
+use etcd_client::{Txn, TxnOp};
+use tokio::time::{sleep, timeout};
 
 use crate::join::Registration;
-use crate::keys::encode;
+use crate::keys::reads_of;
 use crate::link::{EtcdConnection, RETRY_PAUSE};
 use crate::{Error, Registry, Result};
 
@@ -17,34 +17,39 @@ const LEASE_SECONDS: i64 = 3;
 /// With [`RENEWAL_TIMEOUT`], leaves time to find another member before the lease lapses.
 const RENEWAL_PERIOD: Duration = Duration::from_millis(600);
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Keys can be deleted under a connection and a lease that both live on.
+const REGISTRATION_CHECK_PERIOD: Duration = Duration::from_secs(10);
 
 impl Registry {
     /// Keeps the host that this client has [joined](Self::join) as live, for as long as this is
-    /// polled. Returns only with [`Error::Displaced`]. The renewals are also what finds out a
-    /// silent connection, on behalf of the watches that share it.
+    /// polled, and joins again whenever etcd has forgotten it. Returns only if that is refused. The
+    /// renewals are also what finds out a silent connection, on behalf of the watches that share it.
     ///
     /// # Panics
     /// If this client has not joined.
     pub async fn stay_live(&self) -> Error {
-        let mut registration = self.registration().clone().expect("a host joins first");
         loop {
             let link = self.link().await;
+            let registration = self.registration().clone().expect("a host joins first");
+            let Registration { host, record, run, lease } = &registration;
             let session = async {
-                renew(&link, registration.lease).await?;
-                tracing::warn!("this host's lease in etcd lapsed; taking a new one");
-                self.take_new_lease(&registration).await
+                tokio::select! {
+                    lapsed = renew(&link, *lease) => lapsed?,
+                    forgotten = self.until_unregistered(&registration) => forgotten?,
+                }
+                tracing::warn!("this host's lease in etcd lapsed or was lost; joining again");
+                self.join(*host, record, run).await
             };
             match link.broken.run_until_cancelled(session).await {
-                Some(Ok(lease)) => {
-                    registration.lease = lease;
-                    *self.registration() = Some(registration.clone());
+                Some(Err(Error::NameInUse { .. } | Error::Displaced(_))) => {
+                    return Error::Displaced(*host);
                 }
-                Some(Err(displaced @ Error::Displaced(_))) => return displaced,
+                Some(Err(retired @ Error::Retired { .. })) => return retired,
                 Some(Err(error)) => {
                     tracing::info!(purpose = "lease", %error, "reconnecting to etcd");
                     link.broken.cancel();
                 }
-                None => {}
+                Some(Ok(())) | None => {}
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -57,15 +62,23 @@ impl Registry {
         Ok(self.call(grant).await?.id())
     }
 
-    async fn take_new_lease(&self, registration: &Registration) -> Result<i64> {
-        let Registration { host, run, .. } = registration;
-        let lease = self.grant_lease().await?;
-        let leased = PutOptions::new().with_lease(lease);
-        let put = TxnOp::put(self.keys().live(*host), encode(run), Some(leased));
-        let guarded = Txn::new().when([registration.is_latest(self)]).and_then([put]);
-        match self.transact(guarded).await?.succeeded() {
-            true => Ok(lease),
-            false => Err(Error::Displaced(*host)),
+    /// Returns when etcd does not show this run as the host's latest, and as live under its lease.
+    async fn until_unregistered(&self, registration: &Registration) -> Result<()> {
+        let Registration { host, run, lease, .. } = registration;
+        loop {
+            let keys = [self.keys().run(*host), self.keys().live(*host)];
+            let read = Txn::new().when(Vec::from_iter(self.is_own_cluster()));
+            let response =
+                self.transact(read.and_then(keys.map(|it| TxnOp::get(it, None)))).await?;
+            if !response.succeeded() {
+                return Err(self.reject_cluster().await);
+            }
+            let mut found = reads_of(&response);
+            let [latest, live] = [(); 2].map(|()| found.next().flatten());
+            if !run.is_named_by(latest.as_ref()) || live.is_none_or(|it| it.lease() != *lease) {
+                return Ok(());
+            }
+            timeout(REGISTRATION_CHECK_PERIOD, self.registration_in_doubt().notified()).await.ok();
         }
     }
 }

@@ -326,6 +326,63 @@ async fn a_run_that_was_replaced_during_a_pause_can_neither_swap_nor_be_live_aga
     amend(&twin, 1, |entry| entry.watermark = Seq(1)).await;
 }
 
+/// The restored data has an earlier run at a higher revision than the present run joined at.
+#[tokio::test]
+async fn an_earlier_run_in_a_restored_etcd_is_not_taken_for_a_twin() {
+    let mut etcd = Etcd::start(1);
+    let (earlier, present, h1) = (etcd.registry(), etcd.registry(), host("h1"));
+    for id in 1..=5 {
+        create(&earlier, id).await;
+    }
+    earlier.join(h1, &record(1), &run_on("first boot")).await.unwrap();
+    etcd.switch_history();
+    present.join(h1, &record(1), &run_on("second boot")).await.unwrap();
+    etcd.switch_history();
+
+    tokio::select! {
+        reason = present.stay_live() => panic!("{reason}"),
+        () = in_time("a change", amend(&present, 1, |entry| entry.watermark = Seq(1))) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_run_that_etcd_has_forgotten_gives_way_to_a_twin_that_is_live() {
+    let mut etcd = Etcd::start(1);
+    let (forgotten, twin, h1) = (etcd.registry(), etcd.registry(), host("h1"));
+    for id in 1..=10 {
+        create(&etcd.registry(), id).await;
+    }
+    forgotten.join(h1, &record(1), &run_on("a")).await.unwrap();
+    etcd.switch_history();
+    let disk = create(&twin, 1).await;
+    twin.join(h1, &record(1), &run_on("b")).await.unwrap();
+
+    let refusals = async {
+        answered(async || forgotten.get(DiskId(1)).await).await;
+        assert!(forgotten.compare_and_swap(disk.revision, &disk.entry).await.is_err());
+        in_time("the refusal", forgotten.stay_live()).await
+    };
+    tokio::select! {
+        reason = twin.stay_live() => panic!("{reason}"),
+        reason = refusals => assert!(matches!(reason, Error::Displaced(_))),
+    }
+}
+
+#[tokio::test]
+async fn a_run_whose_keys_were_deleted_while_its_lease_lived_on_is_live_again() {
+    let etcd = Etcd::start(1);
+    let (registry, observer, h1) = (etcd.registry(), etcd.registry(), host("h1"));
+    registry.join(h1, &record(1), &run_on("a")).await.unwrap();
+    delete_everything(&etcd).await;
+    let is_live = async {
+        while !answered(async || observer.fleet().await).await.get(&h1).is_some_and(|it| it.live) {}
+    };
+    tokio::select! {
+        reason = registry.stay_live() => panic!("{reason}"),
+        () = in_time("the host's return", is_live) => {}
+    }
+}
+
 async fn delete_everything(etcd: &Etcd) {
     let mut client = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
     client.delete("/", Some(etcd_client::DeleteOptions::new().with_prefix())).await.unwrap();

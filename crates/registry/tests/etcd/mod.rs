@@ -53,6 +53,16 @@ impl Etcd {
         }
     }
 
+    /// Kills a lone member and starts it on the folder that it left at the last call, or at first on
+    /// an empty one.
+    pub fn switch_history(&mut self) {
+        self.kill(0);
+        let current = &self.ensemble.members[0].data_dir;
+        let other = if current.ends_with("0") { "other" } else { "0" };
+        self.ensemble.members[0].data_dir = current.with_file_name(other);
+        self.revive(0);
+    }
+
     pub fn signal(&self, member: usize, signal: &str) {
         let pid = self.members[member].as_ref().unwrap().id();
         let kill = Command::new("sh").arg("-c").arg(format!("kill -{signal} {pid}")).status();
