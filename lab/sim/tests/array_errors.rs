@@ -130,6 +130,29 @@ fn an_unwritable_block_stays_dirty_and_holds_nothing_else_back() -> Verdict {
     world.check_drain()
 }
 
+/// The drain's write is held at the array until the guest has overwritten the block. When it fails,
+/// nothing older than the drain is dirty, but the volume has neither of the two writes.
+#[test]
+fn a_drain_does_not_end_over_an_unwritable_block_that_was_overwritten_meanwhile() -> Verdict {
+    let mut world = attached(never_sweep_unasked)?;
+    world.spoil_sector(DISK, 42, UNWRITABLE);
+    world.write(OWNER, DISK, 40..48)?;
+    world.inject(Fault::ArrayStalls(OWNER));
+    let drain = world.command(OWNER, Command::Drain(DISK)).expect("it runs");
+    world.run_for(ms(100))?;
+    world.write(OWNER, DISK, 40..48)?;
+    assert_eq!(counters(&mut world)?.array_medium_errors, 0);
+
+    world.lift(Fault::ArrayStalls(OWNER));
+    world.run_for(secs(10))?;
+    assert!(counters(&mut world)?.array_medium_errors > 0);
+    assert!(world.result(drain).is_none());
+    world.heal();
+    world.run_for(secs(10))?;
+    assert!(world.result(drain).is_some_and(Result::is_ok));
+    world.check_drain()
+}
+
 #[test]
 fn a_write_through_that_meets_a_bad_sector_is_logged_instead() -> Verdict {
     let mut world = attached(|_| {})?;
