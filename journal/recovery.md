@@ -65,7 +65,8 @@ A late watch event looks like a roll-back, so only a read that began after the n
 ## Recovering
 
 `tandem recover` halts etcd, freezes and reads every ledger, reads the volumes, and writes all entries in a new *era*. A swap names its era, so none from before can land on a rebuilt
-entry that happens to have the same revision. It skips 1,024 epochs and generations times the number of the era, and 2^36 log positions.
+entry that happens to have the same revision. It skips 2^36 log positions. Above each entry that it finds, it skips 1,024 epochs and generations
+for every era since that entry's. The volume's fence has no era, so it counts as from the first.
 
 It opens nothing while a host is silent. Disks whose owner has answered could often be proved without the others. But any mistake in that
 argument would lose data in silence, and the operator has `--gone` for a host that will not return.
@@ -85,6 +86,9 @@ The random runs empty or restore the registry, go on with other faults, and reco
   that the entry has not reached is now taken as a sign that the entry is old, and the guest waits.
 - A long run of bad sectors made a ledger count as unreadable for ever, so a host whose flash otherwise worked never freed anything. Only a failed device does that now.
 - Two recoveries from one entry chose the same epoch, when only a host that was then destroyed had seen the first. The skip now grows with the era.
+  Another seed showed the same as two runs of one host using one token: its flash was dead and the array was down, so its first claim had left no trace.
+  Multiplying the skip by the era's number was not enough, because a recovery from a rebuilt entry added that entry's skip to its own. Era 2 from
+  era 1's entry then met era 3 from the original. The skip now counts only the eras in between.
 - The first test for descent demanded the same taker within an epoch. A caretaker clears that field when it has finished, so a healthy cluster halted
   itself, in 2 of 1,000 seeds. A false halt is the risk of this design: any new kind of change to an entry must keep `Entry::descends_from` true.
 
@@ -97,3 +101,9 @@ the registry, and a second history that the recovery reports. After a doubt that
 A restored etcd is believed until a host that knows better reaches it, which normally takes one reconnection. In that time a stale owner could list new mirrors
 and acknowledge writes without touching the array. Closing that gap would take an array round trip in every change of mirror, and so would end write-back
 whenever the array and one mirror are down together. The runbook says to start etcd empty, which has no such gap.
+
+An era's number is kept in the entries, and in the memory of the hosts that were frozen for it. If etcd loses a recovery that no
+surviving ledger has recorded, and all those hosts have restarted, the next recovery uses the number again, and so may repeat an epoch that never
+fenced the volume. That does not give the volume two writers. The first claimant has stopped or was declared gone, and an array takes a token from
+only one connection. If the old fence arrives late, the disk stops until the next recovery. Having the recovery fence each volume would end the
+repeat. But a fence above every entry is also the sign of an unknown claim, so an interrupted recovery would cast doubt on each volume that has no journal.

@@ -18,7 +18,7 @@ pub use crate::owner::JournalSuperblock;
 use crate::{Entry, Era, Generation, Holder, Identity, LedgerRecord, Revision, Stored};
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
-/// this many of each, times the number of its era.
+/// this many of each for every era that has begun since the evidence was made.
 const SKIPPED: u64 = 1024;
 
 /// One host's answer to `tandem recover`.
@@ -111,6 +111,26 @@ pub struct Finding {
     /// Why the disk must stay stopped, unless the operator accepts the risk.
     pub doubt: Option<Doubt>,
     rebuilt: Entry,
+    counters: Vec<Counters>,
+}
+
+/// An epoch and a generation that some evidence shows to have been reached.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Counters {
+    era: Era,
+    epoch: Epoch,
+    generation: Generation,
+}
+
+impl Counters {
+    fn of(entry: &Entry) -> Self {
+        Self { era: entry.era, epoch: entry.epoch, generation: entry.generation }
+    }
+
+    /// A fence does not say which era it is from, so it counts as from the first.
+    fn of_fence(epoch: Epoch) -> Self {
+        Self { era: Era(0), epoch, generation: Generation::NONE }
+    }
 }
 
 impl Finding {
@@ -121,11 +141,14 @@ impl Finding {
 
     /// The entry that opens the disk again. Its attachment is the newest, so that guest carries on.
     pub fn rebuilt(&self, era: Era) -> Entry {
-        // An earlier recovery may have started from the same entry, and be known to nobody now.
-        let skipped = SKIPPED * era.0.max(1);
-        let Entry { epoch, generation, .. } = self.rebuilt;
-        let (epoch, generation) = (Epoch(epoch.0 + skipped), Generation(generation.0 + skipped));
-        Entry { era, epoch, generation, ..self.rebuilt.clone() }
+        let mut entry = Entry { era, ..self.rebuilt.clone() };
+        for seen in &self.counters {
+            // Each era in between began with a recovery that may be known to nobody now.
+            let skipped = SKIPPED * era.0.saturating_sub(seen.era.0).max(1);
+            entry.epoch = entry.epoch.max(Epoch(seen.epoch.0 + skipped));
+            entry.generation = entry.generation.max(Generation(seen.generation.0 + skipped));
+        }
+        entry
     }
 
     /// The entry that keeps the disk stopped, and that a later recovery can start from.
@@ -198,20 +221,19 @@ impl Survey {
             Ok(facts) => self.doubt(&newest, &all, facts.fence),
             Err(why) => Some(Doubt::VolumeUnreadable(why.into())),
         };
-        let rebuilt = self.rebuild(&newest, &all, volume.map(|it| it.fence).unwrap_or_default());
+        let rebuilt = self.rebuild(&newest, &all);
+        let fence = Counters::of_fence(volume.map(|it| it.fence).unwrap_or_default());
+        let counters = all.iter().copied().map(Counters::of).chain([fence]).collect();
         let found_on = self.records(disk).filter(|(_, record)| record.entry.log == newest.log);
         let found_on = found_on.map(|(identity, _)| identity.host).collect();
-        Some(Finding { newest, found_on, doubt, rebuilt })
+        Some(Finding { newest, found_on, doubt, rebuilt, counters })
     }
 
-    fn rebuild(&self, newest: &Entry, all: &[&Entry], fence: Epoch) -> Entry {
+    fn rebuild(&self, newest: &Entry, all: &[&Entry]) -> Entry {
         let mut entry = newest.clone();
         if entry.removed {
             return entry;
         }
-        entry.epoch = all.iter().map(|it| it.epoch).fold(fence, Epoch::max);
-        entry.generation =
-            all.iter().map(|it| it.generation).fold(Generation::NONE, Generation::max);
         entry.log.changes = all.iter().map(|it| it.log.changes).fold(0, u64::max) + 1;
         (entry.taker, entry.rebuilt) = (None, true);
         let still_runs = |owner: &Identity| self.ledgers.iter().any(|it| it.identity == *owner);

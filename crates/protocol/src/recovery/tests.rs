@@ -169,3 +169,23 @@ fn two_recoveries_from_one_entry_do_not_share_epochs() {
     let finding = examine(&survey(&[(2, &attached_entry())], &[1]), None, 1);
     assert!(finding.rebuilt(Era(2)).epoch.0 > finding.rebuilt(Era(1)).epoch.0 + 100);
 }
+
+/// Tries every way to go on from `history`, which has the last entry of each era. Any one of those
+/// may be the newest that survives, and each new claim may or may not fence the volume.
+fn recover_in_every_way(history: &[Entry], fence: Epoch) {
+    let (era, last) = (Era(history.len() as u64), history.last().unwrap());
+    for known in history.iter().filter(|_| era <= Era(5)) {
+        let rebuilt = examine(&survey(&[(2, known)], &[1]), None, fence.0).rebuilt(era);
+        assert!(rebuilt.epoch > last.epoch, "{era:?} from {:?}", known.era);
+        assert!(rebuilt.generation > last.generation, "{era:?} from {:?}", known.era);
+        let claimed = moved(&rebuilt, 1, 2);
+        let fences = [fence, claimed.epoch];
+        let history = [history, &[claimed]].concat();
+        fences.into_iter().for_each(|fence| recover_in_every_way(&history, fence));
+    }
+}
+
+#[test]
+fn a_recovery_is_above_all_earlier_ones_whichever_of_them_are_forgotten() {
+    recover_in_every_way(&[attached_entry()], attached_entry().epoch);
+}
