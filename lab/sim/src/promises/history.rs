@@ -69,6 +69,8 @@ pub(crate) struct History {
     initial: Version,
     /// Empty for a sector that has never been written.
     sectors: Vec<Vec<Version>>,
+    /// `sectors` as it was before the last accepted loss, for the reads that were in flight then.
+    before_loss: Vec<Vec<Version>>,
     /// When each unfinished read or barrier began.
     looks: BTreeSet<Tick>,
 }
@@ -79,6 +81,7 @@ impl History {
             forgiven: 0,
             initial: Version::settled(Some(initial), 0),
             sectors: vec![Vec::new(); sectors as usize],
+            before_loss: Vec::new(),
             looks: BTreeSet::new(),
         }
     }
@@ -173,7 +176,13 @@ impl History {
         began: Tick,
         ended: Tick,
     ) -> Result<(), String> {
-        if let Some(index) = self.explain(sector, content, began, ended)?
+        // A read that took effect before a loss says nothing about what is left after it.
+        if began < self.forgiven
+            && self.explain(&self.before_loss[sector as usize], content, began, ended).is_ok()
+        {
+            return Ok(());
+        }
+        if let Some(index) = self.explain(&self.sectors[sector as usize], content, began, ended)?
             && let Some(version) = self.sectors[sector as usize].get_mut(index)
         {
             *version = version.seen(content, began, ended);
@@ -183,18 +192,18 @@ impl History {
 
     /// Checks that a read from `began` until now could return this.
     pub fn allows(&self, sector: u64, content: Content, began: Tick) -> Result<(), String> {
-        self.explain(sector, content, began, Tick::MAX).map(|_| ())
+        self.explain(&self.sectors[sector as usize], content, began, Tick::MAX).map(|_| ())
     }
 
     /// The version that a read saw, or `None` if it could be one of several, as with zeros.
     fn explain(
         &self,
-        sector: u64,
+        versions: &[Version],
         content: Content,
         began: Tick,
         ended: Tick,
     ) -> Result<Option<usize>, String> {
-        let versions = match &self.sectors[sector as usize][..] {
+        let versions = match versions {
             [] => std::slice::from_ref(&self.initial),
             versions => versions,
         };
@@ -218,6 +227,7 @@ impl History {
     /// After an accepted loss, a sector may hold anything that was ever written to it.
     pub fn forgive(&mut self, now: Tick) {
         self.forgiven = now;
+        self.before_loss.clone_from(&self.sectors);
         for versions in &mut self.sectors {
             versions.retain(|version| version.open);
             versions.push(Version::settled(None, now));
@@ -265,6 +275,20 @@ mod tests {
         history.acknowledge(A, 0..1, 20).unwrap();
         assert!(history.read(0, Content::Zeros, 15, 25).is_ok());
         assert!(history.read(0, Content::Zeros, 21, 26).is_err());
+    }
+
+    #[test]
+    fn reads_in_flight_at_an_accepted_loss_may_differ_but_later_ones_may_not() {
+        let mut history = begun(&[(A, 10)]);
+        history.acknowledge(A, 0..1, 20).unwrap();
+        history.close_write(A, 0..1, 20);
+        history.forgive(30);
+        assert!(history.read(0, Content::Zeros, 5, 40).is_ok());
+        assert!(history.read(0, Content::Written(A), 25, 41).is_ok());
+
+        assert!(history.read(0, Content::Written(A), 42, 43).is_ok());
+        assert!(history.read(0, Content::Zeros, 44, 45).is_err());
+        assert!(history.read(0, Content::Zeros, 26, 46).is_err());
     }
 
     #[test]
