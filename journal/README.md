@@ -16,6 +16,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [peer-links.md](peer-links.md): what a message between hosts costs, our own TLS records, and small messages passing large ones.
 - [real-disk.md](real-disk.md): flash on a real disk: unwritten extents, and one sync for many writes.
 - [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
+- [guest-queues.md](guest-queues.md): what a request costs in a front end, the buffer pool, small requests passing large ones, and overload.
 - [vhost-migration.md](vhost-migration.md): keeping a migrating guest's memory and rings right when its daemon dies, without completing in order.
 - [addresses.md](addresses.md): keeping a forced-out guest out when it reconnects, and refusing to detach under a live one.
 
