@@ -9,6 +9,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [record-layout.md](record-layout.md): how records lie on flash, and what each guest byte costs there.
 - [write-path.md](write-path.md): where a small write's time goes, and what shortened it.
 - [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why 200 µs is out of reach.
+- [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes are kept from delaying small ones.
 - [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.
