@@ -116,7 +116,8 @@ impl EventLoop {
         let mut busy = true;
         while !self.control.is_stopped() {
             self.wait(busy)?;
-            busy = self.serve_guests();
+            busy = self.serve_small_requests();
+            busy |= self.serve_large_requests();
             busy |= self.do_background_work();
             busy |= !self.peers.is_idle();
         }
@@ -157,8 +158,8 @@ impl EventLoop {
         Ok(self.guests.frontends.prepare_to_sleep() && self.bell.prepare_to_sleep())
     }
 
-    /// Does all that guests may be waiting for. Returns whether more may be ready.
-    fn serve_guests(&mut self) -> bool {
+    /// Does all that small requests may be waiting for. Returns whether more may be ready.
+    fn serve_small_requests(&mut self) -> bool {
         self.peers.take_reports();
         self.peers.receive_fast();
         self.take_completions();
@@ -166,18 +167,9 @@ impl EventLoop {
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
-        let mut take = |event| {
-            let now = clock::now();
-            self.poller.guest_is_active(now);
-            self.host.handle(now, event);
-            self.work_left = true;
-        };
-        let mut busy = self.guests.poll(&mut take);
-        for _ in 0..BULK_STEPS {
-            self.guests.step(&mut take);
-        }
+        let busy =
+            self.guests.poll(tell_of_guests(&mut self.host, &mut self.poller, &mut self.work_left));
         self.serve_reads();
-        busy |= self.serve_large_reads();
         self.send_output(Outlets::ALL);
         busy
     }
@@ -190,11 +182,20 @@ impl EventLoop {
         }
     }
 
-    /// Takes one step of large reads, once small requests have left. Returns whether there was one.
-    fn serve_large_reads(&mut self) -> bool {
+    /// Takes one step of each part of a large request's way. Returns whether more may be ready.
+    fn serve_large_requests(&mut self) -> bool {
+        let mut busy = false;
+        for _ in 0..BULK_STEPS {
+            busy |= self.guests.step(tell_of_guests(
+                &mut self.host,
+                &mut self.poller,
+                &mut self.work_left,
+            ));
+        }
+        busy |= self.work_left && self.host.work_for_large_reads(clock::now());
+        busy |= self.flash.start_large_reads();
         self.send_output(Outlets::NONE);
-        (self.work_left && self.host.work_for_large_reads(clock::now()))
-            | self.flash.start_large_reads()
+        busy | self.peers.send_once(Lane::Fast)
     }
 
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
@@ -243,7 +244,7 @@ impl EventLoop {
             self.guests.frontends.flush();
         }
         if outlets.peers {
-            self.peers.send_fast();
+            self.peers.send_small();
         }
         if outlets.flash {
             self.flash.start_urgent();
@@ -323,5 +324,14 @@ impl EventLoop {
             self.send_output(Outlets::NONE);
         }
         true
+    }
+}
+
+fn tell_of_guests(host: &mut Host, poller: &mut Poller, work_left: &mut bool) -> impl FnMut(Event) {
+    |event| {
+        let now = clock::now();
+        poller.guest_is_active(now);
+        host.handle(now, event);
+        *work_left = true;
     }
 }

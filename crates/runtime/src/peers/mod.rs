@@ -145,12 +145,6 @@ impl<M: Payload> Peers<M> {
         }
     }
 
-    /// Sends the fast lane's small messages, and then one step of its large ones.
-    pub fn send_fast(&mut self) {
-        self.send_small();
-        self.send_once(Lane::Fast);
-    }
-
     pub fn next_event(&mut self) -> Option<PeerEvent<M>> {
         self.events.pop_front()
     }

@@ -91,7 +91,8 @@ impl Node {
         events.iter().filter(|it| it.token() != Token(0)).for_each(|it| self.peers.ready(it));
         self.peers.take_reports();
         self.peers.receive_fast();
-        self.peers.send_fast();
+        self.peers.send_small();
+        self.peers.send_once(Lane::Fast);
         self.peers.send_once(Lane::Bulk);
         self.peers.receive_once(Lane::Bulk);
         while let Some(event) = self.peers.next_event() {
@@ -157,7 +158,8 @@ fn hosts_that_dial_each_other_at_once_lose_nothing() {
         a.send(&b, Lane::Fast, vec![i]);
         b.send(&a, Lane::Fast, vec![i]);
         for node in [&mut a, &mut b] {
-            node.peers.send_fast();
+            node.peers.send_small();
+            node.peers.send_once(Lane::Fast);
         }
         run_until(&mut a, &mut b, |a, b| a.messages.len().min(b.messages.len()) > i.into());
     }
@@ -174,7 +176,8 @@ fn a_long_message_is_finished_on_its_connection_although_a_better_one_appears() 
     let long: Vec<_> = (0..1 << 20).map(|i| (i / 7) as u8).collect();
     a.send(&b, Lane::Fast, long.clone());
     a.send(&b, Lane::Fast, vec![2]);
-    a.peers.send_fast();
+    a.peers.send_small();
+    a.peers.send_once(Lane::Fast);
 
     // As if it had dialled at the same time as its peer, and had only now got through.
     a.peers.dialler.dial(host("b"), Lane::Fast, Duration::ZERO);
@@ -201,7 +204,8 @@ fn a_message_that_was_cut_off_goes_whole_by_the_next_connection() {
     let (mut a, mut b) = connected();
     let long: Vec<_> = (0..1 << 20).map(|i| (i / 7) as u8).collect();
     a.send(&b, Lane::Fast, long.clone());
-    a.peers.send_fast();
+    a.peers.send_small();
+    a.peers.send_once(Lane::Fast);
     a.peers.close(0, "the test cuts it");
     run_until(&mut a, &mut b, |_, b| b.messages.len() == 2);
     assert!(b.messages[1].2 == long);
