@@ -8,6 +8,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [log-positions.md](log-positions.md): why a record's number is its position in the log, and is never used twice.
 - [record-layout.md](record-layout.md): how records lie on flash, and what each guest byte costs there.
 - [write-path.md](write-path.md): where a small write's time goes, and what shortened it.
+- [write-cost.md](write-cost.md): batching, allocations, admission in steps, and mapping flash that is in memory.
 - [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why 200 µs is out of reach.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
