@@ -233,6 +233,22 @@ fn a_takeover_waits_for_a_journal_that_it_cannot_read_and_says_so() -> Verdict {
 }
 
 #[test]
+fn a_closed_log_with_a_record_behind_a_bad_sector_of_the_journal_is_waited_for() -> Verdict {
+    let mut world = attached(never_sweep_unasked)?;
+    (0..3).for_each(|node| world.inject(Fault::FlashWritesFail(Node(node))));
+    world.write(OWNER, DISK, 0..8)?;
+    world.spoil_sector(DISK, DISK_SECTORS + 2, BAD_JOURNAL);
+    world.require(OWNER, Command::Shutdown)?;
+    let entry = world.entry(DISK);
+    assert!(entry.owner.is_none() && entry.watermark < entry.committed);
+    (0..3).for_each(|node| world.inject_for(Fault::Wiped(Node(node)), ms(1)));
+    world.run_for(secs(10))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Waiting));
+    world.heal();
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
 fn the_operator_can_give_up_a_journal_that_cannot_be_read() -> Verdict {
     let mut world = owner_dies_after_one_frame()?;
     world.spoil_sector(DISK, DISK_SECTORS + 2, BAD_JOURNAL);

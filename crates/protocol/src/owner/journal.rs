@@ -25,6 +25,8 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 pub enum JournalDamage {
     #[default]
     None,
+    /// The takeover goes on without what follows this byte, in the hope that holders have it all.
+    Skipped(u64),
     /// The takeover waits to be able to read this byte of the volume.
     Blocks(u64),
     /// The operator had the disk opened without the journal's end, so how far the log reached is unknown.
@@ -110,17 +112,17 @@ impl Owner {
         true
     }
 
-    /// Reads the journal from its head, after the fence. Returns its records' metadata, and the
-    /// highest commit point in them.
+    /// Reads as much of the journal as has not been read yet, after the fence. Returns its records'
+    /// metadata, and the highest commit point in them.
     pub async fn load_journal(&self) -> (Vec<RecordMeta>, Seq) {
-        let (head, size) = (self.entry().journal_head, self.journal.borrow().size_bytes());
+        let (start, size) = (self.journal.borrow().tail(), self.journal.borrow().size_bytes());
         let (mut metas, mut committed) = (Vec::new(), Seq(0));
         // What is read here will be relied on, so it must not be something that the array can forget.
         self.retry(ArrayOp::Flush).await;
         if size == 0 {
             return (metas, committed);
         }
-        let mut buffer = self.read_journal_prefix(head..head + frame::HEADER_BYTES).await;
+        let mut buffer = self.read_journal_prefix(start..start + frame::HEADER_BYTES).await;
         loop {
             let position = self.journal.borrow().tail();
             // The size of the frame here, or of the header that shows that there is none.
@@ -157,7 +159,8 @@ impl Owner {
         let (disk, offset) = (&entry.spec.name, self.journal.borrow().offset_of(position));
         let was_blocked = self.journal_damage.take() != JournalDamage::None;
         // The registry knows where a closed epoch ended, so the verdict will miss no record.
-        if entry.owner.is_none() {
+        if entry.owner.is_none() && !was_blocked {
+            self.journal_damage.set(JournalDamage::Skipped(offset));
             return true;
         }
         if self.disk.loss_accepted.get() > 0 {
