@@ -258,7 +258,10 @@ impl Survey {
         }
         let current: Vec<_> = all.iter().filter(|it| it.log == newest.log).collect();
         let writers: Vec<_> = current.iter().flat_map(|it| self.unheard_writers(it)).collect();
-        let has_unknown_claim = current.iter().all(|it| it.epoch < fence);
+        // A claim on a restored entry is harmless if its own host's ledger shows no more than that.
+        let is_accounted_for = self.records(newest.spec.id).any(|(_, it)| it.owned == fence)
+            && self.hosts_without_ledger().next().is_none();
+        let has_unknown_claim = current.iter().all(|it| it.epoch < fence) && !is_accounted_for;
         if writers.is_empty() && !has_unknown_claim {
             return None;
         }

@@ -129,6 +129,18 @@ fn without_a_journal_only_the_owners_ledger_proves_the_watermark() {
 }
 
 #[test]
+fn a_fence_casts_no_doubt_if_its_claimants_ledger_shows_that_it_opened_nothing() {
+    let old = without_journal();
+    let new = after(&old, |entry| entry.raise_watermark(entry.committed + 8));
+    let mut restored = old.clone();
+    restored.claim(host(3));
+    let mut survey = survey(&[(1, &new), (2, &new), (3, &restored)], &[]);
+    assert_eq!(examine(&survey, None, restored.epoch.0).doubt, Some(Doubt::WatermarkUnknown));
+    survey.ledgers[2].records[0].owned = restored.epoch;
+    assert_eq!(examine(&survey, None, restored.epoch.0).doubt, None);
+}
+
+#[test]
 fn lost_ledgers_matter_only_if_they_can_hide_a_write_set() {
     let entry = attached_entry();
     assert_eq!(examine(&survey(&[(1, &entry)], &[3, 4, 5]), None, 1).doubt, None);
