@@ -29,6 +29,9 @@ use crate::handle::{ControlMessage, Handle, RegistryCall};
 use crate::pacing::scheduler;
 use crate::peers::{self, Addresses, Endpoint, Local, Peers};
 
+/// The buffers that a shard's first burst of small and large writes needs, as lengths and counts.
+const PREFAULTED: [(usize, usize); 2] = [(4 << 10, 256), (32 << 10, 64)];
+
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;
 /// How long one step of opening the flash may take. Guests wait meanwhile, but the first step can be
@@ -216,6 +219,7 @@ impl Common {
         // Only now, because threads that the device has started would inherit these.
         self.settings.shard_cores[index].map_or(Ok(()), scheduler::pin_to)?;
         scheduler::ask_for_short_slices();
+        PREFAULTED.into_iter().for_each(|(len, count)| tandem_log::buffer::prefault(len, count));
 
         let serves = move |disk| shard_of(disk, count) == index;
         let frontends = Frontends::new(tokens()?, FIRST_GUEST, self.directory.clone(), serves)?;
