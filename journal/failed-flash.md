@@ -54,6 +54,19 @@ bound the writes that queue at a slow device.
   mirror fewer, and nothing woke the read. One seed in 30,000 showed it.
 - The check of promise 4 cut an owner off from its peers and then read an older write. An owner without flash cannot serve
   that, so for such an owner the check now reads only what it has written through since.
+- A hung device first counted as *lost* in a takeover, like one that gives errors. Then an owner that came back on an old copy of its
+  flash was believed while its mirror's device was merely stalled, and acknowledged writes vanished without a word. About one seed in
+  10,000 showed it. A timeout is no evidence, so a hung device now counts as *silent* until its host is retired. The price is that a
+  disk waits if every member restarts while one device hangs for good.
+- A host knows an open segment by its first record. One that went on adding to a segment after that record was found damaged lost
+  all of them at its next start. A segment is now closed when damage is found in it.
+- Peers' requests waited until a starting host had read its flash, but its own takeover did not. Nothing could start one that early
+  until `tandem recover` began to ask starting hosts for their ledgers. The host then passed for intact and empty to itself. Two seeds
+  in 30,000 showed it. The wait is now where an inventory is made, whoever asks.
+- A host that meets an unreadable sector as it starts cannot tell whether that went bad long ago or held its newest record. If the
+  other copy's flash is gone, the disk says that the sector *may* have held the last writes, and waits for `--accept-loss`. The
+  simulator had demanded that it open by itself, which no host can prove safe. It now opens the disk as an operator would, and still
+  requires every acknowledged write. Rewriting such sectors, or knowing whose segment they are in, would make this rarer. Neither is built.
 
 ## Inventories in pages
 
