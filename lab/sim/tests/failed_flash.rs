@@ -95,6 +95,18 @@ fn an_owner_that_lost_its_flash_long_ago_can_be_lost_together_with_one_mirror() 
 }
 
 #[test]
+fn an_owner_without_flash_says_so_in_the_swap_that_opens_its_epoch() -> Verdict {
+    let (mut world, mirror) = dirty_disk()?;
+    let heir = bystanders(mirror).next().expect("there are four hosts");
+    world.inject(Fault::FlashDies(heir));
+    world.run_for(secs(2))?;
+    world.command(heir, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    let is_open = |world: &mut World| Ok(world.entry(DISK).write_set[0].host == heir.id());
+    assert!(world.run_until(secs(10), is_open)? && world.entry(DISK).owner_is_flashless);
+    Ok(())
+}
+
+#[test]
 fn a_host_that_starts_without_its_flash_serves_its_disks() -> Verdict {
     let (mut world, _) = dirty_disk()?;
     world.heal();

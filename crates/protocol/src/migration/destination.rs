@@ -148,6 +148,7 @@ async fn open(disk: &Rc<Disk>, intent: Attachment, source: HostId, closed: Close
             entry.reattach(intent);
             entry.close_epoch(closed.end);
             entry.open_epoch(write_set.clone());
+            entry.owner_is_flashless = !node.flash_state().is_working();
         }
         let mine =
             entry.owner.is_some_and(|tenure| tenure.epoch == epoch) && entry.write_set == write_set;

@@ -182,6 +182,7 @@ async fn attempt(
                 entry.raise_watermark(entry.committed);
             }
             entry.open_epoch(write_set.clone());
+            entry.owner_is_flashless = !node.flash_state().is_working();
         }
         Ok(())
     });
