@@ -251,7 +251,10 @@ impl World {
                     self.promises.serves(disk, connection.generation);
                 }
             }
-            Command::Shutdown => self.stop(node),
+            // A daemon that a twin has displaced takes only itself down.
+            Command::Shutdown if self.daemon(node).is_some_and(|it| it.process == pending.to) => {
+                self.stop(node);
+            }
             _ => {}
         }
         Ok(())
