@@ -221,7 +221,11 @@ impl Survey {
             Ok(facts) => self.doubt(&newest, &all, facts.fence),
             Err(why) => Some(Doubt::VolumeUnreadable(why.into())),
         };
-        let rebuilt = self.rebuild(&newest, &all);
+        let mut rebuilt = self.rebuild(&newest, &all);
+        if doubt == Some(Doubt::WatermarkUnknown) {
+            // The history that is lost may also have forced this guest out.
+            (rebuilt.attachment, rebuilt.migration) = (None, None);
+        }
         let fence = Counters::of_fence(volume.map(|it| it.fence).unwrap_or_default());
         let counters = all.iter().copied().map(Counters::of).chain([fence]).collect();
         let found_on = self.records(disk).filter(|(_, record)| record.entry.log == newest.log);

@@ -129,6 +129,12 @@ fn without_a_journal_only_the_owners_ledger_proves_the_watermark() {
 }
 
 #[test]
+fn a_disk_whose_last_owners_history_is_lost_comes_back_detached() {
+    let finding = examine(&survey(&[(2, &without_journal())], &[1]), None, 1);
+    assert!(finding.newest.attachment.is_some() && finding.rebuilt(Era(1)).attachment.is_none());
+}
+
+#[test]
 fn a_fence_casts_no_doubt_if_its_claimants_ledger_shows_that_it_opened_nothing() {
     let old = without_journal();
     let new = after(&old, |entry| entry.raise_watermark(entry.committed + 8));
