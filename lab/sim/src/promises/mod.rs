@@ -89,10 +89,10 @@ pub(crate) struct Request {
 pub(crate) struct Promises {
     pub protection: protection::Protection,
     pub ownership: ownership::Ownership,
-    /// Whether more has been destroyed than the promises cover, so that hosts may admit to a loss.
-    pub loss_possible: bool,
-    /// The disks whose journal the array has failed to read. A record there may have no other copy.
-    unreadable_journals: BTreeSet<DiskId>,
+    /// The disks that have lost more than the promises cover, so that hosts may admit to a loss.
+    pub loss_possible: BTreeSet<DiskId>,
+    /// When the array last failed to read each disk's journal. A record there may have no other copy.
+    unreadable_journals: BTreeMap<DiskId, Tick>,
     histories: BTreeMap<DiskId, History>,
     /// Request `n` is at `n - 1`.
     requests: Vec<Request>,
@@ -113,8 +113,8 @@ impl Promises {
         Self {
             protection: protection::Protection::new(layout),
             ownership: ownership::Ownership::default(),
-            loss_possible: false,
-            unreadable_journals: BTreeSet::new(),
+            loss_possible: BTreeSet::new(),
+            unreadable_journals: BTreeMap::new(),
             histories: histories.collect(),
             requests: Vec::new(),
             unanswered: BTreeSet::new(),
@@ -187,9 +187,10 @@ impl Promises {
         let (Connection { disk, generation, .. }, began) = (request.connection, request.began);
         match (request.ask.clone(), result) {
             (_, Err(GuestError::Damaged)) if request.met_bad_sector => {}
-            (Ask::Read(_), Err(GuestError::Damaged)) if self.journal_was_unreadable(disk) => {}
+            (Ask::Read(_), Err(GuestError::Damaged))
+                if self.unreadable_journals.get(&disk) > Some(&began) => {}
             (_, Err(GuestError::Damaged)) => {
-                self.admits_loss(format_args!("#{} found every copy damaged", id.0))?
+                self.admits_loss(disk, format_args!("#{} found every copy damaged", id.0))?
             }
             (Ask::Read(sectors), Ok(data)) => {
                 let whole = data.len() as u64 == (sectors.end - sectors.start) * SECTOR_BYTES;
@@ -295,7 +296,8 @@ impl Promises {
     /// of a read that covers the sector, unless flash has newer data for it.
     pub fn array_cannot_read(&mut self, disk: DiskId, sector: u64, bytes: &[u8]) {
         if sector >= self.history(disk).sectors() {
-            self.unreadable_journals.insert(disk);
+            let now = self.tick();
+            self.unreadable_journals.insert(disk, now);
             return;
         }
         let content = Content::of(disk, sector, bytes);
@@ -310,12 +312,12 @@ impl Promises {
     }
 
     pub fn journal_was_unreadable(&self, disk: DiskId) -> bool {
-        self.unreadable_journals.contains(&disk)
+        self.unreadable_journals.contains_key(&disk)
     }
 
     /// A host says that acknowledged data is gone.
-    pub fn admits_loss(&self, how: fmt::Arguments) -> Verdict {
-        ensure!(self.loss_possible, Promise::Protection, "{how}");
+    pub fn admits_loss(&self, disk: DiskId, how: fmt::Arguments) -> Verdict {
+        ensure!(self.loss_possible.contains(&disk), Promise::Protection, "{how}");
         Ok(())
     }
 

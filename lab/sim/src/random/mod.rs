@@ -83,7 +83,7 @@ fn recover(world: &mut World) -> Verdict {
             "d{} cannot be recovered: {doubt}",
             disk.0
         );
-        world.allow_loss();
+        world.promises.loss_possible.insert(disk);
         let now = world.promises.tick();
         world.promises.history(disk).forgive(now);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::rules::{Rule, holds};
 use tandem_protocol::{ArrayError, ArrayOp, Event, MAX_ARRAY_BYTES, OpId, Time, Token};
 use tracing::trace;
@@ -22,8 +22,8 @@ pub(crate) struct Array {
     pub volumes: BTreeMap<DiskId, Volume>,
     /// The operations charged to the budget for writes.
     pub write_ops: u64,
-    /// The registry has been restored, so it may have given one epoch to two hosts.
-    pub epochs_may_repeat: bool,
+    /// A restored registry may give one epoch to two hosts, but only below the one that a recovery sets.
+    pub epochs_repeat_below: BTreeMap<DiskId, Epoch>,
     names: BTreeMap<String, DiskId>,
     connections: BTreeMap<(DiskId, Token), Connection>,
     in_flight: BTreeMap<u64, Request>,
@@ -85,7 +85,7 @@ impl Array {
         Self {
             volumes: disks.iter().map(|disk| (disk.spec.id, Volume::new(disk))).collect(),
             write_ops: 0,
-            epochs_may_repeat: false,
+            epochs_repeat_below: BTreeMap::new(),
             names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
             connections: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -118,7 +118,7 @@ impl Array {
         let fresh = Connection { opener: by, broken: !matches!(request.what, ArrayOp::Fence) };
         let connection = self.connections.entry((disk, token)).or_insert(fresh);
         let opener = connection.opener;
-        if opener != by && self.epochs_may_repeat {
+        if opener != by && self.epochs_repeat_below.get(&disk) > Some(&token.epoch) {
             // An array takes a token only from the connection that first used it.
             let (op, result) = (request.op.expect("it is new"), Err(ArrayError::TokenUsed));
             agenda.after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));

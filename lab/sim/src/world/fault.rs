@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tandem_log::DiskId;
 use tandem_log::record::Kind;
+use tandem_log::{DiskId, Epoch};
 use tandem_protocol::{Action, Command};
 use tracing::info;
 
@@ -155,7 +155,8 @@ impl World {
             Fault::RegistryEmptied => self.registry.empty(&mut self.agenda),
             Fault::RegistryRestored => {
                 self.mislead_pending_commands();
-                self.array.epochs_may_repeat = true;
+                let unbounded = |disk| (disk, Epoch(u64::MAX));
+                self.array.epochs_repeat_below = self.disks().into_iter().map(unbounded).collect();
                 self.registry.restore(&mut self.agenda);
             }
             Fault::ArrayDown => self.array.stop(false, &mut self.agenda),

@@ -119,7 +119,7 @@ impl World {
         let disks = report.disks.iter().filter(|it| !self.promises.journal_was_unreadable(it.disk));
         for lost in disks.filter(|disk| disk.state == DiskState::Lost) {
             if !self.is_only_unprovable(lost.detail.as_deref().unwrap_or_default()) {
-                self.promises.admits_loss(format_args!("{node:?} reports {lost:?}"))?;
+                self.promises.admits_loss(lost.disk, format_args!("{node:?} reports {lost:?}"))?;
             }
         }
         Ok(Some(report))
@@ -169,14 +169,15 @@ impl World {
 
     /// Lets hosts say that data is lost, as more is to be destroyed than the promises cover.
     pub fn allow_loss(&mut self) {
-        self.promises.loss_possible = true;
+        let disks = self.disks();
+        self.promises.loss_possible.extend(disks);
     }
 
     /// Checks that a disk that says it is lost opens when the operator accepts that, and not before.
     pub fn accept_loss(&mut self, disk: DiskId) -> Verdict {
         let reason = self.disk_report(disk)?.and_then(|report| report.detail).unwrap_or_default();
         if !self.is_only_unprovable(&reason) {
-            self.promises.admits_loss(format_args!("d{} is still lost", disk.0))?;
+            self.promises.admits_loss(disk, format_args!("d{} is still lost", disk.0))?;
         }
         let node = Node::of(self.entry(disk).taker.expect("a taker has reported on the disk"));
         let attach = |accept_loss| Command::Attach { disk, force: true, accept_loss };
@@ -186,7 +187,7 @@ impl World {
         let refused = serving || matches!(result, Err(Refusal::DataLost(_)));
         ensure!(refused, Promise::Protection, "d{} is lost, yet attaching gave {result:?}", disk.0);
 
-        if self.promises.loss_possible {
+        if self.promises.loss_possible.contains(&disk) {
             let now = self.promises.tick();
             self.promises.history(disk).forgive(now);
         }
@@ -231,7 +232,8 @@ impl World {
             Ok(_) => self.carried_out(&pending)?,
             Err(Refusal::DataLost(reason)) if self.is_only_unprovable(reason) => {}
             Err(refusal @ Refusal::DataLost(_)) => {
-                self.promises.admits_loss(format_args!("{refusal}"))?
+                let disk = pending.command.disk().expect("only a disk can be lost");
+                self.promises.admits_loss(disk, format_args!("{refusal}"))?
             }
             Err(_) => {}
         }

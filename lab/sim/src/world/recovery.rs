@@ -48,6 +48,11 @@ impl World {
                 None => finding.rebuilt(era),
             };
             self.promises.entry_changed(&entry, &entry);
+            if let Some(bound) = self.array.epochs_repeat_below.get_mut(&disk)
+                && entry.stopped.is_none()
+            {
+                *bound = entry.epoch;
+            }
             entries.push(entry);
             doubts.extend(finding.doubt.map(|doubt| (disk, doubt)));
         }
