@@ -103,5 +103,41 @@ between simulated hosts, and does not invent them.
 | 0a3059a, the check of promise 4 (`fallback.rs`) | Looser in one way: it waited for the owner to trust its flash, so an owner on probation was no longer checked. It is now checked before that wait as well as after. The sectors that an isolated owner without flash cannot read are now read once it has its peers again. |
 | 0a3059a, `harm.rs` and `random/mod.rs` | As strict for the old faults: every new condition applies only to a new one. A single failure still gets no operator. The simulator retires a running host whose flash is dead, while the real command wants its daemon stopped first; the runbook's steps were played by hand on real processes. |
 | 0a3059a, `unreadable_flash.rs` | As strict, by reading. The old assertion looked at the old mechanism (every segment held), and the new one looks at its replacement (the device is not used). The proof is the read-back from that flash alone, which is unchanged. |
+| bba6e6f, bad sectors in the simulator | Right for a disk's own sectors: only a read that was in flight, and for which the sector was a right answer, may fail. Too wide for the journal: one failed read of it excused every later failed read of that disk. Now it excuses only those in flight. |
+| 4ff33eb, bad sectors under real processes | As strict for the old faults, and a write may still never fail. A read that covers a bad sector stays excused after the sector is healed or overwritten, so only the simulator checks that such reads work again. Random runs now have a 3 s array deadline; the scenarios keep the default unless they ask. |
+| af58052, etcd loses data in the simulator | A misled `drain` and a split attachment are excused only until the recovery, and `Moved` is judged more exactly. Two excuses were too wide, and are narrowed: a doubt about one disk let all disks admit a loss, and a token used twice was excused for ever after a restore. One remains: any earlier fault of any host's flash excuses a doubt, so a needless doubt could pass. Seeds 0 to 2,999 had 2,113 recoveries and 44 doubts. |
+| 4bc2a38, a second history is excused | Looser, for a case that `docs/promises.md` states. It needs a restore and that very doubt. None of those 44 doubts used it. |
+| bd23381, unreadable sectors may leave a disk `lost` | Looser about service, and as strict about data, since no write is forgiven. `docs/promises.md` did not state the exception, and now does. The excuse matches words of the message, and any host's bad sectors. |
+| b967ce3, a read in flight at an accepted loss | Right, by reading. Such a read must fit the history before the loss or after it, and later reads must still agree. |
+| 9698f4f, 17e4cc5 and 302b9ca, more stories and episodes | Additions: no assertion or excuse changed. A hung device is made to fail before its daemon is killed, so a kill during a hang is not played. |
+| f3d053f, guests migrate while daemons die | Stricter. The guest reads each sector before it overwrites it, and keeps its buffers for longer. A wait for progress is now bounded for each step, and not for all four together. |
+| 0b17564, unfinished requests stay in the ring | Stricter: every old assertion stands, and four tests are added. |
+| dd59edf, the relay is in its daemon's namespace | As strict. It excuses only a child of that daemon with the relay's name. |
+| 8d83b38, the by-hand test waits for a host | As strict, for a deliberate change: a command is now refused until the cluster is founded. |
+| 2421547, three checks restored | Stricter. |
+| f807d5c and 843f35c, the benchmark's load and client | As strict for Tandem, by reading the tests and the table of written sectors. The new floor is exempt from the test for no errors, and the test that the floor honours its injected wait went with the old floor. |
+| 8aba6d7, `hung-flash` gets twice the flash | An easier workload, chosen after a miss. It is a benchmark and its check of the data is unchanged, and [failed-flash.md](failed-flash.md) keeps the miss: 10.4 and 10.8 s against a goal of 5. The goal is met only with room for the failed host's share. |
+| 97c9d0d, `dead-flash` gets more flash | As strict: the dirty data and the checks are the same. |
+| 241d01b, shards in the simulator and under real processes | No checker changed. The simulator interleaves shards only between whole steps, and never restarts a host with another number of them. `tandem-lab chaos` uses two or three, the same on every host, and so no longer one. The audit below covers those cases. |
 
 The check found one bug of its own: a source did not bound the reads that a destination kept asking for again (51553ce).
+
+## A second audit, after shards
+
+Somebody who wrote none of the code wrote another NBD client and checker from the promises, sharing nothing with `tandem-lab chaos`.
+It recorded each request, its answer and its times, and judged every sector. Requests were of 512 bytes to 1 MiB, often unaligned or
+overlapping, with trims and zeroes, and stale guests kept reconnecting. Clusters had two to four hosts, 4 to 20 disks and 32M to 256M of
+flash in memory. Each host drew 1, 2, 3 or 5 shards at every restart. Each run ended with rot in one host's flash, that host's death, an
+unasked drain, and a comparison of the array's files.
+
+| builds | clusters | requests | faults | forced attaches | migrations | wrong answers |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 241d01b, b967ce3 (debug), and one from about ac50491 | 32 | 5,835,788 | 1,098 | 341 | 358 | 0 |
+
+The faults were kills, pauses, restarts and partitions; wiped, rolled-back, failing and hung flash; etcd down or deleted; and the array down.
+
+- One cluster stopped, through the audit's own mistake. It wiped one of two hosts, paused the other at once, and demanded a takeover.
+  The disks rightly waited and said for whom. Such a takeover must now finish alone only if repair had finished first.
+- The checker caught 12 planted histories, a flipped bit and a zeroed sector on the array, and the stale guests of 0.2.0.
+- Three random runs of `tandem-lab chaos`, with seeds 11 to 13, passed with 1,576,395 requests and 82 faults and moves.
+- This client did not use vhost-user or a SAN, and no power was cut.
