@@ -107,8 +107,9 @@ between simulated hosts, and does not invent them.
 | 4ff33eb, bad sectors under real processes | As strict for the old faults, and a write may still never fail. A read that covers a bad sector stays excused after the sector is healed or overwritten, so only the simulator checks that such reads work again. Random runs now have a 3 s array deadline; the scenarios keep the default unless they ask. |
 | af58052, etcd loses data in the simulator | A misled `drain` and a split attachment are excused only until the recovery, and `Moved` is judged more exactly. Two excuses were too wide, and are narrowed: a doubt about one disk let all disks admit a loss, and a token used twice was excused for ever after a restore. One remains: any earlier fault of any host's flash excuses a doubt, so a needless doubt could pass. Seeds 0 to 2,999 had 2,113 recoveries and 44 doubts. |
 | 4bc2a38, a second history is excused | Looser, for a case that `docs/promises.md` states. It needs a restore and that very doubt. None of those 44 doubts used it. |
-| bd23381, unreadable sectors may leave a disk `lost` | Looser about service, and as strict about data, since no write is forgiven. `docs/promises.md` did not state the exception, and now does. The excuse matches words of the message, and any host's bad sectors. |
+| bd23381, unreadable sectors may leave a disk `lost` | Looser about service, and as strict about data, since no write is forgiven. `docs/promises.md` states the exception. The excuse matches words of the message, and any host's bad sectors. |
 | b967ce3, a read in flight at an accepted loss | Right, by reading. Such a read must fit the history before the loss or after it, and later reads must still agree. |
+| fb84ef6, a displaced daemon's shutdown | A change to the simulated world, and to no checker. |
 | 9698f4f, 17e4cc5 and 302b9ca, more stories and episodes | Additions: no assertion or excuse changed. A hung device is made to fail before its daemon is killed, so a kill during a hang is not played. |
 | f3d053f, guests migrate while daemons die | Stricter. The guest reads each sector before it overwrites it, and keeps its buffers for longer. A wait for progress is now bounded for each step, and not for all four together. |
 | 0b17564, unfinished requests stay in the ring | Stricter: every old assertion stands, and four tests are added. |
