@@ -17,11 +17,13 @@ pub struct SegmentPool {
     free: Vec<SegmentId>,
     reserve: usize,
     costs: Vec<EvictionCost>,
+    /// The shards that have been woken to give, and have not looked at the pool since.
+    asked: Vec<bool>,
 }
 
 impl SegmentPool {
     pub fn new(shards: usize) -> Self {
-        Self { free: Vec::new(), reserve: 0, costs: vec![None; shards] }
+        Self { free: Vec::new(), reserve: 0, costs: vec![None; shards], asked: vec![false; shards] }
     }
 
     /// Starts with the segments that recovery found empty, out of `total`.
@@ -44,10 +46,16 @@ impl SegmentPool {
     /// Notes what an eviction would cost one shard. Returns the shard that should give up a segment
     /// now, if the reserve is short and any can.
     pub fn next_donor(&mut self, shard: usize, cost: EvictionCost) -> Option<usize> {
-        self.costs[shard] = cost;
+        (self.costs[shard], self.asked[shard]) = (cost, false);
         let able =
             self.costs.iter().enumerate().filter_map(|(shard, cost)| Some(((*cost)?, shard)));
         able.min().map(|(_, shard)| shard).filter(|_| self.free.len() < self.reserve)
+    }
+
+    /// Whether a donor has yet to be woken. A wake reaches every shard, and each then looks at the
+    /// pool, so if all of them passed it on they would flood each other until the donor answered.
+    pub fn ask(&mut self, donor: usize) -> bool {
+        !std::mem::replace(&mut self.asked[donor], true)
     }
 }
 

@@ -261,11 +261,16 @@ impl Store {
         const SEGMENTS_AT_ONCE: usize = 8;
         for _ in 0..SEGMENTS_AT_ONCE {
             let cost = self.eviction_cost();
-            let donor = self.shard.common().pool.lock().next_donor(self.shard.index(), cost);
+            let mut pool = self.shard.common().pool.lock();
+            let donor = pool.next_donor(self.shard.index(), cost);
             if donor != Some(self.shard.index()) {
                 self.pool_is_stale = false;
-                return donor.into_iter().for_each(|_| self.shard.wake_others());
+                if donor.is_some_and(|donor| pool.ask(donor)) {
+                    self.shard.wake_others();
+                }
+                return;
             }
+            drop(pool);
             let id = self.evict().expect("a shard that can name a cost can evict");
             self.clear(id, DiskId::default());
             self.shard.common().pool.lock().give(id);
@@ -351,6 +356,25 @@ mod tests {
         let mut bytes = Vec::new();
         postcard::to_io(&Reply::Inventory(inventory), &mut bytes).expect("a vector takes anything");
         bytes.len()
+    }
+
+    #[test]
+    fn a_donor_that_does_not_answer_is_woken_once_and_again_only_after_it_has_looked() {
+        let geometry = Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 64 };
+        let store = |shard: Shard| Store::new(geometry, shard.into());
+        let mut stores: Vec<_> = Shard::split(4).into_iter().map(store).collect();
+        let (donor, others) = stores.split_first_mut().unwrap();
+        donor.shard.common().pool.lock().fill((0..4).map(SegmentId).collect(), 64);
+        (4..8).for_each(|id| donor.offer(SegmentId(id), Class::Probation));
+        for _ in 0..2 {
+            donor.refill_pool();
+            assert!(donor.shard.common().pool.lock().take().is_some());
+            let wakes = others.iter_mut().map(|store| {
+                store.refill_pool();
+                store.shard.take_wake()
+            });
+            assert_eq!(wakes.collect::<Vec<_>>(), [true, false, false]);
+        }
     }
 
     #[test]
