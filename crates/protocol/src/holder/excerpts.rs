@@ -248,6 +248,7 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
     use tandem_log::index::Index;
     use tandem_log::record::{Header, Kind, Record, RecordMeta};
     use tandem_log::{FlashId, Geometry, Sector, Seq};
@@ -305,6 +306,20 @@ mod tests {
             let batch = finished.try_recv().unwrap().unwrap();
             assert_eq!(node.excerpt(&batch, &batch.wanted[0]).is_err(), is_reused);
             assert!(!node.store.borrow_mut().segment(SegmentId(0)).verifying);
+        }
+    }
+
+    #[test]
+    fn whole_records_from_a_segment_that_was_reused_meanwhile_are_refused_too() {
+        for is_reused in [false, true] {
+            let (node, record, _) = with_a_fill();
+            let mut read = Box::pin(node.read_records(DISK, record.seqs(), Urgency::Background));
+            assert!(read.as_mut().now_or_never().is_none());
+            if is_reused {
+                assert_eq!(node.store.borrow_mut().empty_segment(), Some(SegmentId(0)));
+            }
+            finish_operation(&node, record.bytes().clone());
+            assert_eq!(read.now_or_never().unwrap().is_empty(), is_reused);
         }
     }
 }

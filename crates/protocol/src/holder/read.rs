@@ -68,14 +68,16 @@ impl Node {
             Err(FlashError::Device) => return Vec::new(),
             read => read.unwrap_or_default(),
         };
+        // What the segment holds now may be a guest's data, made to look like these records.
+        if self.store.borrow_mut().segment(at.segment).life != life {
+            return Vec::new();
+        }
         let records = Record::parse_run(disk, &bytes);
         if records.first().is_some_and(|first| first.seqs().start == seqs.start) {
             return records;
         }
         // Bad sectors can be slow to fail, so the reader goes on to another holder meanwhile.
-        if self.store.borrow_mut().segment(at.segment).life == life {
-            self.start_verifying(at.segment);
-        }
+        self.start_verifying(at.segment);
         Vec::new()
     }
 
