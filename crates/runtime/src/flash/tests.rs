@@ -254,12 +254,13 @@ impl Rig {
             let device: Box<dyn Device> = match kind {
                 "inline" => Box::new(Inline::new(MemoryFile::new(file, SIZE).unwrap().view())),
                 "threads" => Box::new(Threads::new(file.into(), &bell).unwrap()),
-                "ring" => Box::new(
-                    Ring::new(file.into(), 512, Syncs::Own, poll.registry(), Token(0)).ok()?,
-                ),
                 _ => {
-                    let syncs = Syncs::Shared(FailedSyncs::default());
-                    Box::new(Ring::new(file.into(), 512, syncs, poll.registry(), Token(0)).ok()?)
+                    let syncs = if kind == "ring" { Syncs::Own } else { Syncs::Shared };
+                    let failed = FailedSyncs::default();
+                    Box::new(
+                        Ring::new(file.into(), 512, syncs, failed, poll.registry(), Token(0))
+                            .ok()?,
+                    )
                 }
             };
             Some(Self { flash: Flash::new(device, latency), poll, bell, scratch })
@@ -380,6 +381,25 @@ fn threads_with_a_device_each_share_one_drive() {
         };
         std::thread::scope(|scope| (0..THREADS).for_each(|me| drop(scope.spawn(move || run(me)))));
     }
+}
+
+#[test]
+fn a_write_that_syncs_itself_fails_if_one_fails_on_another_ring_meanwhile() {
+    let (scratch, poll, failed) = (Scratch::new(), Poll::new().unwrap(), FailedSyncs::default());
+    let file = Arc::new(scratch.open().unwrap().file);
+    if Ring::new(file.clone(), 512, Syncs::Own, failed.clone(), poll.registry(), Token(0)).is_err()
+    {
+        return eprintln!("SKIPPED: this test needs io_uring");
+    }
+    let drive = Drive::File { file, sector_bytes: 512, syncs: Syncs::Own, failed };
+    let (mut one, mut other) = (Rig::on(&drive), Rig::on(&drive));
+    let write = |offset| FlashOp::Write { offset, data: vec![7; 512].into() };
+    one.flash.enqueue(OpId(0), Urgency::Guest, write(0));
+    assert!(one.flash.start(Class::GuestWrite, 1));
+    assert!(other.run(Urgency::Guest, vec![write(1 << 63)])[0].is_err());
+    let done = std::iter::repeat_with(|| one.flash.next_done(clock::now())).flatten().next();
+    assert_eq!(done, Some((OpId(0), Err(FlashFailed))));
+    assert!(one.run(Urgency::Guest, vec![write(0)])[0].is_ok());
 }
 
 #[test]

@@ -75,6 +75,9 @@ pub enum Drive {
         file: Arc<File>,
         sector_bytes: u64,
         syncs: Syncs,
+        /// Writes that sync themselves need this too. Without direct I/O, the kernel reports a page
+        /// that it could not write to whichever sync asks first, and to no other.
+        failed: FailedSyncs,
     },
 }
 
@@ -90,7 +93,7 @@ impl Drive {
         }
         let sector_bytes = superblock.geometry.sector_bytes;
         let mut syncs = match shared_sync::needs_flushes(&file) {
-            true => Syncs::Shared(FailedSyncs::default()),
+            true => Syncs::Shared,
             false => Syncs::Own,
         };
         if let Err(error) = bypass_cache(&file, sector_bytes) {
@@ -101,7 +104,7 @@ impl Drive {
             tracing::warn!(%error, "no direct I/O at this sector size: flash will be slower");
             syncs = Syncs::Own;
         }
-        Ok(Self::File { file: Arc::new(file), sector_bytes, syncs })
+        Ok(Self::File { file: Arc::new(file), sector_bytes, syncs, failed: FailedSyncs::default() })
     }
 
     /// A device for the calling thread. Its completions ring `bell`, or show up in `registry` as
@@ -115,8 +118,15 @@ impl Drive {
         Ok(match self {
             Self::Missing => Box::new(Missing::default()),
             Self::Memory(file) => Box::new(Inline::new(file.view())),
-            Self::File { file, sector_bytes, syncs } => {
-                match Ring::new(file.clone(), *sector_bytes, syncs.clone(), registry, token) {
+            Self::File { file, sector_bytes, syncs, failed } => {
+                match Ring::new(
+                    file.clone(),
+                    *sector_bytes,
+                    *syncs,
+                    failed.clone(),
+                    registry,
+                    token,
+                ) {
                     Ok(ring) => Box::new(ring),
                     Err(error) => {
                         tracing::warn!(%error, "no io_uring: flash will be slower");

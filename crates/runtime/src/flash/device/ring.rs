@@ -30,12 +30,12 @@ const SYNC_KEY: u64 = u64::MAX;
 const DROP_WAIT: Duration = Duration::from_secs(1);
 
 /// How writes become durable.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub enum Syncs {
     /// Each by itself, which costs nothing on a drive that needs no flush.
     Own,
     /// Those that overlap in time, together.
-    Shared(FailedSyncs),
+    Shared,
 }
 
 pub struct Ring {
@@ -81,6 +81,7 @@ impl Ring {
         file: Arc<File>,
         sector_bytes: u64,
         syncs: Syncs,
+        failed: FailedSyncs,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
@@ -89,10 +90,6 @@ impl Ring {
             return Err(io::Error::other("this kernel's io_uring has no plain read and write"));
         }
         registry.register(&mut SourceFd(&ring.as_raw_fd()), token, Interest::READABLE)?;
-        let failed = match &syncs {
-            Syncs::Shared(failed) => failed.clone(),
-            Syncs::Own => FailedSyncs::default(),
-        };
         Ok(Self {
             ring,
             file,
@@ -189,9 +186,7 @@ impl Device for Ring {
                 // A write with nobody to share with saves a round trip by syncing itself.
                 let is_alone = self.writing == 0 && self.shared.is_idle();
                 let (kind, flags) = match self.syncs {
-                    Syncs::Shared(_) if !is_alone => {
-                        (Kind::UnsyncedWrite(self.shared.failures()), 0)
-                    }
+                    Syncs::Shared if !is_alone => (Kind::UnsyncedWrite(self.shared.failures()), 0),
                     _ => (Kind::SyncedWrite(self.shared.failures()), libc::RWF_DSYNC),
                 };
                 self.writing += 1;
