@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr, fstatfs};
 use rustix::io::Errno;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
-use tandem_log::SECTOR_BYTES;
-use tandem_log::record::{MAX_RECORD_SECTORS, Record};
+use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
+use tandem_log::{SECTOR_BYTES, Span, checksum};
 
 use super::FlashError;
 use super::deadline::Progress;
@@ -64,6 +64,32 @@ pub fn has_a_record(file: &File, superblock: &Superblock, progress: &Progress) -
         }
     }
     verdict
+}
+
+/// Whether some segment's first record with data is one of release 0.2, which had one checksum for
+/// a whole record. A record of one sector is the same in both formats, and so proves nothing.
+pub fn has_a_record_of_0_2(
+    file: &File,
+    superblock: &Superblock,
+    progress: &Progress,
+) -> io::Result<bool> {
+    let geometry = superblock.geometry;
+    let read = |offset| {
+        let mut bytes = vec![0; (MAX_RECORD_SECTORS * SECTOR_BYTES) as usize];
+        file.read_exact_at(&mut bytes[..SECTOR_BYTES as usize], offset).ok()?;
+        bytes.truncate(Header::peek(&bytes).ok()?.meta.seqs.bytes() as usize);
+        file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+    };
+    for segment in 0..u64::from(geometry.segments) {
+        progress.step()?;
+        let start = SEGMENTS_OFFSET + segment * geometry.segment_bytes;
+        let sectors = (start..start + geometry.segment_bytes).step_by(SECTOR_BYTES as usize);
+        let longer = sectors.map_while(read).find(|record| record.len() as u64 > SECTOR_BYTES);
+        if longer.is_some_and(|record| record[4..8] == checksum(&record[8..]).to_le_bytes()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Makes a regular file into `size_bytes` of zeros.

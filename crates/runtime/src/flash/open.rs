@@ -283,6 +283,9 @@ impl Opening<'_> {
     /// Its records stay, because each proves itself, and one may be the last copy.
     fn salvage(&self) -> Result<Superblock, FlashError> {
         let superblock = self.new_superblock()?;
+        if format::has_a_record_of_0_2(self.file, &superblock, self.progress)? {
+            return Err(FlashError::WithoutLedger);
+        }
         // The label outlives a file's being overwritten with something else.
         if !format::has_a_record(self.file, &superblock, self.progress)? {
             return Err(FlashError::Foreign);

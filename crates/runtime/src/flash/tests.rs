@@ -104,6 +104,32 @@ fn a_file_that_loses_both_superblocks_keeps_its_segments_under_a_new_identity() 
 }
 
 #[test]
+fn a_file_of_release_0_2_that_has_lost_both_superblocks_is_refused_and_left_alone() {
+    let scratch = Scratch::new();
+    let labelled = format::was_flash(&scratch.open().unwrap().file);
+    let record = |seq, kind, data: &[u8]| {
+        let meta = RecordMeta::new(Seq(seq), kind, Sector(0)..Sector(8), 512);
+        let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
+        let mut bytes = Record::new(header, data).bytes().to_vec();
+        // Release 0.2 had no block checksums, and its one checksum covered the data.
+        bytes[56..512].fill(0);
+        let sum = tandem_log::checksum(&bytes[8..]);
+        bytes[4..8].copy_from_slice(&sum.to_le_bytes());
+        bytes
+    };
+    let records = [record(0, Kind::Zero, &[]), record(1, Kind::Data, &[7; 4096])];
+    scratch.overwrite(SEGMENTS_OFFSET, &records.concat());
+    [20, SIZE - 4096 + 20].into_iter().for_each(|offset| scratch.overwrite(offset, b"rot"));
+    let before = fs::read(&scratch.settings.path).unwrap();
+    match scratch.open() {
+        Err(FlashError::WithoutLedger) => {}
+        Err(FlashError::Foreign) if !labelled => {}
+        other => panic!("{:?}", other.map(|medium| medium.superblock)),
+    }
+    assert!(fs::read(&scratch.settings.path).unwrap() == before);
+}
+
+#[test]
 fn a_file_that_was_cut_short_gets_its_size_back() {
     let scratch = Scratch::new();
     let superblock = scratch.open().unwrap().superblock;
