@@ -120,6 +120,12 @@ between simulated hosts, and does not invent them.
 | 8aba6d7, `hung-flash` gets twice the flash | An easier workload, chosen after a miss. It is a benchmark and its check of the data is unchanged, and [failed-flash.md](failed-flash.md) keeps the miss: 10.4 and 10.8 s against a goal of 5. The goal is met only with room for the failed host's share. |
 | 97c9d0d, `dead-flash` gets more flash | As strict: the dirty data and the checks are the same. |
 | 241d01b, shards in the simulator and under real processes | No checker changed. The simulator interleaves shards only between whole steps, and never restarts a host with another number of them. `tandem-lab chaos` uses two or three, the same on every host, and so no longer one. The audit below covers those cases. |
+| b967ce3, a read in flight at an accepted loss may fit the history before it | Right, by reading. Such reads all overlap the loss, so they have no order among themselves. Each must still fit one of the two histories, and reads that begin later must still agree. |
+| 88f64c3, sixteen seeds for bridging an unreadable gap | Stricter. The old seed is one of them, each must drain without a new login, and nine must bridge where one had to. |
+| 3477c77, the simulator's hosts take several events in a turn | Stricter, by reading. The nemesis is baited by batched writes too, each buffer must be aligned, and a batch can be torn like any write. One more random draw makes every seed a different run. |
+| 8f492c9, ac18af5 and 1e700e9, tests of admission, shared drives and large messages | As strict: they only add tests. |
+| 1525f76, the simulator's wire splits a message into head and data | As strict: every message is still encoded, held to the same limit and decoded. 9897e67, 8483a3a and 0188de7 change no existing test. |
+| bd23381, a doubt about unreadable sectors is not a loss | As strict about data: nothing is forgiven unless the run destroyed too many copies. Looser about service: such a disk may now wait for an operator after one failure, and `docs/promises.md` now says so. The excuse is wider than it need be, since a bad sector on any host, at any time in the run, allows it. |
 
 The check found one bug of its own: a source did not bound the reads that a destination kept asking for again (51553ce).
 
