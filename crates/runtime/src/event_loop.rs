@@ -31,9 +31,14 @@ pub const FIRST_PEER: Token = Token(1 << 30);
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// How many steps of guests' reads are taken at a time.
 const GUEST_STEPS: usize = 8;
-/// How many pieces of guests' large requests are copied in a turn.
-const BULK_STEPS: usize = 2;
 const EVENTS_PER_TURN: usize = 256;
+
+/// The stages of large requests, which take it in turns. Each returns whether it did anything.
+const LARGE: [fn(&mut EventLoop) -> bool; 3] = [
+    |this| this.guests.step(tell_of_guests(&mut this.host, &mut this.poller, &mut this.work_left)),
+    |this| this.work_left && this.host.work_for_large_reads(clock::now()),
+    |this| this.flash.start_large_reads(),
+];
 
 /// The kinds of background work, which take it in turns. Each returns whether it did anything.
 const BACKGROUND: [fn(&mut EventLoop) -> bool; 6] = [
@@ -88,6 +93,7 @@ pub struct EventLoop {
     /// The last turn looked for background work, and found none.
     rested: bool,
     next_background: usize,
+    next_large: usize,
 }
 
 impl EventLoop {
@@ -108,6 +114,7 @@ impl EventLoop {
             work_left: true,
             rested: false,
             next_background: 0,
+            next_large: 0,
         }
     }
 
@@ -182,20 +189,19 @@ impl EventLoop {
         }
     }
 
-    /// Takes one step of each part of a large request's way. Returns whether more may be ready.
+    /// Takes one step of one large request. Returns whether there was one.
+    ///
+    /// Sending comes first, because a disk's small writes commit behind its large records.
     fn serve_large_requests(&mut self) -> bool {
-        let mut busy = false;
-        for _ in 0..BULK_STEPS {
-            busy |= self.guests.step(tell_of_guests(
-                &mut self.host,
-                &mut self.poller,
-                &mut self.work_left,
-            ));
+        if self.peers.send_once(Lane::Fast) {
+            return true;
         }
-        busy |= self.work_left && self.host.work_for_large_reads(clock::now());
-        busy |= self.flash.start_large_reads();
+        let stepped = (0..LARGE.len()).any(|_| {
+            self.next_large = (self.next_large + 1) % LARGE.len();
+            LARGE[self.next_large](self)
+        });
         self.send_output(Outlets::NONE);
-        busy | self.peers.send_once(Lane::Fast)
+        stepped
     }
 
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
