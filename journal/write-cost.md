@@ -28,7 +28,7 @@ system calls, which report the error.
 With io_uring each thread has a ring. A drive has one cache, so the rings share the count of failed syncs, and a write fails if that
 count rose while it was under way. A failure that its own ring has not yet reaped is not seen by the others. So if a drive drops its
 cache when a flush fails, a write can be acknowledged in that moment although only its other copy is durable. The failure makes the whole
-device suspect a moment later. If the device is trusted again before repair has copied the record, only a read or the scrub finds it missing.
+device suspect a moment later. None of its copies count then, and when it is trusted again each disk's newest segments are verified, which finds the hole.
 
 ## A record joins a write that the driver has not taken
 

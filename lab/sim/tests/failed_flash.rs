@@ -136,6 +136,24 @@ fn a_read_waits_without_an_error_while_every_copy_is_on_a_failed_device() -> Ver
 }
 
 #[test]
+fn a_device_that_is_trusted_again_has_its_last_writes_verified() -> Verdict {
+    let mut layout = Layout::plain(2);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.scrub_bytes_per_second) = (secs(3600), 0);
+    }
+    let (mut world, mirror) = (World::new(layout, 1), Node(1));
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayCut(OWNER));
+    (0..4).try_for_each(|block| world.write(OWNER, DISK, block * 8..block * 8 + 8))?;
+    world.inject(Fault::Rot(mirror));
+    world.inject_for(Fault::FlashStalls(mirror), secs(2));
+    world.run_for(secs(6))?;
+    assert!(world.report(mirror)?.is_some_and(|it| it.counters.damaged_segments > 0));
+    Ok(())
+}
+
+#[test]
 fn a_paused_host_does_not_blame_its_flash() -> Verdict {
     let (mut world, _) = dirty_disk()?;
     world.inject_for(Fault::FlashStalls(OWNER), secs(30) + ms(100));

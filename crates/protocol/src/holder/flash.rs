@@ -221,7 +221,15 @@ pub async fn monitor_flash(node: Rc<Node>) {
     // The device may have failed before the host started.
     node.change_device(|_| ());
     let Examinations { waiting, wanted } = &node.examinations;
+    let mut was_working = true;
     loop {
+        let is_working = node.flash_state().is_working();
+        if !std::mem::replace(&mut was_working, is_working) && is_working {
+            // A drive may drop its cache when a flush fails, and with it writes that another
+            // shard's flush had just covered.
+            let newest = node.store.borrow().newest_segments();
+            newest.into_iter().for_each(|id| node.start_verifying(id));
+        }
         either(wanted.until(|| !waiting.borrow().is_empty()), node.clock.tick(HEARTBEAT)).await;
         let waiting = waiting.take();
         let healthy = waiting.is_empty()

@@ -29,7 +29,7 @@ impl<T: Ord + Copy> Held<T> {
         self.top.as_ref().or_else(|| self.tree.last())
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &T> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
         self.tree.iter().chain(&self.top)
     }
 

@@ -149,6 +149,16 @@ impl Store {
         held.range((position, SegmentId(0))..).next().map(|(_, id)| *id)
     }
 
+    /// The needed segments that were written last: each disk's open ones, and its two newest.
+    pub(super) fn newest_segments(&self) -> BTreeSet<SegmentId> {
+        let of_disk = |extents: &DiskExtents| {
+            let newest = extents.held.iter().rev().take(2).map(|(_, id)| *id);
+            newest.chain(extents.open.iter().flatten().copied()).collect::<Vec<_>>()
+        };
+        let is_needed = |id: &SegmentId| self.segments[id.0 as usize].cache_position.is_none();
+        self.extents.values().flat_map(of_disk).filter(is_needed).collect()
+    }
+
     /// The first durable run in a segment, unless its first record is known to be damaged.
     pub(super) fn first_run(&self, id: SegmentId) -> Option<(DiskId, Run)> {
         let Segment { disk, runs, holes, .. } = &self.segments[id.0 as usize];
