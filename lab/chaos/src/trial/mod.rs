@@ -189,7 +189,7 @@ impl Trial {
             .flash_size(&setup.flash_bytes.to_string())
             .flash_latency(FLASH_LATENCY)
             .array_iops(setup.array_iops)
-            .set("shards", &(2 + options.seed % 2).to_string());
+            .set("shards", &(1 + (options.seed % 3 + 1) % 3).to_string());
         let builder = match setup.short_array_deadline {
             true => builder.set("array_deadline", SHORT_ARRAY_DEADLINE),
             false => builder,

@@ -148,6 +148,11 @@ impl World {
         }
     }
 
+    /// Changes how many shards a host has from its next start on.
+    pub fn set_shards(&mut self, node: Node, shards: usize) {
+        self.layout.hosts[node.0].shards = shards;
+    }
+
     /// Takes a host out of service, or puts it back.
     pub fn set_evacuating(&mut self, node: Node, evacuating: bool) {
         if self.registry.info(node).evacuating != evacuating {
