@@ -107,3 +107,10 @@ surviving ledger has recorded, and all those hosts have restarted, the next reco
 fenced the volume. That does not give the volume two writers. The first claimant has stopped or was declared gone, and an array takes a token from
 only one connection. If the old fence arrives late, the disk stops until the next recovery. Having the recovery fence each volume would end the
 repeat. But a fence above every entry is also the sign of an unknown claim, so an interrupted recovery would cast doubt on each volume that has no journal.
+
+## A forced-out guest came back
+
+Two seeds in 150,000 lost etcd together with the only ledger that knew of a forced attach. Recovery then rebuilt the older attachment, and
+its guest wrote again. The volume's fence is the evidence that is left: if it is higher than every epoch that was found, some claim has been
+forgotten, and that claim may have moved the disk. Such a disk now comes back detached. The price is that a rightful guest gets errors if its
+host loses its ledger together with etcd, after a claim that no other ledger and no journal superblock recorded.

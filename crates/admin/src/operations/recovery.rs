@@ -412,7 +412,7 @@ impl Decision {
             id,
             remedy,
             epoch: entry.log.opened,
-            attached_to: entry.attachment.map(|right| right.host),
+            attached_to: finding.attached_to(),
             found_on: finding.found_on.clone(),
             unproved: unproved.filter(|_| remedy != Remedy::Remove),
             note,

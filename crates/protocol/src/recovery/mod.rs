@@ -139,6 +139,11 @@ impl Finding {
         !matches!(self.doubt, Some(Doubt::VolumeUnreadable(_)))
     }
 
+    /// The host whose guest will carry on, if the disk stays attached.
+    pub fn attached_to(&self) -> Option<HostId> {
+        self.rebuilt.attachment.map(|right| right.host)
+    }
+
     /// The entry that opens the disk again. Its attachment is the newest, so that guest carries on.
     pub fn rebuilt(&self, era: Era) -> Entry {
         let mut entry = Entry { era, ..self.rebuilt.clone() };
@@ -222,11 +227,12 @@ impl Survey {
             Err(why) => Some(Doubt::VolumeUnreadable(why.into())),
         };
         let mut rebuilt = self.rebuild(&newest, &all);
-        if doubt == Some(Doubt::WatermarkUnknown) {
+        let fence = volume.map(|it| it.fence).unwrap_or_default();
+        if doubt == Some(Doubt::WatermarkUnknown) || all.iter().all(|it| it.epoch < fence) {
             // The history that is lost may also have forced this guest out.
             (rebuilt.attachment, rebuilt.migration) = (None, None);
         }
-        let fence = Counters::of_fence(volume.map(|it| it.fence).unwrap_or_default());
+        let fence = Counters::of_fence(fence);
         let counters = all.iter().copied().map(Counters::of).chain([fence]).collect();
         let found_on = self.records(disk).filter(|(_, record)| record.entry.log == newest.log);
         let found_on = found_on.map(|(identity, _)| identity.host).collect();

@@ -135,6 +135,14 @@ fn a_disk_whose_last_owners_history_is_lost_comes_back_detached() {
 }
 
 #[test]
+fn a_disk_that_some_forgotten_claim_has_fenced_comes_back_detached() {
+    let entry = attached_entry();
+    let survey = survey(&[(1, &entry), (2, &entry)], &[3]);
+    let attachment = |fence| examine(&survey, None, fence).rebuilt(Era(1)).attachment;
+    assert_eq!([1, 2].map(|fence| attachment(fence).is_some()), [true, false]);
+}
+
+#[test]
 fn a_fence_casts_no_doubt_if_its_claimants_ledger_shows_that_it_opened_nothing() {
     let old = without_journal();
     let new = after(&old, |entry| entry.raise_watermark(entry.committed + 8));
