@@ -9,7 +9,8 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [record-layout.md](record-layout.md): how records lie on flash, and what each guest byte costs there.
 - [write-path.md](write-path.md): where a small write's time goes, and what shortened it.
 - [write-cost.md](write-cost.md): batching, allocations, admission in steps, and mapping flash that is in memory.
-- [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why 200 µs is out of reach.
+- [shards.md](shards.md): several threads for the data path, with one identity and one pool of flash, and the order of a turn.
+- [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why one thread missed 200 µs.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes are kept from delaying small ones.

@@ -89,3 +89,16 @@ The engineer also counted again, by reading, the borrows for one mirrored 4 KiB 
 
 So the goal of ten holds for the owner's fields, and not for the whole path. The owner's part can be read from top to bottom in
 `owner/write.rs`. The way in is in `host.rs` and `disk/guests.rs`, and the write to flash is in `holder/append.rs`.
+
+## What it cost in speed
+
+The restructured code (e94dcf5, which also has the fixes for lost data, and still one data thread) ran in turn with 0.2.0, three times each.
+
+| | e94dcf5 | 0.2.0 |
+| --- | --- | --- |
+| `peak`, p99 in µs | 131, 129, 154 | 138, 128, 138 |
+| `peak`, p50, median | 65 | 62 |
+| highest rate, writes a second | 106,662, 71,783, 77,252 | 99,647, 90,597, 113,901 |
+
+The main number is unchanged. The highest rate was lower in two runs of three. In those runs the array took an operation for every 3 guest writes, against 5.5,
+but the cause was not traced, since [shards](shards.md) have replaced that data path.
