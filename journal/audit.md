@@ -126,6 +126,9 @@ between simulated hosts, and does not invent them.
 | 8f492c9, ac18af5 and 1e700e9, tests of admission, shared drives and large messages | As strict: they only add tests. |
 | 1525f76, the simulator's wire splits a message into head and data | As strict: every message is still encoded, held to the same limit and decoded. 9897e67, 8483a3a and 0188de7 change no existing test. |
 | bd23381, a doubt about unreadable sectors is not a loss | As strict about data: nothing is forgiven unless the run destroyed too many copies. Looser about service: such a disk may now wait for an operator after one failure, and `docs/promises.md` now says so. The excuse is wider than it need be, since a bad sector on any host, at any time in the run, allows it. |
+| fb84ef6, a displaced daemon's shutdown does not stop its twin | As strict, by reading. No check changes. |
+| 5956beb, random runs have one to three shards | Broader, with the same checkers. A third of seeds no longer have several shards. |
+| cc01b77, three excuses are narrowed | Stricter in all three. One journal read error still excuses later reports of `lost`, and a disaster still excuses every disk. |
 
 The check found one bug of its own: a source did not bound the reads that a destination kept asking for again (51553ce).
 
@@ -148,3 +151,5 @@ The faults were kills, pauses, restarts and partitions; wiped, rolled-back, fail
 - The checker caught 12 planted histories, a flipped bit and a zeroed sector on the array, and the stale guests of 0.2.0.
 - Three random runs of `tandem-lab chaos`, with seeds 11 to 13, passed with 1,576,395 requests and 82 faults and moves.
 - This client did not use vhost-user or a SAN, and no power was cut.
+
+The audit was repeated at 79ccdc0, after the last fixes: five more clusters, 1,132,986 requests, 193 faults and 117 moves, with no wrong answer.

@@ -113,4 +113,4 @@ repeat. But a fence above every entry is also the sign of an unknown claim, so a
 Two seeds in 150,000 lost etcd together with the only ledger that knew of a forced attach. Recovery then rebuilt the older attachment, and
 its guest wrote again. The volume's fence is the evidence that is left: if it is higher than every epoch that was found, some claim has been
 forgotten, and that claim may have moved the disk. Such a disk now comes back detached. The price is that a rightful guest gets errors if its
-host loses its ledger together with etcd, after a claim that no other ledger and no journal superblock recorded.
+host loses its ledger together with etcd, or could not write it and restarts, after a claim that no other ledger and no journal superblock recorded.

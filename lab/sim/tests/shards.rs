@@ -16,8 +16,9 @@ fn hosts_come_back_with_other_numbers_of_shards_and_lose_nothing() -> Verdict {
         for (node, shards) in [owner, mirror].into_iter().zip(counts) {
             world.set_shards(node, shards);
         }
-        world.inject_for(Fault::Down(mirror), ms(1));
-        world.inject_for(Fault::Wiped(owner), ms(1));
+        let (kept, wiped) = if round % 2 == 0 { (mirror, owner) } else { (owner, mirror) };
+        world.inject_for(Fault::Down(kept), ms(1));
+        world.inject_for(Fault::Wiped(wiped), ms(1));
         disks.clone().try_for_each(|disk| world.read_back(owner, disk))?;
     }
     Ok(())
