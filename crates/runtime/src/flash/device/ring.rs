@@ -48,6 +48,7 @@ pub struct Ring {
     /// How many of those are writes.
     writing: usize,
     syncs: Syncs,
+    entry_flags: squeue::Flags,
     shared: SharedSync,
     done: VecDeque<Completion>,
     pool: Vec<Buffer>,
@@ -75,6 +76,14 @@ enum Kind {
     UnsyncedWrite(Failures),
 }
 
+/// The kernel first tries an operation on the thread that submits it, and asks the file not to wait.
+/// FUSE and NFS can wait all the same, so their operations go straight to the kernel's workers.
+fn entry_flags(file: &File) -> squeue::Flags {
+    let may_block = rustix::fs::fstatfs(file)
+        .is_ok_and(|it| [libc::FUSE_SUPER_MAGIC, libc::NFS_SUPER_MAGIC].contains(&it.f_type));
+    if may_block { squeue::Flags::ASYNC } else { squeue::Flags::empty() }
+}
+
 impl Ring {
     /// Completions show up in `registry` as `token`. The event needs no handling.
     pub fn new(
@@ -92,6 +101,7 @@ impl Ring {
         registry.register(&mut SourceFd(&ring.as_raw_fd()), token, Interest::READABLE)?;
         Ok(Self {
             ring,
+            entry_flags: entry_flags(&file),
             file,
             sector_bytes: sector_bytes as usize,
             in_flight: Slab::new(),
@@ -196,7 +206,7 @@ impl Device for Ring {
         };
         let key = self.in_flight.insert(InFlight { ticket, kind, memory });
         // SAFETY: `in_flight` keeps the memory, and `drop` waits for its completion or leaks it.
-        unsafe { self.push(&entry.user_data(key as u64)) };
+        unsafe { self.push(&entry.user_data(key as u64).flags(self.entry_flags)) };
     }
 
     fn submit(&mut self) -> bool {
