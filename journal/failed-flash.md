@@ -115,4 +115,7 @@ What else the real processes showed:
   waits for a second, and leaks them.
 - A daemon that is killed while its flash hangs takes 18 s to come back: 3 s for the old claim on the device, and 15 s for the open's
   deadline. Its guests wait that long. This has not been improved.
+- With three shards, `hung-flash` stopped the whole host for as long as the file hung. Their operations together filled FUSE's queue, and
+  io_uring then made each submitting thread wait inside the kernel. Operations on FUSE and NFS now go straight to the kernel's workers,
+  and the longest request is 1.43 s again.
 - A log in 750,000 pieces was taken over within 8 s of starting its two hosts.

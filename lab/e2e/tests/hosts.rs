@@ -259,6 +259,20 @@ fn hung_flash(cluster: &Cluster) -> Result<(FaultyFile, Supervised)> {
 }
 
 #[test]
+fn a_guest_carries_on_when_hung_flash_has_a_full_queue() -> Result<()> {
+    let (cluster, _) = dirty_cluster()?;
+    cluster.kill("h1")?;
+    let path = cluster.flash_path("h1")?;
+    let device =
+        FaultyFile::interpose_with_queue(&path, FileMode::Working, 1, || cluster.start("h1"))?;
+    reads_back(&cluster)?;
+    device.set(FileMode::Hung);
+    wait_until("a probe to hang", || device.hung_operations() > 0)?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(4096, &BLOCK)?;
+    reads_back(&cluster)
+}
+
+#[test]
 fn flash_that_hangs_brings_no_restart() -> Result<()> {
     let (cluster, _guest) = dirty_cluster()?;
     let hung = hung_flash(&cluster)?;

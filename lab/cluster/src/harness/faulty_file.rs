@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 
 const THREADS: usize = 2;
-/// As many as the daemon ever has in flight, so that the kernel passes all of them on.
+/// As many as one shard ever has in flight.
 const QUEUE_DEPTH: u16 = 1024;
 
 /// How a [`FaultyFile`] treats reads, writes and syncs.
@@ -48,10 +48,20 @@ impl FaultyFile {
         mode: FileMode,
         open: impl FnOnce() -> Result<()>,
     ) -> Result<Self> {
+        Self::interpose_with_queue(path, mode, QUEUE_DEPTH, open)
+    }
+
+    /// The same, for a file that takes only so many operations before it makes their sender wait.
+    pub fn interpose_with_queue(
+        path: &Path,
+        mode: FileMode,
+        queue_depth: u16,
+        open: impl FnOnce() -> Result<()>,
+    ) -> Result<Self> {
         let read_write = |path: &Path| File::options().read(true).write(true).open(path);
         let file = read_write(path).with_context(|| format!("cannot open {}", path.display()))?;
         let size = file.metadata()?.len();
-        let device = Device { file, size, mode: mode.into(), held: Mutex::default() };
+        let device = Device { file, size, queue_depth, mode: mode.into(), held: Mutex::default() };
         let this = Self(Arc::new(device));
 
         let fuse = read_write("/dev/fuse".as_ref()).context("faulty flash needs /dev/fuse")?;
@@ -99,6 +109,7 @@ impl Drop for FaultyFile {
 type Operation = Box<dyn FnOnce(&File, FileMode) + Send>;
 
 struct Device {
+    queue_depth: u16,
     file: File,
     size: u64,
     mode: RwLock<FileMode>,
@@ -118,7 +129,10 @@ impl Server {
 
 impl Filesystem for Server {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        config.set_max_background(QUEUE_DEPTH).map(drop).map_err(|_| io::Error::other("too deep"))
+        config
+            .set_max_background(self.0.queue_depth)
+            .map(drop)
+            .map_err(|_| io::Error::other("too deep"))
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
