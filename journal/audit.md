@@ -152,4 +152,4 @@ The faults were kills, pauses, restarts and partitions; wiped, rolled-back, fail
 - Three random runs of `tandem-lab chaos`, with seeds 11 to 13, passed with 1,576,395 requests and 82 faults and moves.
 - This client did not use vhost-user or a SAN, and no power was cut.
 
-The audit was repeated at 79ccdc0, after the last fixes: five more clusters, 1,132,986 requests, 193 faults and 117 moves, with no wrong answer.
+The audit was repeated at 79ccdc0, and again at bafba5f, after the last fix: ten more clusters, 3,173,413 requests and 359 faults, with no wrong answer.
