@@ -92,13 +92,14 @@ So the goal of ten holds for the owner's fields, and not for the whole path. The
 
 ## What it cost in speed
 
-The restructured code (e94dcf5, which also has the fixes for lost data, and still one data thread) ran in turn with 0.2.0, three times each.
+The restructured code (e94dcf5, which also has the fixes for lost data, and still one data thread) ran in turn with 0.2.0.
 
 | | e94dcf5 | 0.2.0 |
 | --- | --- | --- |
 | `peak`, p99 in µs | 131, 129, 154 | 138, 128, 138 |
 | `peak`, p50, median | 65 | 62 |
 | highest rate, writes a second | 106,662, 71,783, 77,252 | 99,647, 90,597, 113,901 |
+| the same, four more runs | 155,390, 116,562, 110,128, 109,585 | 140,376, 118,472, 99,162, 129,129 |
 
-The main number is unchanged. The highest rate was lower in two runs of three. In those runs the array took an operation for every 3 guest writes, against 5.5,
-but the cause was not traced, since [shards](shards.md) have replaced that data path.
+The main number is unchanged. The first three runs suggested a lower highest rate. Over all seven, the medians are 109,585 and 113,901,
+which is well within the spread of either. [Shards](shards.md) have replaced that data path.
