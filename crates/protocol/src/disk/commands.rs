@@ -174,11 +174,12 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
             return Err(Refusal::Migrating(intent.host));
         }
         unused()?;
-        if entry.is_at_rest() && entry.attachment.take().is_some() {
+        // A disk can be dirty without an attachment, after a recovery of the registry.
+        if entry.is_at_rest() && (entry.attachment.take().is_some() || entry.taker.is_some()) {
             entry.claim(disk.node.me.host);
             (entry.taker, entry.holders) = (None, Vec::new());
         }
-        Ok(entry.attachment.is_none())
+        Ok(entry.is_at_rest())
     };
     while !disk.update(release).await? {
         let owner = owner(disk).await?;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, Epoch};
 use tandem_protocol::{
-    Command, CommandId, DiskReport, DiskState, Event, HostReport, Outcome, Refusal,
+    Command, CommandId, DiskReport, DiskState, Entry, Event, HostReport, Outcome, Refusal,
 };
 use tracing::info;
 
@@ -146,6 +146,15 @@ impl World {
         if self.registry.era == Some(entry.era) {
             self.registry.put(entry, &mut self.agenda);
         }
+    }
+
+    /// Ends a disk's attachment and its claim without a drain, as a recovery of the registry may.
+    pub fn drop_attachment(&mut self, disk: DiskId) {
+        let old = self.entry(disk).clone();
+        let epoch = Epoch(old.epoch.0 + 1);
+        let entry = Entry { attachment: None, taker: None, epoch, ..old.clone() };
+        self.promises.entry_changed(&old, &entry);
+        self.registry.put(entry, &mut self.agenda);
     }
 
     /// Changes how many shards a host has from its next start on.
