@@ -16,8 +16,8 @@ looked at the end.
 | The device is probed, and comes back by itself. | It needs a probation, and a recovery that can run late. Chosen. |
 
 `holder/device.rs` has three states. *Failed* flash is not used. *Suspect* flash is read but does not count, which keeps a
-device that has gone read-only usable as a source. A takeover counts failed flash as lost, but names its host among those
-that it waits for, so a disk says `waiting` and a guest gets no error. Only `host retire` turns that into a loss.
+device that has gone read-only usable as a source. A takeover counts failed flash as silent (at first as lost: see
+[eighty-eight-seeds.md](eighty-eight-seeds.md)), and names its host among those that it waits for, so a disk says `waiting` and a guest gets no error. Only `host retire` turns that into a loss.
 
 A hung device gets no new work until every old operation has finished, because an overdue write could otherwise land in a
 segment that has been reused.

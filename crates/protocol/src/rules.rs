@@ -44,8 +44,8 @@ pub enum Rule {
     WaitOutLeases,
     /// A takeover goes on only when no acknowledged record can be out of sight.
     Quorum,
-    /// A holder whose device has failed answers a takeover as lost, never as intact and empty.
-    FailedFlashIsLost,
+    /// A holder whose device has failed counts as silent in a takeover, never as lost or empty.
+    FailedFlashIsSilent,
     /// The adopted log reaches every known commit point.
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.

@@ -228,3 +228,22 @@ fn an_owner_on_old_flash_waits_for_a_mirror_whose_flash_has_stalled() -> Verdict
     world.run_for(secs(10))?;
     world.read_back(OWNER, DISK)
 }
+
+#[test]
+fn an_owner_on_old_flash_waits_for_a_mirror_whose_flash_gives_errors() -> Verdict {
+    for fault in [Fault::FlashFails, Fault::FlashAbsent] {
+        let (mut world, mirror) = dirty_disk()?;
+        world.snapshot(OWNER);
+        world.write(OWNER, DISK, 0..8)?;
+        world.inject(Fault::RolledBack(OWNER));
+        world.lift(Fault::ArrayCut(OWNER));
+        world.inject_for(fault(mirror), secs(20));
+        world.run_for(secs(1))?;
+        world.lift(Fault::RolledBack(OWNER));
+        world.run_for(secs(10))?;
+        let state = world.state(DISK)?;
+        world.read_back(OWNER, DISK)?;
+        assert_eq!(state, Some(DiskState::Waiting), "{:?}", fault(mirror));
+    }
+    Ok(())
+}

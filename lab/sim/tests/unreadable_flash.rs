@@ -93,6 +93,8 @@ fn a_host_does_not_take_over_from_flash_that_it_is_still_reading() -> Verdict {
     world.lift(Fault::Down(owner));
     world.run_for(ms(300))?;
     assert_eq!(world.recover(false)?, []);
+    // The owner has restarted, so it is believed only once the dead device has been given up.
+    world.retire(mirror);
     world.run_for(secs(20))?;
     world.read_back(owner, disk)
 }

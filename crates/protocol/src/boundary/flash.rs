@@ -70,7 +70,7 @@ pub enum FlashState {
     Working,
     /// It is read where it can be, but it takes no records, and those that it has do not count.
     Suspect(FlashFailure),
-    /// It is not used at all. In a takeover its host answers as lost.
+    /// It is not used at all. In a takeover its host counts as silent.
     Failed(FlashFailure),
 }
 

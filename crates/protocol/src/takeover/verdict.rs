@@ -9,7 +9,7 @@ use crate::fleet::Fleet;
 use crate::node::Node;
 use crate::owner::{Owner, SealReply};
 use crate::rules::{Rule, holds};
-use crate::{Entry, FlashFailure, FlashState, Identity};
+use crate::{Entry, Identity};
 
 /// All that a takeover has learnt about the old epoch's log.
 pub struct Evidence {
@@ -137,27 +137,23 @@ impl Evidence {
     /// has answered and fewer than `copies` are lost, because a restarted member still has its
     /// flash.
     ///
-    /// A device that has hung counts as silent. If it counted as lost, a stall would be enough to
-    /// have a restarted member believed, although its flash may be an old copy.
+    /// A device that has failed counts as silent until it is retired, because its records may still
+    /// be there. If it counted as lost, one passing error would be enough to have a restarted
+    /// member believed, although that member's flash may be an old copy.
     fn out_of_sight(&self, entry: &Entry, fleet: &Fleet, end: Seq) -> Option<BlockedReason> {
         let (mut silent, mut lost, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
         let mut partly_read = Vec::new();
         for listed in entry.counted_members() {
             let answer = self.answers.get(&listed.host);
-            match answer.map(|it| (it.from, it.health.flash, &it.inventory)) {
+            let answer = answer
+                .filter(|it| it.health.flash.is_readable() || !holds(Rule::FailedFlashIsSilent));
+            match answer.map(|it| (it.from, &it.inventory)) {
                 None if fleet.is_retired(listed.host, listed.flash) => &mut lost,
                 None => &mut silent,
-                Some((_, FlashState::Failed(failure), _)) if holds(Rule::FailedFlashIsLost) => {
-                    let is_only_late = failure == FlashFailure::Hung
-                        && !fleet.is_retired(listed.host, listed.flash);
-                    if is_only_late { &mut silent } else { &mut lost }
-                }
-                Some((it, ..)) if it.is(listed) && it.flash != listed.flash => continue,
-                Some((it, _, has)) if it.flash != listed.flash || has.damaged_until > end => {
-                    &mut lost
-                }
-                Some((it, _, has)) if !it.is(listed) && has.incomplete => &mut partly_read,
-                Some((it, ..)) if !it.is(listed) => &mut restarted,
+                Some((it, _)) if it.is(listed) && it.flash != listed.flash => continue,
+                Some((it, has)) if it.flash != listed.flash || has.damaged_until > end => &mut lost,
+                Some((it, has)) if !it.is(listed) && has.incomplete => &mut partly_read,
+                Some((it, _)) if !it.is(listed) => &mut restarted,
                 Some(_) => continue,
             }
             .push(listed.host);
@@ -247,7 +243,7 @@ mod tests {
 
     use super::*;
     use crate::message::{Health, Inventory};
-    use crate::{HostInfo, Incarnation};
+    use crate::{FlashFailure, FlashState, HostInfo, Incarnation};
 
     fn listed(host: &str) -> Identity {
         Identity { host: host.parse().unwrap(), incarnation: Incarnation(1), flash: FlashId(1) }
@@ -318,7 +314,7 @@ mod tests {
     }
 
     #[test]
-    fn a_failed_device_counts_as_lost_but_is_waited_for_until_it_is_retired() {
+    fn a_failed_device_is_waited_for_until_it_is_retired() {
         let mut mirror = intact("mirror", 0..0);
         mirror.health.flash = FlashState::Failed(FlashFailure::Hung);
         let (evidence, mut fleet) =
@@ -338,14 +334,16 @@ mod tests {
     }
 
     #[test]
-    fn a_restarted_member_is_not_believed_while_the_other_copy_is_on_a_hung_device() {
+    fn a_restarted_member_is_not_believed_while_the_other_copy_is_on_a_failed_device() {
         let beside = |failure| {
             let mut mirror = intact("mirror", 0..0);
             mirror.health.flash = FlashState::Failed(failure);
             judge([restarted(intact("owner", 0..20)), mirror, intact("standby", 0..0)])
         };
-        assert_eq!(beside(FlashFailure::Hung), Err("mirror".into()));
-        assert_eq!(beside(FlashFailure::ReadErrors), Ok(20));
+        use FlashFailure::*;
+        for failure in [Hung, ReadErrors, WriteErrors, LostRecords, NotOpened] {
+            assert_eq!(beside(failure), Err("mirror".into()), "{failure:?}");
+        }
     }
 
     #[test]

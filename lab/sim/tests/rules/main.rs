@@ -67,7 +67,7 @@ needed! {
     a_lease_outlasts_a_hasty_takeover: WaitOutLeases, a_disk_is_taken_from_a_live_owner => OneOwner;
     a_takeover_that_hears_too_few_loses_writes: Quorum, every_copy_is_out_of_sight => LatestRead;
     a_dead_device_that_passes_for_empty_loses_writes:
-        FailedFlashIsLost, a_mirrors_flash_is_out_for_a_while => LatestRead;
+        FailedFlashIsSilent, a_mirrors_flash_is_out_for_a_while => LatestRead;
     a_log_cut_short_loses_writes: ReachCommitted, owner_dies_replacing_a_mirror => LatestRead;
     an_unprotected_tail_strands_the_disk: ProtectTail, a_taker_dies_as_it_opens => Drain;
     a_stale_write_steals_the_disk: Intent, random_run => OneOwner;
