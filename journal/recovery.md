@@ -43,7 +43,9 @@ another epoch before it writes through. The fence is then above anything in its 
 
 Neither revisions nor epochs will do. Both climb again on a restored entry, as hosts claim it. So the entry has a *log version*: the last epoch opened, a
 count of changes to the log's state, and that count when the epoch was opened. Claims and attachments leave it alone. The third number shows an epoch that was opened from an
-old entry. Among entries with one log version, the latest attachment wins.
+old entry. The attachment is chosen apart from the log: the latest that any entry shows. At first it came with the newest log, and four seeds in two million
+brought back a guest that had been forced out, because a late swap or an earlier era had given its entry the newer log. The price is that a forced attach
+which was made on a restored entry ends the running guest's attachment, as the operator asked, although it never served.
 
 ## Noticing
 

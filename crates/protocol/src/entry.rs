@@ -279,6 +279,16 @@ impl Entry {
         (self.removed, attached, detached, self.generation, self.migration.is_none())
     }
 
+    /// Takes the attachment and the migration intent of `other`, if those are later. Two histories
+    /// of one entry can each be ahead in one respect, and an attachment that has ended in either
+    /// must not come back.
+    pub(crate) fn keep_latest_attachment(&mut self, other: &Self) {
+        if other.attachment_order() > self.attachment_order() {
+            (self.attachment, self.migration) = (other.attachment, other.migration);
+            self.generation = self.generation.max(other.generation);
+        }
+    }
+
     /// A field that is not named here counts as part of the log's state.
     fn has_same_log(&self, other: &Self) -> bool {
         let Self { attachment, migration, generation, epoch, taker, log, era, .. } = *other;

@@ -219,7 +219,8 @@ impl Survey {
         let on_volume = volume.ok().and_then(|facts| facts.superblock.entry(spec));
         let in_ledgers = self.records(disk).map(|(_, record)| &record.entry);
         let all: Vec<_> = on_volume.iter().chain(in_ledgers).chain(registry).collect();
-        let newest = Entry { stopped: None, ..newest(all.iter().copied())?.clone() };
+        let mut newest = Entry { stopped: None, ..newest(all.iter().copied())?.clone() };
+        all.iter().for_each(|entry| newest.keep_latest_attachment(entry));
 
         let doubt = match volume {
             _ if newest.removed => None,

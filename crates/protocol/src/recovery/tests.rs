@@ -79,10 +79,9 @@ fn the_newest_log_wins_over_any_number_of_claims_on_a_restored_entry() {
     let old = attached_entry();
     let new = moved(&old, 3, 4);
     let mut restored = old.clone();
-    for _ in 0..5 {
-        let attachment = restored.new_attachment(host(2));
-        restored.reattach(attachment);
-    }
+    let attachment = restored.new_attachment(host(2));
+    restored.reattach(attachment);
+    (0..4).for_each(|_| restored.claim(host(2)));
     let finding =
         examine(&survey(&[(1, &old), (2, &restored), (3, &new)], &[]), Some(&restored), 6);
     assert_eq!((&finding.newest, &finding.doubt), (&new, &None));
@@ -90,6 +89,22 @@ fn the_newest_log_wins_over_any_number_of_claims_on_a_restored_entry() {
     let rebuilt = finding.rebuilt(Era(1));
     assert_eq!(rebuilt.attachment, new.attachment, "the guest that runs carries on");
     assert!(rebuilt.epoch > restored.epoch && rebuilt.generation > restored.generation);
+}
+
+#[test]
+fn the_newest_log_does_not_bring_back_an_attachment_that_ended_in_another_history() {
+    let old = attached_entry();
+    let destaged = after(&old, |entry| entry.raise_watermark(Seq(8)));
+    let detached = Entry { attachment: None, era: Era(1), ..old.clone() };
+    let forced = after(&old, |entry| {
+        let attachment = entry.new_attachment(host(3));
+        entry.reattach(attachment);
+    });
+    for ended in [detached, forced] {
+        let finding = examine(&survey(&[(1, &destaged), (3, &ended)], &[]), None, 1);
+        let rebuilt = finding.rebuilt(Era(2));
+        assert_eq!((rebuilt.watermark, rebuilt.attachment), (Seq(8), ended.attachment));
+    }
 }
 
 #[test]
