@@ -1,12 +1,23 @@
 //! Sectors that say who wrote them.
 //!
-//! A stamped sector is 64 words. The first is a hash of the [`Stamp`]. It seeds a random stream
-//! that fills the rest, with the stamp's fields XORed into the first four words of the stream.
-//! So no part compresses, and a torn, misplaced or stale sector is recognised without a record of
-//! the data.
+//! A stamped sector is 64 words. Each is a hash of the [`Stamp`], XORed with a random key for its
+//! place, and the second to the fifth also with the stamp's fields. So no part compresses, a torn,
+//! misplaced or stale sector is recognised without a record of the data, and making or checking a
+//! sector costs no more than copying it.
 
 /// The unit that carries a stamp.
 pub const SECTOR_BYTES: usize = 512;
+
+const WORDS: usize = SECTOR_BYTES / 8;
+const FIELDS: usize = 4;
+const KEYS: [u64; WORDS] = {
+    let (mut keys, mut index) = ([0; WORDS], 0);
+    while index < WORDS {
+        keys[index] = stream(0, index);
+        index += 1;
+    }
+    keys
+};
 
 /// The identity of one sector's contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,7 +57,7 @@ impl Stamp {
     /// Stamps the whole sectors of `data`: the first as `self`, the rest as the sectors after it.
     pub fn fill(self, data: &mut [u8]) {
         for (bytes, sector) in data.as_chunks_mut().0.iter_mut().zip(self.sector..) {
-            *bytes = Self { sector, ..self }.bytes();
+            Self { sector, ..self }.write(bytes);
         }
     }
 
@@ -57,35 +68,45 @@ impl Stamp {
         data
     }
 
-    fn bytes(self) -> [u8; SECTOR_BYTES] {
-        let fields = [self.run, self.disk, self.sector, self.version];
-        let seed = fields.iter().fold(0, |hash, field| stream(hash ^ field, 0));
-        let mut words = [[0; 8]; SECTOR_BYTES / 8];
-        words[0] = seed.to_le_bytes();
-        for (index, word) in words.iter_mut().enumerate().skip(1) {
-            *word = (stream(seed, index) ^ fields.get(index - 1).unwrap_or(&0)).to_le_bytes();
+    fn fields(self) -> [u64; FIELDS] {
+        [self.run, self.disk, self.sector, self.version]
+    }
+
+    fn hash(self) -> u64 {
+        self.fields().iter().fold(0, |hash, field| stream(hash ^ field, 0))
+    }
+
+    fn write(self, bytes: &mut [u8; SECTOR_BYTES]) {
+        let (hash, words) = (self.hash(), bytes.as_chunks_mut().0);
+        for (word, key) in words.iter_mut().zip(KEYS) {
+            *word = (hash ^ key).to_le_bytes();
         }
-        let mut bytes = [0; SECTOR_BYTES];
-        bytes.copy_from_slice(words.as_flattened());
-        bytes
+        for (index, field) in (1..).zip(self.fields()) {
+            words[index] = (hash ^ KEYS[index] ^ field).to_le_bytes();
+        }
     }
 }
 
 /// Word `index` of the wyrand sequence that starts at `seed`.
-fn stream(seed: u64, index: usize) -> u64 {
+const fn stream(seed: u64, index: usize) -> u64 {
     let state = seed.wrapping_add((index as u64 + 1).wrapping_mul(0x2d35_8dcc_aa6c_78a5));
-    let product = u128::from(state) * u128::from(state ^ 0x8bb8_4b93_962e_acc9);
+    let product = state as u128 * (state ^ 0x8bb8_4b93_962e_acc9) as u128;
     (product >> 64) as u64 ^ product as u64
 }
 
 fn identify(bytes: &[u8; SECTOR_BYTES]) -> Contents {
-    if *bytes == [0; SECTOR_BYTES] {
-        return Contents::Zeros;
-    }
     let word = |index: usize| u64::from_le_bytes(bytes.as_chunks().0[index]);
-    let field = |index| word(index) ^ stream(word(0), index);
-    let stamp = Stamp { run: field(1), disk: field(2), sector: field(3), version: field(4) };
-    if stamp.bytes() == *bytes { Contents::Stamped(stamp) } else { Contents::Garbage }
+    let hash = word(0) ^ KEYS[0];
+    let extra = |index: usize| word(index) ^ KEYS[index] ^ hash;
+    let stamp = Stamp { run: extra(1), disk: extra(2), sector: extra(3), version: extra(4) };
+    let stray_bits = (1 + FIELDS..WORDS).fold(0, |bits, index| bits | extra(index));
+    if stray_bits == 0 && stamp.hash() == hash {
+        Contents::Stamped(stamp)
+    } else if *bytes == [0; SECTOR_BYTES] {
+        Contents::Zeros
+    } else {
+        Contents::Garbage
+    }
 }
 
 /// Says what each whole sector of `data` holds.
@@ -129,6 +150,15 @@ mod tests {
             let mut data = STAMP.sectors(1);
             data[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(contents(&data).next(), Some(Contents::Garbage));
+        }
+    }
+
+    #[test]
+    fn a_sector_torn_anywhere_between_two_versions_is_garbage() {
+        let (old, new) = (STAMP.sectors(1), Stamp { version: 6, ..STAMP }.sectors(1));
+        for tear in 1..SECTOR_BYTES {
+            let torn = [&new[..tear], &old[tear..]].concat();
+            assert_eq!(contents(&torn).next(), Some(Contents::Garbage));
         }
     }
 
