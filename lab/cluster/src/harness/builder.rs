@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 
 use super::janitor::Janitor;
-use super::{Cluster, run_tool};
+use super::{Cluster, LoopDevice, run_tool};
 
 /// Memory is the only place where a flash write takes no longer than the latency injected.
 const MEMORY_DIR: &str = "/dev/shm";
@@ -21,6 +21,7 @@ pub struct Builder {
     binary: PathBuf,
     parent: Option<PathBuf>,
     flash_parent: Option<PathBuf>,
+    loop_device_bytes: Option<u64>,
     hosts: usize,
     args: Vec<String>,
     environment: Vec<(String, String)>,
@@ -32,6 +33,7 @@ impl Builder {
             binary,
             parent: None,
             flash_parent: None,
+            loop_device_bytes: None,
             hosts: 3,
             args: Vec::new(),
             environment: Vec::new(),
@@ -105,6 +107,12 @@ impl Builder {
         self
     }
 
+    /// Gives each host a [`LoopDevice`] of this size as its flash. Only root can.
+    pub fn flash_on_loop_devices(mut self, size_bytes: u64) -> Self {
+        self.loop_device_bytes = Some(size_bytes);
+        self.flash_size(&size_bytes.to_string())
+    }
+
     /// Starts the cluster in a new directory, and returns when it is ready.
     pub fn up(self) -> Result<Cluster> {
         let lab = crate::binaries::lab_for(&self.binary)?;
@@ -113,10 +121,15 @@ impl Builder {
         if let Some(flash_dir) = &flash_dir {
             std::os::unix::fs::symlink(flash_dir, dir.path().join("flash"))?;
         }
+        let loop_devices = match self.loop_device_bytes {
+            Some(bytes) => link_loop_devices(&dir.path().join("flash"), self.hosts, bytes)?,
+            None => Vec::new(),
+        };
         let dir = dir.keep().canonicalize()?;
         let cluster = Cluster {
             _janitor: Janitor::watch(&lab, &dir, flash_dir.as_ref().map(TempDir::path))?,
             _flash_dir: flash_dir,
+            loop_devices,
             binary: self.binary,
             lab,
             dir,
@@ -128,8 +141,24 @@ impl Builder {
         let mut args = vec!["--hosts", &hosts];
         args.extend(self.args.iter().map(String::as_str));
         cluster.local("up", &args).inspect_err(|_| cluster.keep_logs())?;
+        std::thread::scope(|scope| {
+            let devices = cluster.loop_devices.iter();
+            let threads: Vec<_> = devices.map(|it| scope.spawn(|| it.populate())).collect();
+            threads.into_iter().try_for_each(|it| it.join().expect("populating does not panic"))
+        })?;
         Ok(cluster)
     }
+}
+
+/// Puts a link to a new device where each host will look for its flash file.
+fn link_loop_devices(flash_dir: &Path, hosts: usize, size_bytes: u64) -> Result<Vec<LoopDevice>> {
+    std::fs::create_dir_all(flash_dir)?;
+    let link = |number| {
+        let device = LoopDevice::new(flash_dir, size_bytes)?;
+        std::os::unix::fs::symlink(device.path(), flash_dir.join(format!("h{number}.flash")))?;
+        Ok(device)
+    };
+    (1..=hosts).map(link).collect()
 }
 
 fn new_dir(parent: &Path) -> Result<TempDir> {

@@ -21,6 +21,7 @@ mod faults;
 mod faulty_file;
 mod frozen;
 mod janitor;
+mod loop_device;
 mod partition;
 mod san;
 mod twin;
@@ -39,6 +40,7 @@ pub use etcd_loss::EtcdSnapshot;
 pub use faults::FlashSnapshot;
 pub use faulty_file::{FaultyFile, FileMode};
 pub use frozen::FrozenThread;
+pub use loop_device::LoopDevice;
 pub use san::San;
 pub use tandem_array::VolumeFault;
 pub use twin::{Twin, TwinFlash, TwinStart};
@@ -57,6 +59,7 @@ pub struct Cluster {
     environment: Vec<(String, String)>,
     keep_logs: AtomicBool,
     _flash_dir: Option<tempfile::TempDir>,
+    loop_devices: Vec<LoopDevice>,
     _janitor: janitor::Janitor,
 }
 

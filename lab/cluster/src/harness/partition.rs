@@ -1,4 +1,4 @@
-//! Partitions, by nftables rules in the namespaces of a cluster built with `netns`.
+//! Partitions and slow links, by nftables rules and `tc` in the namespaces of a cluster built with `netns`.
 //!
 //! Packets are dropped as they arrive, so the sender learns nothing, as with a dead switch. The
 //! command line still reaches every process.
@@ -36,6 +36,24 @@ impl Cluster {
         let roster = Roster::read(&self.dir)?;
         let others = roster.processes.keys().map(String::as_str).filter(|other| *other != name);
         self.cut(&[name], &others.collect::<Vec<_>>())
+    }
+
+    /// Limits each host's link to `bits_per_second`, in each direction.
+    pub fn limit_links(&self, bits_per_second: u64) -> Result<()> {
+        // The bucket holds a quarter of a millisecond, or two of the kernel's largest packets.
+        let burst_bytes = (bits_per_second / 8 / 4000).max(128 << 10);
+        let bucket = format!("root tbf rate {bits_per_second}bit burst {burst_bytes} latency 5ms");
+        for host in self.hosts() {
+            let own =
+                self.process(&host)?.netns.context("links need a cluster built with `netns`")?;
+            let switch = format!("{}switch", own.trim_end_matches(&host));
+            for (netns, link) in [(&own, "eth0"), (&switch, &host)] {
+                let mut tc = Command::new("tc");
+                tc.args(["-netns", netns, "qdisc", "replace", "dev", link]);
+                run_tool(tc.args(bucket.split(' ')))?;
+            }
+        }
+        Ok(())
     }
 
     /// Ends every cut.
