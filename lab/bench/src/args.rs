@@ -9,6 +9,7 @@ use tandem_cluster::cores;
 
 use crate::scenario::Scenario;
 use crate::subject::Subject;
+use crate::subject::floor::Flash;
 use crate::workload::Workload;
 
 /// The arguments of `tandem-lab bench`. Where none is given, the scenario chooses.
@@ -17,7 +18,8 @@ pub struct Args {
     /// What to measure
     #[arg(value_enum, default_value_t = Scenario::Latency)]
     pub(crate) scenario: Scenario,
-    /// Whom to measure, in turn: tandem, floor, qemu, nbdkit, ceph, or a variant of tandem, as in
+    /// Whom to measure, in turn: tandem, floor, floor-uring, floor-uring-unsynced, qemu, nbdkit,
+    /// ceph, or a variant of tandem, as in
     /// 'NAME=PATH' or 'NAME=[PATH] --cores 1 --set KEY=VALUE' [default: tandem, and the floor if
     /// the scenario has one]
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
@@ -66,6 +68,19 @@ pub struct Args {
     /// [default: 13% of the flash]
     #[arg(long, value_name = "SIZE", value_parser = parse_size, help_heading = "The load")]
     pub(crate) dirty: Option<u64>,
+    /// The busiest host's disks, one at a time for half a second each, also write 1 MiB blocks at
+    /// this many megabytes a second, and 2,000 small writes a second
+    #[arg(long, value_name = "MB/S", value_parser = value_parser!(u32).range(1..))]
+    #[arg(help_heading = "The load")]
+    pub(crate) bulk: Option<u32>,
+    /// The requests that `one-disk` keeps in flight
+    #[arg(long, default_value_t = 8, value_name = "N", value_parser = value_parser!(u8).range(1..=32))]
+    #[arg(help_heading = "The load")]
+    pub(crate) depth: u8,
+    /// The p99 that `search` must hold
+    #[arg(long, default_value = "200us", value_name = "TIME", value_parser = parse_duration)]
+    #[arg(help_heading = "The load")]
+    pub(crate) goal: Duration,
     /// What happens to the mirror in `mirror-loss`
     #[arg(long, value_enum, default_value_t = Fault::Kill, help_heading = "The load")]
     pub(crate) fault: Fault,
@@ -126,6 +141,12 @@ pub struct Build {
     /// Keep every core busy that the hosts, the load and the array do not use
     #[arg(long)]
     pub(crate) busy: bool,
+    /// Put each host's flash on a loop device, which it reaches as it would a drive. Needs root
+    #[arg(long)]
+    pub(crate) loop_device: bool,
+    /// Give each host a link of this many Gbit/s, in a network namespace. Needs root
+    #[arg(long, value_name = "GBIT/S", value_parser = value_parser!(u16).range(1..))]
+    pub(crate) link: Option<u16>,
     /// How hosts wait for work: adaptive, always or never
     #[arg(long, value_name = "MODE")]
     pub(crate) polling: Option<String>,
@@ -153,6 +174,8 @@ impl Build {
             front_end: self.front_end.or(common.front_end),
             cores: self.cores.or(common.cores),
             busy: self.busy || common.busy,
+            loop_device: self.loop_device || common.loop_device,
+            link: self.link.or(common.link),
             polling: self.polling.or(common.polling),
             no_tls: self.no_tls || common.no_tls,
             tuning: [common.tuning, self.tuning].concat(),
@@ -207,7 +230,8 @@ impl Args {
         } else if !self.subjects.is_empty() {
             self.subjects.clone()
         } else if self.scenario.has_floor() && self.workload != Some(Workload::Debt) {
-            vec![tandem, Subject::Floor]
+            let flash = if self.build.loop_device { Flash::Uring } else { Flash::Pwrite };
+            vec![tandem, Subject::Floor(flash)]
         } else {
             vec![tandem]
         }

@@ -8,7 +8,7 @@ use tandem_admin::units::format_size;
 use crate::args::{Args, FrontEnd};
 use crate::layout::Layout;
 use crate::load::{Job, Pace, Seat};
-use crate::workload::{MIN_DISK_BYTES, Shape, Workload, skew};
+use crate::workload::{MIN_DISK_BYTES, Shape, Turns, Workload, skew};
 
 /// An average host at the fleet's peak.
 pub const PEAK_WRITES_PER_SECOND: f64 = 8333.0;
@@ -32,6 +32,9 @@ const PREWRITTEN_COLD_SHARE: f64 = 0.5;
 const DISKS_PER_FLASH: f64 = 4.0;
 /// Array files and ledgers together, as a multiple of the flash.
 const REST_PER_FLASH: f64 = 0.4;
+
+/// The part of a disk that its bulk writes go round and round in.
+const BULK_AREA_BYTES: u64 = 128 * MIB;
 
 /// What a scenario wants when the command line doesn't say.
 #[derive(Clone, Copy)]
@@ -72,6 +75,8 @@ pub struct Plan<'a> {
     pub rate: f64,
     pub seconds: f64,
     pub array_iops_per_host: f64,
+    /// The busiest host's disks that take turns at `--bulk`, by rank.
+    pub bulk_writers: Vec<usize>,
     dirty_bytes: Option<u64>,
     flash_bytes: Option<u64>,
 }
@@ -86,17 +91,16 @@ impl<'a> Plan<'a> {
         let seconds = args.duration.map_or(defaults.seconds, |span| span.as_secs_f64());
         ensure!(seconds > 0.0, "--duration must be more than zero");
         let workload = args.workload.unwrap_or(defaults.workload);
+        let disks =
+            if uris > 0 { uris / owners } else { args.disks.map_or(defaults.disks, usize::from) };
         Ok(Self {
             args,
             workload,
             shape: workload.shape(),
             hosts,
             owners,
-            disks: if uris > 0 {
-                uris / owners
-            } else {
-                args.disks.map_or(defaults.disks, usize::from)
-            },
+            disks,
+            bulk_writers: (0..disks).filter(|_| args.bulk.is_some()).collect(),
             even_hosts: args.even,
             even_disks: false,
             rate: args.rate.map_or(defaults.rate, f64::from),
@@ -129,7 +133,18 @@ impl<'a> Plan<'a> {
         (own + mirrored) * UNEVEN_MIRRORING
     }
 
+    fn bulk_bytes_per_second(&self) -> f64 {
+        self.args.bulk.map_or(0.0, f64::from) * 1e6
+    }
+
+    /// Any host may mirror all of the bulk writes, so each has room for them.
     pub fn flash_bytes(&self) -> u64 {
+        let bulk_bytes = self.bulk_bytes_per_second() * (self.warm_up_seconds() + self.seconds);
+        let room_for_bulk = ((bulk_bytes / FULLEST) as u64).next_multiple_of(64 * MIB);
+        self.flash_bytes.unwrap_or(self.ordinary_flash_bytes() + room_for_bulk)
+    }
+
+    fn ordinary_flash_bytes(&self) -> u64 {
         self.flash_bytes.unwrap_or_else(|| {
             let writes = self.rate * (self.warm_up_seconds() + self.seconds);
             let run = self.fullest_host() * writes * self.record_bytes();
@@ -151,7 +166,7 @@ impl<'a> Plan<'a> {
 
     /// The dirty data to start with.
     pub fn dirty_bytes(&self) -> u64 {
-        self.dirty_bytes.unwrap_or((self.flash_bytes() as f64 * DIRTY_SHARE) as u64)
+        self.dirty_bytes.unwrap_or((self.ordinary_flash_bytes() as f64 * DIRTY_SHARE) as u64)
     }
 
     /// Sizes the flash as if one host alone held the dirty data.
@@ -215,17 +230,21 @@ impl<'a> Plan<'a> {
             let written_bytes = self.dirty_bytes() as f64 * PREWRITTEN_PER_DIRTY;
             (written_bytes / (1.0 - PREWRITTEN_COLD_SHARE), PREWRITTEN_COLD_SHARE)
         } else {
-            (self.flash_bytes() as f64 * DISKS_PER_FLASH, COLD_SHARE)
+            (self.ordinary_flash_bytes() as f64 * DISKS_PER_FLASH, COLD_SHARE)
         };
         let mut seats = Vec::new();
         for (host, host_share) in self.host_shares().into_iter().enumerate() {
+            let bulk_bytes =
+                if host == 0 && self.args.bulk.is_some() { BULK_AREA_BYTES } else { 0 };
             seats.extend(disks.iter().enumerate().map(|(rank, disk_share)| Seat {
                 name: format!("{}-d{}", host_name(host), rank + 1),
                 host,
                 rank,
                 share: host_share * disk_share,
-                size_bytes: ((host_bytes * disk_share) as u64).max(MIN_DISK_BYTES) / MIB * MIB,
+                size_bytes: ((host_bytes * disk_share) as u64).max(MIN_DISK_BYTES) / MIB * MIB
+                    + bulk_bytes,
                 cold_share,
+                bulk_bytes,
             }));
         }
         seats
@@ -233,7 +252,16 @@ impl<'a> Plan<'a> {
 
     /// A disk's part of the open-loop load.
     pub fn job(&self, seat: &Seat) -> Job {
-        Job { shape: self.shape, pace: Pace::Open { writes_per_second: self.rate * seat.share } }
+        let writes_per_second = self.rate * seat.share;
+        let place = self.bulk_writers.iter().position(|rank| (seat.host, seat.rank) == (0, *rank));
+        let pace = place.map_or(Pace::Open { writes_per_second }, |place| {
+            // The warm-up takes the first turn, which goes to the last disk.
+            let disks = self.bulk_writers.len();
+            let bytes_per_second = self.bulk_bytes_per_second();
+            let turns = Turns { place: (place + 1) % disks, disks, bytes_per_second };
+            Pace::OpenWithBulk { writes_per_second, turns }
+        });
+        Job { shape: self.shape, pace }
     }
 
     pub fn layout(&self) -> Result<Layout> {
@@ -253,8 +281,8 @@ impl<'a> Plan<'a> {
             FrontEnd::Nbd => (6e-6, 0.04),
         };
         let requests = self.rate * self.owners as f64 * self.shape.requests_per_write();
-        let work =
-            requests * (seconds_per_request + self.shape.mean_write_bytes() * SECONDS_PER_BYTE);
+        let bytes = requests * self.shape.mean_write_bytes() + self.bulk_bytes_per_second();
+        let work = requests * seconds_per_request + bytes * SECONDS_PER_BYTE;
         ((work / most_busy).ceil() as usize).clamp(self.owners.min(8), 4 * self.owners)
     }
 }

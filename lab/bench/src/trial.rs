@@ -13,7 +13,7 @@ use crate::layout::{BusyCores, Layout};
 use crate::load::{Control, Expect, Guest, Job, Load, Pace, Record, Seat};
 use crate::parallel;
 use crate::plan::{Plan, host_name};
-use crate::report::{Figures, Report};
+use crate::report::{FLASH_PATH, Figures, Report};
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
 use crate::subject::{Subject, array, ceph, cluster};
@@ -78,13 +78,14 @@ impl<'a> Trial<'a> {
         let mut seats = plan.seats();
         let mut earlier_array_ops = 0;
         let (servers, clients, expect) = match subject {
-            Subject::Floor => bail!("this scenario has no floor: leave it out"),
+            Subject::Floor(_) => bail!("this scenario has no floor: leave it out"),
             Subject::Tandem { .. } => {
                 let (cluster, has_cores) = cluster::start(&plan, &layout)?;
                 hosts_confine_themselves = has_cores;
                 let clients =
                     attach(&cluster, &plan, &seats).inspect_err(|_| cluster.keep_logs())?;
                 earlier_array_ops = array::stats(&cluster)?.writes.ops;
+                report.conditions.set(FLASH_PATH, cluster::flash_path(&cluster)?);
                 (Servers::Cluster(Arc::new(cluster)), clients, Expect::Everything)
             }
             Subject::Uris => {
@@ -109,7 +110,8 @@ impl<'a> Trial<'a> {
             seats.into_iter().zip(clients).zip(0..),
             |((mut seat, client), number)| {
                 seat.size_bytes = seat.size_bytes.min(client.size_bytes());
-                ensure!(seat.size_bytes >= MIN_DISK_BYTES, "each disk must hold at least 16M");
+                let least_bytes = MIN_DISK_BYTES + seat.bulk_bytes;
+                ensure!(seat.size_bytes >= least_bytes, "{} is too small", seat.name);
                 Ok(Guest::new(seat, client, run, number, expect))
             },
         )?;
@@ -226,7 +228,7 @@ impl<'a> Trial<'a> {
                 let host = &mut hosts[seat.host];
                 host.dirty_bytes +=
                     disks.get(&seat.name).and_then(|it| it.dirty_bytes).unwrap_or(0);
-                host.area_bytes += seat.size_bytes as f64 * (1.0 - seat.cold_share);
+                host.area_bytes += seat.ordinary_bytes() as f64 * (1.0 - seat.cold_share);
                 host.share += seat.share;
             }
             if hosts.iter().all(|host| host.dirty_bytes >= wanted || host.share == 0.0) {

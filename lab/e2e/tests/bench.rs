@@ -21,7 +21,8 @@ fn runs(args: &str) -> Vec<Value> {
     assert_eq!(std::fs::read_dir(&dir).unwrap().count(), 0);
     let runs = outcome["runs"].as_array().unwrap().clone();
     for run in &runs {
-        assert!(run["subject"] == "floor" || run["figures"]["errors"] == 0, "{run}");
+        let is_floor = run["subject"].as_str().unwrap().starts_with("floor");
+        assert!(is_floor || run["figures"]["errors"] == 0, "{run}");
         assert!(run["figures"]["worst_host_p99_us"].as_f64() > Some(0.0), "{run}");
     }
     runs
@@ -51,6 +52,24 @@ fn traced_workloads_read_all_over_disks_that_were_written_beforehand() {
 fn a_host_whose_last_requests_wait_over_ten_milliseconds_counts_as_behind() {
     let args = format!("{SMALL} --subjects tandem --flash-latency 20ms --dirty 0 --owners 1");
     assert_eq!(runs(&args)[0]["figures"]["hosts_that_fell_behind"], 1);
+}
+
+#[test]
+fn bulk_writes_and_the_small_writes_beside_them_are_reported_apart() {
+    let run = &runs(&format!("{SMALL} --subjects tandem --bulk 20 --dirty 0"))[0];
+    let count = |kind: &str| run["latency_us"][kind]["count"].as_u64().unwrap();
+    assert!(count("bulk_write") > 0 && count("small_write_beside_bulk") > 1000, "{run}");
+    assert!(count("h1") < count("small_write_beside_bulk"), "{run}");
+}
+
+#[test]
+fn on_loop_devices_tandem_and_the_floor_both_use_io_uring_and_direct_io() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("SKIPPED: this test needs root, for loop devices");
+    }
+    let runs = runs(&format!("{SMALL} --hosts 2 --loop-device --dirty 0"));
+    let paths: Vec<_> = runs.iter().map(|run| &run["conditions"]["flash_reached_by"]).collect();
+    assert_eq!(paths, ["io_uring, direct"; 2]);
 }
 
 #[test]

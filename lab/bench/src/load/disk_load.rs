@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Sending and collecting are timed, so they touch no data: it stays in the guest's buffers. The
-//! rest is background work, done before a request is due or after it is answered, a page at a time.
+//! rest is background work, done before a request is due or after it is answered, two pages at a time.
 
 use std::collections::VecDeque;
 
@@ -19,14 +19,14 @@ use super::guest::{Guest, SECTOR};
 use super::sample::{Fate, Kind, Sample, Track};
 use super::source::{Source, Wanted};
 use super::{Job, Pace};
-use crate::workload::{Op, SMALL_BYTES, Shape};
+use crate::workload::{Op, SMALL_BYTES, SMALL_WRITES_PER_SECOND_IN_TURN, Shape, Turns};
 
-/// The data made or checked in one step, which takes under a microsecond.
-const STEP_BYTES: usize = 4 << 10;
+/// The data made or checked in one step, which takes about a microsecond.
+const STEP_BYTES: usize = 8 << 10;
 /// Requests are planned this long before they are due: several times what 1 MiB takes to make.
 const LOOKAHEAD_SECONDS: f64 = 0.002;
 const MAX_PLANNED: usize = 128;
-const MAX_PLANNED_BYTES: usize = 2 << 20;
+const MAX_PLANNED_BYTES: usize = 16 << 20;
 /// A read keeps its sectors and its buffer until it is checked, so that cannot wait for long.
 const CHECK_WITHIN_SECONDS: f64 = 0.002;
 const PLACES_TRIED: usize = 8;
@@ -80,6 +80,7 @@ pub(super) struct DiskLoad<'a> {
     pub paused: bool,
     shape: Shape,
     source: Source,
+    turns: Option<Turns>,
     /// In a closed loop, the requests to keep in flight.
     depth: Option<usize>,
     /// The request after the planned ones. `None` once there are no more.
@@ -102,13 +103,15 @@ pub(super) struct DiskLoad<'a> {
 
 impl<'a> DiskLoad<'a> {
     pub fn new(guest: &'a mut Guest, job: Job, expected_seconds: f64) -> Self {
-        let (depth, expected_samples) = match job.pace {
-            Pace::Open { writes_per_second } => {
-                let per_second = writes_per_second * job.shape.requests_per_write();
-                (None, (per_second * expected_seconds * 1.5) as usize + 256)
+        let (depth, writes_per_second, turns) = match job.pace {
+            Pace::Open { writes_per_second } => (None, writes_per_second, None),
+            Pace::OpenWithBulk { writes_per_second, turns } => {
+                (None, writes_per_second + SMALL_WRITES_PER_SECOND_IN_TURN, Some(turns))
             }
-            Pace::Closed { depth, .. } | Pace::EndToEnd { depth } => (Some(depth), 0),
+            Pace::Closed { depth, .. } | Pace::EndToEnd { depth } => (Some(depth), 0.0, None),
         };
+        let per_second = writes_per_second * job.shape.requests_per_write();
+        let expected_samples = (per_second * expected_seconds * 1.5) as usize + 256;
         // Touch the memory now, so that no request waits for the kernel to provide it.
         let touched = Sample { due_seconds: 1.0, ..Sample::default() };
         let mut samples = std::hint::black_box(vec![touched; expected_samples]);
@@ -121,6 +124,7 @@ impl<'a> DiskLoad<'a> {
             paused: false,
             shape: job.shape,
             source,
+            turns,
             depth,
             retry_at: 0.0,
             planned: VecDeque::with_capacity(MAX_PLANNED),
@@ -213,7 +217,12 @@ impl<'a> DiskLoad<'a> {
         }
     }
 
-    pub fn into_track(self) -> Track {
+    pub fn into_track(mut self) -> Track {
+        for sample in self.samples.iter_mut().filter(|it| it.kind == Kind::SmallWrite) {
+            if self.turns.is_some_and(|turns| turns.contains(sample.due_seconds.into())) {
+                sample.kind = Kind::SmallWriteBesideBulk;
+            }
+        }
         Track {
             seat: self.guest.seat.clone(),
             is_open_loop: self.depth.is_none(),
@@ -361,6 +370,7 @@ fn sample(op: &Op, due: Option<f64>, lateness: f64, now: f64, fate: Fate) -> Sam
     let kind = match (op, op.bytes() as u64 <= SMALL_BYTES) {
         (Op::Write(_) | Op::Append(_), true) => Kind::SmallWrite,
         (Op::Write(_) | Op::Append(_), false) => Kind::LargeWrite,
+        (Op::Bulk(_), _) => Kind::BulkWrite,
         (Op::Read(_), true) => Kind::SmallRead,
         (Op::Read(_), false) => Kind::LargeRead,
         (Op::ColdRead(_), _) => Kind::ColdRead,

@@ -28,6 +28,15 @@ pub struct Seat {
     pub size_bytes: u64,
     /// How much of its end is never written, and is kept for cold reads.
     pub cold_share: f64,
+    /// The area for bulk writes, which comes after that. It is part of the size.
+    pub bulk_bytes: u64,
+}
+
+impl Seat {
+    /// The size without the area for bulk writes.
+    pub fn ordinary_bytes(&self) -> u64 {
+        self.size_bytes - self.bulk_bytes
+    }
 }
 
 pub struct Guest {
@@ -44,7 +53,8 @@ impl Guest {
     pub fn new(seat: Seat, client: Client, run: u64, number: u64, expect: Expect) -> Self {
         Self {
             ledger: Ledger::new(run, number, seat.size_bytes / SECTOR, expect),
-            picker: Picker::new(Rng::new(), seat.size_bytes, seat.cold_share, seat.rank),
+            picker: Picker::new(Rng::new(), seat.ordinary_bytes(), seat.cold_share, seat.rank)
+                .with_bulk_area(seat.bulk_bytes),
             buffers: Buffers::default(),
             client: Some(client),
             seat,
@@ -58,6 +68,12 @@ impl Guest {
         self.client()?.write(sectors.start * SECTOR, &data)?;
         self.ledger.record(sectors, Some(version));
         Ok(())
+    }
+
+    /// Writes one block of its bulk area, and waits.
+    pub fn write_in_bulk(&mut self) -> Result<()> {
+        let sectors = self.picker.bulk_write().sectors();
+        self.write(sectors)
     }
 
     /// Reads, waits and checks.

@@ -27,7 +27,7 @@ pub use self::ledger::Expect;
 pub use self::sample::{Fate, Kind, Record, Sample};
 use self::worker::{Order, Worker};
 use crate::interrupt;
-use crate::workload::Shape;
+use crate::workload::{Shape, Turns};
 
 /// What one guest does in a run.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +40,8 @@ pub struct Job {
 pub enum Pace {
     /// Requests fall due at random, whether or not earlier ones have been answered.
     Open { writes_per_second: f64 },
+    /// The same, with more writes in the disk's turns.
+    OpenWithBulk { writes_per_second: f64, turns: Turns },
     /// `depth` requests are kept in flight, until `requests` have been sent.
     Closed { depth: usize, requests: u64 },
     /// The disk is written from end to end, in pieces of all sizes and in no order.

@@ -6,6 +6,10 @@ pub enum Kind {
     #[default]
     SmallWrite,
     LargeWrite,
+    /// One of the blocks that a disk writes in its turn.
+    BulkWrite,
+    /// Any small write of that disk which is due meanwhile.
+    SmallWriteBesideBulk,
     /// Of data that the cache has had every chance to keep, as is a large read.
     SmallRead,
     LargeRead,
@@ -39,7 +43,11 @@ pub struct Sample {
 
 impl Sample {
     pub fn is_write(&self) -> bool {
-        matches!(self.kind, Kind::SmallWrite | Kind::LargeWrite)
+        self.is_small_write() || matches!(self.kind, Kind::LargeWrite | Kind::BulkWrite)
+    }
+
+    pub fn is_small_write(&self) -> bool {
+        matches!(self.kind, Kind::SmallWrite | Kind::SmallWriteBesideBulk)
     }
 
     pub fn done_seconds(&self) -> f64 {
@@ -95,7 +103,7 @@ impl Record {
         (sectors * super::guest::SECTOR) as f64 / self.seconds()
     }
 
-    fn achieved(&self) -> impl Iterator<Item = &Sample> {
+    pub fn achieved(&self) -> impl Iterator<Item = &Sample> {
         let samples = self.tracks.iter().flat_map(|track| &track.samples);
         samples.filter(|it| it.fate == Fate::Done && self.measured.contains(&it.done_seconds()))
     }

@@ -4,7 +4,7 @@ use indexmap::IndexMap;
 use serde::Serialize;
 
 use super::{MAIN_NUMBER, PER_HOST, Report, TOTAL};
-use crate::subject::Subject;
+use crate::subject::floor::Flash;
 
 /// Which end of a figure is the bad one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,6 +19,12 @@ const COMPARED: &[(&str, Worst)] = &[
     ("worst_host_p50_us", Highest),
     (MAIN_NUMBER, Highest),
     ("worst_host_p99_9_us", Highest),
+    ("small_write_beside_bulk_p50_us", Highest),
+    ("small_write_beside_bulk_p99_us", Highest),
+    ("bulk_write_p50_us", Highest),
+    ("bulk_write_p99_us", Highest),
+    ("bulk_offered_megabytes_per_second", Lowest),
+    ("bulk_achieved_megabytes_per_second", Lowest),
     ("small_read_p50_us", Highest),
     ("small_read_p99_us", Highest),
     ("large_write_p50_us", Highest),
@@ -41,6 +47,8 @@ const COMPARED: &[(&str, Worst)] = &[
     ("bulk_megabytes_per_second_per_host", Lowest),
     ("miss_over_bare_array_p99", Highest),
     ("longest_write_us", Highest),
+    ("longest_small_write_us", Highest),
+    ("bulk_writes_in_flight_at_fault", Lowest),
     ("p99_during_repair_us", Highest),
     ("protected_again_after_seconds", Highest),
     ("failover_seconds", Highest),
@@ -58,6 +66,7 @@ const COMPARED: &[(&str, Worst)] = &[
     ("host_ram_most_bytes", Highest),
     ("generator_lateness_p99_us", Highest),
     ("generator_busy_share", Highest),
+    ("generator_busy_share_in_reads", Highest),
 ];
 
 /// Figures that are divided by one of the floor's.
@@ -65,6 +74,7 @@ const OVER_FLOOR: &[(&str, &str)] = &[
     ("worst_host_p50_us", "worst_host_p50_us"),
     (MAIN_NUMBER, MAIN_NUMBER),
     ("worst_host_p99_9_us", "worst_host_p99_9_us"),
+    ("small_write_beside_bulk_p99_us", MAIN_NUMBER),
     ("small_read_p99_us", MAIN_NUMBER),
     (TOTAL, TOTAL),
 ];
@@ -94,9 +104,11 @@ impl Comparison {
             let figures: IndexMap<_, _> = COMPARED.iter().filter_map(of_figure).collect();
             subjects.insert(subject.clone(), figures);
         }
-        let floor_name = Subject::Floor.name();
-        let floor = subjects.get(floor_name).cloned().unwrap_or_default();
-        for (_, figures) in subjects.iter_mut().filter(|(subject, _)| *subject != floor_name) {
+        // Ratios are to the first floor, if there are several.
+        let is_floor = |name: &str| Flash::ALL.iter().any(|flash| flash.floor_name() == name);
+        let floor = subjects.iter().find(|(subject, _)| is_floor(subject));
+        let floor = floor.map(|(_, figures)| figures.clone()).unwrap_or_default();
+        for (_, figures) in subjects.iter_mut().filter(|(subject, _)| !is_floor(subject)) {
             for (name, floors) in OVER_FLOOR {
                 if let Some((own, floor)) = figures.get_mut(name).zip(floor.get(floors)) {
                     own.over_floor = Some(own.median / floor.median);

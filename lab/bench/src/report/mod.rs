@@ -17,12 +17,15 @@ use crate::load::{Fate, Kind, Record, Sample};
 use crate::plan::{Plan, host_name, is_in_memory};
 use crate::subject::Subject;
 use crate::subject::array::Bare;
+use crate::workload::BULK_BLOCK_BYTES;
 
 /// The main number's name among the figures.
 pub const MAIN_NUMBER: &str = "worst_host_p99_us";
 /// Writes acknowledged each second, on all hosts and on an average owner.
 pub const TOTAL: &str = "achieved_writes_per_second";
 pub const PER_HOST: &str = "writes_per_second_per_host";
+/// The condition that says how flash was reached.
+pub const FLASH_PATH: &str = "flash_reached_by";
 /// A host has fallen behind if most requests in the last tenth of the run took longer than this.
 const BEHIND_US: f64 = 10_000.0;
 const WORST_HOST: &str = "worst_host";
@@ -69,15 +72,22 @@ impl Report {
         conditions.set("seconds", plan.seconds);
         conditions.set("machine_cores", args.machine_cores().len());
         conditions.set("other_cores_busy", args.build.busy);
-        if !matches!(subject, Subject::Uris | Subject::Floor) {
+        if !matches!(subject, Subject::Uris | Subject::Floor(_)) {
             conditions.set("front_end", spelling(&args.front_end()));
-            conditions
-                .set("flash_on", if is_in_memory(args.flash_dir()) { "memory" } else { "disk" });
+            let medium = if is_in_memory(args.flash_dir()) { "memory" } else { "disk" };
+            let device = if args.build.loop_device { "a loop device over " } else { "" };
+            conditions.set("flash_on", format!("{device}{medium}"));
+            if let Some(rate) = args.bulk {
+                conditions.set("bulk_megabytes_per_second", rate);
+            }
         }
         if matches!(subject, Subject::Tandem { .. }) {
             conditions.set("flash_latency_us", args.flash_latency.as_secs_f64() * 1e6);
             conditions.set("flash_bytes", plan.flash_bytes());
             conditions.set("array_iops_per_host", plan.array_iops_per_host);
+            if let Some(gigabits) = args.build.link {
+                conditions.set("link_gigabits_per_second", gigabits);
+            }
             conditions.set("tls", !args.build.no_tls);
             conditions.set("polling", args.build.polling.as_deref().unwrap_or("default"));
             conditions.set("tuning", args.build.tuning.clone());
@@ -105,6 +115,8 @@ impl Report {
         let earlier = (std::mem::take(&mut self.latency_us), std::mem::take(&mut self.figures));
         self.add_small_writes(record);
         for (name, kind) in [
+            ("small_write_beside_bulk", Kind::SmallWriteBesideBulk),
+            ("bulk_write", Kind::BulkWrite),
             ("small_read", Kind::SmallRead),
             ("large_write", Kind::LargeWrite),
             ("large_read", Kind::LargeRead),
@@ -118,6 +130,7 @@ impl Report {
             }
             self.add_latency(name, worst);
         }
+        self.add_bulk_rate(record);
         let sent = record.all().filter(|it| it.fate != Fate::Unsent);
         let lateness = Summary::of(sent.map(|it| it.lateness_us));
         if record.tracks.iter().any(|track| track.is_open_loop) {
@@ -140,6 +153,17 @@ impl Report {
         self.latency_us.extend(earlier.0);
         self.conditions.set("generator_threads", record.threads.cores.len());
         self.conditions.set("generator_polls", record.threads.polling);
+    }
+
+    fn add_bulk_rate(&mut self, record: &Record) {
+        let is_bulk = |sample: &&Sample| sample.kind == Kind::BulkWrite;
+        let rate = |count| count as f64 * BULK_BLOCK_BYTES as f64 / 1e6 / record.seconds();
+        let offered = record.all().filter(is_bulk).count();
+        if offered > 0 {
+            let achieved = record.achieved().filter(is_bulk).count();
+            self.figures.set("bulk_offered_megabytes_per_second", rate(offered));
+            self.figures.set("bulk_achieved_megabytes_per_second", rate(achieved));
+        }
     }
 
     fn add_backlog(&mut self, record: &Record) {

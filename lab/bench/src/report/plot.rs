@@ -11,8 +11,9 @@ use tandem_plot::{FONT, TITLE_FONT};
 
 use super::summary::{POINTS_PER_NINE, nines};
 use super::{Outcome, Report, WORST_HOST};
-use crate::scenario::GOAL_US;
 
+/// The goal for the main number.
+const GOAL_US: f64 = 200.0;
 const MAX_NINES: usize = 4;
 
 /// All that a plot shows. As text it is the title, and then a line for each run: the subject, and

@@ -6,7 +6,7 @@ use serde_json::Value;
 use tandem_admin::units::format_size;
 
 use super::comparison::Spread;
-use super::{Outcome, Report};
+use super::{FLASH_PATH, Outcome, Report};
 
 const LABEL_WIDTH: usize = 36;
 const SUBJECT_WIDTH: usize = 20;
@@ -29,6 +29,12 @@ impl Display for Outcome {
         let title =
             if runs > 1 { format!("median (worst) of {runs} runs") } else { "one run".into() };
         row(&title, subjects.keys().cloned().collect())?;
+        let flash_path = |subject: &String| {
+            let run = self.runs.iter().find(|run| run.subject == *subject)?;
+            Some(cell(FLASH_PATH, run.conditions.0.get(FLASH_PATH)?))
+        };
+        let paths = subjects.keys().map(|subject| flash_path(subject).unwrap_or_default());
+        row(&words(FLASH_PATH), paths.collect())?;
         for (name, spreads) in self.subjects.rows() {
             let cells = |text: &dyn Fn(Spread) -> Option<String>| -> Vec<String> {
                 spreads.iter().map(|spread| spread.and_then(text).unwrap_or_default()).collect()

@@ -17,14 +17,11 @@ use crate::report::Report;
 use crate::subject::Subject;
 use crate::workload::Workload;
 
-/// The goal for the main number.
-pub const GOAL_US: f64 = 200.0;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
     /// The main number: p99 of small writes on the worst host
     Latency,
-    /// The highest rate that holds p99 under 200 µs
+    /// The highest rate that holds p99 under --goal
     Search,
     /// The highest rate at any latency, in a closed loop
     MaxRate,
@@ -34,6 +31,8 @@ pub enum Scenario {
     Machine,
     /// The throughput of large writes, and of large reads that hit flash
     Bandwidth,
+    /// The same for one disk, in blocks of 1 MiB
+    OneDisk,
     /// Reads that hit flash, and misses beside the bare array's
     Reads,
     /// The cores that hosts use with nothing to do
@@ -68,7 +67,8 @@ impl Scenario {
             Self::MaxRate => rate::highest,
             Self::Overload => rate::overload,
             Self::Machine => rate::whole_machine,
-            Self::Bandwidth => bandwidth::run,
+            Self::Bandwidth => bandwidth::one_host,
+            Self::OneDisk => bandwidth::one_disk,
             Self::Reads => steady::reads,
             Self::Idle => steady::idle,
             Self::MirrorLoss => mirror_loss::run,

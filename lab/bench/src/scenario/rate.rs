@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 
-use super::{GOAL_US, steady};
+use super::steady;
 use crate::args::Args;
 use crate::layout::{DEFAULT_HOST_CORES, SERVICE_CORES};
 use crate::load::{Job, Pace};
@@ -31,7 +31,8 @@ const FLAT_OUT: Defaults = Defaults {
 pub fn search(args: &Args, subject: &Subject) -> Result<Report> {
     let mut plan =
         Plan::new(args, Defaults { workload: Workload::Plain, seconds: 3.0, ..DEFAULTS })?;
-    plan.even_hosts = true;
+    // `plain` asks what one host can do. The other workloads stand for a fleet, which is uneven.
+    plan.even_hosts |= plan.workload == Workload::Plain;
     let (mut search, mut best, mut tried) = (Search::default(), None, Vec::new());
     loop {
         let report = steady::measure(plan.clone(), subject)?;
@@ -39,7 +40,7 @@ pub fn search(args: &Args, subject: &Subject) -> Result<Report> {
         let lost: f64 = ["errors", "unsent"].iter().filter_map(|it| report.figures.get(it)).sum();
         eprintln!("  {:.0} writes/s a host: p99 {p99_us:.0} µs", plan.rate);
         tried.push(serde_json::json!([plan.rate, p99_us]));
-        let held = p99_us < GOAL_US && lost == 0.0;
+        let held = p99_us < args.goal.as_secs_f64() * 1e6 && lost == 0.0;
         if held {
             best = Some(report.clone());
         }
@@ -81,7 +82,7 @@ pub fn highest(args: &Args, subject: &Subject) -> Result<Report> {
 pub fn whole_machine(args: &Args, subject: &Subject) -> Result<Report> {
     let cores = args.machine_cores().len().saturating_sub(SERVICE_CORES);
     let hosts = match subject {
-        Subject::Floor => cores / floor::MOST_THREADS_PER_HOST,
+        Subject::Floor(_) => cores / floor::MOST_THREADS_PER_HOST,
         // One thread of the generator is enough for two hosts.
         _ => 2 * cores / (2 * args.build.cores.unwrap_or(DEFAULT_HOST_CORES).max(1) + 1),
     };
@@ -108,8 +109,8 @@ pub fn overload(args: &Args, subject: &Subject) -> Result<Report> {
 }
 
 fn flat_out(mut plan: Plan, subject: &Subject, headline: &'static str) -> Result<Report> {
-    if let Subject::Floor = subject {
-        return floor::flat_out(&plan, headline);
+    if let Subject::Floor(flash) = subject {
+        return floor::flat_out(&plan, *flash, headline);
     }
     (plan.even_hosts, plan.even_disks) = (true, true);
     let mut trial = Trial::start(plan, subject)?;

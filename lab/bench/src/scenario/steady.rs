@@ -20,8 +20,8 @@ pub fn latency(args: &Args, subject: &Subject) -> Result<Report> {
 }
 
 pub fn measure(plan: Plan, subject: &Subject) -> Result<Report> {
-    if let Subject::Floor = subject {
-        return floor::at_planned_rate(&plan);
+    if let Subject::Floor(flash) = subject {
+        return floor::at_planned_rate(&plan, *flash);
     }
     let mut trial = Trial::start(plan, subject)?;
     trial.fill(|_| true)?;

@@ -1,6 +1,8 @@
 //! A local cluster, set up and read from outside as an operator would.
 
 use std::collections::HashMap;
+use std::fs::DirEntry;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tandem_admin::Config;
@@ -22,7 +24,6 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
     let mut builder = Cluster::builder(std::path::absolute(binary)?)
         .under(&args.dir)
         .hosts(plan.hosts)
-        .flash_size(&plan.flash_bytes().to_string())
         .flash_latency(&format!("{}ns", args.flash_latency.as_nanos()))
         .array_iops((plan.array_iops_per_host * plan.hosts as f64).ceil() as u64)
         .array_latency(&format!("{}ns", super::array::LATENCY.as_nanos()))
@@ -30,6 +31,13 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
         .args(build.no_tls.then_some("--no-tls"))
         .args(build.polling.iter().map(|mode| format!("--polling={mode}")));
     builder = builder.args(build.tuning.iter().map(|setting| format!("--set={setting}")));
+    builder = match build.loop_device {
+        true => builder.flash_on_loop_devices(plan.flash_bytes()),
+        false => builder.flash_size(&plan.flash_bytes().to_string()),
+    };
+    if build.link.is_some() {
+        builder = builder.netns();
+    }
     if let Some(dir) = &args.flash_dir {
         builder = builder.flash_under(dir);
     }
@@ -39,7 +47,39 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
     // `local up` allots cores just as the layout does.
     let has_cores = layout.cores_per_host() > 0 && builder.knows_flag("--cores")?;
     builder = builder.args(has_cores.then(|| format!("--cores={}", layout.cores_per_host())));
-    Ok((builder.up()?, has_cores))
+    let cluster = builder.up()?;
+    if let Some(gigabits) = build.link {
+        cluster.limit_links(u64::from(gigabits) * 1_000_000_000)?;
+    }
+    Ok((cluster, has_cores))
+}
+
+/// How the first host reaches its flash, as `/proc` shows it.
+pub fn flash_path(cluster: &Cluster) -> Result<String> {
+    let flash = cluster.flash_path("h1")?.canonicalize()?;
+    let process = PathBuf::from(format!("/proc/{}", cluster.process("h1")?.pid));
+    let maps = std::fs::read_to_string(process.join("maps"))?;
+    if maps.lines().any(|line| line.ends_with(&*flash.to_string_lossy())) {
+        return Ok("mapped memory".into());
+    }
+    let is_direct = |descriptor: DirEntry| {
+        std::fs::read_link(descriptor.path()).ok().filter(|target| *target == flash)?;
+        let info = std::fs::read_to_string(process.join("fdinfo").join(descriptor.file_name()));
+        let flags = info.as_deref().ok()?.lines().find_map(|it| it.strip_prefix("flags:"))?;
+        Some(i32::from_str_radix(flags.trim(), 8).ok()? & libc::O_DIRECT != 0)
+    };
+    let direct =
+        std::fs::read_dir(process.join("fd"))?.flatten().filter_map(is_direct).any(|it| it);
+    let calls = if maps.contains("[io_uring]") { "io_uring" } else { "pwrite" };
+    Ok(format!("{calls}, {}", if direct { "direct" } else { "buffered" }))
+}
+
+/// The flash that a host has filled, with records that are needed or with clean data.
+pub fn used_bytes(cluster: &Cluster, host: &str) -> Result<u64> {
+    let status = cluster.status()?;
+    let view = status["hosts"].as_array().into_iter().flatten().find(|it| it["name"] == host);
+    let used = view.and_then(|it| Some(it["held_bytes"].as_u64()? + it["cached_bytes"].as_u64()?));
+    used.with_context(|| format!("{host} does not say how full it is"))
 }
 
 pub fn connect(attachment: &Attachment, front_end: FrontEnd) -> Result<Client> {

@@ -7,17 +7,18 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tandem_cluster::harness::{KillOnDrop, TIMEOUT, run_tool};
+use tandem_cluster::harness::{KillOnDrop, LoopDevice, TIMEOUT, run_tool};
 
 use crate::interrupt;
 use crate::layout::BusyCores;
 use crate::plan::{PEAK_WRITES_PER_SECOND, Plan};
-use crate::report::{Figures, MAIN_NUMBER, PER_HOST, Report, TOTAL};
+use crate::report::{FLASH_PATH, Figures, MAIN_NUMBER, PER_HOST, Report, TOTAL};
 use crate::subject::Subject;
 use crate::workload::skew::BUSIEST_HOST;
 
-const SOURCES: [(&str, &str); 2] = [
+const SOURCES: [(&str, &str); 3] = [
     ("write-path.c", include_str!("../../floor/write-path.c")),
+    ("write-path-uring.c", include_str!("../../floor/write-path-uring.c")),
     ("chosen-cores.c", include_str!("../../floor/chosen-cores.c")),
 ];
 /// More than it can do, which keeps its window full.
@@ -25,13 +26,47 @@ const FLAT_OUT_WRITES_PER_SECOND: f64 = 1e6;
 /// A guest, an owner and a mirror.
 pub const MOST_THREADS_PER_HOST: usize = 3;
 
-/// Offers every owner the busiest host's rate of writes.
-pub fn at_planned_rate(plan: &Plan) -> Result<Report> {
-    run(plan, plan.rate * plan.host_shares()[0], MAIN_NUMBER)
+/// What a host of the floor writes to: 64 MiB of its own records, and as much of another's.
+const DEVICE_BYTES: u64 = 128 << 20;
+
+/// How the floor reaches its flash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flash {
+    /// By `pwrite` to memory. This is the floor, and the others are its variants.
+    Pwrite,
+    /// By io_uring and direct I/O to a loop device, each write durable.
+    Uring,
+    /// The same with no flush, as for a drive that has no volatile cache.
+    UringUnsynced,
 }
 
-pub fn flat_out(plan: &Plan, headline: &'static str) -> Result<Report> {
-    let mut report = run(plan, FLAT_OUT_WRITES_PER_SECOND, headline)?;
+impl Flash {
+    pub const ALL: [Self; 3] = [Self::Pwrite, Self::Uring, Self::UringUnsynced];
+
+    pub fn floor_name(self) -> &'static str {
+        match self {
+            Self::Pwrite => "floor",
+            Self::Uring => "floor-uring",
+            Self::UringUnsynced => "floor-uring-unsynced",
+        }
+    }
+
+    fn cc_args(self) -> &'static [&'static str] {
+        match self {
+            Self::Pwrite => &["write-path.c"],
+            Self::Uring => &["write-path-uring.c", "-DWRITE_FLAGS=RWF_DSYNC"],
+            Self::UringUnsynced => &["write-path-uring.c", "-DWRITE_FLAGS=0"],
+        }
+    }
+}
+
+/// Offers every owner the busiest host's rate of writes.
+pub fn at_planned_rate(plan: &Plan, flash: Flash) -> Result<Report> {
+    run(plan, flash, plan.rate * plan.host_shares()[0], MAIN_NUMBER)
+}
+
+pub fn flat_out(plan: &Plan, flash: Flash, headline: &'static str) -> Result<Report> {
+    let mut report = run(plan, flash, FLAT_OUT_WRITES_PER_SECOND, headline)?;
     // Its latencies are only the length of a backlog.
     let per_host = report.figures.get(PER_HOST);
     report.figures = Figures::default();
@@ -40,12 +75,26 @@ pub fn flat_out(plan: &Plan, headline: &'static str) -> Result<Report> {
     Ok(report)
 }
 
-fn run(plan: &Plan, writes_per_second: f64, headline: &'static str) -> Result<Report> {
+fn run(
+    plan: &Plan,
+    flash: Flash,
+    writes_per_second: f64,
+    headline: &'static str,
+) -> Result<Report> {
     ensure!(plan.hosts > 1, "the floor mirrors, so it needs --hosts 2 or more");
     let roles =
         if writes_per_second <= PEAK_WRITES_PER_SECOND * BUSIEST_HOST + 1.0 { 1 } else { 2 };
     let dir = tempfile::tempdir()?;
-    let mut command = Command::new(build(dir.path())?);
+    let mut command = Command::new(build(dir.path(), flash)?);
+    let mut devices = Vec::new();
+    if flash != Flash::Pwrite {
+        for _ in 0..plan.hosts {
+            devices.push(LoopDevice::new(plan.args.flash_dir(), DEVICE_BYTES)?);
+        }
+        devices.iter().try_for_each(LoopDevice::populate)?;
+        let paths: Vec<_> = devices.iter().map(|it| it.path().to_string_lossy()).collect();
+        command.env("FLOOR_DEVICES", paths.join(" "));
+    }
     command.args([writes_per_second, plan.seconds].map(|it| it.to_string()));
     command.args(
         [("hosts", plan.hosts), ("owners", plan.owners), ("roles", roles)]
@@ -58,20 +107,23 @@ fn run(plan: &Plan, writes_per_second: f64, headline: &'static str) -> Result<Re
     let _busy = BusyCores::start(others);
     let printed = output(&mut command, Duration::from_secs_f64(plan.seconds) + TIMEOUT)?;
 
-    let mut report = Report::new(&Subject::Floor, plan);
+    let mut report = Report::new(&Subject::Floor(flash), plan);
+    report
+        .conditions
+        .set(FLASH_PATH, if devices.is_empty() { "pwrite" } else { "io_uring, direct" });
     report.headline = headline;
     report.conditions.set("threads_per_host", roles);
     report.figures = parse(&printed).with_context(|| format!("the floor printed {printed:?}"))?;
     Ok(report)
 }
 
-fn build(dir: &Path) -> Result<PathBuf> {
+fn build(dir: &Path, flash: Flash) -> Result<PathBuf> {
     let mut cc = Command::new("cc");
     cc.current_dir(dir).args(["-O2", "-msse4.2", "-o", "write-path"]);
     for (name, text) in SOURCES {
         std::fs::write(dir.join(name), text)?;
-        cc.arg(name);
     }
+    cc.args(flash.cc_args()).arg("chosen-cores.c");
     run_tool(cc.args(["-Wl,--wrap=pthread_setaffinity_np", "-lpthread", "-lcrypto", "-lm"]))
         .context("cannot build the floor: it needs x86-64, and what `make deps` installs")?;
     Ok(dir.join("write-path"))

@@ -57,7 +57,7 @@ impl Arrivals {
     }
 }
 
-fn exponential(rng: &mut Rng, mean: f64) -> f64 {
+pub(super) fn exponential(rng: &mut Rng, mean: f64) -> f64 {
     -mean * (1.0 - rng.f64()).ln()
 }
 

@@ -3,9 +3,13 @@
 mod arrivals;
 mod picker;
 pub mod skew;
+mod turns;
 
 pub use arrivals::{Arrival, Arrivals};
 pub use picker::{MIN_DISK_BYTES, Op, Picker, WARM_SECTORS};
+pub use turns::{
+    BULK_BLOCK_BYTES, SMALL_WRITES_PER_SECOND_IN_TURN, TURN_SECONDS, TurnArrivals, Turns,
+};
 
 const KIB: u64 = 1024;
 
@@ -209,6 +213,8 @@ pub const LARGE: Shape = Shape {
     ..PLAIN
 };
 
+pub const LARGEST: Shape = Shape { sizes: &[(1024 * KIB, 1000)], ..LARGE };
+
 /// Random, so that no stream can be sent past the cache.
 pub const BULK: Shape = Shape { sizes: &[(64 * KIB, 1000)], ..PLAIN };
 
@@ -228,7 +234,7 @@ mod tests {
 
     #[test]
     fn every_shapes_sizes_add_up() {
-        for shape in [&PLAIN, &PEAK, &MIXED, &DATABASE, &BULK, &LARGE] {
+        for shape in [&PLAIN, &PEAK, &MIXED, &DATABASE, &BULK, &LARGE, &LARGEST] {
             assert_eq!(thousandths(shape, |_| true), 1000);
         }
         for sizes in [LOG_SIZES, PREWRITE_SIZES] {

@@ -1,7 +1,7 @@
-//! Where one disk's requests land. A disk has three areas:
+//! Where one disk's requests land. A disk has three areas, and a fourth if it writes in bulk:
 //!
 //! ```text
-//! | warm: read again and again | written, and read | cold: each block read once |
+//! | warm: read again and again | written, and read | cold: each block read once | bulk: only written |
 //! ```
 //!
 //! A database keeps its log in the first eighth of the written area.
@@ -12,7 +12,7 @@ use std::ops::Range;
 use fastrand::Rng;
 use tandem_guest::SECTOR_BYTES;
 
-use super::{LOG_SIZES, PREWRITE_SIZES, Shape, Sizes};
+use super::{BULK_BLOCK_BYTES, LOG_SIZES, PLAIN, PREWRITE_SIZES, Shape, Sizes};
 
 /// The smallest disk with room for all three areas.
 pub const MIN_DISK_BYTES: u64 = 16 << 20;
@@ -23,7 +23,7 @@ const BLOCK_SECTORS: u64 = 8;
 const MISALIGNED_GUEST_SECTORS: u64 = 63 % BLOCK_SECTORS;
 const RECENT_WRITES: usize = 1024;
 const WRITTEN_PER_LOG: u64 = 8;
-/// A prime, so that cold reads visit every block before any twice, and never look like a scan.
+/// A prime, so that cold reads and bulk writes visit every block before any twice, and never look like a scan.
 const COLD_STRIDE_BLOCKS: u64 = 1_000_000_007;
 
 /// One request. Ranges are in sectors.
@@ -32,6 +32,8 @@ pub enum Op {
     Write(Range<u64>),
     /// A write with FUA, to the log.
     Append(Range<u64>),
+    /// A write of 1 MiB, in the disk's turn to write in bulk.
+    Bulk(Range<u64>),
     /// Of data that a cache has had every chance to keep.
     Read(Range<u64>),
     ColdRead(Range<u64>),
@@ -41,7 +43,8 @@ pub enum Op {
 impl Op {
     pub fn sectors(&self) -> Range<u64> {
         match self {
-            Self::Write(it) | Self::Append(it) | Self::Read(it) | Self::ColdRead(it) => it.clone(),
+            Self::Write(it) | Self::Append(it) | Self::Bulk(it) => it.clone(),
+            Self::Read(it) | Self::ColdRead(it) => it.clone(),
             Self::Flush => 0..0,
         }
     }
@@ -52,7 +55,7 @@ impl Op {
     }
 
     pub fn is_write(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Append(_))
+        matches!(self, Self::Write(_) | Self::Append(_) | Self::Bulk(_))
     }
 }
 
@@ -64,6 +67,8 @@ pub struct Picker {
     log: Range<u64>,
     cold_blocks: Range<u64>,
     last_cold: u64,
+    bulk: Range<u64>,
+    last_bulk: u64,
     last_write_end: u64,
     last_read_end: u64,
     last_append_end: u64,
@@ -84,12 +89,33 @@ impl Picker {
             log: written.start..written.start + log_sectors.next_multiple_of(BLOCK_SECTORS),
             cold_blocks: first_cold..blocks,
             last_cold: 0,
+            bulk: 0..0,
+            last_bulk: 0,
             last_write_end: written.start,
             last_read_end: written.start,
             last_append_end: written.start,
             written,
             recent: VecDeque::with_capacity(RECENT_WRITES),
         }
+    }
+
+    /// Adds the bulk area, after the others.
+    pub fn with_bulk_area(self, bytes: u64) -> Self {
+        let start = self.cold_blocks.end * BLOCK_SECTORS;
+        Self { bulk: start..start + bytes / SECTOR_BYTES as u64, ..self }
+    }
+
+    pub fn bulk_write(&mut self) -> Op {
+        let len = BULK_BLOCK_BYTES / SECTOR_BYTES as u64;
+        let count = (self.bulk.end - self.bulk.start) / len;
+        self.last_bulk = (self.last_bulk + COLD_STRIDE_BLOCKS) % count;
+        let start = self.bulk.start + self.last_bulk * len;
+        Op::Bulk(start..start + len)
+    }
+
+    /// An aligned 4 KiB write, which interrupts no sequential run.
+    pub fn block_write(&mut self, shape: &Shape) -> Op {
+        Op::Write(self.anywhere(&PLAIN, self.pages(shape), BLOCK_SECTORS))
     }
 
     pub fn pick(&mut self, shape: &Shape, in_surge: bool) -> Op {
@@ -127,6 +153,7 @@ impl Picker {
         match op {
             Op::Write(_) => Op::Write(self.anywhere(shape, self.pages(shape), len)),
             Op::Append(_) => Op::Append(self.append(len)),
+            Op::Bulk(_) => self.bulk_write(),
             Op::Read(_) if shape.is_prewritten() => {
                 Op::Read(self.anywhere(shape, self.written.clone(), len))
             }
@@ -248,7 +275,7 @@ fn block(number: u64) -> Range<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::workload::{DATABASE, MIXED, PLAIN};
+    use crate::workload::{DATABASE, MIXED};
 
     fn picker(rank: usize) -> Picker {
         Picker::new(Rng::with_seed(1), 16 * MIN_DISK_BYTES, 0.5, rank)
