@@ -36,8 +36,9 @@ sweep. So its data goes into the log instead. A disk with the write-through poli
 A takeover reads 512 KiB ahead, so it finds the first bad sector by halving and ignores one past the last frame. If the sector
 hides a frame, or the place where the next would start, acknowledged writes may be behind it. Searching on for later frames was
 left out: a later frame's commit point may lie before the hidden one's end, so the log could still be cut short unnoticed.
-The takeover waits, and `--accept-loss` skips the log's positions as it does after any loss. A cleanly closed epoch does not wait,
-because the registry knows its end.
+The takeover waits, and `--accept-loss` skips the log's positions as it does after any loss. Only a disk at rest does not wait.
+At first no cleanly closed epoch did, as long as the holders listed every record. But a record in the journal often has just one copy on
+flash, and when that had rotted, the takeover had thrown the good one away.
 
 ## The deadline
 

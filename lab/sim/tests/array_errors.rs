@@ -249,6 +249,34 @@ fn a_closed_log_with_a_record_behind_a_bad_sector_of_the_journal_is_waited_for()
 }
 
 #[test]
+fn a_closed_log_keeps_its_copy_in_the_journal_although_one_holder_lists_the_record() -> Verdict {
+    let mut world = attached(never_sweep_unasked)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.write(OWNER, DISK, 0..8)?;
+    world.spoil_sector(DISK, DISK_SECTORS + 2, BAD_JOURNAL);
+    world.require(OWNER, Command::Shutdown)?;
+    let entry = world.entry(DISK);
+    assert!(entry.owner.is_none() && entry.watermark < entry.committed);
+
+    // The owner finds its record when it starts, and that copy rots before it can be destaged.
+    world.inject(Fault::VolumeFull(DISK));
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.run_for(secs(5))?;
+    world.rot_data(OWNER, DISK, 0);
+    world.heal();
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn a_bad_sector_in_the_journal_of_a_drained_disk_delays_no_attach() -> Verdict {
+    let mut world = attached(never_sweep_unasked)?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: false })?;
+    world.spoil_sector(DISK, DISK_SECTORS, BAD_JOURNAL);
+    world.attach(HEIR, DISK)?;
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
 fn the_operator_can_give_up_a_journal_that_cannot_be_read() -> Verdict {
     let mut world = owner_dies_after_one_frame()?;
     world.spoil_sector(DISK, DISK_SECTORS + 2, BAD_JOURNAL);

@@ -25,8 +25,6 @@ const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 pub enum JournalDamage {
     #[default]
     None,
-    /// The takeover goes on without what follows this byte, in the hope that holders have it all.
-    Skipped(u64),
     /// The takeover waits to be able to read this byte of the volume.
     Blocks(u64),
     /// The operator had the disk opened without the journal's end, so how far the log reached is unknown.
@@ -112,8 +110,8 @@ impl Owner {
         true
     }
 
-    /// Reads as much of the journal as has not been read yet, after the fence. Returns its records'
-    /// metadata, and the highest commit point in them.
+    /// Reads the journal, after the fence. Returns its records' metadata, and the highest commit
+    /// point in them.
     pub async fn load_journal(&self) -> (Vec<RecordMeta>, Seq) {
         let (start, size) = (self.journal.borrow().tail(), self.journal.borrow().size_bytes());
         let (mut metas, mut committed) = (Vec::new(), Seq(0));
@@ -158,9 +156,9 @@ impl Owner {
         let entry = self.entry();
         let (disk, offset) = (&entry.spec.name, self.journal.borrow().offset_of(position));
         let was_blocked = self.journal_damage.take() != JournalDamage::None;
-        // The registry knows where a closed epoch ended, so the verdict will miss no record.
-        if entry.owner.is_none() && !was_blocked {
-            self.journal_damage.set(JournalDamage::Skipped(offset));
+        // Only a disk at rest needs no frame. A record there may have no other sound copy, even if
+        // some holder lists it.
+        if entry.is_at_rest() {
             return true;
         }
         if self.disk.loss_accepted.get() > 0 {

@@ -71,7 +71,7 @@ async fn take_over(owner: Rc<Owner>) {
 
     // Step 2, at the array: fence it, and only then read its journal.
     owner.fenced().await;
-    let (mut journaled, journal_committed) = owner.load_journal().await;
+    let (journaled, journal_committed) = owner.load_journal().await;
     owner.superblock_checked().await;
 
     let mut no_space = false;
@@ -79,18 +79,7 @@ async fn take_over(owner: Rc<Owner>) {
         match attempt(&owner, &journaled, journal_committed, &mut no_space).await {
             Ok(()) => break,
             Err(AttemptError::Superseded) => return owner.end("superseded"),
-            Err(AttemptError::Blocked(reason)) => match owner.journal_damage.get() {
-                // What no holder has may lie behind the bad sector, so it is not lost yet. The
-                // epoch was closed, so no commit point in the journal is news.
-                JournalDamage::Skipped(offset) if reason.waiting_for.is_empty() => {
-                    owner.blocked.take();
-                    owner.journal_damage.set(JournalDamage::Blocks(offset));
-                    journaled.extend(owner.load_journal().await.0);
-                    journaled.sort_by_key(|meta| meta.seqs.start);
-                    journaled.dedup();
-                }
-                _ => report(&owner, reason),
-            },
+            Err(AttemptError::Blocked(reason)) => report(&owner, reason),
         }
         node.clock.sleep(RETRY).await;
     }
