@@ -352,3 +352,20 @@ fn logins_back_off_while_each_new_connection_breaks() -> Verdict {
     assert!((10..50).contains(&logins), "{logins}");
     Ok(())
 }
+
+/// A login passes the array's queue, so it is prompt however long the reads take.
+#[test]
+fn reads_that_queue_for_longer_than_the_deadline_finish_although_logins_are_prompt() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.speeds.array_ops_per_second = 200;
+        layout.hosts.iter_mut().for_each(|host| host.tuning.array_deadline = ms(300));
+    })?;
+    // After an outage, the pause before each login is longer than the deadline.
+    world.inject_for(Fault::VolumeOffline(DISK), secs(5));
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    let reads: Vec<_> =
+        (0..1000).map(|at| world.ask(guest, Ask::Read(at * 16..at * 16 + 8))).collect();
+    let all_done = |world: &mut World| Ok(reads.iter().all(|read| world.answer(*read).is_some()));
+    assert!(world.run_until(TIMEOUT, all_done)?);
+    Ok(())
+}

@@ -188,10 +188,7 @@ impl Owner {
         let answer = node.clock.within(limit, node.array(array.volume.clone(), token, request));
         let Some(result) = answer.await else {
             node.counters.borrow_mut().array_timeouts += 1;
-            // Commands that were sent together are overdue together, and count as one miss.
-            if limit == array.deadline.borrow().current() {
-                array.deadline.borrow_mut().missed(node.now());
-            }
+            array.deadline.borrow_mut().missed(limit);
             return Err(ArrayError::Broken(format!("no answer within {limit:?}")));
         };
         array.deadline.borrow_mut().met(node.now(), node.now() - sent);

@@ -16,31 +16,36 @@ const LONGEST: Duration = Duration::from_secs(16 * 60);
 pub struct Deadline {
     usual: Duration,
     current: Duration,
-    /// Since when every answer has taken under a quarter of the current deadline.
-    prompt_since: Time,
+    /// Since when every answer has taken under a quarter of the current deadline. After a miss that
+    /// counts from the next answer, because the pause before a login says nothing of the array.
+    prompt_since: Option<Time>,
 }
 
 impl Deadline {
     pub fn new(usual: Duration) -> Self {
         let usual = usual.clamp(SHORTEST, LONGEST);
-        Self { usual, current: usual, prompt_since: Time(0) }
+        Self { usual, current: usual, prompt_since: None }
     }
 
     pub fn current(&self) -> Duration {
         self.current
     }
 
-    pub fn missed(&mut self, now: Time) {
-        self.current = (self.current * 2).min(LONGEST);
-        self.prompt_since = now;
+    /// A command that was given `limit` is overdue. Those that were sent together are overdue
+    /// together, and count as one miss. Prompt answers to other commands since then, such as writes
+    /// while reads queue, do not undo the doubling.
+    pub fn missed(&mut self, limit: Duration) {
+        self.current = self.current.max(limit * 2).min(LONGEST);
+        self.prompt_since = None;
     }
 
     pub fn met(&mut self, now: Time, took: Duration) {
+        let since = *self.prompt_since.get_or_insert(now);
         if took > self.current / 4 {
-            self.prompt_since = now;
-        } else if now - self.prompt_since >= self.usual {
+            self.prompt_since = Some(now);
+        } else if now - since >= self.usual {
             self.current = (self.current / 2).max(self.usual);
-            self.prompt_since = now;
+            self.prompt_since = Some(now);
         }
     }
 }
@@ -57,7 +62,7 @@ mod tests {
         for _ in 0..count {
             *now = *now + latency.min(deadline.current());
             if latency > deadline.current() {
-                deadline.missed(*now);
+                deadline.missed(deadline.current());
                 misses += 1;
             } else {
                 deadline.met(*now, latency);
@@ -70,6 +75,20 @@ mod tests {
     fn an_array_that_stays_slow_misses_only_its_first_deadlines() {
         let (mut deadline, mut now) = (Deadline::new(USUAL), Time(0));
         assert_eq!(misses(&mut deadline, &mut now, Duration::from_secs(100), 1000), 3);
+    }
+
+    #[test]
+    fn prompt_answers_to_other_commands_do_not_keep_a_slow_one_from_finishing() {
+        let (mut deadline, mut now) = (Deadline::new(USUAL), Time(0));
+        for expected in [1, 2, 4, 8].map(|times| USUAL * times) {
+            // The login comes after a long pause, and the slow command is sent straight after it.
+            now = now + USUAL * 2;
+            deadline.met(now, Duration::ZERO);
+            let limit = deadline.current();
+            assert_eq!(limit, expected);
+            misses(&mut deadline, &mut now, Duration::from_secs(1), limit.as_secs() as u32);
+            deadline.missed(limit);
+        }
     }
 
     #[test]
