@@ -98,3 +98,27 @@ fn a_host_does_not_take_over_from_flash_that_it_is_still_reading() -> Verdict {
     world.run_for(secs(20))?;
     world.read_back(owner, disk)
 }
+
+/// The host sees the watermark while its ledger fails, and before it knows that it has records.
+#[test]
+fn records_that_are_found_after_the_host_has_lost_its_role_are_freed() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.speeds.flash = ms(20);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.standbys, host.geometry.segments) = (secs(3600), 0, 8000);
+    }
+    let mut world = World::new(layout, 1);
+    world.run_for(secs(20))?;
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    let mirror = Node::of(world.entry(DISK).write_set[1].host);
+    world.inject(Fault::FlashWritesFail(mirror));
+    world.inject_for(Fault::Down(mirror), ms(1));
+    world.run_for(secs(1))?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.run_for(secs(1))?;
+    world.heal();
+    world.run_for(secs(20))?;
+    world.check_drain()
+}

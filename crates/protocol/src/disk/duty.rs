@@ -13,6 +13,8 @@ pub async fn keep(disk: Rc<Disk>) {
     if disk.has_heard() {
         // What was seen before the last watch ended may be long out of date.
         let _ = disk.refresh().await;
+        // The ledger may have refused that version, and it asks only watched disks to try again.
+        disk.offer_to_ledger();
     }
     disk.changed.until(|| disk.has_heard()).await;
     node.reached(Stage::Joining).await;
