@@ -100,6 +100,11 @@ impl Fleet {
         !self.hosts.get(&host).is_some_and(gone)
     }
 
+    /// Whether a host is both live and in service.
+    pub fn takes_duty(&self, host: HostId) -> bool {
+        self.is_live(host) && self.in_service(host)
+    }
+
     pub fn is_retired(&self, host: HostId, flash: FlashId) -> bool {
         self.hosts.get(&host).is_some_and(|info| info.retired.contains(&flash))
     }

@@ -52,7 +52,7 @@ impl Disk {
     fn place_in_line(&self) -> u32 {
         let (fleet, me) = (self.node.fleet.borrow(), self.node.me.host);
         let holders = self.entry().map(|entry| entry.holders.clone()).unwrap_or_default();
-        let able = |host: &HostId| fleet.is_live(*host) && fleet.in_service(*host);
+        let able = |host: &HostId| fleet.takes_duty(*host);
         let line: Vec<_> = holders.iter().map(|holder| holder.host).filter(able).collect();
         let outsider = line.len() + if fleet.in_service(me) { 1 } else { 5 };
         line.iter().position(|host| *host == me).unwrap_or(outsider) as u32
@@ -83,14 +83,14 @@ impl Disk {
 }
 
 /// The absent hosts whose disks this host must look for. With all hosts sorted by name in a ring,
-/// each absent one is monitored by the next `MONITORS` live ones.
+/// each absent one is monitored by the live ones after it, until `MONITORS` of them are in service.
 fn monitored_hosts(node: &Node) -> Vec<HostId> {
     let fleet = node.fleet.borrow();
     let hosts: Vec<_> = fleet.hosts().map(|info| info.host).collect();
     let (before, after) = hosts.split_at(hosts.partition_point(|host| *host < node.me.host));
     let mut live = 0;
     let nearby = after.iter().skip(1).chain(before).rev().take_while(|host| {
-        live += usize::from(fleet.is_live(**host));
+        live += usize::from(fleet.takes_duty(**host));
         live < MONITORS
     });
     nearby.copied().filter(|host| fleet.is_absent(*host, node.now())).collect()

@@ -117,11 +117,13 @@ impl Owner {
         log
     }
 
-    /// A caretaker whose host is being evacuated closes its epoch, so that another host takes the
-    /// disk.
+    /// A caretaker whose host is being evacuated closes its epoch, if there is a host in service
+    /// to take the disk. Otherwise it would only take the disk again.
     fn step_down_if_evacuating(self: &Rc<Self>) {
-        let evacuating = !self.node.fleet.borrow().in_service(self.node.me.host);
-        if evacuating && self.disk.attached().is_none() && self.phase() == Phase::Serving {
+        let fleet = self.node.fleet.borrow();
+        let can_be_relieved = !fleet.in_service(self.node.me.host)
+            && fleet.hosts().any(|info| fleet.takes_duty(info.host));
+        if can_be_relieved && self.disk.attached().is_none() && self.phase() == Phase::Serving {
             let owner = self.clone();
             self.node.spawn(Urgency::Background, async move {
                 owner

@@ -1,0 +1,41 @@
+//! Who takes care of a dead host's disk, when some of the hosts that could are out of service.
+
+use tandem_log::DiskId;
+use tandem_protocol::{Command, Policy};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
+
+const DISK: DiskId = DiskId(1);
+const SOURCE: Node = Node(0);
+const DESTINATION: Node = Node(1);
+
+/// A migration's destination needs an owner to forward its reads to, and the source is dead.
+fn is_read_at_the_destination(hosts: u16, out_of_service: &[Node]) -> Verdict<bool> {
+    // A write-through disk has no mirrors, so a caretaker must find it by a scan.
+    let mut layout = Layout::plain(hosts);
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, 1);
+    out_of_service.iter().for_each(|node| world.set_evacuating(*node, true));
+    world.attach(SOURCE, DISK)?;
+    world.require(DESTINATION, Command::PrepareMigration(DISK))?;
+    world.inject(Fault::Destroyed(SOURCE));
+    world.run_for(secs(30))?;
+
+    let epoch = world.entry(DISK).epoch;
+    let guest = world.connect(DESTINATION, DISK).expect("the migration is prepared");
+    let read = world.ask(guest, Ask::Read(0..8));
+    let is_read = world.succeeds(read, TIMEOUT)?;
+    world.run_for(secs(30))?;
+    Ok(is_read && world.entry(DISK).epoch == epoch)
+}
+
+#[test]
+fn a_host_in_service_finds_the_disk_although_the_dead_hosts_neighbours_are_not() -> Verdict {
+    assert!(is_read_at_the_destination(4, &[Node(1), Node(2)])?);
+    Ok(())
+}
+
+#[test]
+fn a_caretaker_that_is_out_of_service_stays_while_no_host_could_relieve_it() -> Verdict {
+    assert!(is_read_at_the_destination(3, &[Node(1), Node(2)])?);
+    Ok(())
+}
