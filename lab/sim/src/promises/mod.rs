@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use history::History;
-use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_log::{DiskId, FlashId, SECTOR_BYTES};
 use tandem_protocol::{Entry, Generation, GuestError, GuestId, Time};
 
 use crate::stamp::{Content, ORIGIN, SECTOR};
@@ -91,6 +91,8 @@ pub(crate) struct Promises {
     pub ownership: ownership::Ownership,
     /// The disks that have lost more than the promises cover, so that hosts may admit to a loss.
     pub loss_possible: BTreeSet<DiskId>,
+    /// Flash that is gone, and that a disk was seen to do without, so that it may suffer another loss.
+    pub written_off: BTreeSet<(DiskId, FlashId)>,
     /// When the array last failed to read each disk's journal. A record there may have no other copy.
     unreadable_journals: BTreeMap<DiskId, Tick>,
     histories: BTreeMap<DiskId, History>,
@@ -114,6 +116,7 @@ impl Promises {
             protection: protection::Protection::new(layout),
             ownership: ownership::Ownership::default(),
             loss_possible: BTreeSet::new(),
+            written_off: BTreeSet::new(),
             unreadable_journals: BTreeMap::new(),
             histories: histories.collect(),
             requests: Vec::new(),

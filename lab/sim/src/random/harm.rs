@@ -1,7 +1,7 @@
 //! Keeps the faults that destroy data within what the promises cover: no disk has more than
 //! `copies - 1` harmed hosts at a time.
 
-use tandem_log::{DiskId, Seq};
+use tandem_log::{DiskId, FlashId, Seq};
 use tandem_protocol::Time;
 
 use crate::dice::secs;
@@ -15,8 +15,12 @@ struct Harm {
     disk: DiskId,
     node: Node,
     fault: Fault,
-    /// When the fault was first seen to be over, and the newest record at that time.
-    ended: Option<(Time, Option<Seq>)>,
+    /// The flash that it struck.
+    flash: FlashId,
+    /// When the fault was first seen to be over.
+    ended: Option<Time>,
+    /// The newest record at that time, or as soon after it as the registry was sound.
+    newest: Option<Option<Seq>>,
 }
 
 impl Harms {
@@ -32,7 +36,9 @@ impl Harms {
                 disk,
                 node,
                 fault,
+                flash: world.flash_id(node),
                 ended: None,
+                newest: None,
             }));
         }
         Ok(covered)
@@ -58,6 +64,8 @@ impl Harms {
         for mut harm in std::mem::take(&mut self.0) {
             if !harm.has_healed(world)? {
                 self.0.push(harm);
+            } else if world.has_lost_flash(harm.node) || world.flash_id(harm.node) != harm.flash {
+                world.promises.written_off.insert((harm.disk, harm.flash));
             }
         }
         Ok(())
@@ -69,12 +77,16 @@ impl Harm {
         if matches!(self.fault, Fault::FlashFails(_) | Fault::FlashAbsent(_) | Fault::Twin(_))
             && world.suffers(self.fault)
         {
-            self.ended = None;
+            (self.ended, self.newest) = (None, None);
+            return Ok(false);
+        }
+        let since = *self.ended.get_or_insert(world.now());
+        // An entry that has gone back in time does not say which records are needed.
+        if world.needs_recovery() {
             return Ok(false);
         }
         let census = world.census(self.disk);
-        let (since, newest) =
-            *self.ended.get_or_insert((world.now(), census.keys().last().copied()));
+        let newest = *self.newest.get_or_insert(census.keys().last().copied());
         let entry = world.entry(self.disk);
         let running = world.daemon(self.node).map(|daemon| daemon.identity);
         let listed_as_it_was = entry

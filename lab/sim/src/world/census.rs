@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tandem_log::record::Header;
-use tandem_log::{DiskId, Seq};
+use tandem_log::{DiskId, FlashId, Seq};
 
 use super::World;
 use crate::Node;
@@ -18,6 +18,10 @@ impl World {
                 && seq >= entry.watermark
                 && !entry.voids.iter().any(|void| void.contains(&seq))
         })
+    }
+
+    pub(crate) fn flash_id(&self, node: Node) -> FlashId {
+        self.machines[node.0].flash.id
     }
 
     /// For each needed record of a disk, the listed holders that have it intact.

@@ -118,17 +118,25 @@ impl World {
         // A bad sector in a journal looks like a loss until it can be read again.
         let disks = report.disks.iter().filter(|it| !self.promises.journal_was_unreadable(it.disk));
         for lost in disks.filter(|disk| disk.state == DiskState::Lost) {
-            if !self.is_only_unprovable(lost.detail.as_deref().unwrap_or_default()) {
+            if !self.is_only_unprovable(lost.disk, lost.detail.as_deref().unwrap_or_default()) {
                 self.promises.admits_loss(lost.disk, format_args!("{node:?} reports {lost:?}"))?;
             }
         }
         Ok(Some(report))
     }
 
+    /// In two cases a takeover cannot prove that nothing is lost. It may say so, but no write is
+    /// forgiven on that account.
+    ///
     /// A host that starts cannot tell a sector that went bad long ago from one that held its newest
-    /// record. It may say so, but no write is forgiven on that account.
-    fn is_only_unprovable(&self, reason: &str) -> bool {
-        reason.contains("may have held") && self.totals.faults.contains_key("BadFlashSectors")
+    /// record. And a compare-and-swap can list flash that has died unnoticed, or since it was sent.
+    /// Nothing shows that this flash never acknowledged, so with the next loss it makes one too many.
+    fn is_only_unprovable(&self, disk: DiskId, reason: &str) -> bool {
+        let mut members = self.entry(disk).counted_members().iter();
+        let lists_dead_flash =
+            members.any(|it| self.promises.written_off.contains(&(disk, it.flash)));
+        (reason.contains("may have held") && self.totals.faults.contains_key("BadFlashSectors"))
+            || (reason.contains("whose flash is gone") && lists_dead_flash)
     }
 
     /// A disk as the host with the newest claim on it sees it.
@@ -190,7 +198,7 @@ impl World {
     /// Checks that a disk that says it is lost opens when the operator accepts that, and not before.
     pub fn accept_loss(&mut self, disk: DiskId) -> Verdict {
         let reason = self.disk_report(disk)?.and_then(|report| report.detail).unwrap_or_default();
-        if !self.is_only_unprovable(&reason) {
+        if !self.is_only_unprovable(disk, &reason) {
             self.promises.admits_loss(disk, format_args!("d{} is still lost", disk.0))?;
         }
         let node = Node::of(self.entry(disk).taker.expect("a taker has reported on the disk"));
@@ -244,10 +252,11 @@ impl World {
         }
         match &result {
             Ok(_) => self.carried_out(&pending)?,
-            Err(Refusal::DataLost(reason)) if self.is_only_unprovable(reason) => {}
-            Err(refusal @ Refusal::DataLost(_)) => {
+            Err(refusal @ Refusal::DataLost(reason)) => {
                 let disk = pending.command.disk().expect("only a disk can be lost");
-                self.promises.admits_loss(disk, format_args!("{refusal}"))?
+                if !self.is_only_unprovable(disk, reason) {
+                    self.promises.admits_loss(disk, format_args!("{refusal}"))?
+                }
             }
             Err(_) => {}
         }
