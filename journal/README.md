@@ -44,6 +44,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.
 - [modules.md](modules.md): cutting the owner into modules that own their state, and showing that nothing else changed.
 - [two-programs.md](two-programs.md): keeping the test tools out of the daemon, and why the simulator keeps its own stamps.
+- [trace.md](trace.md): finding where slow writes wait, in the daemon that ships.
 
 ## Checking it
 

@@ -62,6 +62,8 @@ pub enum Error {
     Stopped { name: String, reason: String },
     #[error("{0} answers, so it is not gone: leave it out of --gone")]
     NotGone(HostId),
+    #[error("{0}: check that its daemon runs, with `tandem status`")]
+    Silent(String),
     #[error("{host} refuses: {message}")]
     Refused { host: HostId, message: String },
     #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]

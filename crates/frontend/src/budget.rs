@@ -10,6 +10,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tandem_protocol::Time;
+
 /// The most data in a small request. Every request counts as at least this, so that bytes bound the
 /// number of requests too.
 pub const SMALL_BYTES: u64 = 16 << 10;
@@ -97,12 +99,22 @@ impl Tally {
 pub struct HostBudget {
     limit_bytes: u64,
     held: Rc<Tally>,
+    /// When the present look at the guests began.
+    now: Rc<Cell<Time>>,
 }
 
 impl HostBudget {
     /// One shard's part of the host's limit.
     pub fn share(shards: usize) -> Self {
-        Self { limit_bytes: HOST_LIMIT_BYTES / shards as u64, held: Rc::default() }
+        Self {
+            limit_bytes: HOST_LIMIT_BYTES / shards as u64,
+            held: Rc::default(),
+            now: Rc::default(),
+        }
+    }
+
+    pub fn set_time(&self, now: Time) {
+        self.now.set(now);
     }
 
     pub fn open_disk(&self) -> DiskBudget {
@@ -170,7 +182,18 @@ impl Budget {
         }
         account.writes.update(|count| count + u64::from(class.writes()));
         account.tallies().iter().for_each(|tally| tally.add(class, bytes));
-        Some(Permit { account: Rc::clone(account), class, bytes, in_window: false })
+        Some(Permit {
+            account: Rc::clone(account),
+            class,
+            bytes,
+            in_window: false,
+            seen: self.now(),
+        })
+    }
+
+    /// When the present look at the guests began.
+    pub fn now(&self) -> Time {
+        self.0.disk.host.now.get()
     }
 
     /// Whether a request may go to the host now. The last one in may overfill the window.
@@ -198,6 +221,8 @@ impl Drop for Budget {
 /// Memory for one request, held until its answer has been delivered.
 #[derive(Debug)]
 pub struct Permit {
+    /// When its request was first seen, for a trace.
+    pub seen: Time,
     account: Rc<Account>,
     class: Class,
     bytes: u64,

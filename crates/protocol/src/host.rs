@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_channel::oneshot;
 use tandem_log::{DiskId, Geometry};
@@ -143,6 +144,11 @@ impl Host {
         action.or_else(|| self.node.shard.take_wake().then_some(Action::WakeShards))
     }
 
+    /// Starts or stops the [`Action::Probe`]s, from which a driver can tell where writes wait.
+    pub fn set_probing(&mut self, is_probing: bool) {
+        self.node.actions.borrow_mut().is_probing = is_probing;
+    }
+
     /// When [`Host::work`] is next needed if nothing happens.
     pub fn deadline(&self) -> Option<Time> {
         self.node.clock.deadline()
@@ -198,9 +204,12 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
         Body::Remind(_) => {}
         Body::Append { asked, record } => holder::append(node, from.host, asked, Some(record)),
         Body::Renew { asked } => holder::append(node, from.host, asked, None),
-        Body::Ack { asked, seqs, health } => {
+        Body::Ack { asked, seqs, health, took_nanos } => {
             node.answered_by(from, health);
             if let Some(owner) = node.known_disk(asked.disk).and_then(|disk| disk.claim()) {
+                let took = Duration::from_nanos(took_nanos);
+                let place = Place::Mirror { host: from.host, sent: asked.at, took };
+                node.probe(asked.disk, || Probe::Durable(seqs.clone(), place));
                 owner.write_path().acknowledged(from, asked, seqs, health);
             }
         }

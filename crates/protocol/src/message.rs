@@ -15,7 +15,7 @@ use crate::routing::{shard_of, shard_of_tag};
 use crate::{FlashState, Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 
 /// Each lane has its own connection, so that bulk traffic never queues ahead of a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -153,6 +153,8 @@ pub(crate) enum Body {
         asked: AppendContext,
         seqs: Range<Seq>,
         health: Health,
+        /// How long the sender had the records. It lets a trace tell a slow link from slow flash.
+        took_nanos: u64,
     },
     Request {
         call: u64,

@@ -163,6 +163,14 @@ impl Node {
         self.actions.borrow_mut().push(action);
     }
 
+    /// Tells a driver that is tracing what has happened to a disk's writes.
+    #[inline]
+    pub fn probe(&self, disk: DiskId, probe: impl FnOnce() -> Probe) {
+        if self.actions.borrow().is_probing {
+            self.act(Action::Probe(ProbeEvent { at: self.now(), disk, probe: probe() }));
+        }
+    }
+
     pub fn send(&self, to: HostId, lane: Lane, body: Body) {
         self.act(Action::Send { to, lane, message: Message(body) });
     }

@@ -10,6 +10,8 @@ use crate::Action;
 pub struct Outbox {
     queue: VecDeque<Action>,
     taken: u64,
+    /// Whether the driver wants [`Action::Probe`]s.
+    pub is_probing: bool,
 }
 
 /// Names an action, and is never given to another.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::Duration;
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -17,6 +18,12 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 pub fn now() -> Time {
     let Timespec { tv_sec, tv_nsec } = clock_gettime(ClockId::Boottime);
     Time(tv_sec as u64 * NANOS_PER_SECOND + tv_nsec as u64)
+}
+
+/// How long this thread has been on a core.
+pub fn thread_time() -> Duration {
+    let Timespec { tv_sec, tv_nsec } = clock_gettime(ClockId::ThreadCPUTime);
+    Duration::new(tv_sec as u64, tv_nsec as u32)
 }
 
 /// Ends a sleep at a precise time. The timeout of `epoll_wait` is in whole milliseconds.
@@ -55,8 +62,6 @@ impl Alarm {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

@@ -90,7 +90,7 @@ impl ControlChannel {
     }
 
     /// Deals with `message`, and returns what the host must be told of it.
-    pub fn open(&mut self, message: ControlMessage, guests: &Guests) -> Option<Event> {
+    pub fn open(&mut self, message: ControlMessage, guests: &mut Guests) -> Option<Event> {
         match message {
             ControlMessage::Event(event) => Some(event),
             ControlMessage::Command { id, command, reply } => {
@@ -100,6 +100,14 @@ impl ControlChannel {
             ControlMessage::Abandon(id) => self.commands.remove(&id).map(|_| Event::Abandon(id)),
             ControlMessage::Latencies(reply) => {
                 reply.send(guests.latencies()).ok();
+                None
+            }
+            ControlMessage::StartTrace(id) => {
+                guests.tracer.start(id);
+                None
+            }
+            ControlMessage::StopTrace(id, reply) => {
+                reply.send(guests.stop_trace(id)).ok();
                 None
             }
             ControlMessage::Probe(reply) => {

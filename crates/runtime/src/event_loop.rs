@@ -21,6 +21,7 @@ use crate::guests::Guests;
 use crate::handle::RegistryCall;
 use crate::pacing::{BackgroundShare, Poller};
 use crate::peers::{PeerEvent, Peers};
+use crate::trace::Work;
 
 /// For whatever only has to end a sleep.
 pub const WAKE: Token = Token(0);
@@ -33,21 +34,24 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 const GUEST_STEPS: usize = 8;
 const EVENTS_PER_TURN: usize = 256;
 
-/// The stages of large requests, which take it in turns. Each returns whether it did anything.
-const LARGE: [fn(&mut EventLoop) -> bool; 3] = [
+/// Returns whether it did anything.
+type Step = fn(&mut EventLoop) -> bool;
+
+/// The stages of large requests, which take it in turns.
+const LARGE: [Step; 3] = [
     |this| this.guests.step(tell_of_guests(&mut this.host, &mut this.poller, &mut this.work_left)),
     |this| this.work_left && this.host.work_for_large_reads(clock::now()),
     |this| this.flash.start_large_reads(),
 ];
 
-/// The kinds of background work, which take it in turns. Each returns whether it did anything.
-const BACKGROUND: [fn(&mut EventLoop) -> bool; 6] = [
-    |this| this.work_left && this.work(),
-    |this| this.control.make_deferred_calls(),
-    EventLoop::take_control_message,
-    |this| this.flash.step(),
-    |this| this.peers.send_once(Lane::Bulk),
-    |this| this.peers.receive_once(Lane::Bulk),
+/// The kinds of background work, which take it in turns.
+const BACKGROUND: [(Work, Step); 6] = [
+    (Work::Background, |this| this.work_left && this.work()),
+    (Work::Background, |this| this.control.make_deferred_calls()),
+    (Work::Background, EventLoop::take_control_message),
+    (Work::Background, |this| this.flash.step()),
+    (Work::PeersBulk, |this| this.peers.send_once(Lane::Bulk)),
+    (Work::PeersBulk, |this| this.peers.receive_once(Lane::Bulk)),
 ];
 
 /// Which queues of urgent output `send_output` flushes even if the host has added nothing to them.
@@ -124,7 +128,9 @@ impl EventLoop {
         while !self.control.is_stopped() {
             self.wait(busy)?;
             busy = self.serve_small_requests();
-            busy |= self.serve_large_requests();
+            let stepped = self.serve_large_requests();
+            self.guests.tracer.tried(Work::LargeRequests, stepped);
+            busy |= stepped;
             busy |= self.do_background_work();
             busy |= !self.peers.is_idle();
         }
@@ -144,6 +150,7 @@ impl EventLoop {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.bell.reset(),
         }
+        self.guests.tracer.tried(Work::Asleep, timeout.is_none());
         for event in &self.events {
             match event.token() {
                 WAKE => {}
@@ -169,15 +176,17 @@ impl EventLoop {
     fn serve_small_requests(&mut self) -> bool {
         self.peers.take_reports();
         self.peers.receive_fast();
-        self.take_completions();
+        let any = self.take_completions();
         self.take_control_message();
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
+        self.guests.tracer.tried(Work::SmallRequests, any);
         let busy =
             self.guests.poll(tell_of_guests(&mut self.host, &mut self.poller, &mut self.work_left));
         self.serve_reads();
         self.send_output(Outlets::ALL);
+        self.guests.tracer.tried(Work::SmallRequests, busy);
         busy
     }
 
@@ -214,6 +223,7 @@ impl EventLoop {
         while let Some(event) = self.peers.next_event() {
             match event {
                 PeerEvent::Message { from, lane, message } => {
+                    self.guests.tracer.received(&message);
                     if lane == Lane::Fast && message.is_for_a_guest() {
                         self.poller.guest_is_active(clock::now());
                     }
@@ -247,7 +257,7 @@ impl EventLoop {
         }
         // An answer costs next to nothing. The mirror's copy has further to go than our own.
         if outlets.guests {
-            self.guests.frontends.flush();
+            self.guests.flush();
         }
         if outlets.peers {
             self.peers.send_small();
@@ -284,6 +294,7 @@ impl EventLoop {
                 self.control.defer(DeferredCall::Reply { id, result })
             }
             Action::WakeShards => self.control.defer(DeferredCall::WakeShards),
+            Action::Probe(event) => self.guests.tracer.probe(event),
         }
     }
 
@@ -294,19 +305,23 @@ impl EventLoop {
         // Timers do not wait for a turn: one of them sends a late record to a standby.
         if self.host.deadline().is_some_and(|deadline| deadline <= now) {
             self.work();
+            self.guests.tracer.did(Work::Background);
         }
         let Some(slice) = self.background.slice(now, self.poller.quiet(now)) else { return false };
         let mut idle_kinds = 0;
         let mut any = false;
         while idle_kinds < BACKGROUND.len() {
             self.next_background = (self.next_background + 1) % BACKGROUND.len();
-            if !BACKGROUND[self.next_background](self) {
+            let (work, step) = BACKGROUND[self.next_background];
+            if !step(self) {
                 idle_kinds += 1;
                 continue;
             }
+            self.guests.tracer.did(work);
             (any, idle_kinds) = (true, 0);
             if self.take_completions() {
                 self.send_output(Outlets::NONE);
+                self.guests.tracer.did(Work::SmallRequests);
             }
             if clock::now() >= now + slice {
                 break;
@@ -325,10 +340,11 @@ impl EventLoop {
 
     fn take_control_message(&mut self) -> bool {
         let Some(message) = self.control.next_message() else { return false };
-        if let Some(event) = self.control.open(message, &self.guests) {
+        if let Some(event) = self.control.open(message, &mut self.guests) {
             self.tell(event);
             self.send_output(Outlets::NONE);
         }
+        self.host.set_probing(self.guests.tracer.is_on());
         true
     }
 }

@@ -8,12 +8,14 @@ use tandem_log::DiskId;
 use tandem_protocol::{Event, Export, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::latency::Stopwatch;
+use crate::trace::{Summary, TraceId, Tracer};
 use crate::{Latencies, clock};
 
 const EXPORT_RETRY: Duration = Duration::from_secs(1);
 
 pub struct Guests {
     pub frontends: Frontends,
+    pub tracer: Tracer,
     stopwatch: Stopwatch,
     requests: Vec<GuestRequest>,
     /// Disks whose sockets could not be made, and when to try again.
@@ -22,8 +24,8 @@ pub struct Guests {
 
 impl Guests {
     pub fn new(frontends: Frontends) -> Self {
-        let stopwatch = Stopwatch::new();
-        Self { frontends, stopwatch, requests: Vec::new(), unexported: BTreeMap::new() }
+        let (tracer, stopwatch) = (Tracer::default(), Stopwatch::new());
+        Self { frontends, tracer, stopwatch, requests: Vec::new(), unexported: BTreeMap::new() }
     }
 
     pub fn export(&mut self, export: Export) {
@@ -47,7 +49,12 @@ impl Guests {
         if let Some((export, _)) = self.unexported.values().find(|(_, retry)| *retry <= now) {
             self.export(export.clone());
         }
+        self.tracer.looking(now);
+        self.frontends.set_time(now);
         let busy = self.frontends.poll(&mut self.requests);
+        if !busy {
+            self.tracer.found_nothing();
+        }
         while let Some(clients) = self.frontends.next_client_count() {
             take(Event::Clients(clients));
         }
@@ -68,6 +75,7 @@ impl Guests {
     fn pass_on_requests(&mut self, now: Time, mut take: impl FnMut(Event)) {
         for request in self.requests.drain(..) {
             self.stopwatch.start(&request, now);
+            self.tracer.submitting(&request, || self.frontends.first_seen(request.id));
             take(Event::Guest(request));
         }
     }
@@ -75,6 +83,18 @@ impl Guests {
     pub fn answer(&mut self, id: GuestId, result: Result<ReadData, GuestError>) {
         self.frontends.answer(id, result);
         self.stopwatch.stop(id, clock::now());
+        self.tracer.answering(id);
+    }
+
+    /// Sends the answers that are queued.
+    pub fn flush(&mut self) {
+        self.frontends.flush();
+        self.tracer.answers_sent();
+    }
+
+    pub fn stop_trace(&mut self, id: TraceId) -> Summary {
+        let unanswered = self.stopwatch.unanswered_writes(clock::now());
+        Summary { unanswered, ..self.tracer.stop(id).unwrap_or_default() }
     }
 
     /// When [`Self::poll`] is next needed if nothing happens.

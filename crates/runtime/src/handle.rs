@@ -8,10 +8,14 @@ use tandem_log::DiskId;
 use tandem_protocol::{
     Command, CommandId, Event, OpId, Outcome, Recipient, Refusal, RegistryOp, shard_of,
 };
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::peers::Addresses;
+use crate::trace::{Summary, TraceId};
 use crate::{Latencies, doorbell};
+
+/// Each trace adds a little to every write.
+const MOST_TRACES: usize = 4;
 
 /// The event loop has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +44,8 @@ pub(crate) enum ControlMessage {
     Command { id: CommandId, command: Command, reply: Reply },
     Abandon(CommandId),
     Latencies(oneshot::Sender<Latencies>),
+    StartTrace(TraceId),
+    StopTrace(TraceId, oneshot::Sender<Summary>),
     Probe(oneshot::Sender<()>),
     Stop,
 }
@@ -50,6 +56,7 @@ pub struct Handle {
     shards: Arc<[doorbell::Sender<ControlMessage>]>,
     addresses: watch::Sender<Addresses>,
     commands: Arc<AtomicU64>,
+    traces: Arc<Semaphore>,
 }
 
 impl Handle {
@@ -57,7 +64,8 @@ impl Handle {
         shards: Vec<doorbell::Sender<ControlMessage>>,
         addresses: watch::Sender<Addresses>,
     ) -> Self {
-        Self { shards: shards.into(), addresses, commands: Arc::default() }
+        let traces = Arc::new(Semaphore::new(MOST_TRACES));
+        Self { shards: shards.into(), addresses, commands: Arc::default(), traces }
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -109,7 +117,7 @@ impl Handle {
     /// Asks every shard something.
     fn ask_all<T>(
         &self,
-        question: fn(oneshot::Sender<T>) -> ControlMessage,
+        question: impl Fn(oneshot::Sender<T>) -> ControlMessage,
     ) -> impl Iterator<Item = oneshot::Receiver<T>> {
         self.shards.iter().map(move |shard| {
             let (reply, answer) = oneshot::channel();
@@ -130,6 +138,14 @@ impl Handle {
         Ok(each.into_iter().reduce(Latencies::merge).expect("there is a shard"))
     }
 
+    /// Starts to trace writes, unless too many traces are running.
+    pub fn trace(&self) -> Option<Trace<'_>> {
+        let _permit = self.traces.clone().try_acquire_owned().ok()?;
+        let id = TraceId(self.commands.fetch_add(1, Ordering::Relaxed));
+        self.shards.iter().for_each(|shard| shard.send(ControlMessage::StartTrace(id)));
+        Some(Trace { handle: self, id, _permit })
+    }
+
     /// Returns when every data thread has taken a turn, or has ended. No data thread ever waits for
     /// flash, etcd or the array, so this stays pending only if one of them is stuck.
     pub async fn probe(&self) {
@@ -140,6 +156,32 @@ impl Handle {
     /// [`Command::Shutdown`] first.
     pub fn stop(&self) {
         self.shards.iter().for_each(|shard| shard.send(ControlMessage::Stop));
+    }
+}
+
+/// A trace that is running. Dropping it ends it.
+pub struct Trace<'a> {
+    handle: &'a Handle,
+    id: TraceId,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Trace<'_> {
+    /// Ends it, and returns what all shards have found.
+    pub async fn finish(self) -> Result<Summary, Stopped> {
+        let each = try_join_all(self.stop()).await.map_err(|_| Stopped)?;
+        Ok(each.into_iter().reduce(Summary::merge).expect("there is a shard"))
+    }
+
+    /// Stopping a trace twice does no harm.
+    fn stop(&self) -> impl Iterator<Item = oneshot::Receiver<Summary>> {
+        self.handle.ask_all(|reply| ControlMessage::StopTrace(self.id, reply))
+    }
+}
+
+impl Drop for Trace<'_> {
+    fn drop(&mut self) {
+        self.stop().for_each(drop);
     }
 }
 

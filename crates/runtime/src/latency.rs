@@ -6,6 +6,8 @@ use hdrhistogram::Histogram;
 use tandem_log::DiskId;
 use tandem_protocol::{GuestId, GuestOp, GuestRequest, Time};
 
+use crate::trace::Unanswered;
+
 /// Longer waits are recorded as this, an hour.
 const LONGEST_NANOS: u64 = 3_600_000_000_000;
 const HOST_DIGITS: u8 = 2;
@@ -57,6 +59,18 @@ impl Stopwatch {
         let [read, write, flush] = [HOST_DIGITS; 3].map(histogram);
         let latencies = Latencies { read, write, flush, disk_writes: BTreeMap::new() };
         Self { running: Vec::new(), latencies }
+    }
+
+    pub fn unanswered_writes(&self, now: Time) -> BTreeMap<DiskId, Unanswered> {
+        let mut disks = BTreeMap::<_, Unanswered>::new();
+        for (kind, started) in self.running.iter().flatten() {
+            if let Kind::Write(disk) = kind {
+                let of_disk = disks.entry(*disk).or_default();
+                of_disk.writes += 1;
+                of_disk.longest_nanos = of_disk.longest_nanos.max(now.0 - started.0);
+            }
+        }
+        disks
     }
 
     pub fn add_disk(&mut self, disk: DiskId) {

@@ -20,9 +20,10 @@ mod pacing;
 mod peers;
 mod runtime;
 mod settings;
+pub mod trace;
 
 pub use flash::{FlashError, Superblock};
-pub use handle::{Handle, RegistryCall, Stopped};
+pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::Latencies;
 pub use runtime::{Error, Runtime};
 pub use settings::{FlashSettings, Polling, Settings};

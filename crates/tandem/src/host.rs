@@ -1,10 +1,17 @@
 //! `tandem host`.
 
+use std::time::Duration;
+
+use tandem_admin::api::LONGEST_TRACE;
+use tandem_admin::units::parse_duration;
 use tandem_log::HostId;
 
-use crate::daemon;
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act};
+use crate::{daemon, trace};
+
+/// How long a host has to answer once its trace is over.
+const TRACE_SLACK: Duration = Duration::from_secs(20);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -13,6 +20,14 @@ pub enum Command {
         /// Its section of the config [default: this machine's short name]
         #[arg(env = "TANDEM_HOST")]
         name: Option<HostId>,
+    },
+    /// Watch a host's writes for a while, and say where the slowest waited
+    Trace {
+        /// The host
+        name: HostId,
+        /// How long to watch, up to 10m
+        #[arg(long = "for", default_value = "5s", value_parser = parse_span, value_name = "TIME")]
+        span: Duration,
     },
     /// Return when a host can be switched off with nothing underprotected
     Evacuate {
@@ -34,6 +49,10 @@ pub enum Command {
 pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run { name } => daemon::run(global, name.map_or_else(machine_name, Ok)?),
+        Command::Trace { name, span } => {
+            let report = act(global, span + TRACE_SLACK, async |it| it.trace(name, span).await)?;
+            global.print(&report, trace::text)
+        }
         Command::Evacuate { name } => {
             act(global, MOVE_LIMIT, async |it| it.evacuate(name).await)?;
             let next = format!("can be switched off; `tandem host resume {name}` puts it back");
@@ -48,6 +67,12 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             global.confirm(name.as_str(), "is retired; it can join again only with new flash")
         }
     }
+}
+
+fn parse_span(text: &str) -> anyhow::Result<Duration> {
+    let span = parse_duration(text)?;
+    anyhow::ensure!(span <= LONGEST_TRACE, "a trace lasts ten minutes at most");
+    Ok(span)
 }
 
 pub fn machine_name() -> anyhow::Result<HostId> {

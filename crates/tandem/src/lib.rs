@@ -15,6 +15,7 @@ mod operate;
 mod recover;
 mod tables;
 mod top;
+mod trace;
 
 use std::process::ExitCode;
 

@@ -12,7 +12,7 @@ use tandem_protocol::Era;
 use tandem_tls::{Credentials, Role, dial};
 use tokio::time::timeout;
 
-use super::{HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Verb};
+use super::{HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, TraceReport, Verb};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ANSWER_BYTES: usize = 32 << 20;
@@ -50,6 +50,11 @@ impl HostClient {
     /// How long its guests have waited since it started.
     pub async fn latencies(&self) -> Result<LatencyReport, CallError> {
         self.call(Method::GET, "/v1/latencies").await
+    }
+
+    /// Traces its writes for `span`.
+    pub async fn trace(&self, span: Duration) -> Result<TraceReport, CallError> {
+        self.call(Method::POST, &format!("/v1/trace?milliseconds={}", span.as_millis())).await
     }
 
     /// The host's ledger. From then on it acts on no further entry from before the era `freeze`.

@@ -7,6 +7,7 @@ mod listener;
 mod metrics;
 mod openapi;
 mod routes;
+mod trace;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -20,6 +21,9 @@ use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, HostReport};
 use tandem_registry::HostRecord;
+pub use trace::{
+    LONGEST_TRACE, SlowWrite, Stage, Times, TraceReport, TracedWrites, UnansweredWrites, Work,
+};
 use utoipa::{IntoParams, ToSchema};
 
 /// A host's answer to `GET /v1/status`.

@@ -24,8 +24,8 @@ use utoipa_axum::routes;
 
 use super::openapi::Preamble;
 use super::{
-    HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, ProblemCode, Sockets, Verb,
-    metrics,
+    HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, Overrides, Problem, ProblemCode,
+    Sockets, TraceReport, Verb, metrics,
 };
 
 const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
@@ -55,6 +55,12 @@ struct LedgerQuery {
     freeze: u64,
 }
 
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TraceQuery {
+    milliseconds: u64,
+}
+
 type Answer<T> = Result<T, Problem>;
 
 /// `attach` and `prepare-migration` answer with the disk's sockets, and the rest with an empty object.
@@ -75,6 +81,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(describe))
         .routes(routes!(status))
         .routes(routes!(latencies))
+        .routes(routes!(trace))
         .routes(routes!(ledger))
         .routes(routes!(command))
 }
@@ -114,6 +121,38 @@ async fn status(State(daemon): State<Arc<Daemon>>) -> Answer<Json<HostStatus>> {
 ))]
 async fn latencies(State(daemon): State<Arc<Daemon>>) -> Answer<Json<LatencyReport>> {
     daemon.latencies(&daemon.status().await?.report).await.map(Json)
+}
+
+/// Trace the host's writes, and say where they waited
+///
+/// The answer comes when the time is over. Hanging up ends the trace. Four can run at once.
+#[utoipa::path(
+    post,
+    path = "/v1/trace",
+    params(("milliseconds" = u64, Query, description = "How long to trace. More than ten minutes counts as ten.")),
+    responses(
+        (status = OK, description = "What the trace found.", body = TraceReport),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = CONFLICT, description = "Too many traces are running.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn trace(
+    State(daemon): State<Arc<Daemon>>,
+    Extension(caller): Extension<Role>,
+    Query(TraceQuery { milliseconds }): Query<TraceQuery>,
+) -> Answer<Json<TraceReport>> {
+    if caller != Role::Admin {
+        tracing::warn!(%caller, "refused a trace to a caller who is not an operator");
+        return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
+    }
+    let busy = "too many traces of this host are running: try again when one has ended";
+    let trace = daemon.handle.trace().ok_or_else(|| Problem::new(ProblemCode::Conflict, busy))?;
+    let span = Duration::from_millis(milliseconds).min(LONGEST_TRACE);
+    tracing::info!(?span, "an operator traces writes");
+    sleep(span).await;
+    let summary = daemon.ask(trace.finish()).await?.unwrap_or_default();
+    Ok(Json(TraceReport::new(daemon.host, span, &summary, &daemon.status().await?.report)))
 }
 
 /// The host's figures, for Prometheus

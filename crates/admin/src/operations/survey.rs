@@ -11,7 +11,8 @@ use tandem_registry::Fleet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Operator, POLL};
-use crate::api::{CallError, HostStatus, LatencyReport};
+use crate::Error;
+use crate::api::{CallError, HostStatus, LatencyReport, TraceReport};
 use crate::error::Result;
 use crate::view::{Claim, ClusterView, DiskView, HostView, claimant};
 
@@ -103,6 +104,16 @@ impl Operator {
         let ask = async |host| Some((host, self.client(host).await.ok()?.latencies().await.ok()?));
         let answers = join_all(hosts.map(|host| timeout(self.time_limit.get(), ask(host)))).await;
         answers.into_iter().flatten().flatten().collect()
+    }
+
+    /// Where `host`'s writes wait during the next `span`.
+    pub async fn trace(&self, host: HostId, span: Duration) -> Result<TraceReport> {
+        let client = self.client(host).await?;
+        self.note(format!("{host} is tracing its writes"));
+        client.trace(span).await.map_err(|error| match error {
+            CallError::Silent(why) => Error::Silent(why),
+            CallError::Answered(problem) => Error::Refused { host, message: problem.message },
+        })
     }
 
     /// Returns only if etcd is down and some host knows the disk.

@@ -17,7 +17,7 @@ use mio::{Interest, Registry, Token};
 use run_queue::RunQueue;
 use slab::Slab;
 use tandem_log::DiskId;
-use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest, ReadData};
+use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::budget::HostBudget;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
@@ -114,6 +114,16 @@ impl Frontends {
             self.to_poll.push(key);
             self.schedule(key);
         }
+    }
+
+    /// Sets the time that [`Self::first_seen`] gives for the requests that are found from now on.
+    pub fn set_time(&mut self, now: Time) {
+        self.budget.set_time(now);
+    }
+
+    /// When an unanswered request was first seen in its ring or socket.
+    pub fn first_seen(&self, id: GuestId) -> Time {
+        self.unanswered[id.0 as usize].permit.seen
     }
 
     /// Gives connections one short turn each, and appends what the guests ask for. It takes a

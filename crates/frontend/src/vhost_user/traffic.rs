@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use bytes::BytesMut;
 use slab::Slab;
 use tandem_log::buffer;
-use tandem_protocol::{GuestError, GuestOp, ReadData};
+use tandem_protocol::{GuestError, GuestOp, ReadData, Time};
 
 use super::Fault;
 use super::block::{Command, Request, Status};
@@ -39,8 +39,8 @@ struct Outgoing {
 
 #[derive(Default)]
 pub struct Traffic {
-    /// Requests that have left their ring and have no permit yet, by class.
-    waiting: [VecDeque<Request>; Class::ALL.len()],
+    /// Requests that have left their ring and have no permit yet, by class, and since when.
+    waiting: [VecDeque<(Request, Time)>; Class::ALL.len()],
     waiting_descriptors: usize,
     incoming: Option<Incoming>,
     submitted: Slab<Request>,
@@ -85,7 +85,7 @@ impl Traffic {
         session: &Session,
         intake: &mut Intake,
     ) -> Result<bool, Fault> {
-        let mut progressed = self.read_rings(device)?;
+        let mut progressed = self.read_rings(device, session.budget.now())?;
         if device.memory.fuse.is_blown() {
             return Ok(true);
         }
@@ -103,7 +103,7 @@ impl Traffic {
         Ok(progressed)
     }
 
-    fn read_rings(&mut self, device: &mut Device) -> Result<bool, Fault> {
+    fn read_rings(&mut self, device: &mut Device, now: Time) -> Result<bool, Fault> {
         let mut descriptors = 0;
         for _ in 0..TURN_REQUESTS {
             if descriptors >= TURN_DESCRIPTORS || self.is_full() {
@@ -112,7 +112,7 @@ impl Traffic {
             let Some(request) = device.take()? else { break };
             descriptors += request.descriptors;
             self.waiting_descriptors += request.descriptors;
-            self.waiting[classify(request.command).0 as usize].push_back(request);
+            self.waiting[classify(request.command).0 as usize].push_back((request, now));
         }
         Ok(descriptors > 0)
     }
@@ -120,13 +120,14 @@ impl Traffic {
     /// The oldest waiting request of a class, if there is room for it.
     fn admit(&mut self, class: Class, session: &Session) -> Option<(Request, Permit)> {
         let queue = &mut self.waiting[class as usize];
-        let (_, data_bytes) = classify(queue.front()?.command);
+        let (_, data_bytes) = classify(queue.front()?.0.command);
         let is_copying = class == Class::LargeWrite && self.incoming.is_some();
         if is_copying || !session.budget.is_window_open(class) {
             return None;
         }
-        let permit = session.budget.admit(class, data_bytes)?;
-        let request = queue.pop_front()?;
+        let mut permit = session.budget.admit(class, data_bytes)?;
+        let (request, seen) = queue.pop_front()?;
+        permit.seen = seen;
         self.waiting_descriptors -= request.descriptors;
         Some((request, permit))
     }
@@ -243,7 +244,7 @@ impl Traffic {
         self.waiting
             .iter_mut()
             .flat_map(|queue| queue.drain(..))
-            .for_each(|it| device.put_back(it));
+            .for_each(|(it, _)| device.put_back(it));
         self.waiting_descriptors = 0;
     }
 }

@@ -4,6 +4,7 @@ mod array;
 mod command;
 mod flash;
 mod guest;
+mod probe;
 mod read_data;
 mod registry;
 
@@ -16,6 +17,7 @@ use bytes::Bytes;
 pub use command::*;
 pub use flash::*;
 pub use guest::*;
+pub use probe::*;
 pub use read_data::ReadData;
 pub use registry::*;
 use serde::{Deserialize, Serialize};
@@ -161,4 +163,6 @@ pub enum Action {
     CommandDone { id: CommandId, result: Result<Outcome, Refusal> },
     /// Give every other shard of this host [`Event::ShardsChanged`], soon and without fail.
     WakeShards,
+    /// For a driver that has asked for these with [`Host::set_probing`](crate::Host::set_probing).
+    Probe(ProbeEvent),
 }

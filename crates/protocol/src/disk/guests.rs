@@ -51,7 +51,7 @@ impl Disk {
 
         if self.attached().is_some_and(|right| stamped(&right)) {
             match self.serving() {
-                None => self.waiting.borrow_mut().push((request, doubt)),
+                None => self.hold(request, doubt),
                 Some(_) if range.is_empty() => answer(Ok(ReadData::default())),
                 Some(owner) if is_read => {
                     if let Err(request) = owner.start_direct_read(request, &range) {
@@ -66,12 +66,12 @@ impl Disk {
                 let forward = async move { migration::forward(&disk, intent, range).await };
                 self.read(request, Urgency::Guest, forward);
             } else {
-                self.waiting.borrow_mut().push((request, doubt));
+                self.hold(request, doubt);
                 self.arrive(intent);
             }
         } else if request.generation > entry.generation {
             // The entry is older than the guest's attachment, so the registry has gone back in time.
-            self.waiting.borrow_mut().push((request, doubt));
+            self.hold(request, doubt);
         } else if !is_read && !holds(Rule::Intent) {
             let right = Attachment { host: self.node.me.host, generation: request.generation };
             let disk = self.clone();
@@ -82,6 +82,12 @@ impl Disk {
         } else {
             answer(Err(GuestError::Moved));
         }
+    }
+
+    /// Keeps a request until this host owns the disk.
+    fn hold(&self, request: GuestRequest, doubt: Option<InDoubt>) {
+        self.node.probe(self.id, || Probe::Held(Hold::Takeover));
+        self.waiting.borrow_mut().push((request, doubt));
     }
 
     /// Flash has finished a direct read that the claim of `epoch` began.

@@ -19,7 +19,7 @@ use crate::message::AppendContext;
 use crate::node::Node;
 use crate::outbox::{ActionId, Outbox};
 use crate::rules::{Rule, holds};
-use crate::{Action, FlashFailed, FlashOp, Urgency};
+use crate::{Action, FlashFailed, FlashOp, Time, Urgency};
 
 /// A batch's first record waits for its last, and a driver copies or submits it in one step.
 const MAX_BATCH_BYTES: u64 = 2 * MAX_RECORD_SECTORS * SECTOR_BYTES;
@@ -46,8 +46,8 @@ impl Stream {
 pub enum Completion {
     /// Tell the owner on this host.
     Commit(Epoch),
-    /// Tell the owner on another.
-    Acknowledge(HostId, AppendContext),
+    /// Tell the owner on another, whose record arrived at this time.
+    Acknowledge(HostId, AppendContext, Time),
     Tell(oneshot::Sender<bool>),
     Nothing,
 }
@@ -57,7 +57,7 @@ impl Completion {
     fn absorb(&mut self, other: &Self) -> bool {
         match (self, other) {
             (Self::Commit(epoch), Self::Commit(other)) => epoch == other,
-            (Self::Acknowledge(to, asked), Self::Acknowledge(other_to, other))
+            (Self::Acknowledge(to, asked, _), Self::Acknowledge(other_to, other, _))
                 if to == other_to && asked.epoch == other.epoch =>
             {
                 // The earliest grants the shortest lease, and shows the longest round trip.
@@ -306,8 +306,10 @@ impl Node {
                         owner.write_path().stored_locally(seqs, result);
                     }
                 }
-                Completion::Acknowledge(to, asked) if durable => disk.acknowledge(to, asked, seqs),
-                Completion::Acknowledge(to, _) => self.pong(to, None),
+                Completion::Acknowledge(to, asked, arrived) if durable => {
+                    disk.acknowledge(to, asked, arrived, seqs)
+                }
+                Completion::Acknowledge(to, ..) => self.pong(to, None),
                 Completion::Tell(sender) => drop(sender.send(durable)),
                 Completion::Nothing => {}
             }

@@ -41,7 +41,7 @@ use crate::limits::CLAIM_TIMEOUT;
 use crate::message::{AppendContext, Body, HolderRequest, Reply};
 use crate::node::{Node, Stage};
 use crate::rules::{Rule, holds};
-use crate::{Lane, Urgency};
+use crate::{Lane, Time, Urgency};
 
 impl Disk {
     fn is_current_epoch(&self, host: HostId, epoch: Epoch) -> bool {
@@ -60,9 +60,10 @@ impl Disk {
     }
 
     /// An acknowledgement is also a lease, so the seal is checked at the moment of sending it.
-    pub fn acknowledge(&self, to: HostId, asked: AppendContext, seqs: Range<Seq>) {
+    pub fn acknowledge(&self, to: HostId, asked: AppendContext, arrived: Time, seqs: Range<Seq>) {
         if self.is_current_epoch(to, asked.epoch) {
-            self.node.send(to, Lane::Fast, Body::Ack { asked, seqs, health: self.node.health() });
+            let (health, took_nanos) = (self.node.health(), self.node.now().0 - arrived.0);
+            self.node.send(to, Lane::Fast, Body::Ack { asked, seqs, health, took_nanos });
         }
     }
 }
@@ -72,27 +73,27 @@ pub fn append(node: &Rc<Node>, from: HostId, asked: AppendContext, record: Optio
     if node.stage.get() == Stage::Recovering {
         return;
     }
-    let disk = Disk::follow(node, asked.disk);
+    let (disk, arrived) = (Disk::follow(node, asked.disk), node.now());
     // A lease needs no more than the claim. A record counts only if a recovery could place it.
     let is_lease = record.is_none();
     let is_ready = move |disk: &Disk| {
         disk.has_seen(asked.epoch) && (is_lease || disk.has_recorded_opening(asked.epoch))
     };
     if is_ready(&disk) {
-        return accept(&disk, from, asked, record);
+        return accept(&disk, from, asked, arrived, record);
     }
     let watched = disk.in_use();
     node.spawn(Urgency::Guest, async move {
         let _watched = watched;
         let ready = disk.changed.until(|| is_ready(&disk));
         if disk.node.clock.within(CLAIM_TIMEOUT, ready).await.is_some() {
-            accept(&disk, from, asked, record);
+            accept(&disk, from, asked, arrived, record);
         }
     });
 }
 
-fn accept(disk: &Disk, from: HostId, asked: AppendContext, record: Option<Bytes>) {
-    let Some(bytes) = record else { return disk.acknowledge(from, asked, Seq(0)..Seq(0)) };
+fn accept(disk: &Disk, from: HostId, asked: AppendContext, arrived: Time, record: Option<Bytes>) {
+    let Some(bytes) = record else { return disk.acknowledge(from, asked, arrived, Seq(0)..Seq(0)) };
     let node = &disk.node;
     let record = match Record::parse(&bytes) {
         Ok(record) if disk.fits(&record) => record,
@@ -102,11 +103,10 @@ fn accept(disk: &Disk, from: HostId, asked: AppendContext, record: Option<Bytes>
     if !disk.is_current_epoch(from, asked.epoch) {
         return;
     }
+    let then = Completion::Acknowledge(from, asked, arrived);
     if node.has_copy(disk.id, &record.seqs()) {
-        disk.acknowledge(from, asked, record.seqs());
-    } else if node.append(disk.id, Stream::Live, &[record], Completion::Acknowledge(from, asked))
-        == 0
-    {
+        disk.acknowledge(from, asked, arrived, record.seqs());
+    } else if node.append(disk.id, Stream::Live, &[record], then) == 0 {
         node.pong(from, None);
     }
 }

@@ -74,7 +74,7 @@ enum Route {
     Log,
     Through(Priority),
     /// It waits until this time, or else until the next commit.
-    Wait(Option<Time>),
+    Wait(Hold, Option<Time>),
 }
 
 /// Why a disk's writes cannot be acknowledged from flash.
@@ -88,6 +88,15 @@ pub enum NoWriteBack {
     IndexMemory,
     #[error("the flash here or at the mirrors is full")]
     Space,
+}
+
+impl From<NoWriteBack> for Hold {
+    fn from(why: NoWriteBack) -> Self {
+        match why {
+            NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => Self::NoMirror,
+            NoWriteBack::IndexMemory | NoWriteBack::Space => Self::FullCache,
+        }
+    }
 }
 
 /// The write state, borrowed once for the handling of one event. Never hold it across an `await`.
@@ -141,7 +150,8 @@ impl WritePath<'_> {
                 self.admit_to_array(key, priority);
                 Some(0)
             }
-            Route::Wait(until) => {
+            Route::Wait(hold, until) => {
+                self.probe(|| Probe::Held(hold));
                 self.state.admission.hold_back();
                 until.into_iter().for_each(|at| self.owner.alarm.set(at));
                 None
@@ -152,13 +162,13 @@ impl WritePath<'_> {
     fn route(&mut self) -> Route {
         let now = self.node.now();
         if let Some(until) = self.state.throttle.limited_until(now) {
-            return Route::Wait(Some(until));
+            return Route::Wait(Hold::WriteLimit, Some(until));
         }
         if self.entry.spec.policy == Policy::WriteThrough {
             return Route::Through(Priority::AheadOfDestage);
         }
         if !self.has_room_to_append() {
-            return Route::Wait(None);
+            return Route::Wait(Hold::Window, None);
         }
         if let Err(why) = self.check_write_back() {
             return self.fall_back(why);
@@ -171,7 +181,7 @@ impl WritePath<'_> {
                 self.send_pending();
             }
             if self.is_slowed() {
-                return Route::Wait(Some(until));
+                return Route::Wait(Hold::FullCache, Some(until));
             }
         }
         Route::Log
@@ -185,7 +195,7 @@ impl WritePath<'_> {
             now
         });
         match why {
-            _ if now < since + MIRROR_GRACE => Route::Wait(Some(since + MIRROR_GRACE)),
+            _ if now < since + MIRROR_GRACE => Route::Wait(why.into(), Some(since + MIRROR_GRACE)),
             NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => {
                 Route::Through(Priority::AheadOfDestage)
             }
@@ -197,6 +207,9 @@ impl WritePath<'_> {
     }
 
     fn admit_to_log(&mut self, key: WriteKey) -> u64 {
+        let (WriteState { admission, commits, .. }, copies) =
+            (&*self.state, self.entry.spec.copies);
+        self.probe(|| Probe::Appended { write: admission.id(key), seq: commits.next(), copies });
         let (part, data) = self.state.admission.take_record(key);
         let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
         let log_bytes =
@@ -206,6 +219,7 @@ impl WritePath<'_> {
     }
 
     fn admit_to_array(&mut self, key: WriteKey, priority: Priority) {
+        self.probe(|| Probe::WritingThrough(self.state.admission.id(key)));
         let (part, data) = self.state.admission.take_rest(key);
         self.charge(
             data.as_ref().map_or(1, |_| part.range.sectors().div_ceil(MAX_DATA_SECTORS)),
@@ -247,6 +261,7 @@ impl WritePath<'_> {
         let local = if result.is_ok() { LocalCopy::Durable } else { LocalCopy::Missing };
         self.state.commits.mark_local(&seqs, local);
         if result.is_ok() {
+            self.probe(|| Probe::Durable(seqs.clone(), Place::OwnFlash));
             self.owner.replica_map.borrow_mut().add(self.node.me, self.node.health(), seqs);
         }
         self.commit();
@@ -276,6 +291,7 @@ impl WritePath<'_> {
 
     /// The array journal has these records.
     pub fn journaled(&mut self, seqs: Range<Seq>) {
+        self.probe(|| Probe::Durable(seqs.clone(), Place::Journal));
         self.state.commits.mark_journaled(&seqs);
         self.commit();
     }
@@ -286,6 +302,7 @@ impl WritePath<'_> {
         let before = self.state.commits.committed();
         while let Some(done) = self.state.commits.pop_committed(quorum) {
             let meta = done.record.meta();
+            self.probe(|| Probe::Committed(meta.seqs.end));
             owner.change_index(&meta.range, |index| index.apply(meta));
             self.state.replicas.keep_quickest(self.node, done.sent, done.acknowledged);
             match done.waiter {
@@ -303,6 +320,10 @@ impl WritePath<'_> {
         self.watch_oldest();
     }
 
+    fn probe(&self, probe: impl FnOnce() -> Probe) {
+        self.node.probe(self.owner.disk.id, probe);
+    }
+
     /// Answers the guest once the last part of its write is safe.
     pub fn finish(&mut self, part: &WritePart) {
         if let Some(id) = self.state.admission.finish(part) {
@@ -314,6 +335,7 @@ impl WritePath<'_> {
 fn send_to_mirrors(owner: &Owner, replicas: &ReplicaSet, pending: &mut Pending<Waiter>) {
     for host in replicas.recipients(&mut pending.sent) {
         let (asked, record) = (owner.asking(), pending.record.bytes().clone());
+        owner.node.probe(asked.disk, || Probe::Sent { seq: pending.record.seqs().start, to: host });
         owner.node.send(host, Lane::Fast, Body::Append { asked, record });
     }
 }

@@ -165,6 +165,11 @@ impl Admission {
         (WritePart { key, range, window_bytes: 0 }, data)
     }
 
+    /// The request that a write came as.
+    pub fn id(&self, key: WriteKey) -> GuestId {
+        self.writes[key.0].request.id
+    }
+
     /// Whether every earlier part of the same write has finished.
     pub fn is_next_to_finish(&self, part: &WritePart) -> bool {
         self.writes[part.key.0].finished == part.range.start

@@ -281,6 +281,7 @@ impl World {
                 self.guests.disconnect(by, disk);
                 self.reconnect_stale_vm(by, disk);
             }
+            Action::Probe(_) => unreachable!("the simulator asks for no probes"),
             Action::WakeShards => {
                 // Now and then another thread has lost its core for a while.
                 let longest =
