@@ -54,7 +54,7 @@ groups:
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.host }} cannot reach etcd"
+          summary: "{{ $labels.host }} cannot reach etcd, or etcd is out of space"
 
       - alert: TandemFlashFillingUp
         expr: tandem_host_time_to_full_seconds < 1800

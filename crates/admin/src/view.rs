@@ -234,7 +234,7 @@ impl HostView {
         let detail = match answer {
             Err(error) => Some(error.to_string()),
             Ok(HostStatus { etcd_trouble: Some(why), .. }) => {
-                Some(format!("{name} cannot reach etcd ({why})"))
+                Some(format!("{name} cannot use etcd ({why})"))
             }
             Ok(it) if !it.report.ready => Some(format!("{name} is starting")),
             Ok(it) if it.report.flash_failing => {

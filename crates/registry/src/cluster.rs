@@ -14,6 +14,7 @@ use tokio::time::sleep;
 use crate::disks::{absent, present, unchanged};
 use crate::keys::{cluster_of, decode, encode, reads_of, revision_of};
 use crate::link::RETRY_PAUSE;
+use crate::members::Standing;
 use crate::{Error, Registry, Result};
 
 /// Whether entries can be changed.
@@ -94,7 +95,7 @@ impl Registry {
                 Ok(None) if !std::mem::replace(&mut has_warned, true) => {
                     tracing::warn!("{}", Error::NoCluster);
                 }
-                Ok(None) | Err(Error::Unavailable(_)) => {}
+                Ok(None) | Err(Error::Unavailable(_) | Error::Full) => {}
                 Err(error) => return Err(error),
             }
             sleep(RETRY_PAUSE).await;
@@ -118,36 +119,57 @@ impl Registry {
         Ok(self.cluster().await?.ids.first().copied())
     }
 
-    /// Checks a new connection before anything else uses it. Restored data keeps the cluster's id,
-    /// but its revision is behind, and then the registry is halted at once.
-    pub(crate) async fn check_cluster(&self, client: &mut Client) -> Result<()> {
-        let Some(Binding { cluster, newest }) = *self.binding() else {
-            client.get(self.keys().admission(), None).await?;
-            return Ok(());
-        };
-        let keys = [self.keys().cluster_id(cluster), self.keys().admission()];
-        let response = client.txn(Txn::new().and_then(keys.map(|it| TxnOp::get(it, None)))).await?;
+    /// Reads what one member holds. It fails if that is not this client's cluster. Restored data
+    /// keeps the cluster's id, but its revision is behind.
+    pub(crate) async fn standing(&self, mut member: Client) -> Result<Standing> {
+        // Only a read that began after a revision was known can show that the revision is gone.
+        let binding = *self.binding();
+        let id = binding.map(|binding| self.keys().cluster_id(binding.cluster));
+        let keys = [self.keys().admission()].into_iter().chain(id);
+        let reads: Vec<_> = keys.map(|key| TxnOp::get(key, None)).collect();
+        let response = member.txn(Txn::new().and_then(reads)).await?;
         let mut found = reads_of(&response);
-        let (id, admission) = (found.next().flatten(), found.next().flatten());
-        let is_open = |pair| matches!(decode(pair), Ok(Admission::Open(_)));
-        if id.is_none() && admission.as_ref().is_some_and(is_open) && newest == Default::default() {
-            self.free_to_rejoin().cancel();
+        let admission = found.next().flatten().as_ref().map(decode).transpose()?;
+        let has_id = found.next().flatten().is_some();
+
+        if let Some(Binding { cluster, newest }) = binding {
+            match (&admission, has_id) {
+                (Some(_), true) => {}
+                (Some(Admission::Open(_)), false) => {
+                    if newest == Default::default() {
+                        self.free_to_rejoin().cancel();
+                    }
+                    return Err(Error::ForeignFlash(cluster));
+                }
+                _ => return Err(Error::OtherCluster(cluster)),
+            }
         }
-        let (Some(_), Some(admission)) = (id, admission) else {
-            return Err(Error::OtherCluster(cluster));
-        };
         let revision = Revision(revision_of(response.header()).cast_unsigned());
-        if let Admission::Open(era) = decode(&admission)?
-            && (era, revision) < newest
-        {
-            let reason = format!(
-                "etcd has gone back in time: it was found at revision {} of era {}, and a host had \
-                 acted on revision {} of era {}",
-                revision.0, era.0, newest.1.0, newest.0.0
-            );
-            tracing::error!("{}", Error::Halted(reason.clone()));
-            client.txn(self.halt_txn(era, Vec::new(), reason)).await?;
-        }
+        Ok(match admission {
+            None => Standing::Empty,
+            Some(Admission::Halted(_)) => Standing::Halted(revision),
+            Some(Admission::Open(era)) if binding.is_some_and(|it| (era, revision) < it.newest) => {
+                Standing::Behind(era, revision)
+            }
+            Some(Admission::Open(era)) => Standing::Open(era, revision),
+        })
+    }
+
+    /// Halts a member that was found [behind](Standing::Behind), and whatever quorum it belongs to.
+    pub(crate) async fn halt_member(
+        &self,
+        mut member: Client,
+        era: Era,
+        revision: Revision,
+    ) -> Result<()> {
+        let newest = self.binding().map(|binding| binding.newest).unwrap_or_default();
+        let reason = format!(
+            "etcd has gone back in time: it was found at revision {} of era {}, and a host had \
+             acted on revision {} of era {}",
+            revision.0, era.0, newest.1.0, newest.0.0
+        );
+        tracing::error!("{}", Error::Halted(reason.clone()));
+        member.txn(self.halt_txn(era, Vec::new(), reason)).await?;
         Ok(())
     }
 

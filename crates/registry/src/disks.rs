@@ -1,7 +1,6 @@
 //! Reading, making, replacing and removing one disk's entry.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use etcd_client::{Compare, CompareOp, GetOptions, GetResponse, KeyValue, Txn, TxnOp, TxnResponse};
 use tandem_log::{DiskId, HostId};
@@ -10,12 +9,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster::open_era;
 use crate::keys::{decode, encode, reads_of, revision_of};
-use crate::link::{RETRY_PAUSE, TIMEOUT};
+use crate::link::{REFUSED_PAUSE, RETRY_PAUSE, TIMEOUT};
 use crate::{Error, Registry, Result};
-
-/// A halt lasts until an operator acts, and every owner has a compare-and-swap that it keeps
-/// trying.
-const HALTED_PAUSE: Duration = Duration::from_secs(1);
 
 /// A disk that exists.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,7 +85,9 @@ impl Registry {
         match timeout(calls * TIMEOUT + RETRY_PAUSE, self.attempt(request)).await {
             Ok(Ok(reply)) => return reply,
             Ok(Err(error @ Error::Unreadable { .. })) => tracing::error!(%error),
-            Ok(Err(Error::Halted(_) | Error::NoCluster)) => sleep(HALTED_PAUSE).await,
+            Ok(Err(Error::Halted(_) | Error::NoCluster | Error::Full)) => {
+                sleep(REFUSED_PAUSE).await
+            }
             Ok(Err(error)) => tracing::debug!(%error),
             Err(_) => {}
         }

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, encode, reads_of};
-use crate::link::RETRY_PAUSE;
+use crate::link::{REFUSED_PAUSE, RETRY_PAUSE};
 use crate::{Error, HostRecord, Registry, Result};
 
 /// etcd rounds a lease's remaining time down to whole seconds. The rest allows for clocks' rates.
@@ -156,6 +156,7 @@ impl Registry {
                     }
                 }
                 Err(Error::Unavailable(_)) => {}
+                Err(Error::Full) => sleep(REFUSED_PAUSE).await,
                 Err(refusal) => return Err(refusal),
             }
             sleep(RETRY_PAUSE).await;

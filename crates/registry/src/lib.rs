@@ -13,6 +13,7 @@ mod join;
 mod keys;
 mod link;
 mod liveness;
+mod members;
 mod rebuild;
 mod scan;
 
@@ -33,6 +34,12 @@ pub enum Error {
     /// A change may have landed, or may yet land.
     #[error("etcd does not answer ({0}): check that most of its members are up and reachable")]
     Unavailable(String),
+    /// A change may have landed all the same: etcd applies the one that takes it over its quota.
+    #[error(
+        "etcd is out of space (NOSPACE) and refuses every change: compact and defragment it, and \
+         then run `etcdctl alarm disarm`"
+    )]
+    Full,
     #[error("etcd's key {key} cannot be read ({cause}): was it written by a newer version?")]
     Unreadable { key: String, cause: String },
     #[error("{host}'s flash {flash} was retired: erase it, and {host} will join as an empty host")]
@@ -53,6 +60,12 @@ pub enum Error {
     )]
     OtherCluster(ClusterId),
     #[error(
+        "it does not hold cluster {0}, which this host's flash belongs to, but another; the host \
+         keeps its data. If the other hosts are well, this flash is foreign: take it back to its \
+         own cluster, or erase it. If they all say this, etcd has lost its data"
+    )]
+    ForeignFlash(ClusterId),
+    #[error(
         "etcd holds no cluster: if this is a new one, start a host; if etcd has lost its data, \
          bring that back or run `tandem recover`"
     )]
@@ -67,11 +80,20 @@ pub enum Error {
     RecoveryOvertaken,
 }
 
+impl Error {
+    fn timed_out() -> Self {
+        Self::Unavailable("timed out".into())
+    }
+}
+
 impl From<etcd_client::Error> for Error {
     fn from(error: etcd_client::Error) -> Self {
         let etcd_client::Error::GRpcStatus(status) = &error else {
             return Self::Unavailable(error.to_string());
         };
+        if status.message().contains("database space exceeded") {
+            return Self::Full;
+        }
         let causes = std::iter::successors(std::error::Error::source(status), |it| it.source());
         Self::Unavailable(causes.last().map_or(status.message().into(), ToString::to_string))
     }

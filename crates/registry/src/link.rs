@@ -1,4 +1,4 @@
-//! One connection to one member of etcd, replaced as soon as a call on it fails.
+//! One connection to one member of etcd, replaced as soon as a call on it gets no answer.
 //!
 //! Spreading calls over all members would make every third one wait for a member that is cut off.
 //! Keeping a connection through a partition would leave it deep in TCP's back-off when that heals.
@@ -8,12 +8,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use etcd_client::{Channel, Client, ConnectOptions};
-use futures_util::future::select_ok;
 use hyper_util::rt::TokioIo;
 use parking_lot::{Mutex, MutexGuard};
 use tandem_tls::{Credentials, Role, dial};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tonic::transport::Endpoint;
 
@@ -26,10 +25,9 @@ use crate::{Error, Result};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between attempts, so that an outage costs little CPU.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// How long a member has to answer before the next one is tried as well.
-const HEAD_START: Duration = Duration::from_millis(150);
-/// Long enough for a handshake on a busy machine; short enough to notice a healed partition.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The pause after a refusal that lasts until an operator acts. Every owner has a compare-and-swap
+/// that it keeps trying.
+pub(crate) const REFUSED_PAUSE: Duration = Duration::from_secs(1);
 
 /// Where the registry is.
 #[derive(Clone, Debug)]
@@ -55,6 +53,10 @@ struct Shared {
     link: tokio::sync::Mutex<Option<EtcdConnection>>,
     /// Why there is no connection, while there is none.
     last_error: Mutex<Option<String>>,
+    /// etcd is over its quota, and refuses every change.
+    is_full: AtomicBool,
+    /// Since when members have answered, and none of them has been open.
+    none_open_since: Mutex<Option<Instant>>,
     /// The run that this client acts for, once it has joined.
     registration: Mutex<Option<Registration>>,
     /// Signalled when a compare-and-swap finds that etcd does not name that run.
@@ -72,25 +74,19 @@ pub(crate) struct EtcdConnection {
 }
 
 impl EtcdConnection {
-    /// Gives up on the connection unless `call` succeeds within `time_limit`.
+    /// Gives up on the connection unless `call` is answered within `time_limit`.
     pub async fn expect<T>(
         &self,
         time_limit: Duration,
         call: impl Future<Output = std::result::Result<T, etcd_client::Error>>,
     ) -> Result<T> {
-        let answer = timeout(time_limit, call).await.map_err(|_| silence());
-        answer.and_then(|answer| Ok(answer?)).inspect_err(|_| self.broken.cancel())
+        let answer = timeout(time_limit, call).await.map_err(|_| Error::timed_out());
+        let answer = answer.and_then(|answer| Ok(answer?));
+        if matches!(answer, Err(Error::Unavailable(_))) {
+            self.broken.cancel();
+        }
+        answer
     }
-}
-
-/// Why no member of etcd can be used.
-struct NoMember {
-    message: String,
-    is_other_cluster: bool,
-}
-
-fn silence() -> Error {
-    Error::Unavailable("timed out".into())
 }
 
 impl Registry {
@@ -103,6 +99,8 @@ impl Registry {
             credentials,
             link,
             last_error,
+            is_full: AtomicBool::new(false),
+            none_open_since: Mutex::default(),
             registration,
             registration_in_doubt: Notify::new(),
             binding,
@@ -113,6 +111,28 @@ impl Registry {
     /// Why etcd cannot be reached, if that is so now.
     pub fn connection_error(&self) -> Option<String> {
         self.0.last_error.lock().clone()
+    }
+
+    /// Why etcd cannot be reached or takes no changes for want of space, if either is so now.
+    pub fn trouble(&self) -> Option<String> {
+        let is_full = self.0.is_full.load(Ordering::Relaxed);
+        self.connection_error().or_else(|| is_full.then(|| Error::Full.to_string()))
+    }
+
+    pub(crate) fn set_full(&self, is_full: bool) {
+        match (self.0.is_full.swap(is_full, Ordering::Relaxed), is_full) {
+            (false, true) => tracing::error!("{}", Error::Full),
+            (true, false) => tracing::info!("etcd has space again"),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn addresses(&self) -> &[String] {
+        &self.0.addresses
+    }
+
+    pub(crate) fn none_open_since(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.0.none_open_since.lock()
     }
 
     pub(crate) fn keys(&self) -> &Keys {
@@ -146,9 +166,13 @@ impl Registry {
         F: Future<Output = std::result::Result<T, etcd_client::Error>>,
     {
         let link = timeout(TIMEOUT, self.link()).await;
-        let link =
-            link.map_err(|_| self.connection_error().map_or_else(silence, Error::Unavailable))?;
-        link.expect(TIMEOUT, request(link.client.clone())).await
+        let why = |_| self.connection_error().map_or_else(Error::timed_out, Error::Unavailable);
+        let link = link.map_err(why)?;
+        let answer = link.expect(TIMEOUT, request(link.client.clone())).await;
+        if matches!(answer, Err(Error::Full)) {
+            self.set_full(true);
+        }
+        answer
     }
 
     /// Runs `session` on one connection after another, for ever.
@@ -172,7 +196,7 @@ impl Registry {
     /// Waits for a connection to a member that can reach the leader.
     pub(crate) async fn link(&self) -> EtcdConnection {
         let mut slot = self.0.link.lock().await;
-        let mut was_other_cluster = false;
+        let mut was_wrong_etcd = false;
         loop {
             if let Some(link) = slot.as_ref().filter(|link| !link.broken.is_cancelled()) {
                 return link.clone();
@@ -187,8 +211,8 @@ impl Registry {
                 Err(failure) => {
                     // An etcd that answers, but is the wrong one, is news even after an outage.
                     let before = self.0.last_error.lock().replace(failure.message.clone());
-                    if before.is_none() || (failure.is_other_cluster && !was_other_cluster) {
-                        was_other_cluster |= failure.is_other_cluster;
+                    if before.is_none() || (failure.is_wrong_etcd && !was_wrong_etcd) {
+                        was_wrong_etcd |= failure.is_wrong_etcd;
                         let failure = failure.message;
                         tracing::warn!(failure, "waiting for etcd");
                     }
@@ -198,35 +222,8 @@ impl Registry {
         }
     }
 
-    async fn find_member(&self) -> std::result::Result<Client, NoMember> {
-        let mut addresses: Vec<_> = self.0.addresses.iter().collect();
-        if addresses.is_empty() {
-            return Err(NoMember {
-                message: "no member is configured".into(),
-                is_other_cluster: false,
-            });
-        }
-        fastrand::shuffle(&mut addresses);
-        let mut attempts = Vec::new();
-        for (address, rank) in addresses.into_iter().zip(0..) {
-            attempts.push(Box::pin(async move {
-                if rank > 0 {
-                    sleep(HEAD_START * rank).await;
-                }
-                let attempt = timeout(CONNECT_TIMEOUT, self.connect(address)).await;
-                attempt.unwrap_or_else(|_| Err(silence())).map_err(|error| NoMember {
-                    is_other_cluster: matches!(error, Error::OtherCluster(_)),
-                    message: match error {
-                        Error::Unavailable(cause) => format!("{address}: {cause}"),
-                        other => format!("{address}: {other}"),
-                    },
-                })
-            }));
-        }
-        Ok(select_ok(attempts).await?.0)
-    }
-
-    async fn connect(&self, address: &str) -> Result<Client> {
+    /// The connection must not be used before its member has been judged.
+    pub(crate) async fn connect(&self, address: &str) -> Result<Client> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|error| Error::Unavailable(error.to_string()))?;
         let target = Arc::new((address.to_owned(), self.0.credentials.clone()));
@@ -244,8 +241,6 @@ impl Registry {
         let channel = Channel::Tonic(endpoint.connect_with_connector_lazy(connector));
         // This makes an etcd member that has no leader end its watches, and not leave them silent.
         let options = ConnectOptions::new().with_require_leader(true);
-        let mut client = Client::from_channel(channel, Some(options)).await?;
-        self.check_cluster(&mut client).await?;
-        Ok(client)
+        Ok(Client::from_channel(channel, Some(options)).await?)
     }
 }

@@ -5,8 +5,8 @@ mod etcd;
 
 use std::pin::pin;
 
-use etcd::{Etcd, answered, in_time};
-use tandem_log::{DiskId, FlashId, HostId, Seq};
+use etcd::{Etcd, answered, in_time, registry_at};
+use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::{
     DiskSpec, Entry, Era, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Revision, Stored,
     Volume,
@@ -84,6 +84,7 @@ fn follow(
         let report = |stored| drop(entries.0.send_replace(Some(stored)));
         tokio::join!(
             registry.stay_live(),
+            registry.audit_member(),
             registry.follow_fleet(&fleet.0),
             registry.follow_disks(&watches, report),
         );
@@ -442,4 +443,102 @@ async fn a_client_that_founded_a_cluster_and_has_seen_no_disk_gives_way_to_anoth
     founder.serve(RegistryOp::Get(DiskId(1))).await;
     founder.serve(RegistryOp::Get(DiskId(1))).await;
     in_time("the founder giving way", founder.until_free_to_rejoin()).await;
+}
+
+/// The real etcd, in which disk 1 has its watermark at 8, and a stray copy from when that was 0.
+async fn with_a_stray_member() -> (Etcd, Etcd, impl Fn() -> Registry) {
+    let mut real = Etcd::start(1);
+    create(&real.registry(), 1).await;
+    let stray = real.copy();
+    amend(&real.registry(), 1, |entry| entry.watermark = Seq(8)).await;
+    answered(async || stray.registry().cluster().await).await;
+    let addresses = vec![real.address(0), stray.address(0)];
+    (real, stray, move || registry_at(addresses.clone()))
+}
+
+async fn is_halted(etcd: &Etcd) -> bool {
+    answered(async || etcd.registry().cluster().await).await.era().is_err()
+}
+
+#[tokio::test]
+async fn a_host_waits_for_the_real_etcd_while_only_a_stray_member_answers() {
+    let (mut real, stray, client) = with_a_stray_member().await;
+    let (registry, watches) = (client(), Watches::default());
+    let newest = answered(async || real.registry().get(DiskId(1)).await).await.revision;
+    registry.enter(None, (Era(0), newest)).await.unwrap();
+    watches.watch(DiskId(1));
+    let (mut entries, _fleet) = follow(registry.clone(), watches);
+    see_watermark(&mut entries, 8).await;
+
+    real.kill(0);
+    in_time("the stray member's halt", async { while !is_halted(&stray).await {} }).await;
+    assert!(registry.get(DiskId(1)).await.is_err(), "it does not read the stray member at once");
+    // In the end it does, as it must when all of etcd was restored and one member stays down.
+    see_watermark(&mut entries, 0).await;
+
+    real.revive(0);
+    see_watermark(&mut entries, 8).await;
+    assert!(!is_halted(&real).await);
+}
+
+#[tokio::test]
+async fn a_client_that_knows_no_revision_takes_a_member_that_is_open_over_a_halted_stray() {
+    let (_real, stray, client) = with_a_stray_member().await;
+    // Each of these raises its revision, as hosts do by joining it.
+    for _ in 0..20 {
+        answered(async || stray.registry().begin_recovery().await).await;
+    }
+    for _ in 0..10 {
+        let stored = answered(async || client().get(DiskId(1)).await).await;
+        assert_eq!(stored.entry.unwrap().watermark, Seq(8));
+    }
+}
+
+#[tokio::test]
+async fn a_host_says_that_etcd_is_out_of_space_until_the_alarm_is_disarmed() {
+    let mut etcd = Etcd::start(1);
+    let disk = create(&etcd.registry(), 1).await;
+    etcd.kill(0);
+    etcd.revive_with(0, &["--quota-backend-bytes=10000"]);
+    let (registry, bystander) = (etcd.registry(), etcd.registry());
+    let says_so = |it: &Registry| it.trouble().is_some_and(|why| why.contains("NOSPACE"));
+    let until = async |condition: &dyn Fn() -> bool| {
+        while !condition() {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    let story = async {
+        let swap = async || registry.compare_and_swap(disk.revision, &disk.entry).await;
+        while !matches!(swap().await, Err(Error::Full)) {}
+        assert!(says_so(&registry));
+        until(&|| says_so(&bystander)).await;
+
+        etcd.kill(0);
+        etcd.revive(0);
+        answered(async || registry.cluster().await).await;
+        etcd.disarm().await;
+        until(&|| bystander.trouble().is_none()).await;
+        amend(&registry, 1, |entry| entry.watermark = Seq(8)).await;
+    };
+    tokio::select! {
+        () = bystander.audit_member() => unreachable!(),
+        () = in_time("the alarm, and its end", story) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_host_with_foreign_flash_is_named_and_halts_nothing() {
+    let etcd = Etcd::start(1);
+    create(&etcd.registry(), 1).await;
+    let foreign = etcd.registry();
+    let is_named = async {
+        while !foreign.trouble().is_some_and(|why| why.contains("this flash is foreign")) {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        _ = foreign.enter(Some(ClusterId(7)), (Era(5), Revision(1000))) => panic!("it got in"),
+        () = in_time("the refusal", is_named) => {}
+    }
+    assert!(!is_halted(&etcd).await);
 }

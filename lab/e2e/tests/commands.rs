@@ -49,7 +49,7 @@ fn wait_for_host(cluster: &Cluster, index: usize, field: &str, value: bool) -> R
 fn wait_to_hear_that_h1_lacks_etcd(cluster: &Cluster) -> Result<()> {
     wait_for("h1 to say why it waits", || {
         let status = cluster.status()?;
-        ensure!(status["hosts"][0]["detail"].to_string().contains("cannot reach etcd"), "{status}");
+        ensure!(status["hosts"][0]["detail"].to_string().contains("cannot use etcd"), "{status}");
         Ok(())
     })
 }

@@ -104,7 +104,11 @@ impl Scrape {
         }
         page.gauge("host_version", "Its daemon's version", [([("version", &**version)], 1.0)])?;
         let reachable = etcd_trouble.is_none().into();
-        page.gauge("host_etcd_reachable", "Whether it can reach etcd", [([], reachable)])?;
+        page.gauge(
+            "host_etcd_reachable",
+            "Whether it can reach etcd, and etcd has space",
+            [([], reachable)],
+        )?;
         // Only the absent are listed, so that the series do not grow with the square of the fleet.
         let absent = self.fleet.iter().filter(|(_, it)| !it.live && !it.record.is_retired());
         let absent = absent.filter(|(_, it)| !it.record.evacuating);

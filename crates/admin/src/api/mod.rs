@@ -33,7 +33,7 @@ pub struct HostStatus {
     pub host: HostId,
     /// The version of its daemon.
     pub version: String,
-    /// Why it cannot reach etcd, while it cannot.
+    /// Why it cannot reach etcd, or etcd has no space for changes, while that is so.
     pub etcd_trouble: Option<String>,
     /// The hosts that it knew to be evacuating before it made the report.
     pub evacuating: Vec<HostId>,

@@ -263,7 +263,7 @@ impl Daemon {
         Ok(HostStatus {
             host: self.host,
             version: env!("CARGO_PKG_VERSION").into(),
-            etcd_trouble: self.registry.connection_error(),
+            etcd_trouble: self.registry.trouble(),
             evacuating,
             report,
         })

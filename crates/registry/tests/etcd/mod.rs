@@ -3,6 +3,7 @@
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use etcd_client::{AlarmAction, AlarmOptions, AlarmType};
 use tandem_cluster::etcd::{Ensemble, Member};
 use tandem_registry::{Registry, Settings};
 use tempfile::TempDir;
@@ -37,12 +38,28 @@ impl Etcd {
     }
 
     pub fn registry(&self) -> Registry {
-        let addresses = (0..self.members.len()).map(|member| self.address(member)).collect();
-        Registry::new(Settings { addresses, prefix: "/test".into(), credentials: None })
+        registry_at((0..self.members.len()).map(|member| self.address(member)).collect())
+    }
+
+    /// Restarts a lone member, and starts a copy of it as it is now, at another address.
+    pub fn copy(&mut self) -> Self {
+        let mut copy = Self::start(1);
+        copy.kill(0);
+        self.kill(0);
+        let [from, to] = [&*self, &copy].map(|it| it.ensemble.members[0].data_dir.clone());
+        std::fs::remove_dir_all(&to).ok();
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+        self.revive(0);
+        copy.revive(0);
+        copy
     }
 
     pub fn revive(&mut self, member: usize) {
-        let child = self.ensemble.command(member).stderr(Stdio::null()).spawn();
+        self.revive_with(member, &[]);
+    }
+
+    pub fn revive_with(&mut self, member: usize, flags: &[&str]) {
+        let child = self.ensemble.command(member).args(flags).stderr(Stdio::null()).spawn();
         self.members[member] = Some(child.expect("etcd is installed: run scripts/install-deps"));
     }
 
@@ -69,6 +86,17 @@ impl Etcd {
         assert!(kill.unwrap().success());
     }
 
+    /// Ends every alarm.
+    pub async fn disarm(&self) {
+        let mut client = etcd_client::Client::connect([self.address(0)], None).await.unwrap();
+        let raised = client.alarm(AlarmAction::Get, AlarmType::None, None).await.unwrap();
+        for alarm in raised.alarms() {
+            let mut options = AlarmOptions::new();
+            options.with_member(alarm.member_id());
+            client.alarm(AlarmAction::Deactivate, alarm.alarm(), Some(options)).await.unwrap();
+        }
+    }
+
     /// Throws away all history before the present.
     pub async fn compact(&self) {
         let mut client = etcd_client::Client::connect([self.address(0)], None).await.unwrap();
@@ -81,6 +109,10 @@ impl Drop for Etcd {
     fn drop(&mut self) {
         (0..self.members.len()).for_each(|member| self.kill(member));
     }
+}
+
+pub fn registry_at(addresses: Vec<String>) -> Registry {
+    Registry::new(Settings { addresses, prefix: "/test".into(), credentials: None })
 }
 
 pub async fn in_time<T>(what: &str, future: impl Future<Output = T>) -> T {

@@ -122,6 +122,7 @@ impl Control {
             tokio::join!(
                 addresses.resolve_names(latest.subscribe()),
                 watchdog::supervise(async || self.handle.probe().await, &data_path, notify),
+                self.registry.audit_member(),
                 self.registry.follow_fleet(&latest),
                 self.registry.follow_disks(&self.watches, deliver),
             )

@@ -1,0 +1,157 @@
+//! Which member of etcd to use.
+//!
+//! A member that was started on an old copy of its data, outside the quorum, answers as readily as
+//! the real ones. So every member is asked, and the one that is furthest ahead is taken. A member is
+//! judged by the revision that this host has acted on, and never by how many agree with it: etcd has
+//! gone back in time only if every member that answers is behind.
+
+use std::time::Duration;
+
+use etcd_client::Client;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tandem_protocol::{Era, Revision};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::link::{EtcdConnection, TIMEOUT};
+use crate::{Error, Registry, Result};
+
+/// How long the other members have to answer, once one that is open has.
+const STRAGGLER_GRACE: Duration = Duration::from_millis(150);
+/// The same, once one that is not open has. It lets `tandem status` still tell of a halt in time.
+const LONG_STRAGGLER_GRACE: Duration = Duration::from_millis(750);
+/// Long enough for a handshake on a busy machine; short enough to notice a healed partition.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long a host waits for silent members before it uses one that is halted, which may stop its
+/// disks. It outlasts an election, or a restart of etcd.
+const SILENT_MEMBER_GRACE: Duration = Duration::from_secs(10);
+/// How often a host looks at the member that it uses.
+const AUDIT_PERIOD: Duration = Duration::from_secs(2);
+
+/// What one member holds. The greater is the better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    /// No host has joined it.
+    Empty,
+    /// It lacks a revision that this host has acted on.
+    Behind(Era, Revision),
+    Halted(Revision),
+    Open(Era, Revision),
+}
+
+impl Standing {
+    fn is_open(self) -> bool {
+        matches!(self, Self::Open(..))
+    }
+}
+
+struct Answer<'a> {
+    address: &'a str,
+    client: Client,
+    standing: Standing,
+}
+
+/// Why no member of etcd can be used.
+pub(crate) struct NoMember {
+    pub message: String,
+    /// Some member answers, and is the wrong one.
+    pub is_wrong_etcd: bool,
+}
+
+impl NoMember {
+    fn at(address: &str, error: Error) -> Self {
+        let is_wrong_etcd = !matches!(error, Error::Unavailable(_));
+        let message = match error {
+            Error::Unavailable(cause) => format!("{address}: {cause}"),
+            other => format!("{address}: {other}"),
+        };
+        Self { message, is_wrong_etcd }
+    }
+}
+
+impl Registry {
+    /// Connects to the best member. If none is open, it first halts those that are behind.
+    pub(crate) async fn find_member(&self) -> std::result::Result<Client, NoMember> {
+        let (mut answers, failure) = self.ask_members().await;
+        answers.sort_by_key(|answer| answer.standing);
+        let Some(best) = answers.last() else {
+            let message = "no member is configured".into();
+            return Err(failure.unwrap_or(NoMember { message, is_wrong_etcd: false }));
+        };
+        if best.standing.is_open() {
+            *self.none_open_since() = None;
+            return Ok(best.client.clone());
+        }
+        for Answer { address, client, standing } in &answers {
+            if let Standing::Behind(era, revision) = *standing {
+                let halt = timeout(TIMEOUT, self.halt_member(client.clone(), era, revision)).await;
+                let halt = halt.unwrap_or_else(|_| Err(Error::timed_out()));
+                halt.map_err(|error| NoMember::at(address, error))?;
+            }
+        }
+        let since = *self.none_open_since().get_or_insert_with(Instant::now);
+        let is_host = self.binding().is_some();
+        match failure.filter(|_| is_host && since.elapsed() < SILENT_MEMBER_GRACE) {
+            None => Ok(best.client.clone()),
+            Some(NoMember { message, .. }) => Err(NoMember {
+                message: format!("{message}; {} answers, but is halted", best.address),
+                is_wrong_etcd: true,
+            }),
+        }
+    }
+
+    /// The members that answer, and the most telling failure among the others.
+    async fn ask_members(&self) -> (Vec<Answer<'_>>, Option<NoMember>) {
+        let mut addresses: Vec<_> = self.addresses().iter().collect();
+        fastrand::shuffle(&mut addresses);
+        let mut asked: FuturesUnordered<_> = addresses.into_iter().map(|it| self.ask(it)).collect();
+        let (mut answers, mut failures) = (Vec::new(), Vec::new());
+        let mut deadline = Instant::now() + 2 * CONNECT_TIMEOUT;
+        while let Ok(Some(outcome)) = timeout_at(deadline, asked.next()).await {
+            match outcome {
+                Ok(answer) => {
+                    let is_open = answer.standing.is_open();
+                    let grace = if is_open { STRAGGLER_GRACE } else { LONG_STRAGGLER_GRACE };
+                    deadline = deadline.min(Instant::now() + grace);
+                    answers.push(answer);
+                }
+                Err(failure) => failures.push(failure),
+            }
+        }
+        if !asked.is_empty() {
+            failures.push(NoMember::at("a member", Error::timed_out()));
+        }
+        (answers, failures.into_iter().max_by_key(|failure| failure.is_wrong_etcd))
+    }
+
+    async fn ask<'a>(&self, address: &'a str) -> std::result::Result<Answer<'a>, NoMember> {
+        let asking = async {
+            let client = self.connect(address).await?;
+            Ok(Answer { address, standing: self.standing(client.clone()).await?, client })
+        };
+        let answer = timeout(CONNECT_TIMEOUT, asking).await;
+        answer.unwrap_or_else(|_| Err(Error::timed_out())).map_err(|it| NoMember::at(address, it))
+    }
+
+    /// Looks after a host's choice of member, for as long as this is polled. It leaves one that is
+    /// halted as soon as another is open, and follows etcd's alarm for being over its quota.
+    pub async fn audit_member(&self) {
+        let audit = async |link: EtcdConnection| -> Result<()> {
+            loop {
+                let status = link.expect(TIMEOUT, link.client.clone().status()).await?;
+                self.set_full(status.errors().iter().any(|it| it.contains("NOSPACE")));
+
+                let standing = timeout(TIMEOUT, self.standing(link.client.clone())).await;
+                if standing.map_err(|_| Error::timed_out())??.is_open() {
+                    *self.none_open_since() = None;
+                } else if self.ask_members().await.0.iter().any(|it| it.standing.is_open()) {
+                    return Err(Error::Unavailable(
+                        "this member is halted, and another is not".into(),
+                    ));
+                }
+                sleep(AUDIT_PERIOD).await;
+            }
+        };
+        self.persist("audit", audit).await;
+    }
+}
