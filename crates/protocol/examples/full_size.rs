@@ -185,6 +185,7 @@ fn entry(index: u64, owner: Identity) -> Entry {
         volume: Volume { uri: format!("d{index}"), identity: None, journal_bytes: 0 },
         write_limit: None,
         weight: 1,
+        unknown: Default::default(),
     });
     entry.attachment = Some(Attachment { host: owner.host, generation: Generation(1) });
     (entry.epoch, entry.taker) = (Epoch(1), Some(owner.host));

@@ -1,4 +1,9 @@
 //! A disk's entry in the registry. It changes only by compare-and-swap.
+//!
+//! Releases differ during an upgrade, and a writer that dropped a field would look like a registry
+//! that has gone back in time. So a field that a later release adds to [`Entry`] or [`DiskSpec`] is
+//! kept, and otherwise ignored. One that it adds anywhere else makes the entry unreadable: that is
+//! the place for a field which a host must understand before it acts on the disk.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -10,6 +15,9 @@ use utoipa::ToSchema;
 
 use crate::limits::{JOURNAL_SUPERBLOCK_BYTES, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
+
+/// The fields of a stored value that this release does not know.
+pub type UnknownFields = serde_json::Map<String, serde_json::Value>;
 
 /// Random, and new at every start of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +40,7 @@ pub struct Era(pub u64);
 /// Orders the states of a disk's log: its write set, holders, watermark and voids. Unlike a
 /// revision or an epoch, it does not rise when a host merely claims an entry that is out of date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LogVersion {
     /// The last epoch that was opened.
     pub opened: Epoch,
@@ -55,6 +64,7 @@ impl LogVersion {
 
 /// One run of one host's daemon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Identity {
     /// The host.
     pub host: HostId,
@@ -93,6 +103,7 @@ impl std::fmt::Display for VolumeId {
 
 /// A disk's place on the array.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Volume {
     /// Where it is, in a form that only the array client reads.
     pub uri: String,
@@ -129,6 +140,9 @@ pub struct DiskSpec {
     pub write_limit: Option<u32>,
     /// Its share of flash and of the array, relative to other disks on its host; at least 1.
     pub weight: u32,
+    /// What a later release has added.
+    #[serde(flatten)]
+    pub unknown: UnknownFields,
 }
 
 impl DiskSpec {
@@ -141,6 +155,7 @@ impl DiskSpec {
 
 /// A host's right to serve a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Attachment {
     /// The host.
     pub host: HostId,
@@ -150,6 +165,7 @@ pub struct Attachment {
 
 /// The open epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Tenure {
     /// Who opened it.
     pub host: HostId,
@@ -159,6 +175,7 @@ pub struct Tenure {
 
 /// A host that may have records above the watermark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Holder {
     /// The host.
     pub host: HostId,
@@ -175,7 +192,9 @@ pub struct Entry {
     pub attachment: Option<Attachment>,
     /// The attachment that a prepared migration will become.
     pub migration: Option<Attachment>,
-    /// The last generation given out.
+    /// The last generation given out. Version 0.2.0 drops the fields that it does not know, so this
+    /// one is stored under a new name, without which it can neither read nor change the entry.
+    #[serde(rename = "last_generation", alias = "generation")]
     pub generation: Generation,
     /// The newest claim on the log.
     pub epoch: Epoch,
@@ -215,6 +234,9 @@ pub struct Entry {
     /// records only below a watermark, and never because an entry is missing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub removed: bool,
+    /// What a later release has added.
+    #[serde(flatten)]
+    pub unknown: UnknownFields,
 }
 
 impl Entry {
@@ -240,6 +262,7 @@ impl Entry {
             rebuilt: false,
             stopped: None,
             removed: false,
+            unknown: UnknownFields::new(),
         }
     }
 
@@ -289,14 +312,15 @@ impl Entry {
         }
     }
 
-    /// A field that is not named here counts as part of the log's state.
+    /// A field that is not named here counts as part of the log's state. Whether an unknown field
+    /// does is for the release that knows it to say, by the log version.
     fn has_same_log(&self, other: &Self) -> bool {
         let Self { attachment, migration, generation, epoch, taker, log, era, .. } = *other;
         let (spec, stopped) = (other.spec.clone(), other.stopped.clone());
-        let (rebuilt, removed) = (other.rebuilt, other.removed);
+        let (rebuilt, removed, unknown) = (other.rebuilt, other.removed, other.unknown.clone());
         let claimed =
             Self { spec, attachment, migration, generation, epoch, taker, ..self.clone() };
-        Self { log, era, rebuilt, stopped, removed, ..claimed } == *other
+        Self { log, era, rebuilt, stopped, removed, unknown, ..claimed } == *other
     }
 
     /// Gives an entry that is about to replace `old` its log version.
@@ -430,6 +454,7 @@ impl Entry {
             },
             write_limit: None,
             weight: 1,
+            unknown: Default::default(),
         })
     }
 }

@@ -55,6 +55,7 @@ impl Pair {
             volume: Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
             write_limit: None,
             weight: 1,
+            unknown: Default::default(),
         });
         entry.attachment =
             Some(Attachment { host: identity(OWNER).host, generation: Generation(1) });

@@ -30,6 +30,7 @@ async fn add_disk(registry: &Registry, id: u64) {
         policy: Policy::WriteBack,
         write_limit: None,
         weight: 1,
+        unknown: Default::default(),
     });
     answered(async || registry.insert(&entry).await).await;
     advance(registry, id, 0).await;
@@ -89,6 +90,7 @@ async fn main() {
             admin,
             evacuating: false,
             retired,
+            unknown: Default::default(),
         };
         let run = Run { incarnation: Incarnation(0), port: None };
         follower.join(host(0), &record, &run).await.unwrap();

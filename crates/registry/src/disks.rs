@@ -58,6 +58,11 @@ pub(crate) fn stored(disk: DiskId, found: Option<&KeyValue>, read_at: i64) -> Re
     }
 }
 
+/// One entry that only a later release can read must not hide the other disks from a host.
+pub(crate) fn readable(stored: Result<Stored>) -> Option<Stored> {
+    stored.inspect_err(|error| tracing::error!(%error)).ok()
+}
+
 pub(crate) fn absent(key: &str) -> Compare {
     Compare::create_revision(key, CompareOp::Equal, 0)
 }
@@ -84,7 +89,10 @@ impl Registry {
             if matches!(request, RegistryOp::Scan(_) | RegistryOp::Halt { .. }) { 3 } else { 1 };
         match timeout(calls * TIMEOUT + RETRY_PAUSE, self.attempt(request)).await {
             Ok(Ok(reply)) => return reply,
-            Ok(Err(error @ Error::Unreadable { .. })) => tracing::error!(%error),
+            Ok(Err(error @ Error::Unreadable { .. })) => {
+                tracing::error!(%error);
+                sleep(REFUSED_PAUSE).await;
+            }
             Ok(Err(Error::Halted(_) | Error::NoCluster | Error::Full)) => {
                 sleep(REFUSED_PAUSE).await
             }

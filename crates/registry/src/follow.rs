@@ -16,7 +16,7 @@ use tandem_log::DiskId;
 use tandem_protocol::{Revision, Stored};
 use tokio::sync::Notify;
 
-use crate::disks::stored;
+use crate::disks::{readable, stored};
 use crate::link::{EtcdConnection, TIMEOUT};
 use crate::scan::NOW;
 use crate::{Error, Registry, Result};
@@ -144,8 +144,8 @@ impl Registry {
         watches: &Watches,
         report: impl Fn(Stored),
     ) -> Result<()> {
-        let report = |id, stored: Stored| {
-            if watches.advance(id, &stored) {
+        let report = |id, stored: Option<Stored>| {
+            if let Some(stored) = stored.filter(|stored| watches.advance(id, stored)) {
                 self.note(&stored);
                 report(stored);
             }
@@ -174,7 +174,7 @@ impl Registry {
                 && let Some(pair) = event.kv()
             {
                 let found = (event.event_type() == EventType::Put).then_some(pair);
-                report(id, stored(disk, found, pair.mod_revision())?);
+                report(id, readable(stored(disk, found, pair.mod_revision())));
             }
         }
     }

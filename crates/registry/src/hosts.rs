@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
-use tandem_protocol::{HostInfo, Revision};
+use tandem_protocol::{HostInfo, Revision, UnknownFields};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, encode};
@@ -14,7 +14,9 @@ use crate::{Registry, Result};
 /// What a host said of itself when it last started, and what the operator has said of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostRecord {
-    /// Its fault domain.
+    /// Its fault domain. The new name keeps version 0.2.0 from changing the record, and dropping
+    /// what it does not know.
+    #[serde(rename = "fault_domain", alias = "domain")]
     pub domain: String,
     /// The flash that it last started with.
     pub flash: FlashId,
@@ -29,6 +31,9 @@ pub struct HostRecord {
     pub evacuating: bool,
     /// Flash that the operator has declared gone for good.
     pub retired: Vec<FlashId>,
+    /// What a later release has added.
+    #[serde(flatten)]
+    pub unknown: UnknownFields,
 }
 
 impl HostRecord {
@@ -44,7 +49,7 @@ impl HostRecord {
         let mut flashes = if self.flashes.is_empty() { vec![self.flash] } else { self.flashes };
         flashes.retain(|flash| !fresh.flashes.contains(flash));
         flashes.extend(&fresh.flashes);
-        Self { evacuating, flashes, retired: self.retired, ..fresh.clone() }
+        Self { evacuating, flashes, retired: self.retired, unknown: self.unknown, ..fresh.clone() }
     }
 }
 

@@ -112,7 +112,7 @@ pub(crate) fn host_of(pair: &KeyValue) -> Option<HostId> {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("entries and records have no maps, so they always make JSON")
+    serde_json::to_vec(value).expect("every key in an entry or a record is a string")
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(pair: &KeyValue) -> Result<T> {

@@ -6,7 +6,7 @@ use etcd_client::{GetOptions, KeyValue, Txn, TxnOp};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::Stored;
 
-use crate::disks::{absent, stored, unchanged};
+use crate::disks::{absent, readable, stored, unchanged};
 use crate::keys::{disk_of, reads_of, revision_of};
 use crate::{Disk, Registry, Result};
 
@@ -38,6 +38,7 @@ impl Registry {
         let (mut found, mut stale) = (Vec::new(), Vec::new());
         for (stored, hosts) in self.get_many(&disks, moment).await?.into_iter().zip(roles.values())
         {
+            let Some(stored) = stored else { continue };
             let concerns = |host| stored.entry.as_ref().is_some_and(|entry| entry.concerns(host));
             let former = hosts.iter().filter(|host| !concerns(**host));
             stale.extend(former.map(|host| self.forget_role(*host, &stored)));
@@ -69,8 +70,12 @@ impl Registry {
         });
     }
 
-    /// The entries of `disks`, in the same order.
-    pub(crate) async fn get_many(&self, disks: &[DiskId], moment: i64) -> Result<Vec<Stored>> {
+    /// The entries of `disks`, in the same order, with `None` for those that cannot be read.
+    pub(crate) async fn get_many(
+        &self,
+        disks: &[DiskId],
+        moment: i64,
+    ) -> Result<Vec<Option<Stored>>> {
         let mut all = Vec::with_capacity(disks.len());
         for batch in disks.chunks(BATCH_KEYS) {
             let options = GetOptions::new().with_revision(moment);
@@ -79,7 +84,7 @@ impl Registry {
             let response = self.transact(Txn::new().and_then(reads)).await?;
             let read_at = if moment == NOW { revision_of(response.header()) } else { moment };
             for (disk, found) in batch.iter().zip(reads_of(&response)) {
-                all.push(stored(*disk, found.as_ref(), read_at)?);
+                all.push(readable(stored(*disk, found.as_ref(), read_at)));
             }
         }
         Ok(all)

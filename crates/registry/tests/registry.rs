@@ -6,6 +6,7 @@ mod etcd;
 use std::pin::pin;
 
 use etcd::{Etcd, answered, in_time, registry_at};
+use serde_json::{Value, json};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::{
     DiskSpec, Entry, Era, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Revision, Stored,
@@ -31,13 +32,23 @@ fn entry(id: u64, name: &str, volume: &str) -> Entry {
         volume: Volume { uri: volume.into(), identity: None, journal_bytes: 0 },
         write_limit: None,
         weight: 1,
+        unknown: Default::default(),
     })
 }
 
 fn record(flash: u64) -> HostRecord {
     let (domain, peer, admin) = ("rack".into(), "a:1".into(), "a:2".into());
     let (flash, flashes) = (FlashId(flash), vec![FlashId(flash)]);
-    HostRecord { domain, flash, flashes, peer, admin, evacuating: false, retired: vec![] }
+    HostRecord {
+        domain,
+        flash,
+        flashes,
+        peer,
+        admin,
+        evacuating: false,
+        retired: vec![],
+        unknown: Default::default(),
+    }
 }
 
 /// A new run, on the machine with this boot id.
@@ -541,4 +552,71 @@ async fn a_host_with_foreign_flash_is_named_and_halts_nothing() {
         () = in_time("the refusal", is_named) => {}
     }
     assert!(!is_halted(&etcd).await);
+}
+
+/// Changes a value as another release would, and returns it.
+async fn edit_json(etcd: &Etcd, key: &str, change: impl FnOnce(&mut Value)) -> Value {
+    let mut client = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
+    let found = client.get(key, None).await.unwrap();
+    let mut value = serde_json::from_slice(found.kvs()[0].value()).unwrap();
+    change(&mut value);
+    client.put(key, value.to_string(), None).await.unwrap();
+    value
+}
+
+fn disk_key(id: u64) -> String {
+    format!("/test/disks/{}", DiskId(id))
+}
+
+#[tokio::test]
+async fn fields_that_a_later_release_adds_outlive_this_releases_changes() {
+    let etcd = Etcd::start(1);
+    let (registry, h1) = (etcd.registry(), host("h1"));
+    create(&registry, 1).await;
+    registry.join(h1, &record(1), &run_on("a")).await.unwrap();
+    let later = json!({ "at": u64::MAX });
+    let add = |it: &mut Value| (it["later"], it["spec"]["later"]) = (later.clone(), later.clone());
+    edit_json(&etcd, &disk_key(1), add).await;
+    edit_json(&etcd, "/test/fleet/records/h1", |it| it["later"] = later.clone()).await;
+
+    amend(&registry, 1, |entry| entry.spec.weight = 2).await;
+    registry.join(h1, &record(2), &run_on("a")).await.unwrap();
+    let entry = edit_json(&etcd, &disk_key(1), |_| ()).await;
+    let record = edit_json(&etcd, "/test/fleet/records/h1", |_| ()).await;
+    assert_eq!([&entry["later"], &entry["spec"]["later"], &record["later"]], [&later; 3]);
+    assert_eq!((&entry["spec"]["weight"], &record["flash"]), (&json!(2), &json!(FlashId(2))));
+}
+
+#[tokio::test]
+async fn what_version_0_2_wrote_is_read_and_then_stored_without_the_fields_that_it_requires() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    create(&registry, 1).await;
+    let as_0_2 = |it: &mut Value| {
+        let fields = it.as_object_mut().unwrap();
+        fields.retain(|name, _| !["last_generation", "log", "era"].contains(&&**name));
+        fields.insert("generation".into(), json!(5));
+    };
+    edit_json(&etcd, &disk_key(1), as_0_2).await;
+    amend(&registry, 1, |entry| assert_eq!(entry.generation.0, 5)).await;
+    assert_eq!(edit_json(&etcd, &disk_key(1), |_| ()).await.get("generation"), None);
+    assert_eq!(json!(record(1)).get("domain"), None);
+}
+
+#[tokio::test]
+async fn an_entry_that_must_be_understood_and_is_not_hides_no_other_disk() {
+    let etcd = Etcd::start(1);
+    let (registry, watches) = (etcd.registry(), Watches::default());
+    for id in [1, 2] {
+        create(&registry, id).await;
+        hold(&registry, id, &["h1"]).await;
+        watches.watch(DiskId(id));
+    }
+    edit_json(&etcd, &disk_key(1), |it| it["spec"]["volume"]["later"] = json!(1)).await;
+    assert!(matches!(registry.get(DiskId(1)).await, Err(Error::Unreadable { .. })));
+    assert_eq!(answered(async || registry.scan(&[host("h1")]).await).await.len(), 1);
+
+    let (mut entries, _fleet) = follow(etcd.registry(), watches);
+    amend(&registry, 2, |entry| entry.watermark = Seq(8)).await;
+    see_watermark(&mut entries, 8).await;
 }

@@ -69,6 +69,7 @@ impl DiskLayout {
             policy: Policy::WriteBack,
             write_limit: None,
             weight: 1,
+            unknown: Default::default(),
         };
         Self { spec, prefilled: false }
     }

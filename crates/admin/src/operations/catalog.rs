@@ -93,6 +93,7 @@ impl NewDisk {
             volume: Volume { uri: uri.to_stored(), identity: Some(volume.identity), journal_bytes },
             write_limit: None,
             weight: 1,
+            unknown: Default::default(),
         };
         // An earlier disk on this volume has left its fence there, and a fence never moves back.
         Ok(Entry { epoch: volume.fence_epoch, ..Entry::new(spec) })

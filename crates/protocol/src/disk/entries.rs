@@ -358,6 +358,14 @@ mod tests {
     }
 
     #[test]
+    fn a_change_to_a_field_that_only_a_later_release_knows_is_no_evidence() {
+        let known = attached_entry();
+        let mut changed = known.clone();
+        changed.unknown.insert("later".into(), 1.into());
+        assert!(is_usable(&known, 11, Some(&changed)));
+    }
+
+    #[test]
     fn an_entry_of_a_later_era_is_usable_at_any_revision() {
         let known = attached_entry();
         assert!(is_usable(&known, 1, Some(&Entry { era: Era(1), ..known.clone() })));

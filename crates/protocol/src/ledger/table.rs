@@ -45,7 +45,7 @@ struct Write {
 }
 
 fn encode(record: &LedgerRecord) -> Bytes {
-    serde_json::to_vec(record).expect("an entry has no maps").into()
+    serde_json::to_vec(record).expect("every key in an entry is a string").into()
 }
 
 impl Table {

@@ -86,6 +86,10 @@ impl JournalSuperblock {
             if HEADER_BYTES + json.len() <= SLOT_BYTES as usize {
                 break json;
             }
+            if !entry.unknown.is_empty() || !entry.spec.unknown.is_empty() {
+                (entry.unknown, entry.spec.unknown) = Default::default();
+                continue;
+            }
             // A takeover from such an entry finds a gap in the log, and says so.
             assert!(!entry.voids.is_empty() || !entry.holders.is_empty(), "the rest is small");
             match entry.voids.len() {

@@ -41,6 +41,7 @@ pub fn attached_entry() -> Entry {
         volume: Volume { uri: "d".into(), identity: None, journal_bytes: 1 << 20 },
         write_limit: None,
         weight: 1,
+        unknown: Default::default(),
     };
     moved(&Entry::new(spec), 1, 2)
 }
