@@ -42,8 +42,14 @@ pub enum Error {
         "the journal would overwrite {} bytes of data past --size, the first at byte {} of the volume: check --size, or pass --force to lose them", .0.bytes, .0.first_offset
     )]
     JournalOverData(tandem_array::ForeignData),
-    #[error("the volume has only {volume_bytes} bytes: lower --size, or grow the volume")]
-    VolumeTooSmall { volume_bytes: u64 },
+    #[error(
+        "--size is needed, because the journal takes the 64M after the disk, and the end of a volume may be its guest's. To keep all {volume_bytes} bytes of this one, grow it by 64M and pass --size {volume_bytes}"
+    )]
+    SizeNeeded { volume_bytes: u64 },
+    #[error(
+        "the volume has only {volume_bytes} bytes, and the journal needs 64M past --size: grow the volume by {}M ({missing_bytes} bytes are missing)", missing_bytes.div_ceil(1 << 20)
+    )]
+    VolumeTooSmall { volume_bytes: u64, missing_bytes: u64 },
     #[error(transparent)]
     Volume(tandem_array::AdminError),
     #[error(transparent)]
@@ -60,6 +66,8 @@ pub enum Error {
     AlreadyMoved(HostId),
     #[error("disk {name} is stopped, because {reason}: run `tandem recover`")]
     Stopped { name: String, reason: String },
+    #[error(transparent)]
+    Unusable(tandem_protocol::Refusal),
     #[error("{0} answers, so it is not gone: leave it out of --gone")]
     NotGone(HostId),
     #[error("{0}: check that its daemon runs, with `tandem status`")]

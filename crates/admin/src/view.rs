@@ -119,6 +119,9 @@ impl DiskView {
             weight: Some(spec.weight),
             ..Self::default()
         };
+        if !spec.has_journal() {
+            return view.stopped(Refusal::NoJournal(spec.size_bytes).to_string());
+        }
         if let Some(reason) = &entry.stopped {
             return view.stopped(Refusal::Stopped(reason.clone()).to_string());
         }

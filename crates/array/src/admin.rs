@@ -1,12 +1,10 @@
 //! What the operator's commands ask of an array.
 
 use std::io;
-use std::ops::Range;
 
-use bytes::Bytes;
 use tandem_log::Epoch;
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
-use tandem_protocol::{DiskSpec, MAX_ARRAY_BYTES, Volume};
+use tandem_protocol::{DiskSpec, MAX_ARRAY_BYTES, Refusal, Volume};
 
 use crate::client::dial::dial;
 use crate::iscsi::probe;
@@ -125,21 +123,19 @@ impl ArrayAdmin {
 
     /// Reads a disk's fence and its journal's superblock. It changes nothing, and fences nobody.
     pub async fn read_facts(&self, spec: &DiskSpec) -> Result<VolumeFacts, AdminError> {
+        if !spec.has_journal() {
+            return Err(AdminError::Refused(Refusal::NoJournal(spec.size_bytes).to_string()));
+        }
         let extent = JournalSuperblock::extent(spec);
         let (fence, bytes) = match spec.volume.uri.parse()? {
             VolumeUri::Iscsi(lun) => probe::peek(lun.expecting(&spec.volume), extent).await?,
             VolumeUri::Test { address, name } => {
-                let mut bytes = Bytes::new();
-                if let Some(Range { start, end }) = extent {
-                    let peek = Call::Peek { volume: name.clone(), offset: start, len: end - start };
-                    let data =
-                        |answer| if let Answer::Data(data) = answer { Some(data) } else { None };
-                    bytes = self.call(&address, peek, data).await?;
-                }
-                (
-                    self.volume_call(&address, Call::Inspect { volume: name }).await?.fence_epoch,
-                    bytes,
-                )
+                let (offset, len) = (extent.start, JournalSuperblock::BYTES);
+                let peek = Call::Peek { volume: name.clone(), offset, len };
+                let data = |answer| if let Answer::Data(it) = answer { Some(it) } else { None };
+                let bytes = self.call(&address, peek, data).await?;
+                let info = self.volume_call(&address, Call::Inspect { volume: name }).await?;
+                (info.fence_epoch, bytes)
             }
         };
         Ok(VolumeFacts { fence, superblock: JournalSuperblock::decode(&bytes) })

@@ -23,9 +23,9 @@ fn admin() -> ArrayAdmin {
     ArrayAdmin::new(ClientOptions::default())
 }
 
-fn adopt(uri: &str, journal_bytes: u64, allow_no_abort: bool) -> Result<Adopted, AdminError> {
+fn adopt(uri: &str, allow_no_abort: bool) -> Result<Adopted, AdminError> {
     block_on(admin().adopt(
-        &Volume { uri: uri.into(), identity: None, journal_bytes },
+        &Volume { uri: uri.into(), identity: None, journal_bytes: JOURNAL_BYTES },
         DISK_BYTES,
         allow_no_abort,
     ))
@@ -45,14 +45,14 @@ struct Added {
 }
 
 impl Added {
-    fn tgt(journal_bytes: u64) -> Self {
+    fn tgt() -> Self {
         let san = San::tgt(LUN_BYTES).unwrap();
-        Self { volume: adopt(&san.uri(), journal_bytes, true).unwrap().volume, san }
+        Self { volume: adopt(&san.uri(), true).unwrap().volume, san }
     }
 
     fn lio() -> Self {
         let san = San::lio(LUN_BYTES).unwrap();
-        let Adopted { volume, warnings, .. } = adopt(&san.uri(), 0, false).unwrap();
+        let Adopted { volume, warnings, .. } = adopt(&san.uri(), false).unwrap();
         assert_eq!(warnings, [""; 0]);
         Self { volume, san }
     }
@@ -76,7 +76,7 @@ mod lio {
 }
 
 mod tgt {
-    super::contract_tests!(super::Added::tgt(super::JOURNAL_BYTES));
+    super::contract_tests!(super::Added::tgt());
 }
 
 #[test]
@@ -86,40 +86,36 @@ fn a_target_without_abort_is_refused_unless_the_risk_is_accepted() {
     lun.write_all_at(b"boot sector", 0).unwrap();
     let before = std::fs::read(san.lun_path()).unwrap();
 
-    assert!(refusal(adopt(&san.uri(), JOURNAL_BYTES, false)).contains("no PREEMPT AND ABORT"));
-    let warnings =
-        |journal_bytes| adopt(&san.uri(), journal_bytes, true).unwrap().warnings.concat();
-    assert!(warnings(JOURNAL_BYTES).contains("may still land"));
-    assert!(!warnings(JOURNAL_BYTES).contains("forgets"));
-    assert!(warnings(0).contains("forgets"));
+    assert!(refusal(adopt(&san.uri(), false)).contains("no PREEMPT AND ABORT"));
+    assert!(adopt(&san.uri(), true).unwrap().warnings.concat().contains("may still land"));
     assert!(std::fs::read(san.lun_path()).unwrap() == before);
 }
 
 #[test]
 fn a_wrong_password_is_refused_and_not_repeated() {
     let san = San::tgt(LUN_BYTES).unwrap();
-    let reason = refusal(adopt(&san.uri().replace(San::PASSWORD, "a-wrong-password"), 0, true));
+    let reason = refusal(adopt(&san.uri().replace(San::PASSWORD, "a-wrong-password"), true));
     assert!(reason.contains("CHAP") && !reason.contains("a-wrong-password"), "{reason}");
 }
 
 #[test]
 fn a_lun_can_be_added_again_only_once_it_is_given_back() {
-    let lun = Added::tgt(JOURNAL_BYTES);
+    let lun = Added::tgt();
     let mut host = lun.host();
     host.fence(token(6, 2));
-    assert!(refusal(adopt(&lun.san.uri(), JOURNAL_BYTES, true)).contains("another Tandem disk"));
+    assert!(refusal(adopt(&lun.san.uri(), true)).contains("another Tandem disk"));
     host.run(token(6, 2), write(0, 1, 512)).unwrap();
 
     for _ in 0..2 {
         block_on(admin().give_back(&lun.volume, Epoch(7))).unwrap();
     }
     assert!(host.run(token(6, 2), write(0, 2, 512)).is_err());
-    assert_eq!(adopt(&lun.san.uri(), JOURNAL_BYTES, true).unwrap().fence_epoch, Epoch(7));
+    assert_eq!(adopt(&lun.san.uri(), true).unwrap().fence_epoch, Epoch(7));
 }
 
 #[test]
 fn a_target_that_forgets_its_reservations_does_not_lower_the_fence() {
-    let mut lun = Added::tgt(JOURNAL_BYTES);
+    let mut lun = Added::tgt();
     let (mut old, mut new) = (lun.host(), lun.host());
     old.fence(token(1, 0));
     new.fence(token(2, 0));
@@ -134,7 +130,11 @@ fn a_target_that_forgets_its_reservations_does_not_lower_the_fence() {
 
 #[test]
 fn a_taker_that_pauses_at_any_command_never_displaces_a_higher_one() {
-    let lun = Added::tgt(0);
+    // Without the copy of the fence, the reservations alone must keep the order.
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let mut volume = adopt(&san.uri(), true).unwrap().volume;
+    volume.uri.truncate(volume.uri.find("&mark=").unwrap());
+    let lun = Added { san, volume };
     let (mut owner, mut high) = (lun.host(), lun.host());
     // The valve shuts after the read that uses up its allowance, and no command is shorter.
     for (round, allowance) in (1..).step_by(48).take(40).enumerate() {
@@ -157,7 +157,7 @@ fn a_taker_that_pauses_at_any_command_never_displaces_a_higher_one() {
 
 /// A host whose session is still logged in, and the file that is now at its LUN's number.
 fn swap_under_live_session() -> (San, Host, tempfile::NamedTempFile) {
-    let Added { san, volume } = Added::tgt(JOURNAL_BYTES);
+    let Added { san, volume } = Added::tgt();
     let identity = block_on(admin().inspect(&volume.uri.parse().unwrap())).unwrap().identity;
     let volume = Volume { identity: Some(identity), ..volume };
     let mut host = Host::on(volume, ClientOptions::default());
@@ -218,5 +218,5 @@ fn a_target_that_cannot_flush_is_refused() {
             });
         }
     });
-    assert!(refusal(adopt(&uri, 0, true)).contains("SYNCHRONIZE CACHE"));
+    assert!(refusal(adopt(&uri, true)).contains("SYNCHRONIZE CACHE"));
 }

@@ -182,7 +182,11 @@ fn entry(index: u64, owner: Identity) -> Entry {
         size_bytes: DISK_BLOCKS * BLOCK_BYTES,
         copies: 2,
         policy: Policy::WriteBack,
-        volume: Volume { uri: format!("d{index}"), identity: None, journal_bytes: 0 },
+        volume: Volume {
+            uri: format!("d{index}"),
+            identity: None,
+            journal_bytes: tandem_protocol::JOURNAL_BYTES,
+        },
         write_limit: None,
         weight: 1,
         unknown: Default::default(),

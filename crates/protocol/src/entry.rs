@@ -109,7 +109,7 @@ pub struct Volume {
     pub uri: String,
     /// Checked at every login, before anything is written. Entries from 0.2.0 have none.
     pub identity: Option<VolumeId>,
-    /// The size of the journal, which starts where the disk ends. Zero if there is no room.
+    /// The size of the journal, which starts where the disk ends.
     pub journal_bytes: u64,
 }
 
@@ -146,9 +146,14 @@ pub struct DiskSpec {
 }
 
 impl DiskSpec {
+    /// Version 0.2 allowed a disk to have no journal. No host acts on the entry of such a disk.
+    pub fn has_journal(&self) -> bool {
+        self.volume.journal_bytes > JOURNAL_SUPERBLOCK_BYTES
+    }
+
     /// The bytes of the volume that the array journal's ring takes.
     pub(crate) fn journal_ring(&self) -> Range<u64> {
-        let ring_bytes = self.volume.journal_bytes.saturating_sub(JOURNAL_SUPERBLOCK_BYTES);
+        let ring_bytes = self.volume.journal_bytes - JOURNAL_SUPERBLOCK_BYTES;
         self.size_bytes..self.size_bytes + ring_bytes
     }
 }

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tandem_log::record::Record;
 use tandem_log::{Seq, Span, frame};
 
+use crate::limits::MAX_RECORD_BYTES;
+
 /// Where some records are in the journal.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Frame {
@@ -26,7 +28,7 @@ impl Frame {
 
 /// Positions count bytes from the journal's first use, without wrapping.
 pub struct Journal {
-    /// The ring's bytes on the volume. It is empty if the volume has no journal.
+    /// The ring's bytes on the volume.
     extent: Range<u64>,
     /// Where the oldest frame starts that the registry's entry needs.
     head: u64,
@@ -123,9 +125,9 @@ impl Journal {
         frame::HEADER_BYTES + record.seqs().bytes() <= self.owners_room_bytes()
     }
 
-    /// Whether new writes may count on the journal. The margin is for those already in flight.
+    /// Whether new writes may count on the journal. The second quarter is for those already in flight.
     pub fn has_room(&self) -> bool {
-        self.used_bytes() < self.size_bytes() / 4
+        self.used_bytes() + frame::HEADER_BYTES + MAX_RECORD_BYTES <= self.size_bytes() / 4
     }
 
     /// Whether the watermark should rise soon, to free some of the ring.
@@ -189,9 +191,9 @@ mod tests {
     fn room_comes_back_only_when_the_registry_has_the_new_head() {
         let mut journal = journal_with(4);
         let head = journal.head_at(Seq(3));
-        assert!(!journal.has_room());
+        assert_eq!(journal.owners_room_bytes(), 0);
         journal.release(head);
-        assert!(journal.has_room() && journal.seqs().eq([Seq(3)..Seq(4)]));
+        assert!(journal.owners_room_bytes() == 3072 && journal.seqs().eq([Seq(3)..Seq(4)]));
     }
 
     #[test]

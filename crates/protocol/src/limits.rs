@@ -11,7 +11,7 @@ use tandem_log::{SECTOR_BYTES, Seq, frame};
 
 use crate::fullness::Fullness;
 
-const MAX_RECORD_BYTES: u64 = MAX_RECORD_SECTORS * SECTOR_BYTES;
+pub const MAX_RECORD_BYTES: u64 = MAX_RECORD_SECTORS * SECTOR_BYTES;
 
 /// Durations cannot be added or compared in a constant, so the assertions use this.
 const fn ms(duration: Duration) -> u32 {
@@ -44,7 +44,7 @@ pub const UNCOMMITTED_LIMIT_SECTORS: u64 = 8192;
 /// How far the next epoch skips when nobody knows where the old log ended, after an accepted loss
 /// or a recovery of the registry. It is 32 TiB, which is more than any flash holds.
 pub const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
-/// The size of the array journal, on volumes that have room for one.
+/// The size of the array journal, which every disk has.
 pub const JOURNAL_BYTES: u64 = 64 << 20;
 /// The end of the journal is its superblock, and the rest is the ring. The superblock has two slots,
 /// each with room for an entry that has every host as a holder and several hundred voids.
@@ -240,8 +240,6 @@ pub const ROOM_ENDS: Fullness = Fullness(850);
 /// A full mirror is replaced only by a host that is emptier than this. Otherwise, in a fleet that is
 /// full all over, every disk would chase the last free space and swamp the registry with changes.
 pub const WORTH_REPLACING: Fullness = Fullness(800);
-/// On a volume without a journal, the uncommitted log may take one part in this many of the flash.
-pub const FLASH_PARTS_PER_TAIL: u64 = 32;
 
 const _: () = {
     let [short, slow, stop] = [Fullness::SHORT.0, Fullness::SLOW.0, Fullness::STOP.0];
@@ -252,8 +250,4 @@ const _: () = {
         "the throttle's allowances must reach zero exactly where write-back stops"
     );
     assert!(WORTH_REPLACING.0 <= slow, "a new mirror must not slow its disk from the start");
-    assert!(
-        (full - repair) as u64 * FLASH_PARTS_PER_TAIL >= full as u64,
-        "a takeover's tail must fit in the flash that repair leaves free"
-    );
 };

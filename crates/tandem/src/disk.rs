@@ -29,7 +29,7 @@ pub enum Command {
         /// iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, or tandem://HOST:PORT/NAME or NAME.raw on the test array
         #[arg(long, value_name = "URI")]
         volume: String,
-        /// How much of the volume is the disk. If 64M remain, they become the journal
+        /// How much of the volume is the disk. The 64M after that become its journal. Required
         #[arg(long, value_parser = parse_size)]
         size: Option<u64>,
         /// Accept a target on which a fenced owner's writes in flight can still land
@@ -213,11 +213,8 @@ fn print_spec(global: &Global, spec: &DiskSpec) -> anyhow::Result<()> {
     });
     global.print(&result, |_| {
         let (size, policy) = (format_size(*size_bytes), tables::word(policy));
-        let limit = write_limit.map_or("no write limit".into(), |it| format!("{it} writes a second"));
-        let mut text = format!("{name}: {size}, {policy}, {copies} copies, weight {weight}, {limit}.");
-        if volume.journal_bytes == 0 {
-            text += "\nThe volume has no room for a journal, so with no mirror in reach some writes will wait.";
-        }
-        text
+        let limit =
+            write_limit.map_or("no write limit".into(), |it| format!("{it} writes a second"));
+        format!("{name}: {size}, {policy}, {copies} copies, weight {weight}, {limit}.")
     })
 }

@@ -57,7 +57,7 @@ mod promises_hold_when {
         owner_alone_then_rolled_back
         two_hosts
         mirror_space_full
-        no_journal
+        full_journal
         write_through_policy
         etcd_down
         etcd_deleted

@@ -87,7 +87,7 @@ fn a_removed_disks_volume_can_be_added_again_with_its_data() -> Result<()> {
     let cluster = cluster().up()?;
     dirty_disk(&cluster)?;
     assert_refused(&cluster, "disk remove vm", "detach")?;
-    assert_refused(&cluster, "disk add twin --volume vm.raw", "belongs to disk vm")?;
+    assert_refused(&cluster, "disk add twin --volume vm.raw --size 16M", "belongs to disk vm")?;
     cluster.detach("vm")?;
     for _ in 0..2 {
         run(&cluster, "disk remove vm")?;
@@ -95,8 +95,6 @@ fn a_removed_disks_volume_can_be_added_again_with_its_data() -> Result<()> {
 
     assert_refused(&cluster, "disk create vm --size 16M", "has been used")?;
     assert_refused(&cluster, "disk add old --volume vm.raw --size 1G", "has only")?;
-    assert_eq!(run(&cluster, "disk add whole --volume vm.raw")?["journal_bytes"], 0);
-    run(&cluster, "disk remove whole")?;
     assert_eq!(
         run(&cluster, "disk add old --volume vm.raw --size 16M")?["journal_bytes"],
         64 << 20

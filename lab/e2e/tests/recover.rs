@@ -119,29 +119,28 @@ fn detached_disks_come_back_and_a_name_goes_to_the_last_disk_that_had_it() -> Re
 }
 
 #[test]
-fn a_disk_without_a_journal_stays_stopped_if_its_owner_is_gone_until_the_risk_is_accepted()
--> Result<()> {
+fn a_disk_whose_whole_write_set_may_be_gone_stays_stopped_until_the_risk_is_accepted() -> Result<()>
+{
     let cluster = cluster(3)?;
-    let path = cluster.array_path("bare");
-    std::fs::File::create_new(&path)?.set_len(8 << 20)?;
-    cluster.run(&["disk", "add", "bare", "--volume", &path.display().to_string()])?;
-    cluster.create_disk("vm", "8M")?;
-    for name in ["bare", "vm"] {
-        io(&cluster.attach(name, "h1")?.nbd, "write -P 1 0 1M")?;
-    }
-    cluster.kill("h1")?;
+    cluster.create_disk("two", "8M")?;
+    cluster.run(&["disk", "create", "vm", "--size", "8M", "--copies", "3"])?;
+    io(&cluster.attach("two", "h1")?.nbd, "write -P 1 0 1M")?;
+    cluster.drain("two")?;
+    io(&cluster.attach("vm", "h1")?.nbd, "write -P 1 0 1M")?;
+    cluster.kill_together(&["h1", "h2"])?;
     restart_etcd(&cluster, None)?;
 
     ensure!(cluster.refusal(&["recover", "--yes"])?.contains("--gone"));
-    ensure!(
-        cluster.refusal(&["recover", "--yes", "--gone", "h1"])?.contains("1 disk(s) stay stopped")
-    );
-    io(&cluster.force_attach("vm", "h2")?.nbd, "read -P 1 0 1M")?;
-    let refusal = cluster.refusal(&["disk", "attach", "bare", "--host", "h2", "--force"])?;
-    ensure!(refusal.contains("no journal"), "{refusal}");
+    let refusal = cluster.refusal(&["recover", "--yes", "--gone", "h1", "--gone", "h2"])?;
+    ensure!(refusal.contains("1 disk(s) stay stopped"), "{refusal}");
+    io(&cluster.force_attach("vm", "h3")?.nbd, "read -P 1 0 1M")?;
+    let attach = ["disk", "attach", "two", "--host", "h3", "--force"];
+    let refusal = cluster.refusal(&attach)?;
+    ensure!(refusal.contains("the ledgers of h1, h2 are gone"), "{refusal}");
 
     let epoch = cluster.show("vm")?.epoch;
-    let plan: Value = cluster.json(&["recover", "--yes", "--accept-loss", "bare"])?;
+    let plan: Value = cluster.json(&["recover", "--yes", "--accept-loss", "two"])?;
     ensure!(plan["applied"] == true && cluster.show("vm")?.epoch == epoch, "{plan}");
-    io(&cluster.force_attach("bare", "h2")?.nbd, "read -P 1 0 1M")
+    cluster.run(&[&attach[..], &["--accept-loss"]].concat())?;
+    io(&cluster.force_attach("two", "h3")?.nbd, "read -P 1 0 1M")
 }

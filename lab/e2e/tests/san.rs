@@ -138,7 +138,7 @@ fn a_removed_disks_lun_is_free_to_be_added_again() -> Result<()> {
     Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
     cluster.detach("vm")?;
     let uri = san.uri();
-    let again = ["disk", "add", "other", "--volume", &uri, WITHOUT_ABORT];
+    let again = ["disk", "add", "other", "--size", "16M", "--volume", &uri, WITHOUT_ABORT];
     assert!(cluster.refusal(&again)?.contains("another Tandem disk"));
 
     cluster.run(&["disk", "remove", "vm"])?;
@@ -154,11 +154,20 @@ fn one_lun_cannot_be_two_disks_under_two_addresses() -> Result<()> {
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
     let second_portal = Valve::new(san.portal())?;
     let alias = san.uri().replace(&san.portal().to_string(), &second_portal.address().to_string());
-    let twin = ["disk", "add", "twin", "--volume", &alias, WITHOUT_ABORT];
+    let twin = ["disk", "add", "twin", "--size", "16M", "--volume", &alias, WITHOUT_ABORT];
     let refusal = cluster.refusal(&twin)?;
     assert!(refusal.contains("disk vm is on the same volume, naa."), "{refusal}");
 
-    cluster.run(&["disk", "add", "other", "--volume", &other.uri(), WITHOUT_ABORT])?;
+    cluster.run(&[
+        "disk",
+        "add",
+        "other",
+        "--size",
+        "16M",
+        "--volume",
+        &other.uri(),
+        WITHOUT_ABORT,
+    ])?;
     cluster.run(&["disk", "remove", "vm"])?;
     cluster.run(&twin).map(drop)
 }
@@ -187,6 +196,19 @@ fn another_lun_at_a_disks_address_is_never_written() -> Result<()> {
 }
 
 #[test]
+fn a_lun_without_a_size_or_without_room_is_refused_and_left_as_it_was() -> Result<()> {
+    let (san, cluster) = (San::tgt(DISK_BYTES as u64)?, cluster()?);
+    OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&image(1), 0)?;
+    let uri = san.uri();
+    let refusal = cluster.refusal(&["disk", "add", "vm", "--volume", &uri, WITHOUT_ABORT])?;
+    assert!(refusal.contains("--size is needed"), "{refusal}");
+    let refusal = cluster.refusal(&add(&uri, &[WITHOUT_ABORT, "--force"]))?;
+    assert!(refusal.contains("grow the volume by 64M"), "{refusal}");
+    assert!(fs::read(san.lun_path())? == image(1) && cluster.show("vm").is_err());
+    Ok(())
+}
+
+#[test]
 fn a_size_that_puts_the_journal_or_the_fence_over_data_needs_force() -> Result<()> {
     let cluster = cluster()?;
     for offset in [20 << 20, 80 << 20] {
@@ -204,15 +226,21 @@ fn a_size_that_puts_the_journal_or_the_fence_over_data_needs_force() -> Result<(
 /// A read past the end of the file behind a LUN is the one medium error that tgt gives on demand.
 #[test]
 fn a_medium_error_fails_one_read_and_stops_nothing_else() -> Result<()> {
-    let (san, cluster) = (San::tgt(DISK_BYTES as u64)?, cluster()?);
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
     let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    // After this the superblock is at rest. A write to it would make the file long again.
+    guest.write(0, &[1; 512])?;
+    cluster.drain("vm")?;
     let last = DISK_BYTES as u64 - 512;
-    OpenOptions::new().write(true).open(san.lun_path())?.set_len(last)?;
+    let rest = fs::read(san.lun_path())?.split_off(DISK_BYTES);
+    let lun = OpenOptions::new().write(true).open(san.lun_path())?;
+    lun.set_len(last)?;
     assert!(guest.read(last, 512).is_err());
     assert_eq!(guest.read(last - 512, 512)?, [0; 512]);
     assert!(cluster.log("h1")?.contains(&format!("512 bytes at {last}: medium error")));
 
+    lun.write_all_at(&rest, DISK_BYTES as u64)?;
     write_image(&mut guest, 1)?;
     cluster.drain("vm")?;
     assert!(lun_holds(&san, 1)?);

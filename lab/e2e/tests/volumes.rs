@@ -17,11 +17,13 @@ fn a_link_to_a_disks_volume_cannot_be_a_second_disk() -> Result<()> {
     let cluster = cluster()?;
     cluster.create_disk("vm", "8M")?;
     symlink(cluster.array_path("vm"), cluster.array_path("soft"))?;
-    let refusal = cluster.refusal(&["disk", "add", "twin", "--volume", "soft.raw"])?;
+    let refusal =
+        cluster.refusal(&["disk", "add", "twin", "--volume", "soft.raw", "--size", "8M"])?;
     assert!(refusal.contains("disk vm is on the same volume"), "{refusal}");
 
     fs::hard_link(cluster.array_path("vm"), cluster.array_path("hard"))?;
-    let refusal = cluster.refusal(&["disk", "add", "twin", "--volume", "hard.raw"])?;
+    let refusal =
+        cluster.refusal(&["disk", "add", "twin", "--volume", "hard.raw", "--size", "8M"])?;
     assert!(refusal.contains("another hard link"), "{refusal}");
     Ok(())
 }
@@ -30,11 +32,11 @@ fn a_link_to_a_disks_volume_cannot_be_a_second_disk() -> Result<()> {
 fn a_link_that_is_pointed_at_another_volume_is_never_written_through() -> Result<()> {
     let cluster = cluster()?;
     for name in ["ours", "theirs"] {
-        File::create(cluster.array_path(name))?.set_len(8 << 20)?;
+        File::create(cluster.array_path(name))?.set_len(72 << 20)?;
     }
     let link = cluster.array_path("link");
     symlink("ours.raw", &link)?;
-    cluster.run(&["disk", "add", "vm", "--volume", "link.raw"])?;
+    cluster.run(&["disk", "add", "vm", "--volume", "link.raw", "--size", "8M"])?;
     Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 512])?;
 
     cluster.kill("array")?;
@@ -73,4 +75,52 @@ fn a_volume_with_an_old_journal_is_added_again_at_its_size_and_no_smaller() -> R
     let refusal = cluster.refusal(&add("7M"))?;
     assert!(refusal.contains(&format!("the first at byte {}", DISK_BYTES - 4096)), "{refusal}");
     cluster.run(&add("8M")).map(drop)
+}
+
+#[test]
+fn a_volume_is_added_only_with_a_size_and_room_for_the_journal_past_it() -> Result<()> {
+    let cluster = cluster()?;
+    let (path, image) = (cluster.array_path("old"), vec![7; 8 << 20]);
+    fs::write(&path, &image)?;
+    let add = ["disk", "add", "vm", "--volume", "old.raw", "--size", "8M"];
+    let refusal = cluster.refusal(&add[..5])?;
+    assert!(refusal.contains("grow it by 64M and pass --size 8388608"), "{refusal}");
+    let refusal = cluster.refusal(&[&add[..], &["--force"]].concat())?;
+    assert!(refusal.contains("grow the volume by 64M"), "{refusal}");
+    assert!(fs::read(&path)? == image && cluster.show("vm").is_err());
+
+    let file = File::options().write(true).open(&path)?;
+    file.set_len((72 << 20) - 512)?;
+    let refusal = cluster.refusal(&add)?;
+    assert!(refusal.contains("by 1M (512 bytes are missing)"), "{refusal}");
+    file.set_len(72 << 20)?;
+    cluster.run(&add)?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    assert_eq!(guest.read((8 << 20) - 512, 512)?, [7; 512]);
+    Ok(())
+}
+
+#[test]
+fn an_existing_disk_without_a_journal_is_refused_untouched_and_the_advice_works() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8M")?;
+    cluster.edit_entry("vm", |entry| entry.spec.volume.journal_bytes = 0)?;
+    let (path, image) = (cluster.array_path("vm"), vec![7; 8 << 20]);
+    fs::write(&path, &image)?;
+
+    let advice = "grow its volume by 64M, and add it again with --size 8388608";
+    for command in [&["disk", "attach", "vm", "--host", "h1"][..], &["disk", "drain", "vm"]] {
+        let refusal = cluster.refusal(command)?;
+        assert!(refusal.contains(advice), "{refusal}");
+    }
+    let view = cluster.show("vm")?;
+    assert!(view.state == "stopped" && view.detail.is_some_and(|it| it.contains(advice)));
+    assert!(view.epoch == 0 && fs::read(&path)? == image);
+
+    cluster.run(&["disk", "remove", "vm"])?;
+    File::options().write(true).open(&path)?.set_len(72 << 20)?;
+    cluster.run(&["disk", "add", "vm", "--volume", "vm.raw", "--size", "8388608"])?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    assert_eq!(guest.read((8 << 20) - 512, 512)?, [7; 512]);
+    Ok(())
 }

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use tandem_log::{DiskId, Geometry, HostId};
+use tandem_log::{DiskId, Geometry, HostId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{DiskSpec, Policy, Tuning, Volume};
 
 use crate::dice::{ms, us};
@@ -57,12 +58,21 @@ pub struct DiskLayout {
 }
 
 impl DiskLayout {
+    /// The smallest journal that has room for all that a disk has in flight.
+    pub const JOURNAL_BYTES: u64 = 1 << 20;
+    /// A journal whose ring is too small for any frame, and so is always full.
+    pub const FULL_JOURNAL_BYTES: u64 = JournalSuperblock::BYTES + SECTOR_BYTES;
+
     /// A write-back disk with two copies and a small journal. `number` starts at 1.
     pub fn new(number: u64, size_bytes: u64) -> Self {
         let name = format!("d{number}");
         let spec = DiskSpec {
             id: DiskId(number),
-            volume: Volume { uri: name.clone(), identity: None, journal_bytes: 1 << 20 },
+            volume: Volume {
+                uri: name.clone(),
+                identity: None,
+                journal_bytes: Self::JOURNAL_BYTES,
+            },
             name,
             size_bytes,
             copies: 2,

@@ -1,7 +1,7 @@
 //! Closing an epoch, when that races with a takeover or leaves records behind.
 
 use tandem_protocol::Command;
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const OLD: Node = Node(0);
 const NEW: Node = Node(1);
@@ -32,9 +32,9 @@ fn a_stale_owner_that_shuts_down_leaves_its_successors_epoch_alone() -> Verdict 
 }
 
 #[test]
-fn a_write_caught_with_no_mirror_and_no_journal_goes_through_to_the_array() -> Verdict {
+fn a_write_caught_with_no_mirror_and_a_full_journal_goes_through_to_the_array() -> Verdict {
     let mut layout = Layout::plain(3);
-    layout.disks[0].spec.volume.journal_bytes = 0;
+    layout.disks[0].spec.volume.journal_bytes = DiskLayout::FULL_JOURNAL_BYTES;
     let mut world = World::new(layout, 1);
     let disk = world.disks()[0];
     world.attach(OLD, disk)?;

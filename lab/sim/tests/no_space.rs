@@ -1,4 +1,4 @@
-//! A takeover that has nowhere to copy the last writes, on a volume without a journal.
+//! A takeover that has nowhere to copy the last writes, not even in the journal.
 
 use tandem_log::DiskId;
 use tandem_protocol::{Action, ArrayOp, Command, DiskState};
@@ -15,7 +15,7 @@ fn dead_owner(seed: u64, copies: u16, array_ops_per_second: u64) -> Verdict<Worl
     let mut layout = Layout::plain(copies);
     layout.disks = vec![DiskLayout::new(DISK.0, 4 << 20)];
     layout.disks[0].spec.copies = copies.into();
-    layout.disks[0].spec.volume.journal_bytes = 0;
+    layout.disks[0].spec.volume.journal_bytes = DiskLayout::FULL_JOURNAL_BYTES;
     layout.speeds.array_ops_per_second = array_ops_per_second;
     layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
     let mut world = World::new(layout, seed);

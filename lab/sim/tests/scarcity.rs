@@ -84,7 +84,7 @@ fn writes_that_queue_for_a_slow_link_are_not_sent_over_and_over() -> Verdict {
     const LINK_BYTES_PER_SECOND: u64 = 2_000_000;
     let mut layout = Layout::plain(3);
     layout.speeds.link_bytes_per_second = LINK_BYTES_PER_SECOND;
-    layout.disks[0].spec.volume.journal_bytes = 0;
+    layout.disks[0].spec.volume.journal_bytes = DiskLayout::FULL_JOURNAL_BYTES;
     let mut world = World::new(layout, 1);
     let disk = world.disks()[0];
     world.attach(OWNER, disk)?;

@@ -78,11 +78,12 @@ impl NewDisk {
     }
 
     fn entry(&self, uri: &VolumeUri, volume: VolumeInfo, size_bytes: Option<u64>) -> Result<Entry> {
-        let size_bytes = size_bytes.unwrap_or(volume.size_bytes / SECTOR_BYTES * SECTOR_BYTES);
-        check_size(size_bytes)?;
-        let too_small = Error::VolumeTooSmall { volume_bytes: volume.size_bytes };
-        let spare_bytes = volume.size_bytes.checked_sub(size_bytes).ok_or(too_small)?;
-        let journal_bytes = if spare_bytes >= JOURNAL_BYTES { JOURNAL_BYTES } else { 0 };
+        let volume_bytes = volume.size_bytes;
+        let size_bytes = size_bytes.ok_or(Error::SizeNeeded { volume_bytes })?;
+        let journal_bytes = JOURNAL_BYTES;
+        if let missing_bytes @ 1.. = (size_bytes + journal_bytes).saturating_sub(volume_bytes) {
+            return Err(Error::VolumeTooSmall { volume_bytes, missing_bytes });
+        }
         let spec = DiskSpec {
             // A guest that could guess this could forge records, so it comes from the kernel.
             id: DiskId(getrandom::u64().expect("the kernel has randomness")),
@@ -118,8 +119,8 @@ impl Operator {
         .await
     }
 
-    /// Makes a disk of the first `size_bytes` of an existing volume, or else of all of it. It also
-    /// returns the risks that the operator must be told of.
+    /// Makes a disk of the first `size_bytes` of an existing volume. The size is never inferred, since
+    /// the end of a volume may be its guest's. It also returns the risks that the operator must be told of.
     pub async fn add(
         &self,
         new: &NewDisk,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tandem_log::HostId;
-use tandem_protocol::{DiskState, Entry};
+use tandem_protocol::{DiskState, Entry, Refusal};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
@@ -43,7 +43,11 @@ impl Operator {
     ) -> Result<()> {
         // A restored entry may say that the disk is drained when it is not.
         self.with_retries(|| self.registry.cluster()).await?.era()?;
-        if let Some(reason) = self.disk(name).await?.entry.stopped {
+        let entry = self.disk(name).await?.entry;
+        if !entry.spec.has_journal() {
+            return Err(Error::Unusable(Refusal::NoJournal(entry.spec.size_bytes)));
+        }
+        if let Some(reason) = entry.stopped {
             return Err(Error::Stopped { name: name.to_owned(), reason });
         }
         let next_step = async || route(&self.disk(name).await?).await;

@@ -69,16 +69,10 @@ pub(crate) async fn read_spare(
 }
 
 /// The epoch of the LUN's fence, and the bytes of `extent`. A reservation stops only writes.
-pub(crate) async fn peek(
-    lun: Lun,
-    extent: Option<Range<u64>>,
-) -> Result<(Epoch, Bytes), AdminError> {
+pub(crate) async fn peek(lun: Lun, extent: Range<u64>) -> Result<(Epoch, Bytes), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
-        let mut bytes = Bytes::new();
-        if let Some(Range { start, end }) = extent {
-            bytes = session.retry(&Command::read(start, end - start)).await?;
-        }
+        let bytes = session.retry(&Command::read(extent.start, extent.end - extent.start)).await?;
         let mut keys = Registrar { session: &session, abort: false }.keys().await?;
         if let Some(sector) = lun.mark_sector {
             keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);
@@ -109,16 +103,13 @@ async fn examine(
 ) -> Result<Adopted, Fault> {
     let session = login(&lun).await?;
     let lun_bytes = Limits::read(&session).await?.size_bytes;
-    // The operator gives up the space past the disk only by leaving room for a journal.
-    let mark_offset = (!journal.is_empty()).then(|| {
-        if journal.end >= lun_bytes {
-            journal.end -= MARK_ROOM_BYTES.min(journal.end - journal.start);
-        }
-        journal.end
-    });
-    lun.mark_sector = mark_offset.map(|offset| offset / SECTOR_BYTES);
+    if journal.end >= lun_bytes {
+        journal.end -= MARK_ROOM_BYTES;
+    }
+    let mark_offset = journal.end;
+    lun.mark_sector = Some(mark_offset / SECTOR_BYTES);
 
-    let Fencing { aborts, persists } = try_fencing(&lun).await?;
+    let aborts = try_fencing(&lun).await?;
     lun.abort = aborts;
     let mut warnings = Vec::new();
     if !aborts && !allow_no_abort {
@@ -129,20 +120,9 @@ async fn examine(
     } else if !aborts {
         warnings.push(format!("fencing without PREEMPT AND ABORT has a risk: {NO_ABORT_RISK}"));
     }
-    if !persists && mark_offset.is_none() {
-        warnings.push(
-            "the target forgets reservations when it restarts, and the LUN has no room past the \
-             disk to note them: after a restart, an old owner could write again"
-                .into(),
-        );
-    }
 
-    let mut fence_epoch = Epoch(0);
-    if let Some(offset) = mark_offset
-        && let Some(key) = mark::read(&session, offset).await?
-    {
-        fence_epoch = key.token()?.epoch;
-    }
+    let mark = mark::read(&session, mark_offset).await?;
+    let fence_epoch = mark.map(Key::token).transpose()?.unwrap_or_default().epoch;
     let volume = Volume {
         uri: lun.to_stored(),
         identity: lun.identity.clone(),
@@ -151,13 +131,9 @@ async fn examine(
     Ok(Adopted { volume, fence_epoch, warnings })
 }
 
-struct Fencing {
-    aborts: bool,
-    persists: bool,
-}
-
-/// Has one session fence another, and leaves the LUN as it was.
-async fn try_fencing(lun: &Lun) -> Result<Fencing, Fault> {
+/// Has one session fence another, and leaves the LUN as it was. Returns whether the target has
+/// PREEMPT AND ABORT.
+async fn try_fencing(lun: &Lun) -> Result<bool, Fault> {
     let keys = Registrar { session: &login(lun).await?, abort: false }.keys().await;
     let keys = keys.map_err(|fault| match fault {
         Fault::Unsupported(_) => Fault::Unusable(
@@ -173,8 +149,6 @@ async fn try_fencing(lun: &Lun) -> Result<Fencing, Fault> {
 
     let mut sessions = vec![take(0, false).await?];
     let trial = async {
-        let old = Registrar { session: &sessions[0], abort: false };
-        let persists = old.register_durably(Key(first)).await.is_ok();
         let (new, aborts) = match take(1, true).await {
             Err(Fault::Unsupported(_)) => (take(2, false).await?, false),
             taken => (taken?, true),
@@ -192,7 +166,7 @@ async fn try_fencing(lun: &Lun) -> Result<Fencing, Fault> {
         // The bytes that are there already, in case the target lets them through.
         let sector = sessions[1].retry(&Command::read(0, SECTOR_BYTES)).await?;
         match sessions[0].retry(&Command::write(0, sector, false)).await {
-            Err(Fault::Conflict) => Ok(Fencing { aborts, persists }),
+            Err(Fault::Conflict) => Ok(aborts),
             Err(fault) => Err(fault),
             Ok(_) => Err(Fault::Unusable(
                 "the target does not enforce its reservations: use another target".into(),

@@ -105,7 +105,7 @@ pub(super) struct Registrar<'a> {
 
 impl Registrar<'_> {
     /// Registers `own`, and asks that the LUN keep its reservations through a power loss.
-    pub(super) async fn register_durably(&self, own: Key) -> Result<(), Fault> {
+    async fn register_durably(&self, own: Key) -> Result<(), Fault> {
         self.change(Change::RegisterAndIgnoreExistingKey, Key::NONE, own, true).await
     }
 

@@ -19,7 +19,7 @@ pub struct Lun {
     pub(super) number: u8,
     /// `abort=no` turns it off, for a target that has only plain PREEMPT.
     pub(super) abort: bool,
-    /// `mark=SECTOR`: where the fence is copied to, if there is room.
+    /// `mark=SECTOR`: where the fence is copied to. `disk add` sets it.
     pub(super) mark_sector: Option<u64>,
     /// What every login must find there. It is kept beside the URI, and not in it.
     pub(super) identity: Option<VolumeId>,

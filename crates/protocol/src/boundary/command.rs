@@ -116,6 +116,11 @@ pub enum Refusal {
     /// The registry's entry cannot be trusted.
     #[error("the disk is stopped, because {0}: run `tandem recover`")]
     Stopped(String),
+    /// Version 0.2 added it on a volume with no room past the disk.
+    #[error(
+        "the disk has no journal, which every disk now needs, and it has not been touched: detach it with the version that added it, run `tandem disk remove`, grow its volume by 64M, and add it again with --size {0}"
+    )]
+    NoJournal(u64),
 }
 
 /// A host's view of itself.

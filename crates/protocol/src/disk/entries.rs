@@ -241,7 +241,9 @@ impl Disk {
 
     pub(super) fn usable_entry(&self) -> Result<Rc<Entry>, Refusal> {
         self.stopped().map_or(Ok(()), |reason| Err(Refusal::Stopped(reason)))?;
-        self.entry().ok_or(Refusal::NoSuchDisk)
+        let entry = self.entry().ok_or(Refusal::NoSuchDisk)?;
+        let size_bytes = entry.spec.size_bytes;
+        entry.spec.has_journal().then_some(entry).ok_or(Refusal::NoJournal(size_bytes))
     }
 
     fn verify_soon(self: &Rc<Self>) {

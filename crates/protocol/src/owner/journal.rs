@@ -117,9 +117,6 @@ impl Owner {
         let (mut metas, mut committed) = (Vec::new(), Seq(0));
         // What is read here will be relied on, so it must not be something that the array can forget.
         self.retry(ArrayOp::Flush).await;
-        if size == 0 {
-            return (metas, committed);
-        }
         let mut buffer = self.read_journal_prefix(start..start + frame::HEADER_BYTES).await;
         loop {
             let position = self.journal.borrow().tail();

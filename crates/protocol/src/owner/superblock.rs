@@ -16,8 +16,8 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use tandem_log::{SECTOR_BYTES, checksum};
 
+use super::Owner;
 use super::array::{Backoff, MediumError};
-use super::{Owner, Phase};
 use crate::limits::JOURNAL_SUPERBLOCK_BYTES;
 use crate::rules::{Rule, holds};
 use crate::share::{Permit, Turn};
@@ -40,10 +40,10 @@ impl JournalSuperblock {
     /// Its size.
     pub const BYTES: u64 = JOURNAL_SUPERBLOCK_BYTES;
 
-    /// Where it is on a disk's volume, or `None` if that has no journal.
-    pub fn extent(spec: &DiskSpec) -> Option<Range<u64>> {
-        let end = spec.size_bytes + spec.volume.journal_bytes;
-        (spec.volume.journal_bytes >= Self::BYTES).then(|| end - Self::BYTES..end)
+    /// Where it is on the volume of a disk that [has a journal](DiskSpec::has_journal).
+    pub fn extent(spec: &DiskSpec) -> Range<u64> {
+        let start = spec.journal_ring().end;
+        start..start + Self::BYTES
     }
 
     /// Whether a sector is the first of a slot that has been written.
@@ -123,16 +123,13 @@ impl Owner {
     }
 
     pub(super) fn is_in_superblock(&self, offset: u64) -> bool {
-        JournalSuperblock::extent(&self.entry.borrow().spec).is_some_and(|it| it.contains(&offset))
+        JournalSuperblock::extent(&self.entry.borrow().spec).contains(&offset)
     }
 
     /// Checks the entry against the superblock once the volume is fenced, and then keeps that current.
     pub(super) async fn keep_superblock(self: Rc<Self>) {
         let (progress, spec) = (&self.superblock, self.entry().spec.clone());
-        let Some(extent) = JournalSuperblock::extent(&spec) else {
-            progress.checked.set(true);
-            return progress.changed.notify();
-        };
+        let extent = JournalSuperblock::extent(&spec);
         let found = self.read_superblock(extent.start).await;
         let newest = found.newest_slot(&spec);
         if let Some((_, ahead)) = newest.filter(|(_, it)| !self.entry().log.descends_from(it.log))
@@ -202,42 +199,20 @@ impl Owner {
         self.superblock.changed.until(|| self.superblock.checked.get()).await;
     }
 
-    /// Waits until the superblock, if the volume has one, has the entry as it is now.
+    /// Waits until the superblock has the entry as it is now.
     pub async fn write_superblock(&self) {
         let (progress, entry) = (&self.superblock, self.entry());
-        if JournalSuperblock::extent(&entry.spec).is_some() && !self.is_entry_recoverable() {
+        if !self.is_entry_recoverable() {
             progress.wanted.set(Some(entry.log));
             progress.changed.notify();
             progress.changed.until(|| progress.written.get() >= Some(entry.log)).await;
         }
     }
 
-    /// Whether a recovery would find the entry as it is now, or else know that it cannot.
+    /// Whether a recovery would find the entry as it is now.
     pub(super) fn is_entry_recoverable(&self) -> bool {
-        let (entry, ledger) = (self.entry.borrow(), &self.node.ledger);
-        if !holds(Rule::SuperblockBeforeWriteThrough) {
-            return true;
-        }
-        if JournalSuperblock::extent(&entry.spec).is_some() {
-            return self.superblock.written.get() >= Some(entry.log);
-        }
-        // If the ledger has nothing of this claim, the array's fence shows that it is incomplete.
-        ledger.durable(self.disk.id).is_some_and(|it| it.entry.log >= entry.log)
-            || ledger.latest(self.disk.id).is_none_or(|it| it.entry.epoch < self.epoch)
-    }
-
-    /// On a volume without a journal, an owner whose ledger has stopped in mid-epoch begins another.
-    pub(super) async fn make_entry_recoverable(&self) {
-        if JournalSuperblock::extent(&self.entry().spec).is_some() {
-            return self.write_superblock().await;
-        }
-        // There is no way back from here, so it must not begin while the registry is down.
-        let _ = self.disk.refresh().await;
-        // The refresh itself may have ended the claim, and a task is cancelled only where it waits.
-        if !self.is_entry_recoverable() || self.phase() == Phase::Ended {
-            self.end("its ledger is behind, and its volume has no journal");
-            std::future::pending::<()>().await;
-        }
+        self.superblock.written.get() >= Some(self.entry.borrow().log)
+            || !holds(Rule::SuperblockBeforeWriteThrough)
     }
 }
 

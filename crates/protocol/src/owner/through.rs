@@ -80,7 +80,7 @@ impl Owner {
                 && !self.is_logged(&part)
                 && !self.is_entry_recoverable()
             {
-                self.make_entry_recoverable().await;
+                self.write_superblock().await;
             }
             if stored == Stored::InLog {
                 // Its own records supersede the older ones.

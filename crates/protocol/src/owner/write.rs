@@ -23,7 +23,7 @@ use super::through::Priority;
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
-use crate::limits::{COMMIT_WINDOW_BYTES, FLASH_PARTS_PER_TAIL, MIRROR_GRACE};
+use crate::limits::{COMMIT_WINDOW_BYTES, MIRROR_GRACE};
 use crate::message::{AppendContext, Body, Health};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
@@ -449,13 +449,9 @@ impl WritePath<'_> {
         self.node.tuning.large_write_window_bytes.max(1) + on_its_way
     }
 
-    /// The uncommitted records must fit, for a takeover, into the journal's reserve or, without a
-    /// journal, into the part of a flash that is held back for repair.
+    /// The uncommitted records must fit, for a takeover, into the journal's reserve.
     pub fn has_room_to_append(&self) -> bool {
-        let reserve = match self.entry.spec.volume.journal_bytes {
-            0 => self.node.geometry.bytes() / FLASH_PARTS_PER_TAIL,
-            journal_bytes => journal_bytes / 4,
-        };
+        let reserve = self.entry.spec.volume.journal_bytes / 4;
         self.state.commits.uncommitted_bytes() < reserve.min(COMMIT_WINDOW_BYTES)
     }
 

@@ -70,7 +70,7 @@ impl HostLedger {
 pub struct VolumeFacts {
     /// The epoch of its fence.
     pub fence: Epoch,
-    /// The superblock of its journal, which is empty if it has none.
+    /// The superblock of its journal.
     pub superblock: JournalSuperblock,
 }
 
@@ -80,12 +80,6 @@ pub enum Doubt {
     /// The array did not answer for the volume.
     #[error("its volume cannot be read ({0}), so its fence is unknown")]
     VolumeUnreadable(String),
-    /// Neither a superblock nor the last owner's ledger has the last watermark.
-    #[error(
-        "its volume has no journal and its last owner's ledger is gone, so a replay of the log \
-         might undo writes that went straight to the array"
-    )]
-    WatermarkUnknown,
     /// Enough ledgers are gone to hide a whole write set.
     #[error("the ledgers of {} are gone, and they alone may have had its last writes", names(.0))]
     TooManyLedgersLost(Vec<HostId>),
@@ -229,7 +223,7 @@ impl Survey {
         };
         let mut rebuilt = self.rebuild(&newest, &all);
         let fence = volume.map(|it| it.fence).unwrap_or_default();
-        if doubt == Some(Doubt::WatermarkUnknown) || all.iter().all(|it| it.epoch < fence) {
+        if all.iter().all(|it| it.epoch < fence) {
             // The history that is lost may also have forced this guest out.
             (rebuilt.attachment, rebuilt.migration) = (None, None);
         }
@@ -276,13 +270,7 @@ impl Survey {
         if writers.is_empty() && !has_unknown_claim {
             return None;
         }
-        // Some host may have changed the log, and its own word on that is gone. It can have written
-        // through only if it had fenced the volume.
-        let may_have_written_through = has_unknown_claim || writers.iter().any(|it| it.1 == fence);
-        let has_superblock = JournalSuperblock::extent(&newest.spec).is_some();
-        if may_have_written_through && !has_superblock && !newest.is_at_rest() {
-            return Some(Doubt::WatermarkUnknown);
-        }
+        // Some host may have changed the log, and its own word on that is gone.
         let lost: BTreeSet<_> =
             writers.iter().map(|it| it.0).chain(self.hosts_without_ledger()).collect();
         let hides_a_write_set = lost.len() >= newest.spec.copies;

@@ -30,7 +30,7 @@ fn moved(old: &Entry, owner: u64, mirror: u64) -> Entry {
     })
 }
 
-/// A disk with a journal that h1 serves and h2 mirrors.
+/// A disk that h1 serves and h2 mirrors.
 pub fn attached_entry() -> Entry {
     let spec = DiskSpec {
         id: DISK,
@@ -44,12 +44,6 @@ pub fn attached_entry() -> Entry {
         unknown: Default::default(),
     };
     moved(&Entry::new(spec), 1, 2)
-}
-
-fn without_journal() -> Entry {
-    let mut entry = attached_entry();
-    entry.spec.volume.journal_bytes = 0;
-    entry
 }
 
 fn survey(ledgers: &[(u64, &Entry)], gone: &[u64]) -> Survey {
@@ -136,38 +130,11 @@ fn a_mirror_that_only_the_lost_owner_had_listed_is_sealed_too() {
 }
 
 #[test]
-fn without_a_journal_only_the_owners_ledger_proves_the_watermark() {
-    let entry = without_journal();
-    assert_eq!(examine(&survey(&[(1, &entry)], &[2]), None, 1).doubt, None);
-    let doubt = Some(Doubt::WatermarkUnknown);
-    assert_eq!(examine(&survey(&[(2, &entry)], &[1]), None, 1).doubt, doubt);
-    assert_eq!(examine(&survey(&[(1, &entry), (2, &entry)], &[3]), None, 2).doubt, doubt);
-}
-
-#[test]
-fn a_disk_whose_last_owners_history_is_lost_comes_back_detached() {
-    let finding = examine(&survey(&[(2, &without_journal())], &[1]), None, 1);
-    assert!(finding.newest.attachment.is_some() && finding.rebuilt(Era(1)).attachment.is_none());
-}
-
-#[test]
 fn a_disk_that_some_forgotten_claim_has_fenced_comes_back_detached() {
     let entry = attached_entry();
     let survey = survey(&[(1, &entry), (2, &entry)], &[3]);
     let attachment = |fence| examine(&survey, None, fence).rebuilt(Era(1)).attachment;
     assert_eq!([1, 2].map(|fence| attachment(fence).is_some()), [true, false]);
-}
-
-#[test]
-fn a_fence_casts_no_doubt_if_its_claimants_ledger_shows_that_it_opened_nothing() {
-    let old = without_journal();
-    let new = after(&old, |entry| entry.raise_watermark(entry.committed + 8));
-    let mut restored = old.clone();
-    restored.claim(host(3));
-    let mut survey = survey(&[(1, &new), (2, &new), (3, &restored)], &[]);
-    assert_eq!(examine(&survey, None, restored.epoch.0).doubt, Some(Doubt::WatermarkUnknown));
-    survey.ledgers[2].records[0].owned = restored.epoch;
-    assert_eq!(examine(&survey, None, restored.epoch.0).doubt, None);
 }
 
 #[test]
@@ -188,10 +155,10 @@ fn an_epoch_opened_from_an_old_entry_is_a_second_history() {
 
 #[test]
 fn a_stopped_entry_yields_to_the_ledger_of_a_host_that_returns() {
-    let old = without_journal();
+    let old = attached_entry();
     let new = after(&old, |entry| entry.raise_watermark(Seq(8)));
-    let stopped = examine(&survey(&[(2, &old)], &[1]), None, 1).stopped(Era(1), "why".into());
-    assert!(examine(&survey(&[(2, &old)], &[1]), Some(&stopped), 1).doubt.is_some());
+    let stopped = examine(&survey(&[(2, &old)], &[1, 3]), None, 1).stopped(Era(1), "why".into());
+    assert!(examine(&survey(&[(2, &old)], &[1, 3]), Some(&stopped), 1).doubt.is_some());
     let finding = examine(&survey(&[(1, &new), (2, &old)], &[]), Some(&stopped), 1);
     assert_eq!((finding.newest, finding.doubt), (new, None));
 }

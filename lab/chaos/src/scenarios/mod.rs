@@ -75,7 +75,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-alone-then-rolled-back", THREE.netns(), write_through::alone_then_rolled_back),
     scenario("two-hosts", THREE.hosts(2), write_through::two_hosts),
     scenario("mirror-space-full", SMALL_FLASH, write_through::mirror_space_full),
-    scenario("no-journal", THREE.netns(), write_through::no_journal),
+    scenario("full-journal", THREE.netns(), write_through::full_journal),
     scenario("write-through-policy", THREE, write_through::policy),
     scenario("etcd-down", THREE, services::etcd_down),
     scenario("etcd-deleted", CROWDED, etcd_loss::deleted),

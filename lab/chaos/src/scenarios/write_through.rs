@@ -2,8 +2,8 @@
 
 use std::fs::File;
 
-use anyhow::{Context, Result, ensure};
-use tandem_admin::Config;
+use anyhow::{Result, ensure};
+use tandem_protocol::recovery::JournalSuperblock;
 
 use super::owner::dirty_disk;
 use crate::check::Check::NothingIsAcknowledgedUnprotected as Protected;
@@ -85,13 +85,14 @@ pub fn mirror_space_full(trial: &mut Trial) -> Result<()> {
     trial.take_over(disk, "h2", Protected)
 }
 
-/// A volume with no room for a journal: writes over dirty blocks must wait for the watermark.
-pub fn no_journal(trial: &mut Trial) -> Result<()> {
-    let (name, size) = (trial.next_name(), DISK_SECTORS * SECTOR_BYTES);
-    let path = trial.cluster.array_path(&name);
-    File::create_new(&path)?.set_len(size)?;
-    let array = Config::load(&trial.cluster.config_path())?.array.context("no array")?.address;
-    trial.cluster.run(&["disk", "add", &name, "--volume", &format!("tandem://{array}/{name}")])?;
+/// A journal with no room for a frame: writes over dirty blocks must wait for the watermark.
+pub fn full_journal(trial: &mut Trial) -> Result<()> {
+    let (name, disk_bytes) = (trial.next_name(), DISK_SECTORS * SECTOR_BYTES);
+    trial.cluster.create_disk(&name, &disk_bytes.to_string())?;
+    let journal_bytes = JournalSuperblock::BYTES + SECTOR_BYTES;
+    trial.cluster.edit_entry(&name, |entry| entry.spec.volume.journal_bytes = journal_bytes)?;
+    let (path, size) = (trial.cluster.array_path(&name), disk_bytes + journal_bytes);
+    File::options().write(true).open(&path)?.set_len(size)?;
     let disk = trial.adopt_disk("h1")?;
     trial.dirty(disk)?;
     trial.mark(disk)?;

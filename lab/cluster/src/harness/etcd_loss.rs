@@ -3,7 +3,10 @@
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use tandem_admin::Config;
+use tandem_protocol::Entry;
+use tandem_tls::Role;
 use tempfile::TempDir;
 
 use super::{Cluster, run_tool};
@@ -32,6 +35,20 @@ impl Cluster {
             self.resume(ETCD)?;
         }
         copied.map(|_| EtcdSnapshot(snapshot))
+    }
+
+    /// Changes the entry of a disk that no host has had yet, to one that no command would make.
+    pub fn edit_entry(&self, name: &str, change: impl FnOnce(&mut Entry)) -> Result<()> {
+        let config = Config::load(&self.config_path())?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            let registry = config.registry(config.credentials(Role::Admin)?);
+            let mut disk = registry.find(name).await?.context("there is no such disk")?;
+            change(&mut disk.entry);
+            let swapped = registry.compare_and_swap(disk.revision, &disk.entry).await?;
+            ensure!(swapped.is_ok(), "the entry of {name} changed meanwhile");
+            Ok(())
+        })
     }
 
     /// Gives a dead etcd the data of a snapshot, or else none.

@@ -6,17 +6,16 @@ use std::ops::Range;
 use tandem_log::DiskId;
 
 use super::{Promise, Verdict};
-use crate::{Ask, Fault, Node, TIMEOUT, World};
+use crate::{Ask, DiskLayout, Fault, Node, TIMEOUT, World};
 
 impl World {
     /// In a calm world, makes a block dirty, cuts its owner off from every peer, and checks that
     /// the block can still be overwritten and read.
     pub fn check_fallback(&mut self, disk: DiskId) -> Verdict {
         let entry = self.entry(disk);
-        let Some(attachment) = entry.attachment.filter(|_| entry.spec.volume.journal_bytes > 0)
-        else {
-            return Ok(());
-        };
+        // While the journal is full, a write over a dirty block may wait for a peer.
+        let has_room = entry.spec.volume.journal_bytes >= DiskLayout::JOURNAL_BYTES;
+        let Some(attachment) = entry.attachment.filter(|_| has_room) else { return Ok(()) };
         let owner = Node::of(attachment.host);
         let works = |world: &mut Self| Ok(world.report(owner)?.is_some_and(|it| !it.flash_failing));
         if self.has_lost_flash(owner) || !works(self)? {

@@ -66,9 +66,12 @@ fn disk(number: u64, domains: u16, scale: u64, rng: &mut Rng) -> DiskLayout {
     let spec = &mut disk.spec;
     spec.copies = rng.pick(&[2, 2, 3]);
     spec.policy = if rng.one_in(6) { Policy::WriteThrough } else { Policy::WriteBack };
-    // With neither enough peers nor a journal, a disk is allowed to wait for ever.
-    let journal = spec.copies > domains.into() || !rng.one_in(5);
-    spec.volume.journal_bytes = if journal { rng.pick(&[16, 16, 17, 24, 64]) << 16 } else { 0 };
+    // With neither enough peers nor room in the journal, a disk is allowed to wait for ever.
+    let is_roomy = spec.copies > domains.into() || !rng.one_in(5);
+    spec.volume.journal_bytes = match is_roomy {
+        true => rng.pick(&[16, 16, 17, 24, 64]) << 16,
+        false => DiskLayout::FULL_JOURNAL_BYTES + rng.pick(&[0, 0, 8 << 10, 64 << 10, 160 << 10]),
+    };
     spec.write_limit = rng.one_in(12).then(|| rng.u32(200..5000));
     spec.weight = rng.pick(&[1, 1, 4]);
     disk.prefilled = rng.bool();

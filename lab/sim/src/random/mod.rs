@@ -161,8 +161,7 @@ fn survivors(world: &World) -> Vec<Node> {
 fn can_do_without(world: &World, node: Node) -> bool {
     let intact = |other: &Node| *other != node && !world.has_lost_flash(*other);
     let domains = world.layout.domains(world.layout.nodes().filter(intact));
-    let mut specs = world.layout.disks.iter().map(|disk| &disk.spec);
-    specs.all(|spec| domains >= if spec.volume.journal_bytes > 0 { 1 } else { spec.copies })
+    domains >= 1
 }
 
 fn retire_the_destroyed(world: &mut World) {

@@ -111,6 +111,8 @@ pub struct Nemesis {
     moves: Vec<Move>,
     longest_gap: Duration,
     longest_fault: Duration,
+    /// Whether journals are often unwritable in this run, on top of its moves.
+    spoils_journals: bool,
     pub harms: Harms,
     commands: Vec<CommandId>,
 }
@@ -123,6 +125,7 @@ impl Nemesis {
         let longest_gap = rng.pick(&[ms(500), secs(2), secs(6)]);
         let longest_fault = rng.pick(&[ms(500), secs(4), secs(16)]);
         Self {
+            spoils_journals: rng.one_in(8),
             rng,
             moves,
             longest_gap,
@@ -153,6 +156,9 @@ impl Nemesis {
         }
         let (node, other) = (self.victim(world, disk), self.anyone(world));
         let lasts = self.rng.span(self.longest_fault / 128..self.longest_fault);
+        if self.spoils_journals && self.rng.bool() {
+            world.inject_for(Fault::UnwritableJournal(disk), 2 * lasts);
+        }
         match self.rng.pick(&self.moves) {
             Move::Hinder(fault) => world.inject_for(fault(node), lasts),
             Move::Divide(fault) if self.rng.bool() => world.inject_for(fault(node, other), lasts),

@@ -259,7 +259,10 @@ impl Array {
                     ArrayOp::Write { data, .. } => data.clone(),
                     _ => vec![0; len as usize].into(),
                 };
-                let failure = match volume.bad.first_unwritable(sectors.clone()) {
+                let in_bad_ring = agenda.suffers(Fault::UnwritableJournal(request.disk))
+                    && volume.ring().contains(&first);
+                let bad = volume.bad.first_unwritable(sectors.clone());
+                let failure = match in_bad_ring.then_some(first).or(bad) {
                     Some(bad) => Some((bad, ArrayError::Medium)),
                     None => agenda
                         .suffers(Fault::VolumeFull(request.disk))

@@ -61,7 +61,6 @@ impl World {
                 _ => rng.one_in(16),
             };
             let sector = match in_journal {
-                true if ring == 0 => continue,
                 true => disk_sectors + (head + rng.scaled(1..ring) - 1) % ring,
                 // Guests favour the start of a disk.
                 false if rng.bool() => rng.scaled(1..disk_sectors) - 1,

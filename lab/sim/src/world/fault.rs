@@ -72,6 +72,8 @@ pub enum Fault {
     UnreadableJournal(DiskId),
     /// A few sectors of this disk's volume cannot be written.
     UnwritableSectors(DiskId),
+    /// No sector of the ring of this disk's journal can be written.
+    UnwritableJournal(DiskId),
     /// The array has no space for any write to this disk's volume.
     VolumeFull(DiskId),
     /// The array is restarting.

@@ -86,10 +86,8 @@ impl World {
 
     fn volume_facts(&self, disk: DiskId) -> VolumeFacts {
         let volume = &self.array.volumes[&disk];
-        let read = |at: std::ops::Range<u64>| {
-            volume.visible.read(at.start / SECTOR_BYTES, JournalSuperblock::BYTES / SECTOR_BYTES)
-        };
-        let bytes = JournalSuperblock::extent(&self.entry(disk).spec).map(read).unwrap_or_default();
+        let first = JournalSuperblock::extent(&self.entry(disk).spec).start / SECTOR_BYTES;
+        let bytes = volume.visible.read(first, JournalSuperblock::BYTES / SECTOR_BYTES);
         VolumeFacts { fence: volume.fence.epoch, superblock: JournalSuperblock::decode(&bytes) }
     }
 }

@@ -1,10 +1,12 @@
 //! One volume on the array: what it shows, and what would survive a power loss.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Time, Token};
 
 use super::bad_sectors::BadSectors;
@@ -60,6 +62,11 @@ impl Volume {
             bad: BadSectors::default(),
             unflushed: BTreeMap::new(),
         }
+    }
+
+    /// The sectors of the journal that take frames.
+    pub fn ring(&self) -> Range<u64> {
+        self.disk_sectors..self.sectors - JournalSuperblock::BYTES / SECTOR_BYTES
     }
 
     pub fn write(

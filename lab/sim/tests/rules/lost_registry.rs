@@ -1,6 +1,7 @@
 //! Scenes in which the registry loses data. Each passes while every rule holds.
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Action, ArrayOp, Command};
 use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
@@ -8,12 +9,11 @@ const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
 
 /// The owner and its one mirror have a dirty block, and the registry's snapshot is taken.
-fn scene(seed: u64, hosts: u16, has_journal: bool) -> Verdict<(World, Node)> {
+fn scene(seed: u64, hosts: u16) -> Verdict<(World, Node)> {
     let mut layout = Layout::plain(hosts);
     for host in &mut layout.hosts {
         (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
     }
-    layout.disks[0].spec.volume.journal_bytes *= u64::from(has_journal);
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;
@@ -21,6 +21,14 @@ fn scene(seed: u64, hosts: u16, has_journal: bool) -> Verdict<(World, Node)> {
     world.snapshot_registry();
     let mirror = Node::of(world.entry(DISK).write_set[1].host);
     Ok((world, mirror))
+}
+
+/// Puts both slots of the superblock on bad sectors, so that it is no second line of defence.
+fn spoil_superblock(world: &mut World, fault: fn(DiskId) -> Fault) {
+    let start = JournalSuperblock::extent(&world.entry(DISK).spec).start;
+    for offset in [start, start + JournalSuperblock::BYTES / 2] {
+        world.spoil_sector(DISK, offset / SECTOR_BYTES, fault(DISK));
+    }
 }
 
 /// Asks if the host exports the disk, and gives it some time. It may rightly get no answer.
@@ -46,13 +54,14 @@ fn write_through_behind(world: &mut World, mirror: Node) -> Verdict {
     world.write(OWNER, DISK, 0..8)
 }
 
-/// The epoch is the same, and there is no journal, so only the owner's ledger knows better.
+/// The epoch is the same, and the superblock cannot be read, so only the owner's ledger knows better.
 pub fn hosts_restart_on_a_restored_registry(seed: u64) -> Verdict {
-    let (mut world, mirror) = scene(seed, 2, false)?;
+    let (mut world, mirror) = scene(seed, 2)?;
     write_through_behind(&mut world, mirror)?;
     world.inject(Fault::Down(OWNER));
     world.inject(Fault::RegistryRestored);
     world.heal();
+    spoil_superblock(&mut world, Fault::UnreadableJournal);
     world.run_for(secs(5))?;
     try_at(&mut world, OWNER, Ask::Read(0..8))?;
     assert_eq!(world.recover(false)?, []);
@@ -60,7 +69,7 @@ pub fn hosts_restart_on_a_restored_registry(seed: u64) -> Verdict {
 }
 
 pub fn only_the_owner_hears_of_the_watermark(seed: u64) -> Verdict {
-    let (mut world, mirror) = scene(seed, 2, true)?;
+    let (mut world, mirror) = scene(seed, 2)?;
     write_through_behind(&mut world, mirror)?;
     world.inject(Fault::Destroyed(OWNER));
     world.inject(Fault::RegistryEmptied);
@@ -69,7 +78,8 @@ pub fn only_the_owner_hears_of_the_watermark(seed: u64) -> Verdict {
 
 /// A restarted owner has sealed its mirror, which then hears no more from the registry.
 pub fn only_the_owner_hears_that_its_epoch_is_open(seed: u64) -> Verdict {
-    let (mut world, mirror) = scene(seed, 2, false)?;
+    let (mut world, mirror) = scene(seed, 2)?;
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
     world.inject_for(Fault::Down(OWNER), ms(10));
     let flushes = |action: &Action| matches!(action, Action::Array { request: ArrayOp::Flush, .. });
     world.set_trap(Trap {
@@ -95,7 +105,7 @@ pub fn only_the_owner_hears_that_its_epoch_is_open(seed: u64) -> Verdict {
 
 /// No host that runs knows better, and the new claim is above the fence.
 pub fn a_mirror_that_was_away_takes_a_restored_entry(seed: u64) -> Verdict {
-    let (mut world, mirror) = scene(seed, 2, true)?;
+    let (mut world, mirror) = scene(seed, 2)?;
     write_through_behind(&mut world, mirror)?;
     world.inject(Fault::Destroyed(OWNER));
     world.inject(Fault::RegistryRestored);
@@ -107,9 +117,10 @@ pub fn a_mirror_that_was_away_takes_a_restored_entry(seed: u64) -> Verdict {
     recover_and_read(&mut world, mirror)
 }
 
-/// The old owner shut down just before the snapshot, and now every other host is. There is no journal.
+/// The old owner shut down just before the snapshot, and now every other host is. The superblock
+/// cannot be read.
 pub fn an_old_owner_finds_its_entry_restored(seed: u64) -> Verdict {
-    let (mut world, mirror) = scene(seed, 3, false)?;
+    let (mut world, mirror) = scene(seed, 3)?;
     let third = Node(3 - mirror.0);
     world.inject(Fault::ShutDown(OWNER));
     world.run_for(secs(1))?;
@@ -121,6 +132,7 @@ pub fn an_old_owner_finds_its_entry_restored(seed: u64) -> Verdict {
     world.inject(Fault::Down(mirror));
     world.inject(Fault::Down(third));
     world.inject(Fault::RegistryRestored);
+    spoil_superblock(&mut world, Fault::UnreadableJournal);
     world.lift(Fault::ShutDown(OWNER));
     world.run_for(secs(30))?;
     try_at(&mut world, OWNER, Ask::Read(0..8))?;

@@ -2,7 +2,9 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Action, Command, Policy, RegistryOp};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, Weather, World, ms, secs};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Trap, Verdict, Weather, World, ms, secs,
+};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -245,7 +247,7 @@ pub fn a_write_through_precedes_a_handover(seed: u64) -> Verdict {
 /// The start of a large write is read and overwritten, and then its claim ends.
 pub fn a_large_write_outlives_its_claim(seed: u64) -> Verdict {
     let mut layout = Layout::plain(3);
-    layout.disks[0].spec.volume.journal_bytes = 0;
+    layout.disks[0].spec.volume.journal_bytes = DiskLayout::FULL_JOURNAL_BYTES;
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)?;
