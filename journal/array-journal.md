@@ -54,4 +54,10 @@ Only the last was built. It starts once even the shortest safe tail has found no
 again. It destages records that may never have committed. If the takeover then dies and the next adopts less, an unanswered
 write has landed in place before any later read, just as when a write-through loses its note.
 
+That argument missed one case. If the array fails such a write half way, what landed is visible but not durable. A later attempt
+of the same takeover could adopt less and open, a guest could read the fragment, and a power loss could take it back. Five of
+2,000,000 seeds at 67d9429 did so (31174257, 31209325, 31483806, 32245166, 32355019), all on a volume that was out of space. A
+takeover that has been short of room now fences its own connection and flushes before it opens. Ending the claim would do the same,
+but costs a compare-and-swap and one of the host's limited claims for each try.
+
 Few seeds get there, so a scratch build sent every takeover with a tail that way. [docs/promises.md](../docs/promises.md#what-has-been-run) has the result.

@@ -165,6 +165,14 @@ impl Owner {
         self.array.changed.until(|| self.array.fenced.get()).await;
     }
 
+    /// A flush vouches for a write that failed or was abandoned only once that has been fenced.
+    pub async fn flush_all_that_landed(&self) {
+        self.fenced().await;
+        self.array.fenced.set(false);
+        self.array.changed.notify();
+        self.retry(ArrayOp::Flush).await;
+    }
+
     /// Runs `work` on a permit, which is given back early if the connection breaks. Otherwise one
     /// volume that is offline would soon have all of this host's permits.
     pub(super) async fn on_permit<T>(&self, permit: Permit, work: impl Future<Output = T>) -> T {

@@ -154,6 +154,11 @@ async fn attempt(
     if !protected && !destage_instead(owner, adoption.end).await {
         return Err(BlockedReason::no_room_for_tail(node).into());
     }
+    if *no_space {
+        // An earlier attempt may have destaged records that this one leaves out. Guests will read
+        // whatever of them reached the volume, so a power loss must not take that back.
+        owner.flush_all_that_landed().await;
+    }
 
     let opened = owner.disk.update(|entry| {
         if entry.epoch != owner.epoch {
