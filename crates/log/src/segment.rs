@@ -4,9 +4,12 @@
 //! | record | record | ... | unused | summary: metadata, trailer |
 //! ```
 //!
-//! A segment holds records of one disk. It has no header, because its first record says whose it
-//! is. The summary is written when the segment closes, after every record is durable, and lets a
-//! start or a takeover learn what is there without reading the data.
+//! A segment holds records of one disk. The summary is written when the segment closes, after every
+//! record is durable, and lets a start or a takeover learn what is there without reading the data.
+//! Until then its place is taken by a *label*, which is a summary that lists nothing.
+//!
+//! So both ends of a segment say whose it is, and nothing between them is asked. A guest's data can
+//! look like a record, but it never lies in the first sector or the last.
 
 use std::ops::Range;
 
@@ -116,9 +119,14 @@ pub enum NoSummary {
 }
 
 impl Summary {
-    /// The summary of an empty segment.
+    /// The summary of an empty segment, which is also the label of an open one.
     pub fn new(disk: DiskId) -> Self {
         Self { disk, committed: Seq(0), runs: Vec::new(), packed: Vec::new() }
+    }
+
+    /// Whether this says only whose the segment is.
+    pub fn is_label(&self) -> bool {
+        self.runs.is_empty()
     }
 
     /// The same runs, without the list of their records, which is most of its size.

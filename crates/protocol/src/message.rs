@@ -253,8 +253,8 @@ pub(crate) struct Inventory {
     pub committed: Seq,
     /// The end of the last record that it had in this incarnation and can no longer produce.
     pub damaged_until: Seq,
-    /// Part of its flash could not be read at its start, so it may have more than it says of what
-    /// earlier incarnations acknowledged.
+    /// Sectors that may hold this disk's newest records could not be read at its start, so it may
+    /// have more than it says of what earlier incarnations acknowledged.
     pub incomplete: bool,
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tandem_log::record::Header;
 use tandem_log::{ClusterId, DiskId, FlashId, Geometry, HostId};
 use tandem_protocol::*;
 
@@ -137,8 +138,9 @@ impl Pair {
             Action::Flash { op, request: FlashOp::Read { len, .. }, .. } => {
                 Event::FlashDone { op, result: Ok(vec![0; len as usize].into()) }
             }
-            Action::Flash { op, urgency, .. } => {
-                tally.flash_writes += u64::from(urgency == Urgency::Guest);
+            Action::Flash { op, urgency, request } => {
+                let has_records = Header::peek(&request.buffers()[0]).is_ok();
+                tally.flash_writes += u64::from(urgency == Urgency::Guest && has_records);
                 Event::FlashDone { op, result: Ok(Bytes::new()) }
             }
             Action::Array { op, request: ArrayOp::Read { len, .. }, .. } => {

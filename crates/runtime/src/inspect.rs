@@ -133,6 +133,10 @@ impl Inspection {
         });
         let never_used = bytes[..SECTOR_BYTES as usize].iter().all(|&byte| byte == 0);
         let (records, problem) = match (summary, first) {
+            (Some(label), _) if label.is_label() => {
+                self.open_segments += 1;
+                verify_open(bytes, label.disk)
+            }
             (Some(summary), _) => {
                 self.closed_segments += 1;
                 verify_closed(bytes, &summary, &geometry)

@@ -89,6 +89,7 @@ struct Write {
     offset: u64,
     /// The positions of its records, which follow one another.
     seqs: Range<Seq>,
+    /// The segment's label has none.
     records: usize,
     then: Completion,
     action: ActionId,
@@ -121,6 +122,7 @@ impl Writer {
             return false;
         };
         let joins = batch.succeeded.is_none()
+            && batch.records > 0
             && batch.seqs.end == record.seqs().start
             && self.offset - batch.offset <= MAX_BATCH_BYTES
             && batch.then.absorb(then);
@@ -180,7 +182,9 @@ impl Store {
             summary.iter_mut().for_each(|summary| summary.push(&header, offset));
             committed = committed.max(header.committed);
         }
-        self.add_run(id, Run { seqs: write.seqs.clone(), offset: write.offset });
+        if write.records > 0 {
+            self.add_run(id, Run { seqs: write.seqs.clone(), offset: write.offset });
+        }
         let extents = self.extents(disk);
         extents.committed = extents.committed.max(committed);
         Some((write, true))
@@ -250,6 +254,9 @@ impl Node {
         loop {
             let mut store = self.store.borrow_mut();
             let id = store.open(disk, stream)?;
+            if store.writer(id).records == 0 && matches!(stream, Stream::Live | Stream::Bulk) {
+                self.write_label(disk, id, store.writer(id));
+            }
             if let Some(offset) = store.writer(id).reserve(record, &self.geometry) {
                 return Some((id, offset));
             }
@@ -257,6 +264,24 @@ impl Node {
             drop(store);
             self.close_if_ready(id);
         }
+    }
+
+    /// Says at the end of a new segment whose it is. This is the segment's first write, so no record
+    /// in it counts before the label is durable.
+    fn write_label(&self, disk: DiskId, id: SegmentId, writer: &mut Writer) {
+        let data = Summary::new(disk).encode(&self.geometry);
+        let offset = self.geometry.segment_bytes - data.len() as u64;
+        let request = FlashOp::Write { offset: self.flash_offset(id, offset), data };
+        let op = self.device.borrow_mut().start(Waiter::Append(id, offset));
+        let action = Action::Flash { op, urgency: Urgency::Guest, request };
+        writer.in_flight.push_back(Write {
+            offset,
+            seqs: Range::default(),
+            records: 0,
+            then: Completion::Nothing,
+            action: self.actions.borrow_mut().push(action),
+            succeeded: None,
+        });
     }
 
     /// Makes old records durable.

@@ -117,7 +117,7 @@ impl Node {
         };
         let summary = match self.read_summary(id, self.usual_summary_bytes()).await {
             Ok(Some(summary)) if summary.disk == disk => Some(summary),
-            _ => self.scan(id, Some(disk), None).await.ok().flatten(),
+            _ => self.scan(id, disk, None).await.ok().map(|scan| scan.intact),
         };
         let unchanged = self.store.borrow_mut().segment(id).life == life;
         summary.filter(|_| unchanged).map_or_else(Vec::new, |it| it.metas(&self.geometry))

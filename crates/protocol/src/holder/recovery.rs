@@ -1,5 +1,6 @@
 //! Finding out what the flash really holds: at a start, after a bad read, and slowly all the time.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -7,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
-use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
+use tandem_log::record::{MAX_RECORD_SECTORS, VerifiedHeader};
 use tandem_log::segment::{Run, Summary};
-use tandem_log::{DiskId, SECTOR_BYTES, Span};
+use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Span};
 
 use super::Device;
 use super::read::DeviceFailed;
@@ -23,6 +24,7 @@ use crate::{Urgency, shard_of};
 
 const SEGMENTS_AT_ONCE: usize = 32;
 const SCAN_STEP_BYTES: u64 = 64 << 10;
+const MAX_RECORD_BYTES: u64 = MAX_RECORD_SECTORS * SECTOR_BYTES;
 const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
 
 /// What the shards have found so far. Each reads a part of the flash, and passes what it finds to
@@ -32,9 +34,23 @@ pub struct Recovery {
     /// By the shard that will take them.
     found: Vec<Vec<Found>>,
     empty: Vec<SegmentId>,
-    met_bad_sectors: bool,
+    unread: Unread,
     /// Every shard has read its part, and the empty segments are in the pool.
     is_complete: bool,
+}
+
+/// The disks whose newest records may lie in sectors that could not be read at the start.
+#[derive(Clone, Default)]
+pub(super) struct Unread {
+    disks: BTreeSet<DiskId>,
+    /// Neither end of some segment says whose it is.
+    any_disk: bool,
+}
+
+impl Unread {
+    pub fn concerns(&self, disk: DiskId) -> bool {
+        self.any_disk || self.disks.contains(&disk)
+    }
 }
 
 struct Found {
@@ -42,6 +58,26 @@ struct Found {
     summary: Summary,
     /// Whether the segment's own summary is intact, so that this one is not needed for its records.
     on_flash: bool,
+    /// The summary lists a first record that is not there.
+    is_damaged: bool,
+}
+
+/// What reading through a segment has shown.
+pub(super) struct Scan {
+    /// One disk's intact records.
+    pub intact: Summary,
+    /// The bytes that could not be read.
+    pub unreadable: RangeSet<u64>,
+}
+
+impl Scan {
+    /// Whether a record may be missing because it cannot be read. Records leave no gaps between
+    /// them, and stop short of the sector at `label_offset`.
+    fn may_lack_a_record(&self, label_offset: u64) -> bool {
+        let ends = self.intact.runs.iter().map(|run| run.offset + run.seqs.bytes()).chain([0]);
+        let mut next_records = ends.map(|end| end..label_offset.min(end + MAX_RECORD_BYTES));
+        next_records.any(|bytes| !bytes.is_empty() && self.unreadable.overlaps(&bytes))
+    }
 }
 
 impl Recovery {
@@ -51,18 +87,17 @@ impl Recovery {
             shards_reading: shards,
             found,
             empty: Vec::new(),
-            met_bad_sectors: false,
+            unread: Unread::default(),
             is_complete: false,
         }
     }
 
-    fn add(&mut self, id: SegmentId, identified: Option<(Summary, bool)>) {
-        let has_log = |summary: &Summary| summary.runs.iter().any(|run| !run.seqs.start.is_fill());
-        match identified.filter(|(summary, _)| has_log(summary)) {
-            Some((summary, on_flash)) => {
-                let shard = shard_of(summary.disk, self.found.len());
-                let summary = if on_flash { summary.without_records() } else { summary };
-                self.found[shard].push(Found { id, summary, on_flash });
+    fn add(&mut self, id: SegmentId, found: Option<Found>) {
+        let has_log = |found: &Found| found.summary.runs.iter().any(|it| !it.seqs.start.is_fill());
+        match found.filter(has_log) {
+            Some(found) => {
+                let shard = shard_of(found.summary.disk, self.found.len());
+                self.found[shard].push(found);
             }
             None => self.empty.push(id),
         }
@@ -78,7 +113,7 @@ pub async fn recover(node: Rc<Node>) {
     let identify = async |id| loop {
         node.changed.until(|| node.device.borrow().takes_operations()).await;
         match identify(node, id).await {
-            Ok(identified) => return recovery.lock().add(id, identified),
+            Ok(found) => return recovery.lock().add(id, found),
             Err(DeviceFailed) if holds(Rule::UnreadIsNotEmpty) => {}
             Err(DeviceFailed) => return recovery.lock().add(id, None),
         }
@@ -97,10 +132,12 @@ pub async fn recover(node: Rc<Node>) {
         shard.wake_others();
     }
     node.changed.until(|| recovery.lock().is_complete).await;
-    node.store.borrow_mut().unreadable_at_start = recovery.lock().met_bad_sectors;
+    node.store.borrow_mut().unread = recovery.lock().unread.clone();
     let found = std::mem::take(&mut recovery.lock().found[shard.index()]);
     for (count, found) in (1u32..).zip(found) {
+        let damaged = found.is_damaged.then_some(found.id);
         node.store.borrow_mut().load(found);
+        damaged.into_iter().for_each(|id| node.start_verifying(id));
         if count.is_multiple_of(64) {
             yield_now().await;
         }
@@ -116,7 +153,7 @@ pub async fn recover(node: Rc<Node>) {
 }
 
 impl Store {
-    fn load(&mut self, Found { id, summary, on_flash }: Found) {
+    fn load(&mut self, Found { id, summary, on_flash, .. }: Found) {
         self.segment(id).disk = summary.disk;
         for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
             self.hold(id, run.seqs.end);
@@ -128,53 +165,64 @@ impl Store {
     }
 }
 
-/// What log records a segment has, and whether its own summary says so.
-async fn identify(node: &Node, id: SegmentId) -> Result<Option<(Summary, bool)>, DeviceFailed> {
-    let sector = node.geometry.sector_bytes;
-    let head = node.read_unless_damaged(id, 0..sector).await?;
-    let first = head.as_ref().map(|head| Header::peek(head));
-    let guess_bytes =
-        if matches!(first, Some(Ok(_))) { node.usual_summary_bytes() } else { sector };
-    Ok(match (first, node.read_summary(id, guess_bytes).await?) {
-        (Some(Ok(first)), Some(summary))
-            if summary.starts_with(first.disk, first.meta.seqs.start) =>
-        {
-            Some((summary, true))
+/// What log records a segment has. Only its two ends are asked whose they are.
+async fn identify(node: &Node, id: SegmentId) -> Result<Option<Found>, DeviceFailed> {
+    let Geometry { sector_bytes, segment_bytes, .. } = node.geometry;
+    let (recovery, label_offset) = (&node.shard.common().recovery, segment_bytes - sector_bytes);
+    let is_blank = |sector: &Option<Bytes>| {
+        sector.as_ref().is_some_and(|bytes| bytes.iter().all(|byte| *byte == 0))
+    };
+    let head = node.read_unless_damaged(id, 0..sector_bytes).await?;
+    let first = head.as_ref().and_then(|head| VerifiedHeader::parse(head).ok());
+    let first = first.map(|it| (it.header().disk, it.header().meta.seqs.start));
+    if first.is_some_and(|(_, seq)| seq.is_fill()) {
+        return Ok(None);
+    }
+    let guess_bytes = if first.is_some() { node.usual_summary_bytes() } else { sector_bytes };
+    let disk = match (first, node.read_summary(id, guess_bytes).await?) {
+        (_, Some(label)) if label.is_label() => label.disk,
+        (_, Some(summary)) if first.is_none_or(|(disk, seq)| summary.starts_with(disk, seq)) => {
+            let (summary, is_damaged) = (summary.without_records(), first.is_none());
+            return Ok(Some(Found { id, summary, on_flash: true, is_damaged }));
         }
-        (Some(Ok(first)), _) if first.meta.seqs.start.is_fill() => None,
-        (Some(Err(_)), None) if head.is_some_and(|head| head.iter().all(|byte| *byte == 0)) => None,
-        _ => node.scan(id, None, None).await?.map(|summary| (summary, false)),
-    })
+        (Some((disk, _)), _) => disk,
+        (None, _) if is_blank(&head) => return Ok(None),
+        (None, _) => {
+            // Without a label, no record in the segment has ever counted.
+            let tail = node.read_unless_damaged(id, label_offset..segment_bytes).await?;
+            recovery.lock().unread.any_disk |= !is_blank(&tail) && head.and(tail).is_none();
+            return Ok(None);
+        }
+    };
+    let scan = node.scan(id, disk, None).await?;
+    if scan.may_lack_a_record(label_offset) {
+        recovery.lock().unread.disks.insert(disk);
+    }
+    Ok(Some(Found { id, summary: scan.intact, on_flash: false, is_damaged: false }))
 }
 
 impl Node {
-    /// Summarises the intact records of a disk, or else of the first that is met, in a segment.
+    /// Reads through a segment for a disk's records.
     pub(super) async fn scan(
         &self,
         id: SegmentId,
-        disk: Option<DiskId>,
+        disk: DiskId,
         pacer: Option<&Pacer>,
-    ) -> Result<Option<Summary>, DeviceFailed> {
-        let mut summary = disk.map(Summary::new);
+    ) -> Result<Scan, DeviceFailed> {
+        let mut scan = Scan { intact: Summary::new(disk), unreadable: RangeSet::new() };
         let (mut offset, size) = (0, self.geometry.segment_bytes);
         while offset < size {
-            let end = size.min(offset + SCAN_STEP_BYTES + MAX_RECORD_SECTORS * SECTOR_BYTES);
+            let end = size.min(offset + SCAN_STEP_BYTES + MAX_RECORD_BYTES);
             let step = SCAN_STEP_BYTES.min(size - offset) as usize;
-            let window = self.read_around_damage(id, offset..end).await?;
-            summary = summary.or_else(|| {
-                let starts = (0..step.min(window.len())).step_by(SECTOR_BYTES as usize);
-                let first =
-                    starts.into_iter().find_map(|at| Record::parse(&window.slice(at..)).ok());
-                first.map(|record| Summary::new(record.header().disk))
-            });
-            let passed = summary.as_mut().map_or(0, |summary| summary.scan(&window, offset, step));
+            let window = self.read_around_damage(id, offset..end, &mut scan.unreadable).await?;
+            let passed = scan.intact.scan(&window, offset, step);
             offset += (passed.max(step) as u64).next_multiple_of(self.geometry.sector_bytes);
             if let Some(pacer) = pacer {
                 let rate = self.tuning.scrub_bytes_per_second as f64 / self.shard.count() as f64;
                 self.clock.sleep_until(pacer.charge(self.now(), step as u64, rate)).await;
             }
         }
-        Ok(summary)
+        Ok(scan)
     }
 
     /// Gives zeros for the sectors that cannot be read, so that one costs only its own record.
@@ -182,6 +230,7 @@ impl Node {
         &self,
         id: SegmentId,
         bytes: Range<u64>,
+        unreadable: &mut RangeSet<u64>,
     ) -> Result<Bytes, DeviceFailed> {
         if let Some(whole) = self.read_unless_damaged(id, bytes.clone()).await? {
             return Ok(whole);
@@ -189,8 +238,8 @@ impl Node {
         let (mut window, sector) = (Vec::new(), self.geometry.sector_bytes);
         for offset in bytes.step_by(sector as usize) {
             let read = self.read_unless_damaged(id, offset..offset + sector).await?;
-            if read.is_none() && !self.device.borrow().is_recovered() {
-                self.shard.common().recovery.lock().met_bad_sectors = true;
+            if read.is_none() {
+                unreadable.insert(offset..offset + sector);
             }
             window.extend_from_slice(&read.unwrap_or_else(|| vec![0; sector as usize].into()));
         }
@@ -222,8 +271,8 @@ impl Node {
             let segment = store.segment(id);
             (segment.disk, segment.life, segment.runs.clone())
         };
-        let Ok(found) = self.scan(id, Some(disk), pacer).await else { return };
-        let found = found.map(|it| it.runs).unwrap_or_default();
+        let Ok(scan) = self.scan(id, disk, pacer).await else { return };
+        let found = scan.intact.runs;
 
         let bytes = |run: &Run| run.offset..run.offset + run.seqs.bytes();
         let mut holes = RangeSet::new();
@@ -239,8 +288,8 @@ impl Node {
             segment.holes = holes;
             store.remap(id);
             self.counters.borrow_mut().damaged_segments += 1;
-            // A start knows an open segment by its first record. If that is gone, whatever were
-            // added from now on would be gone with it.
+            // A start knows an open segment by its two ends. If those are gone, whatever were added
+            // from now on would be gone with them.
             drop(store);
             self.close_segment(id);
             self.shard.common().flash.lock().count_damage();

@@ -12,6 +12,7 @@ use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 use super::append::{Stream, Writer};
 use super::cache::{Cache, CachePosition, Class};
 use super::held::Held;
+use super::recovery::Unread;
 use super::run_map::RunMap;
 use super::status::FlashReport;
 use crate::Shard;
@@ -82,8 +83,7 @@ pub struct Store {
     pub(super) extents: BTreeMap<DiskId, DiskExtents>,
     pub(super) cache: Cache,
     pub(super) shard: Rc<Shard>,
-    /// Recovery met bad sectors, which may have held records of any disk.
-    pub(super) unreadable_at_start: bool,
+    pub(super) unread: Unread,
     /// Segments have been taken or freed since the shards' pool was last looked after.
     pub(super) pool_is_stale: bool,
 }
@@ -97,7 +97,7 @@ impl Store {
             extents: BTreeMap::new(),
             cache: Cache::default(),
             shard,
-            unreadable_at_start: false,
+            unread: Unread::default(),
             pool_is_stale: false,
         }
     }
@@ -184,7 +184,7 @@ impl Store {
 
     /// One page of what is here of a disk's log, starting with the run that reaches past `from`.
     pub fn inventory(&self, disk: DiskId, from: Seq) -> Inventory {
-        let incomplete = self.unreadable_at_start;
+        let incomplete = self.unread.concerns(disk);
         let Some(extents) = self.extents.get(&disk) else {
             return Inventory { incomplete, ..Inventory::default() };
         };

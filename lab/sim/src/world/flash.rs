@@ -1,20 +1,32 @@
 //! A flash device. Operations finish in any order, and a crash tears those in flight.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use bytes::Bytes;
 use fastrand::Rng;
 use tandem_log::record::{Header, Record};
-use tandem_log::{FlashId, Geometry, SECTOR_BYTES};
+use tandem_log::{DiskId, FlashId, Geometry, SECTOR_BYTES};
 use tandem_protocol::{Event, FlashFailed, FlashOp, OpId};
 
 use super::agenda::{Agenda, Step};
 use super::medium::Medium;
-use super::{Fault, Process};
+use super::{Fault, Process, World};
 use crate::Node;
 use crate::dice::{Dice, secs};
 use crate::promises::{Promise, Promises, Verdict, ensure};
 use crate::stamp::SECTOR;
+
+/// What is wrong with a sector of flash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// It cannot be read until it is written again.
+    Lost,
+    /// It takes writes, and can never be read.
+    Dead,
+    /// Every write that includes it fails.
+    Unwritable,
+}
 
 pub(crate) struct Flash {
     pub id: FlashId,
@@ -22,6 +34,9 @@ pub(crate) struct Flash {
     medium: Medium,
     in_flight: BTreeMap<OpId, FlashOp>,
     unreadable: BTreeSet<u64>,
+    /// Those of `unreadable` that no write mends.
+    dead: BTreeSet<u64>,
+    unwritable: BTreeSet<u64>,
     /// What a roll-back returns to.
     snapshot: Option<(FlashId, Medium)>,
 }
@@ -35,6 +50,8 @@ impl Flash {
             medium: Medium::default(),
             in_flight: BTreeMap::new(),
             unreadable: BTreeSet::new(),
+            dead: BTreeSet::new(),
+            unwritable: BTreeSet::new(),
             snapshot: None,
         }
     }
@@ -87,7 +104,13 @@ impl Flash {
                 Ok(self.medium.read(offset / SECTOR_BYTES, len / SECTOR_BYTES))
             }
             FlashOp::Write { offset, data }
-                if is_dead || agenda.suffers(Fault::FlashWritesFail(by.node)) =>
+                if is_dead
+                    || agenda.suffers(Fault::FlashWritesFail(by.node))
+                    || self
+                        .unwritable
+                        .range(sectors(offset, data.len() as u64))
+                        .next()
+                        .is_some() =>
             {
                 promises
                     .protection
@@ -95,7 +118,8 @@ impl Flash {
                 Err(FlashFailed)
             }
             FlashOp::Write { offset, data } => {
-                self.unreadable.retain(|it| !sectors(offset, data.len() as u64).contains(it));
+                let written = sectors(offset, data.len() as u64);
+                self.unreadable.retain(|it| !written.contains(it) || self.dead.contains(it));
                 self.medium.write(offset / SECTOR_BYTES, &data);
                 promises.protection.reached_flash(by.node, &data);
                 Ok(Bytes::new())
@@ -150,6 +174,8 @@ impl Flash {
 
     pub fn wipe(&mut self, rng: &mut Rng) {
         self.unreadable.clear();
+        self.dead.clear();
+        self.unwritable.clear();
         (self.id, self.medium) = (FlashId(rng.u64(..)), Medium::default());
     }
 
@@ -160,6 +186,8 @@ impl Flash {
             medium,
             in_flight: BTreeMap::new(),
             unreadable: BTreeSet::new(),
+            dead: BTreeSet::new(),
+            unwritable: BTreeSet::new(),
             snapshot: None,
             ..*self
         }
@@ -186,5 +214,38 @@ impl Flash {
             let record = Record::parse(&self.medium.read(sector, seqs.end - seqs.start)).ok()?;
             Some((sector, record.header().clone()))
         })
+    }
+}
+
+/// Damage at chosen places, for stories. Offsets count from the first segment.
+impl World {
+    /// Where a disk's needed records are on a host's flash, in the order of its log.
+    pub fn record_offsets(&self, node: Node, disk: DiskId) -> Vec<u64> {
+        let records = self.needed_records(node).filter(|(_, header)| header.disk == disk);
+        let mut places: Vec<_> = records.map(|(at, it)| (it.meta.seqs.start, at)).collect();
+        places.sort_unstable();
+        places.into_iter().map(|(_, sector)| sector * SECTOR_BYTES).collect()
+    }
+
+    /// Gives a defect to each sector that starts in these bytes.
+    pub fn spoil_flash(&mut self, node: Node, bytes: Range<u64>, defect: Defect) {
+        let flash = &mut self.machines[node.0].flash;
+        let sectors = bytes.start.div_ceil(SECTOR_BYTES)..bytes.end.div_ceil(SECTOR_BYTES);
+        match defect {
+            Defect::Lost => flash.unreadable.extend(sectors),
+            Defect::Dead => {
+                flash.unreadable.extend(sectors.clone());
+                flash.dead.extend(sectors);
+            }
+            Defect::Unwritable => flash.unwritable.extend(sectors),
+        }
+    }
+
+    /// Changes the bytes of one sector behind the host's back.
+    pub fn alter_flash(&mut self, node: Node, offset: u64, alter: impl FnOnce(&mut [u8])) {
+        let (medium, sector) = (&mut self.machines[node.0].flash.medium, offset / SECTOR_BYTES);
+        let mut bytes = medium.sector(sector);
+        alter(&mut bytes);
+        medium.write(sector, &bytes);
     }
 }

@@ -23,6 +23,7 @@ use agenda::{Agenda, Step};
 use driver::Machine;
 pub(crate) use driver::Process;
 pub use fault::{Fault, Trap};
+pub use flash::Defect;
 use flash::Flash;
 pub use guests::{Ask, Connection, Workload};
 pub(crate) use medium::Medium;
