@@ -31,6 +31,8 @@ pub(crate) struct Common {
     count: usize,
     /// The segments that hold records still needed, in all shards.
     pub held_segments: AtomicU32,
+    /// The segments that are out of use until they pass a test, in all shards.
+    pub quarantined_segments: AtomicU32,
     /// Counts the segments that have entered any shard's cache, which puts them all in one order.
     insertions: AtomicU64,
     pub pool: Locked<SegmentPool>,
@@ -62,6 +64,7 @@ impl Shard {
         let common = Arc::new(Common {
             count,
             held_segments: AtomicU32::new(0),
+            quarantined_segments: AtomicU32::new(0),
             insertions: AtomicU64::new(1),
             pool: Locked::new(SegmentPool::new(count)),
             recovery: Locked::new(Recovery::new(count)),

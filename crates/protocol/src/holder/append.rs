@@ -366,6 +366,9 @@ impl Node {
         let node = self.clone();
         self.spawn(Urgency::Background, async move {
             let written = node.flash(Urgency::Background, FlashOp::Write { offset, data }).await;
+            if written.is_err() {
+                node.doubt_segment(id);
+            }
             let mut store = node.store.borrow_mut();
             let segment = store.segment(id);
             segment.writer = None;

@@ -106,7 +106,11 @@ impl Node {
         }
     }
 
-    async fn submit(&self, urgency: Urgency, request: FlashOp) -> Result<Bytes, FlashFailed> {
+    pub(super) async fn submit(
+        &self,
+        urgency: Urgency,
+        request: FlashOp,
+    ) -> Result<Bytes, FlashFailed> {
         let (sender, result) = oneshot::channel();
         let op = self.device.borrow_mut().start(Waiter::Task(sender));
         self.act(Action::Flash { op, urgency, request });
@@ -122,6 +126,7 @@ impl Node {
         match waiter {
             Waiter::Append(segment, offset) => {
                 if result.is_err() {
+                    self.doubt_segment(segment);
                     self.change_device(|device| device.suspect(FlashFailure::WriteErrors));
                 }
                 self.appended(segment, offset, result.is_ok());
@@ -241,6 +246,9 @@ pub async fn monitor_flash(node: Rc<Node>) {
         drop(waiting);
         if node.device.borrow().has_served_probation() {
             node.probe_write().await;
+        }
+        if node.flash_state().is_working() && node.device.borrow().state().is_working() {
+            node.test_quarantined_segment();
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Every segment is either here or in exactly one shard's store. When few are left here, the shard
 //! whose next eviction costs least gives one up, so the shards' caches age as one.
 
+use std::collections::BTreeSet;
+
 use super::store::SegmentId;
 
 /// The reserve lets a shard go on writing while the shard that must refill it is busy or asleep.
@@ -19,11 +21,19 @@ pub struct SegmentPool {
     costs: Vec<EvictionCost>,
     /// The shards that have been woken to give, and have not looked at the pool since.
     asked: Vec<bool>,
+    /// The segments, here or in any shard, that must be tested before their next use.
+    doubted: BTreeSet<SegmentId>,
 }
 
 impl SegmentPool {
     pub fn new(shards: usize) -> Self {
-        Self { free: Vec::new(), reserve: 0, costs: vec![None; shards], asked: vec![false; shards] }
+        Self {
+            free: Vec::new(),
+            reserve: 0,
+            costs: vec![None; shards],
+            asked: vec![false; shards],
+            doubted: BTreeSet::new(),
+        }
     }
 
     /// Starts with the segments that recovery found empty, out of `total`.
@@ -41,6 +51,15 @@ impl SegmentPool {
 
     pub fn give(&mut self, id: SegmentId) {
         self.free.push(id);
+    }
+
+    pub fn doubt(&mut self, id: SegmentId) {
+        self.doubted.insert(id);
+    }
+
+    /// Whether a segment is doubted. If so, the caller must see to its test.
+    pub fn take_doubt(&mut self, id: SegmentId) -> bool {
+        self.doubted.remove(&id)
     }
 
     /// Notes what an eviction would cost one shard. Returns the shard that should give up a segment

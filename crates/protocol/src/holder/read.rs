@@ -42,7 +42,11 @@ impl Node {
     ) -> Result<Option<Bytes>, DeviceFailed> {
         match self.read_segment(id, bytes, Urgency::Background).await {
             Err(FlashError::Device) => Err(DeviceFailed),
-            read => Ok(read.ok()),
+            Err(FlashError::Medium) => {
+                self.doubt_segment(id);
+                Ok(None)
+            }
+            Ok(bytes) => Ok(Some(bytes)),
         }
     }
 

@@ -1,31 +1,29 @@
-//! Finding out what the flash really holds: at a start, after a bad read, and slowly all the time.
+//! Finding out at a start what the flash holds.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 use tandem_log::record::{MAX_RECORD_SECTORS, VerifiedHeader};
-use tandem_log::segment::{Run, Summary};
+use tandem_log::segment::Summary;
 use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Span};
 
 use super::Device;
 use super::read::DeviceFailed;
-use super::store::{Location, SegmentId, Store};
+use super::scrub::Pace;
+use super::store::{SegmentId, Store};
 use crate::disk::Disk;
 use crate::node::Node;
-use crate::pace::Pacer;
 use crate::rules::{Rule, holds};
+use crate::shard_of;
 use crate::task::yield_now;
-use crate::{Urgency, shard_of};
 
 const SEGMENTS_AT_ONCE: usize = 32;
-const SCAN_STEP_BYTES: u64 = 64 << 10;
+pub(super) const SCAN_STEP_BYTES: u64 = 64 << 10;
 const MAX_RECORD_BYTES: u64 = MAX_RECORD_SECTORS * SECTOR_BYTES;
-const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
 
 /// What the shards have found so far. Each reads a part of the flash, and passes what it finds to
 /// the shard whose disk that is.
@@ -207,7 +205,7 @@ impl Node {
         &self,
         id: SegmentId,
         disk: DiskId,
-        pacer: Option<&Pacer>,
+        pace: Option<&Pace>,
     ) -> Result<Scan, DeviceFailed> {
         let mut scan = Scan { intact: Summary::new(disk), unreadable: RangeSet::new() };
         let (mut offset, size) = (0, self.geometry.segment_bytes);
@@ -217,9 +215,8 @@ impl Node {
             let window = self.read_around_damage(id, offset..end, &mut scan.unreadable).await?;
             let passed = scan.intact.scan(&window, offset, step);
             offset += (passed.max(step) as u64).next_multiple_of(self.geometry.sector_bytes);
-            if let Some(pacer) = pacer {
-                let rate = self.tuning.scrub_bytes_per_second as f64 / self.shard.count() as f64;
-                self.clock.sleep_until(pacer.charge(self.now(), step as u64, rate)).await;
+            if let Some(pace) = pace {
+                pace.wait(self, step as u64).await;
             }
         }
         Ok(scan)
@@ -244,78 +241,5 @@ impl Node {
             window.extend_from_slice(&read.unwrap_or_else(|| vec![0; sector as usize].into()));
         }
         Ok(window.into())
-    }
-
-    /// Maps the damage in a segment that gave a bad read. Callers share one pass over it.
-    pub(super) async fn verify(self: &Rc<Self>, id: SegmentId) {
-        self.start_verifying(id);
-        self.changed.until(|| !self.store.borrow_mut().segment(id).verifying).await;
-    }
-
-    pub(super) fn start_verifying(self: &Rc<Self>, id: SegmentId) {
-        if !std::mem::replace(&mut self.store.borrow_mut().segment(id).verifying, true) {
-            let node = self.clone();
-            self.spawn(Urgency::Guest, async move {
-                node.check(id, None).await;
-                node.store.borrow_mut().segment(id).verifying = false;
-                node.changed.notify();
-            });
-        }
-    }
-
-    /// Compares a segment with what it should hold. Owners see the holder's damage count rise,
-    /// ask it again what it has, and repair the rest.
-    async fn check(self: &Rc<Self>, id: SegmentId, pacer: Option<&Pacer>) {
-        let (disk, life, expected) = {
-            let mut store = self.store.borrow_mut();
-            let segment = store.segment(id);
-            (segment.disk, segment.life, segment.runs.clone())
-        };
-        let Ok(scan) = self.scan(id, disk, pacer).await else { return };
-        let found = scan.intact.runs;
-
-        let bytes = |run: &Run| run.offset..run.offset + run.seqs.bytes();
-        let mut holes = RangeSet::new();
-        for run in &expected {
-            let same = found.iter().filter(|it| Location::of(id, it) == Location::of(id, run));
-            holes.extend(same.map(bytes).collect::<RangeSet<_>>().gaps(&bytes(run)));
-        }
-        let mut store = self.store.borrow_mut();
-        let segment = store.segment(id);
-        if segment.life == life && segment.holes != holes {
-            let damaged_bytes: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
-            tracing::warn!(%disk, segment = id.0, damaged_bytes, "a segment's damage has changed");
-            segment.holes = holes;
-            store.remap(id);
-            self.counters.borrow_mut().damaged_segments += 1;
-            // A start knows an open segment by its two ends. If those are gone, whatever were added
-            // from now on would be gone with them.
-            drop(store);
-            self.close_segment(id);
-            self.shard.common().flash.lock().count_damage();
-            self.shard.wake_others();
-            self.refresh_flash_report();
-        }
-    }
-}
-
-/// Finds rot in records that are still needed, while there is another copy of them.
-pub async fn scrub(node: Rc<Node>) {
-    if node.tuning.scrub_bytes_per_second == 0 {
-        return;
-    }
-    let pacer = Pacer::default();
-    loop {
-        node.clock.tick(PAUSE_BETWEEN_SCRUBS).await;
-        let disks = node.store.borrow().disks();
-        for disk in disks {
-            let held: Vec<_> = node.store.borrow_mut().extents(disk).held.iter().copied().collect();
-            for (_, id) in held {
-                let needed = node.store.borrow_mut().segment(id).cache_position.is_none();
-                if needed && node.flash_state().is_readable() {
-                    node.check(id, Some(&pacer)).await;
-                }
-            }
-        }
     }
 }

@@ -1,11 +1,13 @@
 //! What a host says of its flash, put together from what each of its shards has seen.
 
+use super::scrub::Findings;
 use crate::{FlashFailure, FlashState};
 
 pub struct FlashStatus {
     shards: Vec<ShardStatus>,
     /// The last failure that any shard has seen.
     failure: Option<FlashFailure>,
+    pub(super) findings: Findings,
     report: FlashReport,
 }
 
@@ -28,8 +30,9 @@ fn severity(state: FlashState) -> u8 {
 
 impl FlashStatus {
     pub fn new(shards: usize) -> Self {
+        let findings = Findings::new(shards);
         let shards = vec![ShardStatus::default(); shards];
-        Self { shards, failure: None, report: FlashReport::default() }
+        Self { shards, failure: None, findings, report: FlashReport::default() }
     }
 
     pub fn report(&self) -> FlashReport {
@@ -47,7 +50,14 @@ impl FlashStatus {
         if let FlashState::Suspect(failure) | FlashState::Failed(failure) = state {
             self.failure = Some(failure);
         }
-        let worst = self.shards.iter().map(|it| it.state).max_by_key(|state| severity(*state));
+        let survey =
+            self.findings.is_surveying().then_some(FlashState::Suspect(FlashFailure::LostRecords));
+        let worst = self
+            .shards
+            .iter()
+            .map(|it| it.state)
+            .chain(survey)
+            .max_by_key(|state| severity(*state));
         // A failure lets shards answer before they know what they hold. They must not pass for empty.
         let unread = self.failure.filter(|_| self.shards.iter().any(|it| !it.recovered));
         let state = unread.map(FlashState::Failed).or(worst).expect("a host has a shard");

@@ -12,6 +12,7 @@ use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 use super::append::{Stream, Writer};
 use super::cache::{Cache, CachePosition, Class};
 use super::held::Held;
+use super::quarantine::Quarantine;
 use super::recovery::Unread;
 use super::run_map::RunMap;
 use super::status::FlashReport;
@@ -82,6 +83,7 @@ pub struct Store {
     pub(super) segments: Vec<Segment>,
     pub(super) extents: BTreeMap<DiskId, DiskExtents>,
     pub(super) cache: Cache,
+    pub(super) quarantine: Quarantine,
     pub(super) shard: Rc<Shard>,
     pub(super) unread: Unread,
     /// Segments have been taken or freed since the shards' pool was last looked after.
@@ -96,6 +98,7 @@ impl Store {
             segments: (0..geometry.segments).map(|_| Segment::default()).collect(),
             extents: BTreeMap::new(),
             cache: Cache::default(),
+            quarantine: Quarantine::default(),
             shard,
             unread: Unread::default(),
             pool_is_stale: false,
@@ -134,8 +137,10 @@ impl Store {
 
     /// Flash that does not work says that it is full, which keeps everyone's writes away from it.
     pub fn health(&self, FlashReport { state: flash, damage }: FlashReport) -> Health {
+        let quarantined = u64::from(self.shard.common().quarantined_segments.load(Relaxed));
+        let taken_bytes = self.held_bytes() + quarantined * self.geometry.segment_bytes;
         let fullness = match flash.is_working() {
-            true => Fullness::of(self.held_bytes(), self.geometry.bytes()),
+            true => Fullness::of(taken_bytes, self.geometry.bytes()),
             false => Fullness::FULL,
         };
         Health { fullness, damage, flash }
@@ -251,18 +256,22 @@ impl Store {
 
     /// Empties the segment that is least worth keeping, and leaves it first in line for reuse.
     pub(super) fn empty_segment(&mut self) -> Option<SegmentId> {
-        self.recycle(DiskId::default(), Class::Spare)
+        self.recycle(DiskId::default(), Class::Spare).or_else(|| self.quarantine.any())
     }
 
     /// Empties the segment that is least worth keeping, and gives it to `disk` as clean.
     pub(super) fn recycle(&mut self, disk: DiskId, class: Class) -> Option<SegmentId> {
-        let from_pool = || self.shard.common().pool.lock().take();
-        let free = if self.has_spare() { None } else { from_pool() };
-        let id = free.or_else(|| self.evict())?;
-        self.clear(id, disk);
-        self.offer(id, class);
-        self.pool_is_stale = true;
-        Some(id)
+        loop {
+            let from_pool = || self.shard.common().pool.lock().take();
+            let free = if self.has_spare() { None } else { from_pool() };
+            let id = free.or_else(|| self.evict())?;
+            self.clear(id, disk);
+            self.pool_is_stale = true;
+            if !self.quarantine_if_doubted(id) {
+                self.offer(id, class);
+                return Some(id);
+            }
+        }
     }
 
     /// Gives the pool some segments if it is short and this shard has least to lose, or else wakes
@@ -289,8 +298,9 @@ impl Store {
 
     /// Forgets what a segment held. Its `life` tells a read in flight that this is no damage.
     fn clear(&mut self, id: SegmentId, disk: DiskId) {
-        let life = self.segment(id).life + 1;
-        let old = std::mem::replace(self.segment(id), Segment { disk, life, ..Segment::default() });
+        let (life, verifying) = (self.segment(id).life + 1, self.segment(id).verifying);
+        let new = Segment { disk, life, verifying, ..Segment::default() };
+        let old = std::mem::replace(self.segment(id), new);
         if let Some(extents) = self.extents.get_mut(&old.disk) {
             extents.open.iter_mut().filter(|open| **open == Some(id)).for_each(|open| *open = None);
             extents.shadowed.remove(&id);

@@ -1,0 +1,113 @@
+//! Segments that are kept out of use until they have passed a test.
+//!
+//! A segment in which a write has failed, or a sector could not be read, is *doubted*. When its turn
+//! for reuse comes, it goes here instead, and is written and read back in full. That mends sectors
+//! that the drive can remap, and clears a segment that only met a passing failure of the device.
+//! Nothing of this is kept on flash, so after a restart a bad segment is found by failing again.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::cache::Class;
+use super::recovery::SCAN_STEP_BYTES;
+use super::store::{SegmentId, Store};
+use crate::node::Node;
+use crate::{FlashOp, Time, Urgency};
+
+/// The wait after a failed test, which doubles with each. A write that fails can make the writes
+/// beside it fail too, so tests must be rare.
+const FIRST_RETEST: Duration = Duration::from_secs(60);
+const MAX_DOUBLINGS: u32 = 10;
+
+/// One shard's segments. No other shard may test them, because only this one knows when a write
+/// that it has given up on can no longer land.
+#[derive(Default)]
+pub(super) struct Quarantine {
+    waiting: BTreeSet<Waiting>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Waiting {
+    due: Time,
+    id: SegmentId,
+    failed_tests: u32,
+}
+
+impl Quarantine {
+    /// A segment that holds nothing, and that no test is using.
+    pub fn any(&self) -> Option<SegmentId> {
+        self.waiting.first().map(|it| it.id)
+    }
+
+    fn take_due(&mut self, now: Time) -> Option<Waiting> {
+        self.waiting.first().filter(|it| it.due <= now)?;
+        self.waiting.pop_first()
+    }
+}
+
+impl Store {
+    /// Keeps an emptied segment back if it is doubted. Returns whether it is.
+    pub(super) fn quarantine_if_doubted(&mut self, id: SegmentId) -> bool {
+        let is_doubted = self.shard.common().pool.lock().take_doubt(id);
+        if is_doubted {
+            self.quarantine.waiting.insert(Waiting { due: Time(0), id, failed_tests: 0 });
+            self.shard.common().quarantined_segments.fetch_add(1, Relaxed);
+        }
+        is_doubted
+    }
+}
+
+impl Node {
+    /// A write to this segment has failed, or a sector of it cannot be read.
+    pub(super) fn doubt_segment(&self, id: SegmentId) {
+        self.shard.common().pool.lock().doubt(id);
+    }
+
+    /// Starts the next test that is due. Call it only while the flash works.
+    pub(super) fn test_quarantined_segment(self: &Rc<Self>) {
+        let due = self.store.borrow_mut().quarantine.take_due(self.now());
+        let Some(Waiting { id, failed_tests, .. }) = due else { return };
+        let node = self.clone();
+        self.spawn(Urgency::Background, async move {
+            let passed = node.passes_test(id).await;
+            let mut store = node.store.borrow_mut();
+            if passed {
+                node.shard.common().quarantined_segments.fetch_sub(1, Relaxed);
+                store.offer(id, Class::Spare);
+                store.pool_is_stale = true;
+            } else {
+                let due = node.now() + FIRST_RETEST * (1 << failed_tests.min(MAX_DOUBLINGS));
+                store.quarantine.waiting.insert(Waiting {
+                    due,
+                    id,
+                    failed_tests: failed_tests + 1,
+                });
+                tracing::warn!(segment = id.0, "a segment failed its test, and stays out of use");
+            }
+        });
+    }
+
+    /// A failure here is expected, and is not held against the device.
+    async fn passes_test(&self, id: SegmentId) -> bool {
+        let run = async |request| {
+            self.device.borrow().takes_operations().then_some(())?;
+            self.submit(Urgency::Background, request).await.ok()
+        };
+        let (size, zeros) = (self.geometry.segment_bytes, vec![0; SCAN_STEP_BYTES as usize]);
+        let zeros = Bytes::from(zeros);
+        for start in (0..size).step_by(SCAN_STEP_BYTES as usize) {
+            let (offset, len) = (self.flash_offset(id, start), SCAN_STEP_BYTES.min(size - start));
+            let data = zeros.slice(..len as usize);
+            if run(FlashOp::Write { offset, data: data.clone() }).await.is_none()
+                || run(FlashOp::Read { offset, len }).await != Some(data)
+            {
+                return false;
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,251 @@
+//! Finding damage in what the flash holds: after a bad read, and slowly all the time.
+//!
+//! Damage costs only the records that it touches. But when it turns up in several segments within
+//! minutes, there is probably more, and the slow scrub would take days to find it. The flash then
+//! stops counting as a copy until a *survey* has read all of it, at the rate of a repair.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rangemap::RangeSet;
+use tandem_log::Span;
+use tandem_log::segment::Run;
+
+use super::read::DeviceFailed;
+use super::recovery::SCAN_STEP_BYTES;
+use super::store::{Location, SegmentId};
+use crate::node::Node;
+use crate::pace::Pacer;
+use crate::task::unless;
+use crate::{Time, Urgency};
+
+const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(5);
+/// New damage in this many needed segments, within [`FINDINGS_LAST`], starts a survey.
+const TOO_MANY_DAMAGED: usize = 4;
+const FINDINGS_LAST: Duration = Duration::from_secs(600);
+
+/// The damage that any of a host's shards has found lately.
+pub struct Findings {
+    recent: BTreeMap<SegmentId, Time>,
+    /// The shards that have yet to finish their part of a survey.
+    surveying: Vec<bool>,
+}
+
+impl Findings {
+    pub fn new(shards: usize) -> Self {
+        Self { recent: BTreeMap::new(), surveying: vec![false; shards] }
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        self.surveying.contains(&true)
+    }
+
+    /// What a survey finds does not start another.
+    fn add(&mut self, id: SegmentId, now: Time) {
+        if self.is_surveying() {
+            return;
+        }
+        self.recent.retain(|_, found| now < *found + FINDINGS_LAST);
+        self.recent.insert(id, now);
+        if self.recent.len() >= TOO_MANY_DAMAGED {
+            self.recent.clear();
+            self.surveying.fill(true);
+        }
+    }
+}
+
+/// Holds one shard's reads to its share of a rate.
+pub(super) struct Pace {
+    pacer: Pacer,
+    host_bytes_per_second: u64,
+}
+
+impl Pace {
+    fn new(host_bytes_per_second: u64) -> Self {
+        Self { pacer: Pacer::default(), host_bytes_per_second }
+    }
+
+    pub async fn wait(&self, node: &Node, bytes: u64) {
+        let rate = self.host_bytes_per_second as f64 / node.shard.count() as f64;
+        node.clock.sleep_until(self.pacer.charge(node.now(), bytes, rate)).await;
+    }
+}
+
+impl Node {
+    /// Maps the damage in a segment that gave a bad read. Callers share one pass over it.
+    pub(super) async fn verify(self: &Rc<Self>, id: SegmentId) {
+        self.start_verifying(id);
+        self.verified(id).await;
+    }
+
+    async fn verified(&self, id: SegmentId) {
+        self.changed.until(|| !self.store.borrow_mut().segment(id).verifying).await;
+    }
+
+    /// Only this changes a segment's holes, and one pass at a time, so that no finding replaces a
+    /// newer one.
+    pub(super) fn start_verifying(self: &Rc<Self>, id: SegmentId) {
+        if !std::mem::replace(&mut self.store.borrow_mut().segment(id).verifying, true) {
+            let node = self.clone();
+            self.spawn(Urgency::Guest, async move {
+                if let Ok(Some(holes)) = node.find_other_holes(id, None).await {
+                    node.set_holes(id, holes);
+                }
+                node.store.borrow_mut().segment(id).verifying = false;
+                node.changed.notify();
+            });
+        }
+    }
+
+    /// Compares a segment with what it should hold. Returns its holes, unless they are as known.
+    async fn find_other_holes(
+        self: &Rc<Self>,
+        id: SegmentId,
+        pace: Option<&Pace>,
+    ) -> Result<Option<RangeSet<u64>>, DeviceFailed> {
+        let (disk, life, expected) = {
+            let mut store = self.store.borrow_mut();
+            let segment = store.segment(id);
+            (segment.disk, segment.life, segment.runs.clone())
+        };
+        let scan = self.scan(id, disk, pace).await?;
+        if self.store.borrow_mut().segment(id).life != life {
+            return Ok(None);
+        }
+        let bytes = |run: &Run| run.offset..run.offset + run.seqs.bytes();
+        let mut holes = RangeSet::new();
+        for run in &expected {
+            let same = |it: &&Run| Location::of(id, it) == Location::of(id, run);
+            let found: RangeSet<_> = scan.intact.runs.iter().filter(same).map(bytes).collect();
+            holes.extend(found.gaps(&bytes(run)));
+        }
+        // Records that were added from now on could meet the same damage. A start might not even
+        // find them, since it knows an open segment only by its two ends.
+        if !holes.is_empty() || !scan.unreadable.is_empty() {
+            self.close_segment(id);
+        }
+        Ok(Some(holes).filter(|holes| *holes != self.store.borrow_mut().segment(id).holes))
+    }
+
+    /// Owners see the holder's damage count rise, ask it again what it has, and repair the rest.
+    fn set_holes(&self, id: SegmentId, holes: RangeSet<u64>) {
+        let mut store = self.store.borrow_mut();
+        let segment = store.segment(id);
+        let damaged_bytes: u64 = holes.iter().map(|hole| hole.end - hole.start).sum();
+        tracing::warn!(disk = %segment.disk, segment = id.0, damaged_bytes, "a segment's damage has changed");
+        let is_finding = segment.cache_position.is_none() && !holes.is_empty();
+        segment.holes = holes;
+        store.remap(id);
+        drop(store);
+        self.counters.borrow_mut().damaged_segments += 1;
+        let mut status = self.shard.common().flash.lock();
+        status.count_damage();
+        if is_finding {
+            status.findings.add(id, self.now());
+        }
+        drop(status);
+        self.change_device(|_| ());
+        self.shard.wake_others();
+    }
+
+    /// Each disk's are listed when their turn comes.
+    fn needed_segments(&self) -> impl Iterator<Item = SegmentId> {
+        let of_disk = |disk| -> Vec<_> {
+            self.store.borrow_mut().extents(disk).held.iter().map(|(_, id)| *id).collect()
+        };
+        self.store.borrow().disks().into_iter().flat_map(of_disk)
+    }
+
+    /// Verifies a segment at a pace, if it is still needed.
+    async fn scrub_segment(
+        self: &Rc<Self>,
+        id: SegmentId,
+        pace: &Pace,
+    ) -> Result<(), DeviceFailed> {
+        let is_needed = self.store.borrow_mut().segment(id).cache_position.is_none();
+        if is_needed && self.find_other_holes(id, Some(pace)).await?.is_some() {
+            // A pass that is under way may be past the damage.
+            self.verified(id).await;
+            self.verify(id).await;
+        }
+        self.device.borrow().takes_operations().then_some(()).ok_or(DeviceFailed)
+    }
+
+    /// Reads a segment, whoever has it, so that one with a bad sector is tested before its next use.
+    async fn read_through(&self, id: SegmentId, pace: &Pace) -> Result<(), DeviceFailed> {
+        let size = self.geometry.segment_bytes;
+        for start in (0..size).step_by(SCAN_STEP_BYTES as usize) {
+            let end = size.min(start + SCAN_STEP_BYTES);
+            if self.read_unless_damaged(id, start..end).await?.is_none() {
+                break;
+            }
+            pace.wait(self, end - start).await;
+        }
+        Ok(())
+    }
+
+    /// Does `step` again after each failure of the device, until it has not been cut short.
+    async fn insist(&self, step: impl AsyncFn() -> Result<(), DeviceFailed>) {
+        while step().await.is_err() {
+            self.changed.until(|| self.device.borrow().takes_operations()).await;
+        }
+    }
+
+    /// This shard's part of a survey: the records that it needs, and its share of all segments.
+    async fn survey_flash(self: &Rc<Self>) {
+        self.changed.until(|| self.device.borrow().is_recovered()).await;
+        let (pace, shard) = (Pace::new(self.tuning.repair_bytes_per_second), &self.shard);
+        for id in self.needed_segments() {
+            self.insist(async || self.scrub_segment(id, &pace).await).await;
+        }
+        for id in (shard.index() as u32..self.geometry.segments).step_by(shard.count()) {
+            self.insist(async || self.read_through(SegmentId(id), &pace).await).await;
+        }
+        shard.common().flash.lock().findings.surveying[shard.index()] = false;
+        self.change_device(|_| ());
+    }
+
+    async fn scrub_for_ever(self: &Rc<Self>) {
+        if self.tuning.scrub_bytes_per_second == 0 {
+            return std::future::pending().await;
+        }
+        let pace = Pace::new(self.tuning.scrub_bytes_per_second);
+        loop {
+            self.clock.tick(PAUSE_BETWEEN_SCRUBS).await;
+            for id in self.needed_segments() {
+                self.insist(async || self.scrub_segment(id, &pace).await).await;
+            }
+        }
+    }
+}
+
+/// Finds rot in records that are still needed, while there is another copy of them.
+pub async fn scrub(node: Rc<Node>) {
+    let shard = &node.shard;
+    let must_survey = || shard.common().flash.lock().findings.surveying[shard.index()];
+    loop {
+        unless(node.changed.until(must_survey), node.scrub_for_ever()).await;
+        node.survey_flash().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn starts_a_survey(found: &[(u32, u64)]) -> bool {
+        let mut findings = Findings::new(2);
+        for (id, seconds) in found {
+            findings.add(SegmentId(*id), Time(0) + Duration::from_secs(*seconds));
+        }
+        findings.is_surveying()
+    }
+
+    #[test]
+    fn only_damage_in_several_segments_within_minutes_starts_a_survey() {
+        assert!(starts_a_survey(&[(1, 0), (2, 100), (3, 200), (4, 300)]));
+        assert!(!starts_a_survey(&[(1, 0), (2, 0), (1, 0), (3, 0), (2, 0)]));
+        assert!(!starts_a_survey(&[(1, 0), (2, 300), (3, 600), (4, 900), (5, 1200)]));
+    }
+}
