@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos migrations fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos migrations restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -62,6 +62,9 @@ chaos: build ## Check the promises through an hour of faults on real processes
 
 migrations: deps ## Migrate real guests 100 times while daemons are killed; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture a_hundred_migrations
+
+restarts: deps ## Restart the source's daemon in 50 long migrations, and time guests' waits; takes SEED and QEMU=backports
+	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture fifty_long_migrations
 
 fuzz: build-deps ## Fuzz each decoder for FUZZ_SECONDS (60); needs a nightly toolchain
 	@fuzz/run $(FUZZ_SECONDS)

@@ -7,6 +7,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
+use std::rc::Rc;
 use std::thread;
 use std::time::Duration;
 
@@ -57,7 +58,6 @@ impl Word {
 enum Shared {
     Memory,
     Log,
-    Inflight,
     Eventfd,
 }
 
@@ -120,7 +120,7 @@ struct Host {
     poll: Poll,
     frontends: Frontends,
     waiting: Vec<GuestRequest>,
-    dir: tempfile::TempDir,
+    dir: Rc<tempfile::TempDir>,
 }
 
 fn export() -> Export {
@@ -128,8 +128,8 @@ fn export() -> Export {
 }
 
 impl Host {
-    fn start(relayed: bool) -> Self {
-        let (poll, dir) = (Poll::new().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+    fn start(relayed: bool, dir: Rc<tempfile::TempDir>) -> Self {
+        let poll = Poll::new().unwrap();
         let registry = poll.registry().try_clone().unwrap();
         let directory =
             SocketDirectory::open(dir.path().into(), SocketStore::default(), 1).unwrap();
@@ -187,7 +187,7 @@ struct Vmm<'a> {
     host: &'a mut Host,
     relayed: bool,
     socket: Socket,
-    files: [File; 3],
+    files: [File; 2],
     eventfd: EventFd,
     available_index: u16,
 }
@@ -265,7 +265,6 @@ impl Vmm<'_> {
         let features = 1 << 30 | u64::from(event_index) << 29 | u64::from(logging) << 26;
         let size = u64::from(QUEUE_SIZE);
         self.tell(SET_FEATURES, &[features], &[]);
-        self.tell(SET_INFLIGHT_FD, &[FILE_BYTES, 0, 1 | size << 16], &[Shared::Inflight]);
         self.tell(SET_MEM_TABLE, &[1, 0, FILE_BYTES, 0, 0], &[Shared::Memory]);
         self.tell(SET_VRING_NUM, &[size << 32], &[]);
         self.tell(SET_VRING_ADDR, &[0, DESCRIPTORS, USED, AVAILABLE, USED], &[]);
@@ -318,7 +317,7 @@ impl Vmm<'_> {
             Step::Shrink { file, pages } => {
                 self.file(file).set_len(u64::from(pages) << 12).unwrap()
             }
-            Step::LoseDaemon => *self.host = Host::start(self.relayed),
+            Step::LoseDaemon => *self.host = Host::start(self.relayed, self.host.dir.clone()),
             Step::Reconnect => self.socket = self.host.connect(),
         }
         if is_for_the_socket { self.settle() } else { self.host.turn() }
@@ -333,9 +332,9 @@ fn shared_file() -> File {
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
     let Input { relayed, steps, last_bytes } = input;
-    let host = &mut Host::start(relayed);
+    let host = &mut Host::start(relayed, tempfile::tempdir_in("/dev/shm").unwrap().into());
     let (socket, eventfd) = (host.connect(), EventFd::new(EFD_NONBLOCK).unwrap());
-    let files = [(); 3].map(|()| shared_file());
+    let files = [(); 2].map(|()| shared_file());
     let mut vmm = Vmm { host, relayed, socket, files, eventfd, available_index: 0 };
     steps.into_iter().take(64).for_each(|step| vmm.take(step));
     let _ = vmm.socket.0.write(&last_bytes);

@@ -69,6 +69,8 @@ pub trait Connection {
     fn needs(&self) -> Needs;
     /// Whether it has got through its handshake.
     fn is_established(&self) -> bool;
+    /// It is about to be closed for good, which is not the same as the daemon's end.
+    fn dismiss(&mut self) {}
     /// Makes sure that new requests cause an event. Returns false if some have come already.
     fn prepare_to_sleep(&mut self) -> bool {
         true

@@ -78,16 +78,20 @@ impl Frontends {
     ) -> io::Result<()> {
         let generation = self.stamp(&socket, disk, scope)?;
         self.make_room(disk, generation, protocol)?;
-        if protocol == Protocol::VhostUser
-            && let Some(relay) = &mut self.directory.lock().relay
-        {
-            socket = UnixStream::from_std(relay.interpose(disk, generation, socket.into())?);
+        let export = Export { generation, ..self.offers[&disk].export.clone() };
+        if protocol == Protocol::VhostUser {
+            let dir = &mut *self.directory.lock();
+            let address = (generation != Generation::NONE)
+                .then(|| protocol.path(&dir.path, &export, Scope::Attachment(generation)));
+            let attachment = vhost_user::Attachment { export: export.clone(), address };
+            if let Some(relay) = &mut dir.relay {
+                socket = UnixStream::from_std(relay.interpose(&attachment, socket)?);
+            }
         }
         let key = self.endpoints.vacant_key();
         let token = self.token(key);
         self.registry.register(&mut socket, token, Interest::READABLE)?;
         let Some(offer) = self.offers.get_mut(&disk) else { return Ok(()) };
-        let export = Export { generation, ..offer.export.clone() };
         let registry = Rc::clone(&self.registry);
         let connection: Box<dyn Connection> = match protocol {
             Protocol::Nbd => Box::new(nbd::Server::new(socket, registry, token)),

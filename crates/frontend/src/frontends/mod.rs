@@ -258,7 +258,8 @@ impl Frontends {
     }
 
     fn hang_up(&mut self, key: usize, hangup: &Hangup) {
-        let Role::Client(client) = self.remove(key) else { return };
+        let Role::Client(mut client) = self.remove(key) else { return };
+        client.connection.dismiss();
         let (disk, protocol) = (&client.session.export.name, client.protocol);
         if let Some(offer) = self.offers.get_mut(&client.session.export.disk) {
             offer.clients.retain(|&other| other != key);

@@ -40,7 +40,8 @@ pub const FEATURES: u64 = 1 << VIRTIO_F_VERSION_1
     | VhostUserVirtioFeatures::LOG_ALL.bits()
     | VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits();
 
-pub fn config_space(size_bytes: u64) -> Vec<u8> {
+/// `len` bytes of the configuration space of a disk of `size_bytes`. Past its end are zeros.
+pub fn read_config(size_bytes: u64, offset: u32, len: u32) -> Vec<u8> {
     let mut space = vec![0; size_of::<virtio_blk_config>()];
     macro_rules! set {
         ($($field:ident: $value:expr,)*) => {$(
@@ -63,7 +64,8 @@ pub fn config_space(size_bytes: u64) -> Vec<u8> {
         max_write_zeroes_seg: 1u32,
         write_zeroes_may_unmap: 1u8,
     }
-    space
+    let rest = space.into_iter().skip(offset as usize);
+    rest.chain(std::iter::repeat(0)).take(len as usize).collect()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,8 +14,8 @@ use rustix::net::{RecvFlags, recv};
 use vhost::vhost_user::message::{FrontendReq, MAX_MSG_SIZE};
 use vhost::vhost_user::{BackendReqHandler, Error};
 
-use super::Violation;
 use super::device::Device;
+use super::{Violation, relay};
 use crate::connection::Hangup;
 
 const HEADER_BYTES: usize = 12;
@@ -53,6 +53,10 @@ impl Control {
         if self.front == Front::Incomplete {
             self.front = Front::Unknown;
         }
+    }
+
+    pub fn dismiss(&self) {
+        relay::dismiss(&self.socket);
     }
 
     pub fn is_closed(&self) -> bool {

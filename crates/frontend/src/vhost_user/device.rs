@@ -10,7 +10,6 @@ use virtio_queue::{Queue, QueueState, QueueT};
 use super::Fault;
 use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::chain::Spares;
-use super::inflight::InflightRegion;
 use super::interrupt::Interrupt;
 use super::memory::Memory;
 use super::ring::{Kick, Kicks, Ring};
@@ -50,7 +49,6 @@ pub struct Device {
     pub kicks: Kicks,
     pub features: u64,
     pub memory: Memory,
-    pub inflight: Option<InflightRegion>,
     pub slots: Vec<Slot>,
     /// The first ring has started, and the host has not been told. QEMU connects, negotiates and
     /// shares memory at a migration's destination long before, but starts rings only as the VM runs.
@@ -70,7 +68,6 @@ impl Device {
             kicks,
             features: 0,
             memory: Memory::default(),
-            inflight: None,
             slots: Vec::new(),
             arrived: false,
             broken: false,
@@ -98,8 +95,7 @@ impl Device {
         let queue = self.queue(&self.slots[index], addresses).ok_or_else(|| {
             io::Error::other("a ring has a bad size, is misaligned or is outside shared memory")
         })?;
-        let inflight = self.inflight.as_ref().map(|region| region.queue(index, queue.size()));
-        let ring = inflight.transpose().and_then(|record| Ring::start(queue, record, &self.memory));
+        let ring = Ring::start(queue, &self.memory);
         self.arrived |= !self.is_running();
         self.slots[index].ring = Some(ring.map_err(io::Error::other)?);
         // The previous daemon may have died between a completion and its interrupt.

@@ -6,7 +6,7 @@
 
 use std::fs::File;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU16, Ordering};
 use std::{io, ptr};
 
 use bytes::BytesMut;
@@ -90,16 +90,6 @@ impl Memory {
         }
         self.log = Some(Mapping::new(file, offset, len, &self.fuse)?);
         Ok(())
-    }
-
-    pub fn forget_log(&mut self) {
-        self.log = None;
-    }
-
-    /// 64 pages' worth of the log, or `None` past its end.
-    pub fn log_word(&self, index: usize) -> Option<u64> {
-        let word: &AtomicU64 = self.log.as_ref()?.region().get_atomic_ref(index * 8).ok()?;
-        Some(word.load(Ordering::SeqCst))
     }
 
     /// Has the migration send all of the guest's memory again.

@@ -9,7 +9,6 @@ use vhost::vhost_user::{Error, GpuBackend, Result, VhostUserBackendReqHandlerMut
 
 use super::block::{self, FEATURES, MAX_QUEUES};
 use super::device::{Device, RingAddresses, Slot};
-use super::inflight::InflightRegion;
 use super::interrupt::Interrupt;
 use super::memory::MAX_REGIONS;
 use super::ring::Kick;
@@ -18,7 +17,6 @@ pub const PROTOCOL_FEATURES: VhostUserProtocolFeatures = VhostUserProtocolFeatur
     .union(VhostUserProtocolFeatures::REPLY_ACK)
     .union(VhostUserProtocolFeatures::CONFIG)
     .union(VhostUserProtocolFeatures::LOG_SHMFD)
-    .union(VhostUserProtocolFeatures::INFLIGHT_SHMFD)
     .union(VhostUserProtocolFeatures::CONFIGURE_MEM_SLOTS);
 
 fn not_offered<T>() -> Result<T> {
@@ -75,9 +73,7 @@ impl VhostUserBackendReqHandlerMut for Device {
     }
 
     fn get_config(&mut self, offset: u32, size: u32, _: VhostUserConfigFlags) -> Result<Vec<u8>> {
-        let space = block::config_space(self.export.size_bytes);
-        let padded = space.into_iter().chain(std::iter::repeat(0));
-        Ok(padded.skip(offset as usize).take(size as usize).collect())
+        Ok(block::read_config(self.export.size_bytes, offset, size))
     }
 
     /// No field can be changed.
@@ -117,17 +113,6 @@ impl VhostUserBackendReqHandlerMut for Device {
 
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {
         handled(self.memory.set_log(file, log.mmap_offset, log.mmap_size))
-    }
-
-    fn get_inflight_fd(&mut self, wanted: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
-        let (shape, file) = handled(InflightRegion::allocate(wanted))?;
-        self.set_inflight_fd(&shape, handled(file.try_clone())?)?;
-        Ok((shape, file))
-    }
-
-    fn set_inflight_fd(&mut self, shape: &VhostUserInflight, file: File) -> Result<()> {
-        self.inflight = Some(handled(InflightRegion::open(shape, file, &self.memory.fuse))?);
-        Ok(())
     }
 
     fn set_vring_num(&mut self, index: u32, size: u32) -> Result<()> {
@@ -184,6 +169,15 @@ impl VhostUserBackendReqHandlerMut for Device {
         self.slot(index)?;
         self.stop(index as usize);
         Ok(VhostUserVringState::new(index, self.slot(index)?.base.into()))
+    }
+
+    /// Unfinished requests are [in the ring](super::outstanding).
+    fn get_inflight_fd(&mut self, _: &VhostUserInflight) -> Result<(VhostUserInflight, File)> {
+        not_offered()
+    }
+
+    fn set_inflight_fd(&mut self, _: &VhostUserInflight, _: File) -> Result<()> {
+        not_offered()
     }
 
     fn reset_device(&mut self) -> Result<()> {

@@ -8,7 +8,6 @@ mod block;
 mod chain;
 mod control;
 mod device;
-mod inflight;
 mod interrupt;
 mod memory;
 mod messages;
@@ -18,6 +17,7 @@ mod ring;
 mod server;
 mod traffic;
 
+pub(crate) use relay::Attachment;
 pub use relay::Relay;
 pub use ring::Kicks;
 pub use server::Server;
@@ -50,10 +50,8 @@ enum Fault {
     ShortRequest,
     #[error("more requests are unfinished than the ring has entries")]
     RingOverrun,
-    #[error("a ring is larger than the in-flight region allows")]
-    InflightTooSmall,
     #[error(transparent)]
     Memory(#[from] vm_memory::GuestMemoryError),
-    #[error("the dirty log or the in-flight region is too small: {0}")]
+    #[error("the dirty log is too small: {0}")]
     Shared(#[from] vm_memory::VolatileMemoryError),
 }

@@ -112,15 +112,6 @@ impl Outstanding {
         Ok(Self { rings, heads: VecDeque::with_capacity(rings.size.into()) })
     }
 
-    /// Puts the unfinished requests of a back end that kept its own record back in the ring.
-    pub fn restore(queue: &Queue, memory: &Memory, heads: &[u16]) -> Result<(), Fault> {
-        let rings = Rings::of(queue);
-        let used_index = rings.used_index(memory)?;
-        (0..).zip(heads).try_for_each(|(distance, &head)| {
-            memory.store(rings.available_entry(used_index.wrapping_add(distance)), head)
-        })
-    }
-
     /// Records the next head from the available ring.
     pub fn taken(&mut self, head: u16) -> Result<(), Fault> {
         if self.heads.len() == usize::from(self.rings.size) {

@@ -14,7 +14,6 @@ use vm_memory::{Address, GuestAddress};
 
 use super::Fault;
 use super::chain::{Chain, Spares, Table};
-use super::inflight::Inflight;
 use super::memory::Memory;
 use super::outstanding::{Outstanding, Rings};
 
@@ -64,16 +63,7 @@ pub struct Ring {
 
 impl Ring {
     /// Carries on where the ring was left, by this daemon or another, here or on another host.
-    pub fn start(
-        mut queue: Queue,
-        inflight: Option<Inflight>,
-        memory: &Memory,
-    ) -> Result<Self, Fault> {
-        if let Some(record) = inflight {
-            let used_index = Rings::of(&queue).used_index(memory)?;
-            Outstanding::restore(&queue, memory, &record.unfinished(used_index)?)?;
-            record.erase()?;
-        }
+    pub fn start(mut queue: Queue, memory: &Memory) -> Result<Self, Fault> {
         let outstanding = Outstanding::recover(&mut queue, memory)?;
         Ok(Self {
             rings: Rings::of(&queue),
@@ -184,7 +174,7 @@ mod tests {
         let (avail_ring, used_ring, size) = (RINGS.available.0, RINGS.used.0, RINGS.size);
         let shape = QueueState { max_size: size, size, ready: true, ..Default::default() };
         let state = QueueState { avail_ring, used_ring, event_idx_enabled, ..shape };
-        (Ring::start(state.try_into().unwrap(), None, &memory).unwrap(), memory)
+        (Ring::start(state.try_into().unwrap(), &memory).unwrap(), memory)
     }
 
     /// Completes `count` requests, and returns whether that interrupts the guest.

@@ -99,6 +99,10 @@ impl Connection for Server {
         !self.device.slots.is_empty()
     }
 
+    fn dismiss(&mut self) {
+        self.control.dismiss();
+    }
+
     fn prepare_to_sleep(&mut self) -> bool {
         // Either of these waits for an answer, which will end the sleep itself.
         if self.control.is_stopping() || self.traffic.is_full() {

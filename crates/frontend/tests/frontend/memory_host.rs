@@ -2,7 +2,9 @@
 //! wake-up hangs a test.
 
 use std::collections::HashMap;
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::mpsc::{self, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -160,12 +162,41 @@ impl Drop for MemoryHost {
     }
 }
 
+/// The socket directory of each relay that has not ended.
+static RELAYS: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+
+pub fn relays_in(socket_dir: &Path) -> usize {
+    RELAYS.lock().unwrap().iter().filter(|it| *it == socket_dir).count()
+}
+
 pub fn open_directory(socket_dir: &Path, store: SocketStore, shards: usize) -> SocketDirectory {
     let directory = SocketDirectory::open(socket_dir.into(), store, shards).unwrap();
+    let socket_dir = socket_dir.to_owned();
     // Like the daemon's relay, this one outlives its host.
-    let relay = |socket| thread::Builder::new().spawn(|| Relay::serve(socket).unwrap()).map(drop);
+    let relay = move |socket| {
+        let socket_dir = socket_dir.clone();
+        RELAYS.lock().unwrap().push(socket_dir.clone());
+        let run = move || {
+            Relay::serve(socket).unwrap();
+            RELAYS.lock().unwrap().extract_if(.., |it| *it == socket_dir).next();
+        };
+        thread::Builder::new().spawn(run).map(drop)
+    };
     directory.set_relay(Relay::start(relay).unwrap());
     directory
+}
+
+/// Restarts a host as if its machine had booted since, so that its fixed addresses serve this process.
+pub fn reboot(host: MemoryHost, socket_dir: &Path) -> MemoryHost {
+    drop(host);
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    for path in fs::read_dir(socket_dir).unwrap().map(|file| file.unwrap().path()) {
+        if path.extension().is_some_and(|it| it == "offer") {
+            let record = fs::read_to_string(&path).unwrap();
+            fs::write(path, record.replace(boot_id.trim(), "earlier")).unwrap();
+        }
+    }
+    MemoryHost::start(socket_dir)
 }
 
 fn run(

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{MemfdFlags, memfd_create};
+use tandem_frontend::Addresses;
 use vhost::vhost_user::message::{VhostUserHeaderFlag, VhostUserInflight, VhostUserVirtioFeatures};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo, VringConfigData};
@@ -49,7 +50,11 @@ pub fn header_address(queue: usize, head: u16) -> u64 {
 
 /// Does what QEMU does as it connects, whether or not its VM runs.
 pub fn negotiate(host: &MemoryHost, name: &str) -> Frontend {
-    let mut vmm = Frontend::connect(host.addresses(name).vhost_user, QUEUES as u64).unwrap();
+    negotiate_at(&host.addresses(name))
+}
+
+pub fn negotiate_at(addresses: &Addresses) -> Frontend {
+    let mut vmm = Frontend::connect(&addresses.vhost_user, QUEUES as u64).unwrap();
     vmm.get_features().unwrap();
     let protocol = vmm.get_protocol_features().unwrap();
     vmm.set_protocol_features(protocol).unwrap();
@@ -99,7 +104,10 @@ impl Guest {
 
     /// Does all that QEMU does before it starts the rings.
     pub fn connect(&mut self, host: &MemoryHost, name: &str) -> Frontend {
-        let mut vmm = negotiate(host, name);
+        self.set_up(negotiate(host, name))
+    }
+
+    pub fn set_up(&mut self, mut vmm: Frontend) -> Frontend {
         let features = vmm.get_features().unwrap();
         let unwanted = if self.migrating { 0 } else { LOG_ALL };
         vmm.set_features(features & !(1 << VIRTIO_RING_F_EVENT_IDX | unwanted)).unwrap();

@@ -1,18 +1,21 @@
-//! What a VMM sees when its daemon goes, at each stage of a live migration.
+//! What a VMM sees when its daemon goes and another comes, at each stage of a live migration. The
+//! tests in `lab/e2e/tests/guests` do the same to QEMU itself.
 
 use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
 use std::thread;
 
-use tempfile::tempdir;
+use tandem_frontend::{Addresses, SocketStore};
+use tempfile::{TempDir, tempdir};
 use vhost::VhostBackend;
-use vhost::vhost_user::message::FrontendReq;
+use vhost::vhost_user::message::{FrontendReq, VhostUserConfigFlags};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use virtio_bindings::virtio_blk::*;
+use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::{MemoryHost, TIMEOUT, wait_until};
+use crate::memory_host::{DISK_BYTES, MemoryHost, TIMEOUT, wait_until};
 use crate::raw_vhost::*;
 
 /// Where the relay marks a queue that does not use event indexes.
@@ -20,65 +23,119 @@ fn marker(queue: usize) -> u64 {
     used(queue) + 4 + 8 * u64::from(QUEUE_SIZE)
 }
 
-fn expect_hangup(vmm: &Frontend) {
-    wait_until("the VMM is hung up on", || vmm.get_features().is_err());
+fn read_into(guest: &Guest, address: u64) -> u32 {
+    guest.ask(0, VIRTIO_BLK_T_IN, 0, &[(address, 512, WRITABLE)])
 }
 
-/// The relay decides anew after each reply, so the second reply shows that it chose to stay.
-fn expect_no_hangup(vmm: &Frontend) {
-    for _ in 0..2 {
-        vmm.get_features().expect("the VMM was hung up on");
-    }
+fn wait_for_client(host: &MemoryHost) {
+    let has_one = || host.with(|state| state.frontends.next_client_count().map(|it| it.count));
+    wait_until("the relay has found the daemon", || has_one() == Some(1));
 }
 
 /// A guest in mid-migration, which has read into `DATA` since its log was last collected.
-fn lose_daemon_in_migration() -> (Guest, Frontend, DirtyLog) {
+fn lose_daemon_in_migration() -> (TempDir, Guest, Frontend, DirtyLog) {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     let (guest, vmm) = Guest::boot(&host, "a");
     let log = Guest::begin_migration(&vmm);
-    assert_eq!(guest.ask(0, VIRTIO_BLK_T_IN, 0, &[(DATA, 512, WRITABLE)]), VIRTIO_BLK_S_OK);
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
     drop(host);
-    expect_no_hangup(&vmm);
-    (guest, vmm, log)
+    vmm.get_features().unwrap();
+    (dir, guest, vmm, log)
 }
 
 #[test]
-fn a_running_guest_is_hung_up_on_when_its_daemon_goes() {
+fn a_running_guest_keeps_its_connection_through_any_number_of_daemons() {
+    let dir = tempdir().unwrap();
+    let mut host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    for done in 0..20 {
+        drop(host);
+        guest.submit(0, 0, VIRTIO_BLK_T_FLUSH, 0, &[]);
+        host = MemoryHost::start(dir.path());
+        wait_until("the request completes", || guest.completed(0) == done + 1);
+    }
+    // The daemon still hears the VMM, and has one connection from it.
+    assert_eq!(vmm.get_vring_base(0).unwrap(), 20);
+    wait_for_client(&host);
+}
+
+#[test]
+fn the_last_daemons_relay_ends_once_it_has_handed_its_connections_over() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
-    let (_guest, vmm) = Guest::boot(&host, "a");
+    let (guest, _vmm) = Guest::boot(&host, "a");
     drop(host);
-    expect_hangup(&vmm);
+    let _host = MemoryHost::start(dir.path());
+    wait_until("one relay is left", || crate::memory_host::relays_in(dir.path()) == 1);
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
 }
 
 #[test]
-fn a_migrating_guest_is_hung_up_on_only_when_its_log_has_been_collected() {
-    let (guest, vmm, log) = lose_daemon_in_migration();
+fn a_migrating_guest_is_served_by_the_next_daemon_and_its_log_is_whole() {
+    let (dir, guest, _vmm, log) = lose_daemon_in_migration();
+    let host = MemoryHost::start(dir.path());
+    assert_eq!(read_into(&guest, 2 * DATA), VIRTIO_BLK_S_OK);
+    host.with(|_| ());
     // The daemon might have died between a write to a ring and its mark, so all four are there.
     let rings = [available(0), used(0), available(1), used(1)];
-    assert_eq!(log.collect(), [&rings[..], &[header_address(0, 0), DATA]].concat());
-    // Then the relay clears its markers, which must get to the destination too.
-    wait_until("the markers are cleared", || guest.peek_u16(marker(1)) == 0);
-    expect_no_hangup(&vmm);
-    assert_eq!(log.collect(), [used(0), used(1)]);
-    expect_hangup(&vmm);
+    assert_eq!(log.collect(), [&rings[..], &[header_address(0, 0), DATA, 2 * DATA]].concat());
+    assert_ne!(guest.peek_u16(marker(0)), 0, "the new relay may be killed too");
 }
 
 #[test]
-fn a_guest_is_hung_up_on_when_its_migration_is_cancelled() {
-    let (_guest, vmm, _log) = lose_daemon_in_migration();
-    vmm.set_features(vmm.get_features().unwrap() & !LOG_ALL).unwrap();
-    expect_hangup(&vmm);
+fn a_migration_can_be_cancelled_without_its_daemon() {
+    let (dir, guest, vmm, log) = lose_daemon_in_migration();
+    let unwanted = LOG_ALL | 1 << VIRTIO_RING_F_EVENT_IDX;
+    vmm.set_features(vmm.get_features().unwrap() & !unwanted).unwrap();
+    assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
+    log.collect();
+
+    let _host = MemoryHost::start(dir.path());
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+    assert_eq!(vmm.get_vring_base(0).unwrap(), 2);
+    assert_eq!(log.collect(), [0; 0]);
+}
+
+#[test]
+fn a_guest_that_was_forced_out_meanwhile_gets_errors_from_the_next_daemon() {
+    for is_fixed in [false, true] {
+        let dir = tempdir().unwrap();
+        let host = MemoryHost::start(dir.path());
+        let addresses = match is_fixed {
+            true => Addresses::fixed(dir.path(), "a"),
+            false => host.addresses("a"),
+        };
+        // This process is older than the attachment, unless that is from an earlier boot.
+        let host = crate::memory_host::reboot(host, dir.path());
+        let mut guest = Guest::new();
+        let mut vmm = guest.set_up(negotiate_at(&addresses));
+        guest.start_rings(&mut vmm);
+        assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+        drop(host);
+
+        let host = MemoryHost::start_empty(dir.path(), SocketStore::default());
+        host.export("a", 3);
+        assert_eq!(guest.ask(0, VIRTIO_BLK_T_OUT, 0, &[(DATA, 512, 0)]), VIRTIO_BLK_S_IOERR);
+    }
 }
 
 #[test]
 fn a_migration_can_end_without_its_daemon() {
-    let (guest, mut vmm, log) = lose_daemon_in_migration();
+    let (dir, guest, mut vmm, log) = lose_daemon_in_migration();
     (0..QUEUES).for_each(|queue| vmm.set_vring_enable(queue, false).unwrap());
     assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
     assert!(log.collect().contains(&DATA));
     assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
+
+    // The next daemon leaves the stopped rings alone, until the migration fails after all.
+    guest.submit(0, 0, VIRTIO_BLK_T_FLUSH, 0, &[]);
+    let host = MemoryHost::start(dir.path());
+    wait_for_client(&host);
+    assert_eq!(vmm.get_vring_base(0).unwrap(), 1);
+    assert_eq!((guest.completed(0), host.with(|state| state.arrivals)), (1, 0));
+    guest.start_rings(&mut vmm);
+    wait_until("the request completes", || guest.completed(0) == 2);
 }
 
 #[test]
@@ -100,14 +157,31 @@ fn a_stop_that_the_daemon_left_unanswered_is_answered() {
 }
 
 #[test]
-fn a_vmm_that_waits_for_its_guest_is_hung_up_on_only_as_it_starts_the_device() {
+fn a_device_can_be_set_up_and_started_without_a_daemon() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut vmm = negotiate(&host, "a");
+    drop(host);
+    let (_, capacity) = vmm.get_config(0, 8, VhostUserConfigFlags::empty(), &[0; 8]).unwrap();
+    assert_eq!(capacity, (DISK_BYTES / 512).to_le_bytes());
+    let mut guest = Guest::new();
+    let mut vmm = guest.set_up(vmm);
+    guest.start_rings(&mut vmm);
+
+    let host = MemoryHost::start(dir.path());
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+    assert_eq!(host.with(|state| state.arrivals), 1);
+}
+
+#[test]
+fn a_connection_that_the_daemon_closes_on_purpose_is_not_replayed() {
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     let vmm = negotiate(&host, "a");
-    drop(host);
-    expect_no_hangup(&vmm);
-    vmm.set_features(vmm.get_features().unwrap() & !LOG_ALL).unwrap();
-    expect_hangup(&vmm);
+    // The relay passes this on, and does not keep it.
+    let not_offered = [FrontendReq::SEND_RARP.into(), 1, 0].map(u32::to_ne_bytes);
+    Socket(vmm.as_raw_fd()).send_with_fds(&[not_offered.as_flattened()], &[]).unwrap();
+    assert!(vmm.get_features().is_err());
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::thread;
 
@@ -239,23 +238,6 @@ fn a_guest_that_migrates_from_a_dead_daemon_has_exactly_its_unfinished_requests_
     let mut guest = crash_with_requests_in_flight(MemoryHost::start(dir.path()));
     // QEMU sends the guest's memory, and not the in-flight region.
     guest.inflight = None;
-    expect_exactly_the_unfinished_requests_to_be_done(guest);
-}
-
-#[test]
-fn the_requests_that_release_0_2_left_in_the_inflight_region_are_done() {
-    let dir = tempdir().unwrap();
-    let guest = crash_with_requests_in_flight(MemoryHost::start(dir.path()));
-    // That release left the available ring as the guest wrote it.
-    guest.poke(available(0) + 4 + 2, &[20, 0, 10, 0, 30, 0]);
-    let (_, region) = guest.inflight.as_ref().unwrap();
-    let (version, slots, last_completed, used_index) = (1u16, 64, 10, 2);
-    let header = [version, slots, last_completed, used_index].map(u16::to_ne_bytes);
-    region.write_all_at(header.as_flattened(), 8).unwrap();
-    for (order, head) in [(1u64, 20), (3, 30)] {
-        let slot = [1, order].map(u64::to_ne_bytes);
-        region.write_all_at(slot.as_flattened(), 16 + 16 * head).unwrap();
-    }
     expect_exactly_the_unfinished_requests_to_be_done(guest);
 }
 

@@ -1,18 +1,14 @@
 //! A vhost-user guest whose daemon goes at each of the moments that QEMU handles badly.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tandem_cluster::harness::wait_until;
 
-use crate::vm::{FrontEnd, LONG_PAUSE, Vm};
-use crate::{FULL_SPEED, Site};
+use crate::vm::{FrontEnd, IMPOSSIBLE_PAUSE, LONG_PAUSE, Vm};
+use crate::{CRAWL, DISK, FULL_SPEED, Site};
 
 /// QEMU collects the dirty log once in each pass, and at this speed a pass takes minutes.
 const STANDSTILL: u64 = 16 << 10;
-/// A running guest always has more dirty memory than can be sent in this time.
-const IMPOSSIBLE_PAUSE: Duration = Duration::from_millis(1);
 
 #[test]
 fn pages_read_before_the_sources_daemon_restarts_reach_the_destination() -> Result<()> {
@@ -21,6 +17,42 @@ fn pages_read_before_the_sources_daemon_restarts_reach_the_destination() -> Resu
         site.cluster.stop("h1")?;
         site.cluster.start("h1")?;
         finish(source, &destination)
+    })
+}
+
+#[test]
+fn a_migrating_guest_gets_its_disk_back_with_the_daemon_and_its_later_reads_are_sent() -> Result<()>
+{
+    Site::run(FrontEnd::VhostUser, |site| {
+        let (source, destination) = read_into_pages_already_sent(site)?;
+        for _ in 0..2 {
+            site.crash_under(&source, "h1")?;
+        }
+        finish(source, &destination)
+    })
+}
+
+#[test]
+fn a_guest_runs_on_if_its_migration_is_cancelled_or_fails_while_the_daemon_is_down() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let mut source = site.boot_churning()?;
+        for ending in ["cancelled", "failed"] {
+            let destination = site.prepare_destination("h2")?;
+            source.begin_migration(&destination, CRAWL)?;
+            source.wait_for_migration("active")?;
+            source.expect_work()?;
+            site.cluster.stop("h1")?;
+            match ending {
+                "cancelled" => source.cancel_migration()?,
+                _ => destination.signal(Signal::KILL)?,
+            }
+            source.wait_for_migration(ending)?;
+            site.cluster.start("h1")?;
+            source.expect_work()?;
+            drop(destination);
+            site.cluster.run(&["disk", "migrate", DISK, "--abort"])?;
+        }
+        site.move_guest(source, "h2").map(drop)
     })
 }
 

@@ -3,6 +3,7 @@
 mod daemon_lost_in_migration;
 mod image;
 mod libvirt;
+mod long_migrations;
 mod qmp;
 mod random_migrations;
 mod stale;
@@ -109,7 +110,7 @@ struct Site {
 }
 
 impl Site {
-    fn run(front_end: FrontEnd, test: fn(&Self) -> Result<()>) -> Result<()> {
+    fn run<T>(front_end: FrontEnd, test: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
         // The array is too slow to keep up with a guest, so there is always dirty data.
         let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).array_iops(100).up()?;
         let image = Image::build(cluster.dir())?;

@@ -14,7 +14,7 @@ use fastrand::Rng;
 use tandem_cluster::harness::{Cluster, run_tool, wait_for};
 
 use crate::image::Image;
-use crate::vm::{FrontEnd, Machine, Vm};
+use crate::vm::{FrontEnd, Machine, STEPS_PER_SWEEP, Vm};
 
 const HOSTS: usize = 5;
 /// A migration then takes a second or two, and as often as not a fault falls inside it.
@@ -22,8 +22,6 @@ const SPEED: u64 = 96 << 20;
 const LATEST_FAULT_MS: u64 = 2_500;
 const LONGEST_OUTAGE_MS: u64 = 3_000;
 const MAX_ATTEMPTS: usize = 10;
-/// How much progress it takes the guest to check every sector that it uses.
-const STEPS_PER_SWEEP: u64 = 68;
 
 #[test]
 fn a_few_migrations_survive_random_restarts() -> Result<()> {

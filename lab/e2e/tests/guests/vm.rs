@@ -16,6 +16,10 @@ use crate::qmp::Qmp;
 
 /// An emulated guest on a busy machine may never converge on a shorter pause.
 pub const LONG_PAUSE: Duration = Duration::from_secs(1);
+/// A running guest always has more dirty memory than can be sent in this time.
+pub const IMPOSSIBLE_PAUSE: Duration = Duration::from_millis(1);
+/// How much progress it takes the guest to check every sector that it uses.
+pub const STEPS_PER_SWEEP: u64 = 68;
 
 #[derive(Clone, Copy, Debug)]
 pub enum FrontEnd {
@@ -152,6 +156,14 @@ impl Vm {
     pub fn expect_steps(&self, steps: u64) -> Result<()> {
         let start = self.wait_for_progress(0)?;
         (1..=steps).try_for_each(|step| self.wait_for_progress(start + step).map(drop))
+    }
+
+    /// How long each of its slow requests has waited under this QEMU, oldest first. The guest's
+    /// clock stands still while QEMU has it stopped.
+    pub fn long_waits(&self) -> Vec<Duration> {
+        let output = self.process.output();
+        let waits = output.lines().filter_map(|line| line.strip_prefix("waited ")?.parse().ok());
+        waits.map(Duration::from_millis).collect()
     }
 
     /// Waits until the guest has had an error from its disk.

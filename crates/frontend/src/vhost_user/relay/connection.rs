@@ -1,154 +1,210 @@
-//! The relay's thread for one connection: first it forwards, and then it stands in for the daemon.
+//! The relay's thread for one connection. It forwards messages while the daemon lives, then answers
+//! them itself, and ends by handing the connection to the next daemon's relay.
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
-use std::time::Duration;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
-use tandem_log::DiskId;
 use vhost::vhost_user::message::FrontendReq;
 
-use super::message::Message;
-use super::vmm_state::{STATUS, VmmState};
+use super::Attachment;
+use super::message::{Message, Received, malformed};
+use super::successor::Successor;
+use super::vmm_state::{RELAY_FEATURES, VmmState};
 
 /// How long a VMM may take to send the rest of a message, or to make room for a reply.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often the dirty log is looked at. The VMM gives no sign when it has collected it.
-const LOG_CHECK_INTERVAL: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000_000 };
+/// How often the attachment's address is tried while no daemon listens there.
+const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
+/// The pause after a daemon has refused the device's set-up, which it may well do again.
+const REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Sockets {
-    pub vmm: UnixStream,
-    pub daemon: UnixStream,
+    /// At first this may lead to an earlier daemon's relay, which then sends the VMM's own.
+    vmm: Mutex<Arc<UnixStream>>,
+    daemon: UnixStream,
 }
 
 impl Sockets {
+    pub fn new(vmm: UnixStream, daemon: UnixStream) -> Self {
+        Self { vmm: Mutex::new(Arc::new(vmm)), daemon }
+    }
+
+    fn vmm(&self) -> Arc<UnixStream> {
+        Arc::clone(&self.vmm.lock())
+    }
+
     /// If the VMM has hung up, lets the daemon know now.
     pub fn pass_on_hangup(&self) {
-        if wait([(&self.vmm, PollFlags::RDHUP)], Some(&Timespec::default())).is_ok_and(|[it]| it) {
+        if wait([(&self.vmm(), PollFlags::RDHUP)], Some(Duration::ZERO)).is_ok_and(|[it]| it) {
             let _ = self.daemon.shutdown(Shutdown::Both);
         }
     }
 }
 
-pub fn run(disk: DiskId, sockets: &Sockets) {
-    let mut state = VmmState::default();
-    let outcome = forward(sockets, &mut state)
-        .and_then(|unanswered| stand_in(disk, &sockets.vmm, &mut state, unanswered));
-    if state.has_stale_memory() {
+pub fn run(attachment: &Attachment, sockets: &Sockets) {
+    let mut connection = Connection { sockets, state: VmmState::new(attachment) };
+    let outcome = set_timeouts(&sockets.vmm())
+        .and_then(|()| connection.forward())
+        .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
+    let disk = &attachment.export.name;
+    if connection.state.has_stale_memory() {
         return hold(disk, sockets);
     }
     if let Err(error) = outcome
         && !is_hangup(&error)
     {
-        tracing::warn!(%disk, reason = %error, "the relay closed a vhost-user connection");
+        tracing::warn!(disk, reason = %error, "the relay closed a vhost-user connection");
     }
 }
 
-/// Passes messages both ways until the daemon hangs up. Returns the one that it still had to answer.
-fn forward(Sockets { vmm, daemon }: &Sockets, state: &mut VmmState) -> io::Result<Option<Message>> {
-    vmm.set_nonblocking(false)?;
-    vmm.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
-    vmm.set_write_timeout(Some(MESSAGE_TIMEOUT))?;
-    let mut unanswered: Option<Message> = None;
-    loop {
-        // A VMM sends nothing while it waits for a reply. If it does, that waits its turn.
-        let wanted = if unanswered.is_some() { PollFlags::RDHUP } else { PollFlags::IN };
-        match wait([(vmm, wanted), (daemon, PollFlags::IN)], None)? {
-            [_, true] => match Message::read(daemon) {
-                Ok(mut reply) => {
-                    if reply.request == FrontendReq::GET_PROTOCOL_FEATURES {
-                        reply.edit_bits(|features| features | STATUS)?;
+struct Connection<'a> {
+    sockets: &'a Sockets,
+    state: VmmState,
+}
+
+impl Connection<'_> {
+    /// Passes messages both ways. Returns `Ok` when the daemon has gone, and the VMM has had every
+    /// reply that it waited for.
+    fn forward(&mut self) -> io::Result<()> {
+        let daemon = &self.sockets.daemon;
+        let mut unanswered: Option<Message> = None;
+        loop {
+            // A VMM sends nothing while it waits for a reply. If it does, that waits its turn.
+            let wanted = if unanswered.is_some() { PollFlags::RDHUP } else { PollFlags::IN };
+            let vmm = self.sockets.vmm();
+            let [_, from_daemon] = wait([(&vmm, wanted), (daemon, PollFlags::IN)], None)?;
+            if from_daemon {
+                match Received::read(daemon) {
+                    Ok(Received::Message(mut reply)) => {
+                        if reply.request == FrontendReq::GET_PROTOCOL_FEATURES {
+                            reply.edit_bits(|features| features | RELAY_FEATURES)?;
+                        }
+                        unanswered = None;
+                        self.reply(&reply)?;
                     }
-                    unanswered.take().map_or(Ok(()), |message| state.replying_to(&message))?;
-                    reply.write(vmm)?;
+                    // The daemon has logged why.
+                    Ok(_) => return Err(ErrorKind::ConnectionReset.into()),
+                    Err(error) if is_hangup(&error) => break,
+                    Err(error) => return Err(error),
                 }
-                Err(error) if is_hangup(&error) => return Ok(unanswered),
-                Err(error) => return Err(error),
-            },
-            _ if unanswered.is_some() => return Err(ErrorKind::UnexpectedEof.into()),
-            _ => {
-                let mut message = accept_message(vmm, state)?;
-                if matches!(message.request, FrontendReq::GET_STATUS | FrontendReq::SET_STATUS) {
-                    let reply =
-                        state.reply_to(&message)?.filter(|_| state.awaits_reply_to(&message));
-                    reply.map_or(Ok(()), |reply| reply.write(vmm))?;
+            } else if unanswered.is_some() {
+                return Err(ErrorKind::UnexpectedEof.into());
+            } else if let Some(mut message) = self.accept_message()? {
+                if VmmState::is_for_the_relay(&message) {
+                    self.answer(&message)?;
                     continue;
                 }
                 if message.request == FrontendReq::SET_PROTOCOL_FEATURES {
-                    message.edit_bits(|features| features & !STATUS)?;
+                    message.edit_bits(|features| features & !RELAY_FEATURES)?;
                 }
                 match message.write(daemon) {
                     Err(error) if !is_hangup(&error) => return Err(error),
-                    _ => unanswered = Some(message).filter(|it| state.awaits_reply_to(it)),
+                    _ => unanswered = Some(message).filter(|it| self.state.awaits_reply_to(it)),
                 }
             }
         }
+        self.state.daemon_gone()?;
+        unanswered.map_or(Ok(()), |message| self.answer(&message))
     }
-}
 
-/// Answers for a daemon that has gone, until the VMM can safely be told so.
-fn stand_in(
-    disk: DiskId,
-    vmm: &UnixStream,
-    state: &mut VmmState,
-    mut unanswered: Option<Message>,
-) -> io::Result<()> {
-    state.daemon_gone()?;
-    if state.awaits_collection() {
-        tracing::warn!(
-            %disk,
-            "the daemon left in a live migration, so the guest's requests wait until QEMU has \
-             collected the dirty log or the migration is cancelled"
-        );
-    }
-    loop {
-        if let Some(message) = unanswered.take() {
-            let Some(reply) = state.reply_to(&message)? else { return Ok(()) };
-            state.replying_to(&message)?;
-            reply.write(vmm)?;
+    /// Answers for a daemon that has gone, until the one that listens at `address` has taken over.
+    fn stand_in(&mut self, address: &Path) -> io::Result<()> {
+        let (mut successor, mut next_try) = (None, Instant::now());
+        loop {
+            let vmm = self.sockets.vmm();
+            if successor.is_none() && Instant::now() >= next_try {
+                successor = Successor::call(address).ok();
+                next_try = Instant::now() + CONNECT_INTERVAL;
+            }
+            // Under systemd the call waits in a backlog for as long as the daemon is away.
+            let [from_vmm, has_answered] = match &successor {
+                Some(it) => wait([(&vmm, PollFlags::IN), (it.socket(), PollFlags::IN)], None)?,
+                None => [wait([(&vmm, PollFlags::IN)], Some(CONNECT_INTERVAL))?[0], false],
+            };
+            if from_vmm {
+                self.accept_message()?.map_or(Ok(()), |message| self.answer(&message))?;
+            } else if let Some(Ok(ready)) =
+                successor.take_if(|_| has_answered).map(Successor::greet)
+            {
+                match ready.take_over(self.state.replay(), &vmm) {
+                    Ok(()) => return Ok(()),
+                    Err(_) => next_try = Instant::now() + REFUSAL_INTERVAL,
+                }
+                // That daemon may have served the rings for a moment.
+                self.state.daemon_gone()?;
+            }
         }
-        if state.may_hang_up()? {
+    }
+
+    /// Reads what the VMM has sent. Returns `None` if that needs nothing more.
+    fn accept_message(&mut self) -> io::Result<Option<Message>> {
+        match Received::read(&self.sockets.vmm())? {
+            Received::Message(message) => {
+                message.check_files()?;
+                self.state.observe(&message)?;
+                if self.state.has_stale_memory() {
+                    return Err(io::Error::other("the guest's memory is stale"));
+                }
+                Ok(Some(message))
+            }
+            // Anyone may send this. It gains nothing, because the attachment stays the same.
+            Received::HandOver(socket) => {
+                set_timeouts(&socket)?;
+                let former = std::mem::replace(&mut *self.sockets.vmm.lock(), Arc::new(socket));
+                former.shutdown(Shutdown::Both).map(|()| None)
+            }
+            Received::Dismissal => Err(malformed("an unknown message")),
+        }
+    }
+
+    /// Replies in the daemon's place, if the VMM waits for a reply.
+    fn answer(&mut self, message: &Message) -> io::Result<()> {
+        if !self.state.awaits_reply_to(message) {
             return Ok(());
         }
-        let timeout = state.awaits_collection().then_some(&LOG_CHECK_INTERVAL);
-        if wait([(vmm, PollFlags::IN)], timeout)? == [true] {
-            unanswered = Some(accept_message(vmm, state)?).filter(|it| state.awaits_reply_to(it));
-        }
+        self.reply(&self.state.reply_to(message)?)
+    }
+
+    fn reply(&mut self, reply: &Message) -> io::Result<()> {
+        self.state.observe_reply(reply)?;
+        reply.write(&self.sockets.vmm())
     }
 }
 
 /// Leaves the VMM waiting for a reply, before it has run the guest. Hanging up would let it go on.
 /// The daemon has not seen the rings start, so the disk stays with the source.
-fn hold(disk: DiskId, Sockets { vmm, daemon }: &Sockets) {
+fn hold(disk: &str, sockets: &Sockets) {
     tracing::error!(
-        %disk,
+        disk,
         "a migrated guest's memory is incomplete, because its source's vhost-user relay was killed; \
          kill this QEMU with SIGKILL, resume the source's, and migrate again"
     );
-    let _ = daemon.shutdown(Shutdown::Both);
-    let _ = wait([(vmm, PollFlags::RDHUP)], None);
+    let _ = sockets.daemon.shutdown(Shutdown::Both);
+    let _ = wait([(&sockets.vmm(), PollFlags::RDHUP)], None);
 }
 
-fn accept_message(vmm: &UnixStream, state: &mut VmmState) -> io::Result<Message> {
-    let message = Message::read(vmm)?;
-    message.check_files()?;
-    state.observe(&message)?;
-    if state.has_stale_memory() {
-        return Err(io::Error::other("the guest's memory is stale"));
-    }
-    Ok(message)
+fn set_timeouts(vmm: &UnixStream) -> io::Result<()> {
+    vmm.set_nonblocking(false)?;
+    vmm.set_read_timeout(Some(MESSAGE_TIMEOUT))?;
+    vmm.set_write_timeout(Some(MESSAGE_TIMEOUT))
 }
 
 /// Which of the sockets have the given events, or have been hung up on.
 fn wait<const N: usize>(
     sockets: [(&UnixStream, PollFlags); N],
-    timeout: Option<&Timespec>,
+    timeout: Option<Duration>,
 ) -> io::Result<[bool; N]> {
+    let timeout = timeout.map(|it| Timespec::try_from(it).expect("timeouts are short"));
     let mut sockets = sockets.map(|(socket, events)| PollFd::new(socket, events));
-    retry_on_intr(|| poll(&mut sockets, timeout))?;
+    retry_on_intr(|| poll(&mut sockets, timeout.as_ref()))?;
     Ok(sockets.map(|socket| !socket.revents().is_empty()))
 }
 

@@ -29,12 +29,10 @@ impl Marker {
         Ok(memory.guest.load::<u16>(self.0, Ordering::Acquire)? == MARK.to_le())
     }
 
-    /// Returns whether that changed it.
-    pub fn put(self, memory: &Memory, set: bool) -> Result<bool, Fault> {
-        let changes = self.is_set(memory)? != set;
-        if changes {
-            memory.write(&if set { MARK } else { 0 }.to_le_bytes(), self.0)?;
+    pub fn put(self, memory: &Memory, set: bool) -> Result<(), Fault> {
+        if self.is_set(memory)? == set {
+            return Ok(());
         }
-        Ok(changes)
+        memory.write(&if set { MARK } else { 0 }.to_le_bytes(), self.0)
     }
 }

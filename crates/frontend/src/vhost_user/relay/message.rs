@@ -1,48 +1,101 @@
 //! Whole vhost-user messages, with the descriptors that they carry.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::rc::Rc;
 
 use rustix::fs::{FileType, fstat, fstatfs};
 use rustix::io::retry_on_intr;
+use rustix::net::sockopt::{socket_domain, socket_type};
 use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg,
+    AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags,
+    SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketType, recvmsg, sendmsg,
 };
 use vhost::vhost_user::message::{
-    FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE, VhostUserHeaderFlag,
+    FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE, VhostUserHeaderFlag, VhostUserMemoryRegion,
 };
 use vm_memory::ByteValued;
 
 const PROTOCOL_VERSION: u32 = 1;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENTRIES));
 
-#[derive(Debug)]
+/// A region's description follows a count or padding.
+pub const FIRST_REGION_AT: usize = 8;
+/// Tandem's own two messages, far from the protocol's numbers. Relays of different releases
+/// exchange the first, so it must never change.
+const HAND_OVER: u32 = 0x7a9e_0001;
+const DISMISSAL: u32 = 0x7a9e_0002;
+
+/// What a relay can read from a connection.
+pub enum Received {
+    Message(Message),
+    /// From an earlier daemon's relay: the VMM's own socket, on which the connection goes on.
+    HandOver(UnixStream),
+    /// From the daemon: it closes this connection on purpose, so nothing is to be replayed.
+    Dismissal,
+}
+
+#[derive(Clone, Debug)]
 pub struct Message {
     pub request: FrontendReq,
     flags: u32,
     body: Vec<u8>,
-    pub files: Vec<OwnedFd>,
+    files: Vec<Rc<OwnedFd>>,
 }
 
 pub fn malformed(what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, what)
 }
 
-impl Message {
+pub fn hand_over(successor: &UnixStream, vmm: &UnixStream) -> io::Result<()> {
+    send(successor, ByteValued::as_slice(&[HAND_OVER, PROTOCOL_VERSION, 0]), &[vmm.as_fd()])
+}
+
+/// Tells the relay that the daemon is about to close `socket`, and has not died.
+pub fn dismiss(socket: &UnixStream) {
+    // If this fails, the relay has hung up already.
+    let _ = send(socket, ByteValued::as_slice(&[DISMISSAL, PROTOCOL_VERSION, 0]), &[]);
+}
+
+impl Received {
     pub fn read(socket: &UnixStream) -> io::Result<Self> {
         let (mut header, mut files) = ([0u32; 3], Vec::new());
         receive(socket, ByteValued::as_mut_slice(&mut header), &mut files)?;
         let [code, flags, body_bytes] = header;
-        let request = FrontendReq::try_from(code).map_err(|_| malformed("an unknown message"))?;
         if body_bytes as usize > MAX_MSG_SIZE {
             return Err(malformed("an oversized message"));
         }
         let mut body = vec![0; body_bytes as usize];
         receive(socket, &mut body, &mut files)?;
-        Ok(Self { request, flags, body, files })
+        match code {
+            DISMISSAL => Ok(Self::Dismissal),
+            HAND_OVER => match files.pop().filter(is_unix_stream) {
+                Some(socket) => Ok(Self::HandOver(socket.into())),
+                None => Err(malformed("a hand-over without a Unix socket")),
+            },
+            _ => {
+                let request = code.try_into().map_err(|_| malformed("an unknown message"))?;
+                let files = files.into_iter().map(Rc::new).collect();
+                Ok(Self::Message(Message { request, flags, body, files }))
+            }
+        }
+    }
+}
+
+fn is_unix_stream(file: &OwnedFd) -> bool {
+    socket_domain(file) == Ok(AddressFamily::UNIX) && socket_type(file) == Ok(SocketType::STREAM)
+}
+
+impl Message {
+    pub fn new(request: FrontendReq, body: &[u8]) -> Self {
+        Self { request, flags: PROTOCOL_VERSION, body: body.to_vec(), files: Vec::new() }
+    }
+
+    pub fn with_file(self, file: Rc<OwnedFd>) -> Self {
+        Self { files: vec![file], ..self }
     }
 
     pub fn write(&self, socket: &UnixStream) -> io::Result<()> {
@@ -57,6 +110,30 @@ impl Message {
         let mut value = T::default();
         value.as_mut_slice().copy_from_slice(bytes.ok_or_else(|| malformed("a short message"))?);
         Ok(value)
+    }
+
+    /// A copy of the message's one descriptor.
+    pub fn file(&self) -> io::Result<File> {
+        Ok(self.files.first().ok_or_else(|| malformed("a missing descriptor"))?.try_clone()?.into())
+    }
+
+    /// The regions of a `SET_MEM_TABLE`, each with its descriptor.
+    pub fn regions(&self) -> io::Result<Vec<(VhostUserMemoryRegion, &Rc<OwnedFd>)>> {
+        let offsets = (FIRST_REGION_AT..).step_by(size_of::<VhostUserMemoryRegion>());
+        offsets.zip(&self.files).map(|(at, file)| Ok((self.field(at)?, file))).collect()
+    }
+
+    /// The queue that the message is about, if it is about one.
+    pub fn queue_index(&self) -> io::Result<Option<u32>> {
+        use FrontendReq::*;
+        Ok(match self.request {
+            SET_VRING_NUM | SET_VRING_BASE | GET_VRING_BASE | SET_VRING_ADDR | SET_VRING_ENABLE => {
+                Some(self.field(0)?)
+            }
+            // The bits above the first byte are flags.
+            SET_VRING_KICK | SET_VRING_CALL => Some((self.field::<u64>(0)? as u8).into()),
+            _ => None,
+        })
     }
 
     /// Changes a body that is one `u64`.
@@ -84,9 +161,9 @@ impl Message {
             )
     }
 
-    pub fn reply(&self, body: impl ByteValued) -> Self {
+    pub fn reply(&self, body: &[u8]) -> Self {
         let flags = PROTOCOL_VERSION | VhostUserHeaderFlag::REPLY.bits();
-        Self { request: self.request, flags, body: body.as_slice().to_vec(), files: Vec::new() }
+        Self { flags, ..Self::new(self.request, body) }
     }
 
     /// Refuses descriptors whose owner could make the daemon wait as it polls, touches or closes
@@ -110,28 +187,36 @@ impl Message {
 }
 
 /// Fills `buffer`, and adds the descriptors that come with it to `files`.
-pub fn receive(socket: impl AsFd, buffer: &mut [u8], files: &mut Vec<OwnedFd>) -> io::Result<()> {
+fn receive(socket: impl AsFd, buffer: &mut [u8], files: &mut Vec<OwnedFd>) -> io::Result<()> {
     let mut filled = 0;
     while filled < buffer.len() {
-        let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
-        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
-        let rest = &mut [IoSliceMut::new(&mut buffer[filled..])];
-        let got =
-            retry_on_intr(|| recvmsg(&socket, rest, &mut ancillary, RecvFlags::CMSG_CLOEXEC))?;
-        for message in ancillary.drain() {
-            if let RecvAncillaryMessage::ScmRights(received) = message {
-                files.extend(received);
-            }
-        }
-        if got.bytes == 0 {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-        if got.flags.contains(ReturnFlags::CTRUNC) || files.len() > MAX_ATTACHED_FD_ENTRIES {
-            return Err(malformed("a message with too many descriptors"));
-        }
-        filled += got.bytes;
+        filled += receive_once(&socket, &mut buffer[filled..], files)?;
     }
     Ok(())
+}
+
+/// Like [`receive`], but returns as soon as some bytes have come, and says how many.
+pub fn receive_once(
+    socket: impl AsFd,
+    buffer: &mut [u8],
+    files: &mut Vec<OwnedFd>,
+) -> io::Result<usize> {
+    let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+    let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+    let data = &mut [IoSliceMut::new(buffer)];
+    let got = retry_on_intr(|| recvmsg(&socket, data, &mut ancillary, RecvFlags::CMSG_CLOEXEC))?;
+    for message in ancillary.drain() {
+        if let RecvAncillaryMessage::ScmRights(received) = message {
+            files.extend(received);
+        }
+    }
+    if got.bytes == 0 {
+        return Err(ErrorKind::UnexpectedEof.into());
+    }
+    if got.flags.contains(ReturnFlags::CTRUNC) || files.len() > MAX_ATTACHED_FD_ENTRIES {
+        return Err(malformed("a message with too many descriptors"));
+    }
+    Ok(got.bytes)
 }
 
 pub fn send(socket: impl AsFd, bytes: &[u8], files: &[BorrowedFd]) -> io::Result<()> {

@@ -1,12 +1,14 @@
 //! A small process that stands between each VMM's vhost-user socket and the daemon, and outlives it.
 //!
-//! QEMU cannot safely lose its back end at every moment. In a live migration it throws away the
-//! dirty log that it has not yet collected, and goes on to complete the migration without those
-//! pages. Before release 9.1 it also never negotiates again if the device was stopped at the time.
+//! QEMU cannot safely lose its back end. In a live migration it throws away the dirty log that it
+//! has not yet collected, and goes on to complete the migration without those pages. If the socket
+//! closes as it turns logging on or off, it aborts. Before release 9.1 it also never negotiates
+//! again if the device was stopped at the time.
 //!
-//! So the relay holds the socket, and passes the control messages on. When the daemon goes, the
-//! relay answers for it until a disconnection is harmless, and only then hangs up. Requests never
-//! pass through the relay: the daemon gets the guest's memory and eventfds, and uses them itself.
+//! So QEMU never sees the daemon go. The relay holds the socket, passes the control messages on, and
+//! keeps those that make up the device's [`setup`]. When the daemon goes, the relay answers for it,
+//! and then hands the connection to its [`successor`]. Requests never pass through the relay: the
+//! daemon gets the guest's memory and eventfds, and uses them itself.
 //!
 //! If the relay is itself killed in a migration, the destination's relay can tell by a [`marker`],
 //! and does not let the guest run.
@@ -14,26 +16,41 @@
 mod connection;
 mod marker;
 mod message;
+mod setup;
+mod successor;
 mod vmm_state;
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::{Arc, Weak};
-use std::thread;
+use std::thread::{self, ScopedJoinHandle};
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
-use tandem_log::DiskId;
-use tandem_protocol::Generation;
-use vm_memory::ByteValued;
+use serde::{Deserialize, Serialize};
+use tandem_protocol::Export;
 
 use self::connection::Sockets;
+pub(super) use self::message::dismiss;
 
 /// Four times the daemon's own limit, which does not count those that wait to be closed.
 const MAX_CONNECTIONS_PER_ATTACHMENT: usize = 16;
+/// Far more than a disk's name and a socket's path.
+const MAX_ATTACHMENT_BYTES: usize = 16 << 10;
 
 type Launch = Box<dyn FnMut(OwnedFd) -> io::Result<()> + Send>;
+
+/// What a connection belongs to.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Attachment {
+    /// With the generation that the connection is stamped with.
+    pub export: Export,
+    /// The vhost-user address of that generation. A process that the fixed address has judged stale
+    /// has none. It is hung up on when the daemon goes, and judged again by the next.
+    pub address: Option<PathBuf>,
+}
 
 /// The daemon's end of its relay.
 pub struct Relay {
@@ -65,61 +82,65 @@ impl Relay {
     /// Gives a VMM's new connection to the relay, and returns the socket to serve in its place.
     pub(crate) fn interpose(
         &mut self,
-        disk: DiskId,
-        generation: Generation,
-        vmm: UnixStream,
+        attachment: &Attachment,
+        vmm: impl AsFd,
     ) -> io::Result<UnixStream> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
-        let (attachment, sockets) = ([disk.0, generation.0], [vmm.as_fd(), theirs.as_fd()]);
-        let id = ByteValued::as_slice(&attachment);
-        if let Err(error) = message::send(&self.socket, id, &sockets) {
+        let (text, sockets) = (serde_json::to_vec(attachment)?, [vmm.as_fd(), theirs.as_fd()]);
+        if let Err(error) = message::send(&self.socket, &text, &sockets) {
             if error.kind() == io::ErrorKind::WouldBlock {
                 return Err(io::Error::other("the vhost-user relay is not taking connections"));
             }
             self.socket = connect(&mut self.launch)?;
-            message::send(&self.socket, id, &sockets)?;
+            message::send(&self.socket, &text, &sockets)?;
         }
         Ok(ours)
     }
 
-    /// The relay itself. Returns when the daemon has gone and every connection is closed.
+    /// The relay itself. Returns when the daemon has gone, and every connection has been handed
+    /// over or closed.
     pub fn serve(daemon: impl AsFd) -> io::Result<()> {
-        let mut open: Vec<([u64; 2], Weak<Sockets>)> = Vec::new();
         thread::scope(|scope| {
+            let mut threads: Vec<(_, Weak<Sockets>, ScopedJoinHandle<()>)> = Vec::new();
             loop {
-                let (mut attachment, mut files) = ([0u64; 2], Vec::new());
-                match message::receive(
-                    &daemon,
-                    ByteValued::as_mut_slice(&mut attachment),
-                    &mut files,
-                ) {
+                let (attachment, sockets) = match next_connection(&daemon) {
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
                     // Out of descriptors. The VMM sees its connection close, and tries again.
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => continue,
                     received => received?,
-                }
-                let Ok([vmm, daemon]) = <[OwnedFd; 2]>::try_from(files) else { continue };
-                let disk = DiskId(attachment[0]);
-
-                open.retain(|(_, sockets)| sockets.strong_count() > 0);
-                let siblings = open.iter().filter(|(other, _)| *other == attachment);
-                let siblings = siblings.filter_map(|(_, sockets)| sockets.upgrade());
-                // A VMM that reconnects must not have its rings served twice, even for a moment.
-                if siblings.inspect(|it| it.pass_on_hangup()).count()
-                    >= MAX_CONNECTIONS_PER_ATTACHMENT
-                {
+                };
+                let id = (attachment.export.disk, attachment.export.generation);
+                threads.retain(|(.., thread)| !thread.is_finished());
+                let siblings = threads.iter().filter(|(other, ..)| *other == id);
+                let siblings: Vec<_> = siblings.map(|(_, sockets, _)| sockets.clone()).collect();
+                if siblings.len() >= MAX_CONNECTIONS_PER_ATTACHMENT {
                     continue;
                 }
-                let sockets = Arc::new(Sockets { vmm: vmm.into(), daemon: daemon.into() });
-                open.push((attachment, Arc::downgrade(&sockets)));
-                let run = move || connection::run(disk, &sockets);
-                if let Err(error) = thread::Builder::new().spawn_scoped(scope, run) {
-                    tracing::warn!(%disk, %error, "the relay cannot take a vhost-user connection");
+                let sockets = Arc::new(sockets);
+                let watched = Arc::downgrade(&sockets);
+                let run = move || {
+                    // A VMM that reconnects must not have its rings served twice, even for a moment.
+                    siblings.iter().filter_map(Weak::upgrade).for_each(|it| it.pass_on_hangup());
+                    connection::run(&attachment, &sockets);
+                };
+                match thread::Builder::new().spawn_scoped(scope, run) {
+                    Ok(thread) => threads.push((id, watched, thread)),
+                    Err(error) => {
+                        tracing::warn!(disk = %id.0, %error, "the relay cannot take a connection");
+                    }
                 }
             }
         })
     }
+}
+
+fn next_connection(daemon: impl AsFd) -> io::Result<(Attachment, Sockets)> {
+    let (mut packet, mut files) = (vec![0; MAX_ATTACHMENT_BYTES], Vec::new());
+    let len = message::receive_once(daemon, &mut packet, &mut files)?;
+    let [vmm, daemon] = <[OwnedFd; 2]>::try_from(files).map_err(|_| io::ErrorKind::InvalidData)?;
+    let sockets = Sockets::new(vmm.into(), daemon.into());
+    Ok((serde_json::from_slice(&packet[..len])?, sockets))
 }
 
 fn connect(launch: &mut Launch) -> io::Result<OwnedFd> {

@@ -1,50 +1,50 @@
-//! What the relay has learnt of one device from its VMM's messages, and when it may hang up.
+//! What the relay has learnt of one device from its VMM's messages, and how it answers them.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
+use std::rc::Rc;
 
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use vhost::vhost_user::message::FrontendReq::*;
 use vhost::vhost_user::message::*;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
+use vm_memory::ByteValued;
 
+use super::Attachment;
 use super::marker::Marker;
-use super::message::{Message, malformed};
-use crate::vhost_user::Fault;
-use crate::vhost_user::block::{FEATURES, MAX_QUEUE_SIZE, MAX_QUEUES};
+use super::message::{FIRST_REGION_AT, Message, malformed};
+use super::setup::Setup;
+use crate::vhost_user::block::{self, FEATURES, MAX_QUEUE_SIZE, MAX_QUEUES};
 use crate::vhost_user::memory::{MAX_REGIONS, Memory};
 use crate::vhost_user::messages::PROTOCOL_FEATURES;
 use crate::vhost_user::outstanding::Rings;
 
-/// The relay offers this feature itself, and the daemon never hears of it. Its only use is that
-/// QEMU 7.2 then waits for a reply between naming its rings and running the guest.
-pub const STATUS: u64 = VhostUserProtocolFeatures::STATUS.bits();
-/// A region's description follows a count or padding.
-const FIRST_REGION_AT: usize = 8;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Phase {
-    /// The peer has said nothing.
-    #[default]
-    Silent,
-    /// The VM is paused, waits for a migration, or has not loaded its driver.
-    Stopped,
-    /// From the first message of a start to the first message of a stop.
-    Started,
-}
+/// The relay offers these features itself, and the daemon never hears of them. Both serve the
+/// [`Marker`]. With a status, QEMU 7.2 waits for a reply between naming its rings and running the
+/// guest. The in-flight region stays blank, but QEMU asks for one only if it has not run the device
+/// before, which tells a migration's destination from its source.
+pub const RELAY_FEATURES: u64 =
+    VhostUserProtocolFeatures::STATUS.union(VhostUserProtocolFeatures::INFLIGHT_SHMFD).bits();
+const OFFERED_FEATURES: u64 = PROTOCOL_FEATURES.bits() | RELAY_FEATURES;
+const REPLY_ACK: u64 = VhostUserProtocolFeatures::REPLY_ACK.bits();
+const INFLIGHT_BYTES: u64 = 4096;
 
 #[derive(Debug, Default)]
 struct Queue {
     size: u16,
+    /// Where the ring stands while it is stopped.
+    base: u32,
     /// Until the ring is reported stopped. After that its memory may be anything.
     rings: Option<Rings>,
 }
 
 #[derive(Debug, Default)]
 pub struct VmmState {
-    phase: Phase,
-    /// The daemon acknowledges messages only once both of these hold.
+    size_bytes: u64,
+    /// The daemon acknowledges no message before the VMM has asked for the features.
     has_features: bool,
-    wants_acks: bool,
+    protocol_features: u64,
     event_index: bool,
     status: u64,
     memory: Memory,
@@ -53,101 +53,91 @@ pub struct VmmState {
     /// The VMM is starting the device with no in-flight region: after a migration, or a reset.
     is_first_start: bool,
     has_stale_memory: bool,
-    /// The words of the dirty log, by index, that the daemon left and the VMM has yet to collect.
-    uncollected: Vec<(usize, u64)>,
+    setup: Setup,
 }
 
 impl VmmState {
+    pub fn new(attachment: &Attachment) -> Self {
+        Self { size_bytes: attachment.export.size_bytes, ..Self::default() }
+    }
+
+    /// Whether a message belongs to one of the [`RELAY_FEATURES`].
+    pub fn is_for_the_relay(message: &Message) -> bool {
+        matches!(message.request, GET_STATUS | SET_STATUS | GET_INFLIGHT_FD | SET_INFLIGHT_FD)
+    }
+
     /// Takes note of a message from the VMM, before anyone acts on it.
     pub fn observe(&mut self, message: &Message) -> io::Result<()> {
-        let file = |index: usize| -> io::Result<File> {
-            let file = message.files.get(index).ok_or_else(|| malformed("a missing descriptor"))?;
-            Ok(file.try_clone()?.into())
-        };
-        if self.phase == Phase::Silent {
-            self.phase = Phase::Stopped;
+        if message.queue_index()?.is_some_and(|index| index >= MAX_QUEUES.into()) {
+            return Err(malformed("a device may have at most 64 queues"));
         }
         match message.request {
-            FrontendReq::SET_FEATURES => {
+            GET_FEATURES => self.has_features = true,
+            SET_PROTOCOL_FEATURES => self.protocol_features = message.field(0)?,
+            SET_FEATURES => {
                 let features: u64 = message.field(0)?;
                 self.memory.logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
                 self.event_index = features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
-                // The VMM collects the log as it stops the device, and drops it as a migration ends.
-                if self.phase == Phase::Stopped || !self.memory.logging {
-                    self.memory.forget_log();
-                    self.uncollected.clear();
-                }
-                self.phase = Phase::Started;
-                self.put_markers(self.memory.logging)?;
+                self.put_markers()?;
             }
-            FrontendReq::SET_STATUS => {
-                self.status = message.field(0)?;
-                if self.status == 0 {
-                    self.phase = Phase::Stopped;
-                }
-            }
-            FrontendReq::GET_INFLIGHT_FD => self.is_first_start = true,
-            FrontendReq::GET_FEATURES => self.has_features = true,
-            FrontendReq::SET_PROTOCOL_FEATURES => {
-                let features: u64 = message.field(0)?;
-                self.wants_acks = features & VhostUserProtocolFeatures::REPLY_ACK.bits() != 0;
-            }
-            FrontendReq::GET_VRING_BASE => self.phase = Phase::Stopped,
-            FrontendReq::SET_VRING_KICK => self.phase = Phase::Started,
-            FrontendReq::SET_VRING_ENABLE => {
-                let enabled = message.field::<VhostUserVringState>(0)?.num != 0;
-                self.phase = if enabled { Phase::Started } else { Phase::Stopped };
-                self.is_first_start = false;
-            }
-            FrontendReq::SET_LOG_BASE => {
+            SET_STATUS => self.status = message.field(0)?,
+            GET_INFLIGHT_FD => self.is_first_start = true,
+            SET_VRING_ENABLE => self.is_first_start = false,
+            SET_LOG_BASE => {
                 let log: VhostUserLog = message.field(0)?;
-                self.memory.set_log(file(0)?, log.mmap_offset, log.mmap_size)?;
-                // The VMM collects the old log as soon as it has the reply.
-                self.uncollected.clear();
+                self.memory.set_log(message.file()?, log.mmap_offset, log.mmap_size)?;
                 // Logging was on before there was a log, so the migration is older than this
                 // connection. If the last one's relay died, the VMM has dropped part of the log.
                 if !std::mem::replace(&mut self.has_had_log, true) && self.memory.logging {
                     self.memory.mark_all_dirty().map_err(io::Error::other)?;
                 }
-                self.put_markers(self.memory.logging)?;
+                self.put_markers()?;
             }
-            FrontendReq::SET_MEM_TABLE => {
+            SET_MEM_TABLE => {
                 self.memory.clear();
-                for index in 0..message.files.len() {
-                    let at = FIRST_REGION_AT + index * size_of::<VhostUserMemoryRegion>();
-                    self.memory.add(&message.field(at)?, file(index)?)?;
+                for (region, file) in message.regions()? {
+                    self.memory.add(&region, File::from(file.try_clone()?))?;
                 }
             }
-            FrontendReq::ADD_MEM_REG => {
-                self.memory.add(&message.field(FIRST_REGION_AT)?, file(0)?)?;
-            }
-            FrontendReq::REM_MEM_REG => self.memory.remove(&message.field(FIRST_REGION_AT)?)?,
-            FrontendReq::SET_VRING_NUM => {
+            ADD_MEM_REG => self.memory.add(&message.field(FIRST_REGION_AT)?, message.file()?)?,
+            REM_MEM_REG => self.memory.remove(&message.field(FIRST_REGION_AT)?)?,
+            SET_VRING_NUM => {
                 let VhostUserVringState { index, num } = message.field(0)?;
-                self.queue(index)?.size = num.clamp(1, MAX_QUEUE_SIZE.into()) as u16;
+                self.queue(index).size = num.clamp(1, MAX_QUEUE_SIZE.into()) as u16;
             }
-            FrontendReq::SET_VRING_ADDR => {
+            SET_VRING_BASE => {
+                let VhostUserVringState { index, num } = message.field(0)?;
+                self.queue(index).base = num;
+            }
+            SET_VRING_ADDR => {
                 let VhostUserVringAddr { index, available, used, .. } = message.field(0)?;
                 let addresses = self.memory.translate(available).zip(self.memory.translate(used));
-                let size = self.queue(index)?.size;
+                let size = self.queue(index).size;
                 let rings = addresses.map(|(available, used)| Rings { available, used, size });
-                self.queue(index)?.rings = rings;
+                self.queue(index).rings = rings;
                 rings.map_or(Ok(()), |rings| self.inspect_marker(rings))?;
             }
+            RESET_OWNER => (0..MAX_QUEUES.into()).try_for_each(|index| self.stop(index))?,
             _ => {}
+        }
+        self.setup.record(message)
+    }
+
+    /// Takes note of a reply that is about to go to the VMM.
+    pub fn observe_reply(&mut self, reply: &Message) -> io::Result<()> {
+        if reply.request == GET_VRING_BASE {
+            let VhostUserVringState { index, num } = reply.field(0)?;
+            self.stop(index)?;
+            self.observe(&Message::new(SET_VRING_BASE, ByteValued::as_slice(&[index, num])))?;
         }
         Ok(())
     }
 
-    /// Takes note that `message` is about to be replied to.
-    pub fn replying_to(&mut self, message: &Message) -> io::Result<()> {
-        if message.request == FrontendReq::GET_VRING_BASE
-            && let Some(rings) = self.queue(message.field(0)?)?.rings.take()
-        {
-            // The VMM collects the log as soon as its rings have stopped.
-            self.marker(rings).put(&self.memory, false).map_err(io::Error::other)?;
-        }
-        Ok(())
+    fn stop(&mut self, index: u32) -> io::Result<()> {
+        self.setup.stop(index);
+        let Some(rings) = self.queue(index).rings.take() else { return Ok(()) };
+        // The VMM collects the log as soon as its rings have stopped.
+        self.marker(rings).put(&self.memory, false).map_err(io::Error::other)
     }
 
     /// Whether the guest has come from a migration that did not send all of its pages.
@@ -170,84 +160,79 @@ impl VmmState {
         Marker::of(rings, self.event_index)
     }
 
-    /// Returns whether that changed any.
-    fn put_markers(&self, set: bool) -> io::Result<bool> {
-        let mut rings = self.queues.values().filter_map(|queue| queue.rings);
-        rings
-            .try_fold(false, |changed, it| Ok(self.marker(it).put(&self.memory, set)? | changed))
-            .map_err(|fault: Fault| io::Error::other(fault))
+    /// Marks the rings if a migration is under way, and otherwise clears them.
+    fn put_markers(&self) -> io::Result<()> {
+        let put = |rings| self.marker(rings).put(&self.memory, self.memory.logging);
+        self.rings().try_for_each(put).map_err(io::Error::other)
     }
 
-    fn queue(&mut self, index: u32) -> io::Result<&mut Queue> {
-        if index >= MAX_QUEUES.into() {
-            return Err(malformed("a device may have at most 64 queues"));
+    fn queue(&mut self, index: u32) -> &mut Queue {
+        self.queues.entry(index).or_default()
+    }
+
+    fn rings(&self) -> impl Iterator<Item = Rings> {
+        self.queues.values().filter_map(|queue| queue.rings)
+    }
+
+    /// Logs what the daemon may have written and not logged. The buffers of its unfinished requests
+    /// do not matter, because those are done again.
+    pub fn daemon_gone(&self) -> io::Result<()> {
+        self.rings().try_for_each(|rings| rings.mark_dirty(&self.memory)).map_err(io::Error::other)
+    }
+
+    /// The messages that bring another relay and its daemon to this state. None is acknowledged.
+    pub fn replay(&self) -> Vec<Message> {
+        let negotiate = |bits: u64| Message::new(SET_PROTOCOL_FEATURES, bits.as_slice());
+        let mut messages = vec![negotiate(OFFERED_FEATURES & !REPLY_ACK)];
+        messages.extend(self.setup.messages());
+        // This comes after the rings that have been named, whose markers have been inspected.
+        if self.is_first_start {
+            messages.push(Message::new(GET_INFLIGHT_FD, &[0; size_of::<VhostUserInflight>()]));
         }
-        Ok(self.queues.entry(index).or_default())
-    }
-
-    /// Logs what the daemon may have written and not logged, and notes what is now in the log.
-    /// The buffers of its unfinished requests do not matter, because those are done again.
-    pub fn daemon_gone(&mut self) -> io::Result<()> {
-        for rings in self.queues.values().filter_map(|queue| queue.rings) {
-            rings.mark_dirty(&self.memory).map_err(io::Error::other)?;
-        }
-        self.note_uncollected();
-        Ok(())
-    }
-
-    fn note_uncollected(&mut self) {
-        let words = (0..).map_while(|index| Some((index, self.memory.log_word(index)?)));
-        self.uncollected = words.filter(|&(_, bits)| bits != 0).collect();
-    }
-
-    /// Whether the VMM would now get over a disconnection, and lose nothing by it.
-    pub fn may_hang_up(&mut self) -> io::Result<bool> {
-        // The VMM's other devices share the log, so it may never be empty all at once.
-        self.uncollected.retain_mut(|(index, bits)| {
-            *bits &= self.memory.log_word(*index).unwrap_or(0);
-            *bits != 0
-        });
-        if self.phase != Phase::Started {
-            return Ok(self.phase == Phase::Silent);
-        }
-        // Only now are the markers untrue, and their clearing must be collected in its turn.
-        let has_log = self.memory.log_word(0).is_some();
-        if has_log && self.uncollected.is_empty() && self.put_markers(false)? {
-            self.note_uncollected();
-        }
-        Ok(self.uncollected.is_empty())
-    }
-
-    /// Whether the answer of [`Self::may_hang_up`] can change without a message.
-    pub fn awaits_collection(&self) -> bool {
-        self.phase == Phase::Started && !self.uncollected.is_empty()
+        messages.push(negotiate(self.protocol_features));
+        messages
     }
 
     pub fn awaits_reply_to(&self, message: &Message) -> bool {
-        message.expects_reply(self.has_features && self.wants_acks)
+        message.expects_reply(self.has_features && self.protocol_features & REPLY_ACK != 0)
     }
 
-    /// What the daemon would have replied, or `None` if only a daemon can say.
-    pub fn reply_to(&self, message: &Message) -> io::Result<Option<Message>> {
+    /// What the relay replies in the daemon's place.
+    pub fn reply_to(&self, message: &Message) -> io::Result<Message> {
         const SUCCESS: u64 = 0;
-        Ok(Some(match message.request {
-            FrontendReq::GET_FEATURES => message.reply(FEATURES),
-            FrontendReq::GET_PROTOCOL_FEATURES => message.reply(PROTOCOL_FEATURES.bits() | STATUS),
-            FrontendReq::GET_STATUS => message.reply(self.status),
-            FrontendReq::GET_QUEUE_NUM => message.reply(u64::from(MAX_QUEUES)),
-            FrontendReq::GET_MAX_MEM_SLOTS => message.reply(MAX_REGIONS as u64),
-            FrontendReq::SET_LOG_BASE => message.reply(message.field::<VhostUserLog>(0)?),
-            FrontendReq::GET_VRING_BASE => {
-                let index = message.field::<VhostUserVringState>(0)?.index;
-                let Some(Queue { rings: Some(rings), .. }) = self.queues.get(&index) else {
-                    return Ok(None);
+        let number = |number: u64| message.reply(number.as_slice());
+        Ok(match message.request {
+            GET_FEATURES => number(FEATURES),
+            GET_PROTOCOL_FEATURES => number(OFFERED_FEATURES),
+            GET_STATUS => number(self.status),
+            GET_QUEUE_NUM => number(MAX_QUEUES.into()),
+            GET_MAX_MEM_SLOTS => number(MAX_REGIONS as u64),
+            SET_LOG_BASE => message.reply(message.field::<VhostUserLog>(0)?.as_slice()),
+            GET_VRING_BASE => {
+                let index: u32 = message.field(0)?;
+                let base = match self.queues.get(&index) {
+                    // Every unfinished request is in the available ring from here on.
+                    Some(Queue { rings: Some(rings), .. }) => {
+                        rings.used_index(&self.memory).map_err(io::Error::other)?.into()
+                    }
+                    stopped => stopped.map_or(0, |queue| queue.base),
                 };
-                // Every unfinished request is in the available ring from here on.
-                let base = rings.used_index(&self.memory).map_err(io::Error::other)?;
-                message.reply(VhostUserVringState::new(index, base.into()))
+                message.reply(VhostUserVringState::new(index, base).as_slice())
             }
-            FrontendReq::GET_CONFIG | FrontendReq::GET_INFLIGHT_FD => return Ok(None),
-            _ => message.reply(SUCCESS),
-        }))
+            GET_CONFIG => {
+                let wanted: VhostUserConfig = message.field(0)?;
+                let size = wanted.size.min(VHOST_USER_CONFIG_SIZE);
+                let space = block::read_config(self.size_bytes, wanted.offset, size);
+                message.reply(&[wanted.as_slice(), &space].concat())
+            }
+            GET_INFLIGHT_FD => {
+                // Its size, its offset, and the number and size of the queues that were asked for.
+                let region = [INFLIGHT_BYTES, 0, message.field(16)?];
+                let file = memfd_create("tandem-inflight", MemfdFlags::CLOEXEC)?;
+                ftruncate(&file, INFLIGHT_BYTES)?;
+                message.reply(ByteValued::as_slice(&region)).with_file(Rc::new(file))
+            }
+            _ => number(SUCCESS),
+        })
     }
 }

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 use std::{env, io, process, thread};
 
 const O_DIRECT: i32 = 0o40000;
@@ -16,6 +17,8 @@ const READ_BUFFERS: usize = 64;
 const KEPT_BUFFERS: usize = SECTORS_PER_THREAD / MAX_REQUEST_SECTORS;
 /// Slow enough that a kept buffer outlasts a migration.
 const ROUNDS_PER_KEPT_READ: usize = 16;
+/// A request that takes this long is reported.
+const LONG_WAIT: Duration = Duration::from_millis(100);
 
 #[repr(align(4096))]
 struct Buffer([u8; MAX_REQUEST_SECTORS * SECTOR_BYTES]);
@@ -72,7 +75,7 @@ fn churn(disk: &File, thread: usize) -> io::Result<()> {
     let refill = |read: &mut Read, sectors: Range<usize>, stamps: &[u64]| {
         read.verify()?;
         let buffer = &mut read.buffer.0[..sectors.len() * SECTOR_BYTES];
-        disk.read_exact_at(buffer, offset(sectors.start))?;
+        timed(|| disk.read_exact_at(buffer, offset(sectors.start)))?;
         (read.first_sector, read.expected) = (base + sectors.start, stamps[sectors].to_vec());
         io::Result::Ok(())
     };
@@ -88,7 +91,7 @@ fn churn(disk: &File, thread: usize) -> io::Result<()> {
             *stamp = random();
             sector.chunks_mut(8).for_each(|word| word.copy_from_slice(&stamp.to_le_bytes()));
         }
-        disk.write_all_at(data, offset(sectors.start))?;
+        timed(|| disk.write_all_at(data, offset(sectors.start)))?;
 
         kept[round % KEPT_BUFFERS].verify()?;
         if round % ROUNDS_PER_KEPT_READ == 0 {
@@ -97,9 +100,18 @@ fn churn(disk: &File, thread: usize) -> io::Result<()> {
             refill(&mut kept[index], first..first + MAX_REQUEST_SECTORS, &stamps)?;
         }
         if round % READ_BUFFERS == 0 {
-            disk.sync_data()?;
+            timed(|| disk.sync_data())?;
         }
         report(thread);
+    }
+    Ok(())
+}
+
+fn timed(request: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let start = Instant::now();
+    request()?;
+    if start.elapsed() >= LONG_WAIT {
+        println!("waited {}", start.elapsed().as_millis());
     }
     Ok(())
 }
