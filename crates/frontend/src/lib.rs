@@ -7,6 +7,7 @@
 
 mod address;
 mod budget;
+mod closer;
 mod connection;
 mod directory;
 mod frontends;

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use sd_notify::NotifyState;
 use tandem_log::DiskId;
 
+use crate::closer::Closer;
 use crate::listener::{Protocol, Scope};
 
 /// Listening sockets that systemd kept while the daemon restarted. The default has none.
@@ -43,7 +44,7 @@ impl SocketStore {
         if socket.local_addr().is_ok_and(|at| at.as_pathname() == Some(path)) && path.exists() {
             return Some(socket);
         }
-        self.forget(label);
+        self.discard(label, socket.into());
         None
     }
 
@@ -52,7 +53,12 @@ impl SocketStore {
         let prefix = format!("{disk}.");
         let stale: Vec<_> =
             self.inherited.extract_if(|label, _| label.starts_with(&prefix)).collect();
-        stale.iter().for_each(|(label, _)| self.forget(label));
+        stale.into_iter().for_each(|(label, socket)| self.discard(&label, socket));
+    }
+
+    fn discard(&self, label: &str, socket: OwnedFd) {
+        self.forget(label);
+        Closer::default().close(socket);
     }
 
     pub(crate) fn keep(&self, label: &str, socket: impl AsFd) {

@@ -5,11 +5,13 @@ use std::rc::Rc;
 
 use mio::Interest;
 use mio::net::UnixStream;
+use rustix::net::sockopt::set_socket_oobinline;
 use rustix::process::{Resource, getrlimit};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
 use super::{Client, Frontends, Role};
+use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
 use crate::offer_log::Standing;
@@ -23,15 +25,18 @@ impl Frontends {
     pub(super) fn accept(&mut self, key: usize) -> bool {
         let Role::Listener(listener) = &self.endpoints[key] else { return false };
         let (disk, scope, protocol) = (listener.disk, listener.scope, listener.protocol);
-        let accepted = listener.socket.accept();
+        let closer = listener.socket.closer();
+        if !closer.has_room_for_a_connection() {
+            return false;
+        }
+        let accepted = listener.socket.accept().map(|(socket, _)| closer.guard(socket));
         if accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
             self.to_poll.remove(key);
             return false;
         }
         // After an error the listener stays queued, because its backlog causes no second event.
         let progressed = accepted.is_ok();
-        if let Err(error) =
-            accepted.and_then(|(socket, _)| self.admit(socket, disk, scope, protocol))
+        if let Err(error) = accepted.and_then(|socket| self.admit(socket, disk, scope, protocol))
             && let Some(offer) = self.offers.get_mut(&disk)
             && offer.complaints.worth_logging()
         {
@@ -71,7 +76,7 @@ impl Frontends {
 
     fn admit(
         &mut self,
-        mut socket: UnixStream,
+        mut socket: Guarded<UnixStream>,
         disk: DiskId,
         scope: Scope,
         protocol: Protocol,
@@ -79,33 +84,42 @@ impl Frontends {
         let generation = self.stamp(&socket, disk, scope)?;
         self.make_room(disk, generation, protocol)?;
         let export = Export { generation, ..self.offers[&disk].export.clone() };
-        if protocol == Protocol::VhostUser {
-            let dir = &mut *self.directory.lock();
-            let address = (generation != Generation::NONE)
-                .then(|| protocol.path(&dir.path, &export, Scope::Attachment(generation)));
-            let attachment = vhost_user::Attachment { export: export.clone(), address };
-            if let Some(relay) = &mut dir.relay {
-                socket = UnixStream::from_std(relay.interpose(&attachment, socket)?);
-            }
-        }
         let key = self.endpoints.vacant_key();
-        let token = self.token(key);
-        self.registry.register(&mut socket, token, Interest::READABLE)?;
-        let Some(offer) = self.offers.get_mut(&disk) else { return Ok(()) };
-        let registry = Rc::clone(&self.registry);
-        let connection: Box<dyn Connection> = match protocol {
-            Protocol::Nbd => Box::new(nbd::Server::new(socket, registry, token)),
+        let (registry, token) = (Rc::clone(&self.registry), self.token(key));
+        let (connection, _relayed): (Box<dyn Connection>, _) = match protocol {
+            Protocol::Nbd => {
+                set_socket_oobinline(&*socket, true)?;
+                registry.register(&mut *socket, token, Interest::READABLE)?;
+                (Box::new(nbd::Server::new(socket, registry, token)), None)
+            }
             Protocol::VhostUser => {
+                let (mut socket, relayed) = match self.interpose_relay(&export, &socket)? {
+                    Some(to_relay) => (to_relay, Some(socket)),
+                    None => (socket.into_inner(), None),
+                };
+                registry.register(&mut socket, token, Interest::READABLE)?;
                 let kicks = vhost_user::Kicks { registry, token: self.wake_token };
-                Box::new(vhost_user::Server::new(socket.into(), &export, kicks)?)
+                (Box::new(vhost_user::Server::new(socket.into(), &export, kicks)?), relayed)
             }
         };
+        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
         let budget = offer.budget.open_connection();
         let session = Session { key, export, budget };
         offer.clients.push(key);
         self.recount.insert(disk);
-        self.insert(Role::Client(Client { protocol, connection, session }));
+        self.insert(Role::Client(Client { protocol, connection, session, _relayed }));
         Ok(())
+    }
+
+    /// The socket to serve in place of a VMM's, if there is a relay.
+    fn interpose_relay(&self, export: &Export, vmm: &UnixStream) -> io::Result<Option<UnixStream>> {
+        let dir = &mut *self.directory.lock();
+        let Some(relay) = &mut dir.relay else { return Ok(None) };
+        let scope = Scope::Attachment(export.generation);
+        let address = (export.generation != Generation::NONE)
+            .then(|| Protocol::VhostUser.path(&dir.path, export, scope));
+        let attachment = vhost_user::Attachment { export: export.clone(), address };
+        Ok(Some(UnixStream::from_std(relay.interpose(&attachment, vmm)?)))
     }
 
     /// At the limit, the oldest connection that never finished its handshake gives way. Stale

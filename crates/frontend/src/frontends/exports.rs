@@ -15,6 +15,7 @@ use tandem_protocol::{Export, Generation};
 
 use super::{Frontends, Role};
 use crate::budget::DiskBudget;
+use crate::closer::{Closer, Guarded};
 use crate::connection::Complaints;
 use crate::directory::Directory;
 use crate::listener::{self, Protocol, Scope};
@@ -38,7 +39,7 @@ pub(super) struct Offer {
 }
 
 pub(super) struct Listener {
-    pub socket: UnixListener,
+    pub socket: Guarded<UnixListener>,
     path: PathBuf,
     pub disk: DiskId,
     pub scope: Scope,
@@ -199,10 +200,10 @@ impl Frontends {
             let label = label(disk, scope, protocol);
             let socket = dir.listen(disk, &path, &label)?;
             socket.set_nonblocking(true)?;
-            let mut socket = UnixListener::from_std(socket);
+            let mut socket = Closer::default().guard(UnixListener::from_std(socket));
             let key = self.endpoints.vacant_key();
-            self.registry.register(&mut socket, self.token(key), Interest::READABLE)?;
-            dir.store.keep(&label, &socket);
+            self.registry.register(&mut *socket, self.token(key), Interest::READABLE)?;
+            dir.store.keep(&label, &*socket);
             self.offer(disk).listeners.push(key);
             self.insert(Role::Listener(Listener { socket, path, disk, scope, protocol }));
         }
@@ -223,7 +224,7 @@ impl Frontends {
         };
         self.offer(listener.disk).listeners.retain(|&other| other != key);
         // systemd's copy would keep the registration alive.
-        let _ = self.registry.deregister(&mut listener.socket);
+        let _ = self.registry.deregister(&mut *listener.socket);
         dir.store.forget(&label(listener.disk, listener.scope, listener.protocol));
         dir.unlink(listener.disk, &listener.path);
     }

@@ -12,6 +12,7 @@ use std::time::Instant;
 use std::{io, mem};
 
 use exports::{Listener, Offer};
+use mio::net::UnixStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use run_queue::RunQueue;
@@ -20,6 +21,7 @@ use tandem_log::DiskId;
 use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::budget::HostBudget;
+use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::directory::SocketDirectory;
 use crate::listener::Protocol;
@@ -62,6 +64,9 @@ struct Client {
     protocol: Protocol,
     connection: Box<dyn Connection>,
     session: Session,
+    /// A vhost-user client's own socket, which the relay serves. With this copy, the relay's is not
+    /// the last, and its closing is the business of the address's closer.
+    _relayed: Option<Guarded<UnixStream>>,
 }
 
 impl Client {

@@ -1,11 +1,12 @@
 //! Bytes from a client, read with as few system calls as they allow.
 
-use std::io::{ErrorKind, Read};
+use std::io::ErrorKind;
 
 use bytes::{Bytes, BytesMut};
 use mio::net::UnixStream;
 use tandem_log::buffer;
 
+use crate::closer::Guarded;
 use crate::connection::{Hangup, STEP_BYTES};
 
 /// A small write arrives in one read, header and all.
@@ -21,11 +22,11 @@ struct Readiness {
 }
 
 impl Readiness {
-    fn read(&mut self, mut socket: &UnixStream, buffer: &mut [u8]) -> Result<usize, Hangup> {
+    fn read(&mut self, socket: &Guarded<UnixStream>, buffer: &mut [u8]) -> Result<usize, Hangup> {
         if !self.readable || buffer.is_empty() {
             return Ok(0);
         }
-        let count = match socket.read(buffer) {
+        let count = match socket.receive(buffer) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => {
                 self.readable = false;
                 return Ok(0);
@@ -76,7 +77,7 @@ impl Inbox {
     }
 
     /// Reads once, if there is anything to read.
-    pub fn refill(&mut self, socket: &UnixStream) -> Result<(), Hangup> {
+    pub fn refill(&mut self, socket: &Guarded<UnixStream>) -> Result<(), Hangup> {
         self.buffer.copy_within(self.start..self.end, 0);
         (self.start, self.end) = (0, self.end - self.start);
         self.end += self.readiness.read(socket, &mut self.buffer[self.end..])?;
@@ -84,7 +85,11 @@ impl Inbox {
     }
 
     /// Reads once, straight into a payload. Only for when nothing is unread.
-    pub fn read_into(&mut self, socket: &UnixStream, payload: &mut Payload) -> Result<(), Hangup> {
+    pub fn read_into(
+        &mut self,
+        socket: &Guarded<UnixStream>,
+        payload: &mut Payload,
+    ) -> Result<(), Hangup> {
         // Touching a large buffer's pages costs as much as filling them, so that is spread out too.
         let reach = payload.len.min(payload.filled + STEP_BYTES);
         payload.data.resize(reach, 0);

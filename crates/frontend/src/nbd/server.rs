@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::net::Shutdown;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -17,6 +18,7 @@ use super::outbox::Outbox;
 use super::request::reply_header;
 use super::{Command, Errno, Handshake, Request, Step};
 use crate::budget::{Class, Permit};
+use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Needs, Session, TURN_REQUESTS};
 
 /// What the next bytes from the client are.
@@ -59,7 +61,8 @@ struct Waiting {
 }
 
 pub struct Server {
-    socket: UnixStream,
+    socket: Guarded<UnixStream>,
+    registry: Rc<Registry>,
     inbox: Inbox,
     outbox: Outbox,
     expect: Expect,
@@ -74,13 +77,14 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(socket: UnixStream, registry: Rc<Registry>, token: Token) -> Self {
-        let mut outbox = Outbox::new(registry, token);
+    pub fn new(socket: Guarded<UnixStream>, registry: Rc<Registry>, token: Token) -> Self {
+        let mut outbox = Outbox::new(Rc::clone(&registry), token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
         let expect = Expect::Option(Handshake::default());
         let progress = Progress::NeedsInput;
         Self {
             socket,
+            registry,
             inbox: Inbox::new(),
             outbox,
             expect,
@@ -288,6 +292,11 @@ impl Connection for Server {
             flush: self.outbox.can_send_small(),
             step: self.progress == Progress::NeedsSteps || self.outbox.can_send_large(),
         }
+    }
+
+    fn dismiss(&mut self) {
+        let _ = self.registry.deregister(&mut *self.socket);
+        let _ = self.socket.shutdown(Shutdown::Both);
     }
 
     fn is_established(&self) -> bool {

@@ -1,6 +1,7 @@
 //! The front ends, over real sockets, in front of disks that live in memory.
 #![allow(clippy::unwrap_used)]
 
+mod descriptors;
 mod memory_host;
 mod nbd_tools;
 mod nbd_wire;

@@ -27,6 +27,9 @@ const REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Sockets {
+    /// Dropped first, so that a refused connection is closed while the daemon still has its copy.
+    /// The last close can wait, and the daemon leaves that to a [`Closer`](crate::closer::Closer).
+    ///
     /// At first this may lead to an earlier daemon's relay, which then sends the VMM's own.
     vmm: Mutex<Arc<UnixStream>>,
     daemon: UnixStream,

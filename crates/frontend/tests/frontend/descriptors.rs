@@ -1,0 +1,99 @@
+//! Clients that send a descriptor whose last close never ends.
+
+use std::io::{IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use rustix::net::sockopt::set_socket_linger;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use tempfile::tempdir;
+use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_FLUSH};
+
+use crate::memory_host::{MemoryHost, State, wait_until};
+use crate::raw_nbd::{READ, RawNbd, header};
+use crate::raw_vhost::Guest;
+
+/// Sends one byte with the only reference to a TCP socket that lingers for as long as the returned
+/// listener lives. Nobody may read `socket` meanwhile, or the last close could be this function's.
+fn send_lingering(socket: &UnixStream, flags: SendFlags) -> TcpListener {
+    let deaf = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut tcp = TcpStream::connect(deaf.local_addr().unwrap()).unwrap();
+    tcp.set_nonblocking(true).unwrap();
+    while tcp.write(&[0; 1 << 16]).is_ok() {}
+    set_socket_linger(&tcp, Some(Duration::from_secs(1_000_000))).unwrap();
+
+    let (mut space, files) = ([MaybeUninit::uninit(); 64], [tcp.as_fd()]);
+    let mut ancillary = SendAncillaryBuffer::new(&mut space);
+    assert!(ancillary.push(SendAncillaryMessage::ScmRights(&files)));
+    sendmsg(socket, &[IoSlice::new(&[0x25])], &mut ancillary, flags).unwrap();
+    deaf
+}
+
+/// `attack` is given the host of disk `a`, and disk `b` must be served afterwards.
+fn expect_no_harm<T>(attack: impl FnOnce(&MemoryHost) -> T) {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    host.export("b", 1);
+    let _lingers = attack(&host);
+    assert_eq!(RawNbd::open(&host, "b").write(0, &[1; 512]), 0);
+    let (guest, _vmm) = Guest::boot(&host, "b");
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
+}
+
+#[test]
+fn a_descriptor_that_is_read_from_an_nbd_client_holds_nobody_up() {
+    for flags in [SendFlags::empty(), SendFlags::OOB] {
+        expect_no_harm(|host| {
+            let mut client = RawNbd::open(host, "a");
+            let socket = client.0.try_clone().unwrap();
+            let lingers = host.with(move |_| send_lingering(&socket, flags));
+            assert!(client.is_closed());
+            lingers
+        });
+    }
+}
+
+#[test]
+fn a_descriptor_that_an_nbd_client_leaves_unread_holds_nobody_up() {
+    expect_no_harm(|host| {
+        let mut client = RawNbd::open(host, "a");
+        host.stall(Some("a"));
+        // The second read has no room, so nothing behind it is looked at.
+        client.send(&header(READ, 0, 32 << 20).repeat(2));
+        wait_until("the first read is in", || host.waiting() == 1);
+        let lingers = host.with(move |_| send_lingering(&client.0, SendFlags::empty()));
+        let count = |state: &mut State| state.frontends.next_client_count().map(|it| it.count);
+        wait_until("the connection has ended", || host.with(count) == Some(0));
+        lingers
+    });
+}
+
+#[test]
+fn a_descriptor_in_the_backlog_of_a_withdrawn_disk_holds_nobody_up() {
+    expect_no_harm(|host| {
+        let (address, disk) = (host.addresses("a"), crate::memory_host::export("a", 1).disk);
+        host.with(move |state| {
+            let socket = UnixStream::connect(address.nbd_socket).unwrap();
+            let lingers = send_lingering(&socket, SendFlags::empty());
+            state.frontends.withdraw(disk);
+            lingers
+        })
+    });
+}
+
+#[test]
+fn descriptors_on_more_vhost_user_connections_than_the_relay_takes_hold_nobody_up() {
+    expect_no_harm(|host| {
+        let attack = |_| {
+            let address = host.addresses("a").vhost_user;
+            host.with(move |_| {
+                let socket = UnixStream::connect(address).unwrap();
+                send_lingering(&socket, SendFlags::empty())
+            })
+        };
+        (0..40).map(attack).collect::<Vec<_>>()
+    });
+}
