@@ -168,7 +168,9 @@ impl Registry {
         let link = timeout(TIMEOUT, self.link()).await;
         let why = |_| self.connection_error().map_or_else(Error::timed_out, Error::Unavailable);
         let link = link.map_err(why)?;
-        let answer = link.expect(TIMEOUT, request(link.client.clone())).await;
+        // This future and the search for a member are large. Inline, the daemon's task holds enough
+        // copies of them to overflow its stack.
+        let answer = link.expect(TIMEOUT, Box::pin(request(link.client.clone()))).await;
         if matches!(answer, Err(Error::Full)) {
             self.set_full(true);
         }
@@ -201,7 +203,7 @@ impl Registry {
             if let Some(link) = slot.as_ref().filter(|link| !link.broken.is_cancelled()) {
                 return link.clone();
             }
-            match self.find_member().await {
+            match Box::pin(self.find_member()).await {
                 Ok(client) => {
                     if self.0.last_error.lock().take().is_some() {
                         tracing::info!("etcd answers again");
