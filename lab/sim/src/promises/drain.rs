@@ -56,7 +56,9 @@ impl World {
         // An operator's order can take effect after it was given up on, and then the host that had
         // the disk is right to refuse it. Other late compare-and-swaps are no excuse, so they may
         // land later.
-        let moving = self.registry.about_to_move(&self.agenda);
+        let moving = self
+            .registry
+            .about_to_change(&self.agenda, |old, new| old.attachment != new.attachment);
         Ok(moving.map(|disk| format!("a compare-and-swap that moves d{} is on its way", disk.0)))
     }
 

@@ -10,7 +10,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use fastrand::Rng;
 use nemesis::Nemesis;
 use tandem_protocol::recovery::Doubt;
-use tandem_protocol::{Command, DiskState};
+use tandem_protocol::{Command, DiskState, Entry};
 use tracing::info;
 use traffic::Traffic;
 
@@ -114,6 +114,14 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
     world.layout.nodes().for_each(|node| world.set_evacuating(node, false));
     world.run_for(rng.span(ms(1)..secs(2)))?;
     world.set_workload(None);
+    // A disk at rest needs the operator again if a dead daemon's compare-and-swap opens an epoch on
+    // dead flash, so the operator stays until none can.
+    if !single_failure && world.layout.nodes().any(|node| world.has_lost_flash(node)) {
+        let opens = |old: &Entry, new: &Entry| old.owner != new.owner;
+        world.run_until(secs(10), |it| {
+            Ok(it.registry.about_to_change(&it.agenda, opens).is_none())
+        })?;
+    }
     // One host's failure never needs an operator. More may, and the disk must then say so.
     for _ in 0..3 {
         if single_failure || world.wait_for_rest(secs(30))?.is_none() {

@@ -105,14 +105,18 @@ impl Registry {
         self.entries.values().map(|(_, entry)| entry)
     }
 
-    /// A disk that a compare-and-swap still on its way would attach or detach, if it landed now.
-    pub fn about_to_move(&self, agenda: &Agenda) -> Option<DiskId> {
+    /// A disk that a compare-and-swap still on its way would change, if it landed now, so that the
+    /// old and the new entry `differ`.
+    pub fn about_to_change(
+        &self,
+        agenda: &Agenda,
+        differ: fn(&Entry, &Entry) -> bool,
+    ) -> Option<DiskId> {
         agenda.pending().find_map(|step| {
             let Step::Registry(RegistryStep::Request { request, .. }) = step else { return None };
             let RegistryOp::CompareAndSwap { expected, entry } = request else { return None };
-            let (revision, current) = &self.entries[&entry.spec.id];
-            (revision == expected && current.attachment != entry.attachment)
-                .then_some(entry.spec.id)
+            let (revision, current) = self.entries.get(&entry.spec.id)?;
+            (revision == expected && differ(current, entry)).then_some(entry.spec.id)
         })
     }
 
