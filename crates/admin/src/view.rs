@@ -226,6 +226,20 @@ pub struct HostView {
 }
 
 impl HostView {
+    /// Says which disks this host has stopped, of the `claims` on disks that etcd does not have.
+    pub(crate) fn name_unknown_disks<'a>(&mut self, claims: impl Iterator<Item = &'a Claim<'a>>) {
+        let stopped = claims.filter(|(by, it)| *by == self.name && it.state == DiskState::Stopped);
+        let disks: Vec<_> = stopped.map(|(_, it)| format!("{} ({})", it.name, it.disk)).collect();
+        if self.detail.is_none() && !disks.is_empty() {
+            self.detail = Some(format!(
+                "{}'s flash has disks that etcd lacks, from before it was last recovered: {}. \
+                 Only those are stopped, and their data is kept: see `tandem recover`",
+                self.name,
+                disks.join(", ")
+            ));
+        }
+    }
+
     pub(crate) fn new(
         name: HostId,
         member: Option<&Member>,

@@ -209,9 +209,12 @@ impl Registry {
     }
 
     /// Refuses all compare-and-swaps from now on, unless the entry that gives the reason has
-    /// changed since.
-    pub(crate) async fn halt(&self, seen: &Stored, reason: String) -> Result<()> {
+    /// changed since, or etcd has been rebuilt since the evidence was made.
+    pub(crate) async fn halt(&self, seen: &Stored, evidence_of: Era, reason: String) -> Result<()> {
         let Some(Admission::Open(era)) = self.cluster().await?.admission else { return Ok(()) };
+        if era > evidence_of {
+            return Ok(());
+        }
         let key = self.keys().disk(seen.disk);
         let same = if seen.entry.is_some() { unchanged(&key, seen.revision) } else { absent(&key) };
         // The same revision may since have been given to a rebuilt entry.

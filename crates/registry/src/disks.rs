@@ -116,8 +116,8 @@ impl Registry {
                     Err(current) => RegistryReply::Current(Box::new(current)),
                 }
             }
-            RegistryOp::Halt { seen, reason } => {
-                self.halt(&seen, reason).await?;
+            RegistryOp::Halt { seen, evidence_of, reason } => {
+                self.halt(&seen, evidence_of, reason).await?;
                 RegistryReply::Current(Box::new(self.get(seen.disk).await?))
             }
             RegistryOp::Scan(_) if self.cluster().await?.era().is_err() => RegistryReply::Halted,

@@ -620,3 +620,19 @@ async fn an_entry_that_must_be_understood_and_is_not_hides_no_other_disk() {
     amend(&registry, 2, |entry| entry.watermark = Seq(8)).await;
     see_watermark(&mut entries, 8).await;
 }
+
+#[tokio::test]
+async fn evidence_from_before_the_last_recovery_halts_nothing() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    create(&registry, 1).await;
+    let halt = registry.begin_recovery().await.unwrap();
+    registry.finish_recovery(halt, &Default::default(), Era(1)).await.unwrap();
+
+    for (evidence_of, halts) in [(Era(0), false), (Era(1), true)] {
+        let seen = Box::new(answered(async || registry.get(DiskId(2)).await).await);
+        let halt = RegistryOp::Halt { seen, evidence_of, reason: "its entry is gone".into() };
+        while matches!(registry.serve(halt.clone()).await, RegistryReply::Unknown) {}
+        assert_eq!(is_halted(&etcd).await, halts);
+    }
+}

@@ -60,6 +60,8 @@ impl Operator {
                 let mut views: Vec<_> = disks.iter().map(|disk| &disk.entry).map(view).collect();
                 if halted.is_some() {
                     views.extend(claims.into_values().map(|it| DiskView::default().with_claim(it)));
+                } else {
+                    hosts.iter_mut().for_each(|host| host.name_unknown_disks(claims.values()));
                 }
                 (views.into_iter().map(|view| view.with_halt(halted.as_ref())).collect(), None)
             }

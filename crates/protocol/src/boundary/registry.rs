@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, FlashId, HostId};
 
-use crate::Entry;
+use crate::{Entry, Era};
 
 /// The registry's version of an entry. It rises with every change, deletion included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,9 +33,10 @@ pub enum RegistryOp {
     /// or else `Halted`.
     Scan(Vec<HostId>),
     /// Refuse every host's compare-and-swaps until `tandem recover` has run, because `seen` proves
-    /// that the registry has gone back in time. It does nothing if that entry has changed since.
-    /// Answered with `Current`.
-    Halt { seen: Box<Stored>, reason: String },
+    /// that the registry has gone back in time. It does nothing if that entry has changed since,
+    /// or if the registry is in a later era than the host's evidence: flash that was away during a
+    /// recovery knows of entries that the registry rightly lacks. Answered with `Current`.
+    Halt { seen: Box<Stored>, evidence_of: Era, reason: String },
 }
 
 /// The registry's answer, which a driver gives within a few seconds.

@@ -2,7 +2,8 @@
 //!
 //! A version is *accepted* if it descends from the last one, is then written to the ledger, and is
 //! *applied* after that. Any other version may just be a late event, so it only prompts a fresh read.
-//! If that read is behind too, the disk stops and the registry is halted for every host.
+//! If that read is behind too, the disk stops. The registry is then halted for every host, unless it
+//! has been rebuilt since this host's evidence was made.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -264,6 +265,9 @@ impl Disk {
     /// compare-and-swaps unless that entry says itself that it is stopped. Guests' requests wait.
     fn stop_for(self: &Rc<Self>, seen: Stored, reason: String) {
         let known = self.known().map(|record| record.entry.clone());
+        // A freeze shows that the era before it has ended.
+        let ended = Era(self.node.ledger.frozen_until().0.saturating_sub(1));
+        let evidence_of = known.iter().map(|entry| entry.era).fold(ended, Era::max);
         let entry = known.or(seen.entry.clone()).expect("a disk that nobody knows needs no stop");
         let name = entry.spec.name.clone();
         if self.entries.stop.replace(Some((reason.clone(), entry))).is_none() {
@@ -280,7 +284,7 @@ impl Disk {
         }
         let disk = self.clone();
         let reason = format!("{} found that for disk {name}, {reason}", self.node.me.host);
-        let halt = RegistryOp::Halt { seen: Box::new(seen), reason };
+        let halt = RegistryOp::Halt { seen: Box::new(seen), evidence_of, reason };
         self.node.spawn(Urgency::Guest, async move {
             while disk.is_stopped()
                 && matches!(disk.node.registry(halt.clone()).await, RegistryReply::Unknown)

@@ -224,6 +224,16 @@ pub async fn follow(node: Rc<Node>) {
 pub async fn keep(node: Rc<Node>) {
     let ledger = &node.ledger;
     let mut table = read(&node).await;
+    // A host joins the cluster of its ledger, unless that could not be read when the daemon started.
+    let is_foreign =
+        |joined| table.cluster().is_some_and(|it| it != joined) && table.records().next().is_some();
+    if ledger.state().cluster.is_some_and(is_foreign) {
+        tracing::error!(
+            "the ledger is of another cluster than this host has joined, so it goes on without \
+             it: restart the daemon"
+        );
+        return ledger.change(|state| state.has_tried_to_read = true);
+    }
     ledger.change(|state| {
         state.cluster.into_iter().for_each(|cluster| table.set_cluster(cluster));
         (state.table, state.has_tried_to_read) = (Some(table), true);

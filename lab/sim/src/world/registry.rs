@@ -261,9 +261,9 @@ impl Registry {
             RegistryOp::CompareAndSwap { entry, .. } if self.era != Some(entry.era) => {
                 RegistryReply::Unknown
             }
-            RegistryOp::Halt { seen, reason } => {
+            RegistryOp::Halt { seen, evidence_of, reason } => {
                 let current = self.stored(seen.disk);
-                if current == *seen {
+                if current == *seen && self.era <= Some(evidence_of) {
                     debug!("registry: {by:?} halts it: {reason}");
                     self.era = None;
                 }

@@ -1,0 +1,95 @@
+//! A host whose ledger has a disk that the registry lacks, with a driver that keeps flash in memory.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tandem_log::{ClusterId, DiskId, FlashId, Geometry};
+use tandem_protocol::recovery::HostLedger;
+use tandem_protocol::*;
+
+const DISK: DiskId = DiskId(1);
+const FLASH_BYTES: u64 = 32 << 20;
+
+fn identity() -> Identity {
+    let host = "h1".parse().expect("that is a name");
+    Identity { host, incarnation: Incarnation(1), flash: FlashId(1) }
+}
+
+fn geometry() -> Geometry {
+    Geometry::for_size(FLASH_BYTES, 512)
+}
+
+/// Runs a host for a second in `cluster`, whose registry has `entry` or nothing. Returns the era of
+/// the evidence with which it asked for a halt, if it did.
+fn run(flash: &mut [u8], cluster: ClusterId, entry: Option<Entry>) -> Option<Era> {
+    let (identity, geometry, tuning) = (identity(), geometry(), Tuning::default());
+    let config = HostConfig { identity, geometry, flash_failure: None, tuning };
+    let mut host = Host::new(config, Shard::only(), Time(0));
+    let stored = Stored { disk: DISK, revision: Revision(1), entry };
+    let (mut events, mut halt) = (VecDeque::from([Event::Joined(cluster)]), None);
+    for step in 0..100_000 {
+        let now = Time(0) + Duration::from_micros(10 * step);
+        events.drain(..).for_each(|event| host.handle(now, event));
+        host.work(now);
+        while let Some(action) = host.next_action() {
+            events.push_back(match action {
+                Action::Flash { op, request: FlashOp::Read { offset, len }, .. } => {
+                    let bytes = flash[offset as usize..][..len as usize].to_vec();
+                    Event::FlashDone { op, result: Ok(bytes.into()) }
+                }
+                Action::Flash { op, request: FlashOp::Write { offset, data }, .. } => {
+                    flash[offset as usize..][..data.len()].copy_from_slice(&data);
+                    Event::FlashDone { op, result: Ok(Default::default()) }
+                }
+                Action::Watch(_) => Event::Entry(stored.clone()),
+                Action::Registry { op, request: RegistryOp::Scan(_) } => {
+                    let found = stored.entry.is_some().then(|| stored.clone());
+                    Event::RegistryDone { op, reply: RegistryReply::Found(Vec::from_iter(found)) }
+                }
+                Action::Registry { op, request } => {
+                    if let RegistryOp::Halt { evidence_of, .. } = request {
+                        halt = Some(evidence_of);
+                    }
+                    Event::RegistryDone { op, reply: RegistryReply::Current(stored.clone().into()) }
+                }
+                _ => continue,
+            });
+        }
+    }
+    halt
+}
+
+/// Flash that has held a disk of cluster 1, in era 3.
+fn used_flash() -> Vec<u8> {
+    let mut entry = Entry::new(DiskSpec {
+        id: DISK,
+        name: "d1".into(),
+        size_bytes: 1 << 30,
+        copies: 2,
+        policy: Policy::WriteBack,
+        volume: Volume { uri: "d1".into(), identity: None, journal_bytes: 64 << 20 },
+        write_limit: None,
+        weight: 1,
+        unknown: Default::default(),
+    });
+    entry.era = Era(3);
+    entry.holders.push(Holder { host: identity().host, flash: identity().flash });
+    let mut flash = vec![0; FLASH_BYTES as usize];
+    assert_eq!(run(&mut flash, ClusterId(1), Some(entry)), None);
+    flash
+}
+
+#[test]
+fn a_host_that_asks_for_a_halt_says_from_which_era_its_evidence_is() {
+    assert_eq!(run(&mut used_flash(), ClusterId(1), None), Some(Era(3)));
+}
+
+/// The daemon joins whichever cluster etcd holds if it cannot read the ledger as it starts.
+#[test]
+fn a_ledger_that_turns_out_to_be_another_clusters_halts_nothing_and_stays_as_it_is() {
+    let mut flash = used_flash();
+    assert_eq!(run(&mut flash, ClusterId(2), None), None);
+    let region = &flash[geometry().ledger().start as usize..geometry().ledger().end as usize];
+    let ledger = HostLedger::from_flash(identity(), geometry(), region);
+    assert_eq!(ledger.bound_to(), Some(ClusterId(1)));
+}
