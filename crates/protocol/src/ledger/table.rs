@@ -27,6 +27,10 @@ pub struct Table {
     half: u64,
     /// Where in that half the next update goes, or `None` if a snapshot must come next.
     tail: Option<u64>,
+    /// Where in each half the last snapshot started.
+    starts: [u64; 2],
+    /// Where the snapshot after a failed one starts.
+    retry_at: Option<u64>,
     in_flight: Option<Write>,
 }
 
@@ -66,6 +70,8 @@ impl Table {
             half: snapshot.map_or(1, |(at, _)| u64::from(*at >= region.len() / 2)),
             // Whatever follows the last whole frame may be torn, so nothing is appended to it.
             tail: None,
+            starts: [0; 2],
+            retry_at: None,
             in_flight: None,
         };
         let mut newest = BTreeMap::new();
@@ -134,9 +140,10 @@ impl Table {
         let disk = record.entry.spec.id;
         let encoded = encode(&record);
         let old_bytes = self.rows.get(&disk).map_or(0, |row| row.encoded.len() as u64);
-        // Both copies of a snapshot leave room for updates. Disks that are here already may grow
-        // further than new ones are let in, since their records are freed only through this ledger.
-        let limit = self.half_bytes() / if old_bytes == 0 { 4 } else { 3 };
+        // A half has room for three copies of a snapshot, so that one bad sector cannot spoil every
+        // place for it. Disks that are here already may grow further than new ones are let in, since
+        // their records are freed only through this ledger.
+        let limit = self.half_bytes() / 16 * if old_bytes == 0 { 4 } else { 5 };
         while self.used_bytes - old_bytes + encoded.len() as u64 > limit {
             self.evict(|other| other != disk && !in_use(other))?;
         }
@@ -177,7 +184,8 @@ impl Table {
             |(_, tail, data, _): &(_, u64, Bytes, _)| tail + data.len() as u64 <= self.half_bytes();
         let (half, start, data, disks) = update.filter(fits).unwrap_or_else(|| {
             let all: Vec<_> = self.rows.keys().copied().collect();
-            (1 - self.half, 0, self.frame(&all, true), all)
+            let (start, data) = self.place_snapshot(self.frame(&all, true));
+            (1 - self.half, start, data, all)
         });
         let end = start + data.len() as u64;
         assert!(end <= self.half_bytes(), "the limit on records leaves room for a snapshot");
@@ -186,6 +194,19 @@ impl Table {
         self.tail = Some(end);
         let offset = self.geometry.ledger().start + half * self.half_bytes() + start;
         FlashOp::Write { offset, data }
+    }
+
+    /// Where in the other half a snapshot goes, and the copies of it that fit there. Each try
+    /// starts one copy further on than the last, to get past a sector that cannot be written.
+    fn place_snapshot(&mut self, both_copies: Bytes) -> (u64, Bytes) {
+        let (half, half_bytes) = (1 - self.half as usize, self.half_bytes());
+        let copy_bytes = both_copies.len() as u64 / 2;
+        let retry = self.retry_at.map(|at| Some(at).filter(|at| at + copy_bytes <= half_bytes));
+        let usual = Some(self.starts[half]).filter(|at| at + 2 * copy_bytes <= half_bytes);
+        let start = retry.unwrap_or(usual).unwrap_or(0);
+        (self.starts[half], self.retry_at) = (start, Some(start + copy_bytes));
+        let has_room = start + 2 * copy_bytes <= half_bytes;
+        (start, if has_room { both_copies } else { both_copies.slice(..copy_bytes as usize) })
     }
 
     fn frame(&self, disks: &[DiskId], is_snapshot: bool) -> Bytes {
@@ -198,7 +219,7 @@ impl Table {
         let Write { records, half, end } = self.in_flight.take().expect("a write was begun");
         self.tail = self.tail.and(Some(end)).filter(|_| succeeded);
         if succeeded {
-            self.half = half;
+            (self.half, self.retry_at) = (half, None);
         }
         for record in records {
             let disk = record.entry.spec.id;
@@ -285,6 +306,52 @@ mod tests {
             damaged[sector * 512 + 20] ^= 1;
             assert_eq!([1, 2].map(|disk| revision_on_flash(&damaged, disk)), [Some(3), Some(2)]);
         }
+    }
+
+    /// Returns how many tries failed.
+    fn write_around(bad: usize, table: &mut Table, region: &mut [u8]) -> u32 {
+        for failures in 0..4 {
+            let (offset, data) = next_write(table);
+            let fails = (offset..offset + data.len()).contains(&bad);
+            let landed = if fails { bad - offset } else { data.len() };
+            region[offset..][..landed].copy_from_slice(&data[..landed]);
+            table.finish_write(!fails);
+            if !fails {
+                return failures;
+            }
+        }
+        panic!("byte {bad} stops the ledger");
+    }
+
+    #[test]
+    fn no_unwritable_sector_stops_a_ledger_however_full_it_is() {
+        for disks in [1, u64::MAX] {
+            for bad in (0..blank().len()).step_by(blank().len() / 16) {
+                let mut region = blank();
+                let mut table = Table::load(FLASH, GEOMETRY, &region);
+                let _ = (0..disks).try_for_each(|disk| table.put(record(disk, 1), |_| true));
+                // The first record then grows until it has all the room that is left.
+                for revision in 2..80 {
+                    let mut grown = (*record(0, revision)).clone();
+                    grown.entry.spec.name = "d".repeat(disks.min(64) as usize * revision as usize);
+                    if table.put(Arc::new(grown), |_| true).is_ok() {
+                        write_around(bad, &mut table, &mut region);
+                        assert_eq!(revision_on_flash(&region, 0), Some(revision));
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_place_for_snapshots_that_has_failed_is_not_tried_again() {
+        let mut region = blank();
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        let failures = (1..500).map(|revision| {
+            table.put(record(0, revision), |_| true).unwrap();
+            write_around(0, &mut table, &mut region)
+        });
+        assert_eq!(failures.sum::<u32>(), 1);
     }
 
     #[test]
