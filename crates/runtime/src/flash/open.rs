@@ -72,7 +72,7 @@ pub enum FlashError {
 }
 
 impl FlashError {
-    /// Whether the device is at fault. Anything else is a mistake that the operator must correct,
+    /// Whether the device is at fault, or its file system is full. Anything else is a mistake that the operator must correct,
     /// and that a daemon which ran on without flash would hide.
     pub(crate) fn is_device_failure(&self) -> bool {
         use libc::{EBADE, EILSEQ, EIO, ENODATA, ENODEV, ENOLINK, ENOMEDIUM, ENOTCONN, ENXIO};
@@ -82,10 +82,11 @@ impl FlashError {
             EIO, ENXIO, ENODEV, ENOMEDIUM, ENODATA, EILSEQ, ETIMEDOUT, ENOLINK, EREMOTEIO, EBADE,
             ENOTCONN, EUCLEAN,
         ];
+        const FULL: [i32; 2] = [libc::ENOSPC, libc::EDQUOT];
         match self {
             Self::Absent | Self::Hung(_) => true,
             Self::Io(error) | Self::NoRoom { error, .. } => {
-                error.raw_os_error().is_some_and(|code| FAILURES.contains(&code))
+                error.raw_os_error().is_some_and(|it| FAILURES.contains(&it) || FULL.contains(&it))
             }
             _ => false,
         }

@@ -184,10 +184,13 @@ fn a_device_that_is_absent_is_never_created_as_a_file() {
 }
 
 #[test]
-fn only_the_devices_own_failures_let_a_daemon_start_without_it() {
+fn only_a_failed_device_or_a_full_file_system_lets_a_daemon_start_without_it() {
     let io = |code| FlashError::Io(std::io::Error::from_raw_os_error(code));
     let failures = [FlashError::Absent, FlashError::Hung(Duration::ZERO), io(libc::EIO)];
     assert!(failures.iter().all(FlashError::is_device_failure));
+    let error = std::io::Error::from_raw_os_error(libc::ENOSPC);
+    let full = [FlashError::NoRoom { size_bytes: 1, error }, io(libc::EDQUOT)];
+    assert!(full.iter().all(FlashError::is_device_failure));
     let mistakes = [FlashError::InUse, FlashError::Foreign, io(libc::EACCES), io(libc::EROFS)];
     assert!(!mistakes.iter().any(FlashError::is_device_failure));
 }

@@ -92,7 +92,8 @@ fn start_all(dir: &ClusterDir, state: &State, deadline: Deadline) -> Result<()> 
         }
         launched[first..].iter().try_for_each(|it| it.wait_until_listening(deadline))?;
     }
-    readiness::wait_for_cluster(dir, &launched, deadline)
+    readiness::wait_for_cluster(dir, &launched, deadline)?;
+    readiness::check_flash(dir)
 }
 
 /// Whether the process is alive, and not merely slow to die after SIGKILL.

@@ -24,6 +24,7 @@ struct Status {
 struct HostStatus {
     name: String,
     up: Option<bool>,
+    detail: Option<String>,
 }
 
 /// Waits until `status` works, and shows every host that was just started as up.
@@ -57,10 +58,22 @@ pub(super) fn wait_for_rejoin(
     launched.check_alive()
 }
 
-fn check_status(dir: &ClusterDir, launched: &[Launched]) -> Result<()> {
+/// A daemon runs on without flash that it cannot create, which would spoil a measurement unseen.
+pub(super) fn check_flash(dir: &ClusterDir) -> Result<()> {
+    for detail in read_status(dir)?.hosts.into_iter().filter_map(|host| host.detail) {
+        ensure!(!detail.contains("could not be opened"), "{detail}; see {dir}/logs");
+    }
+    Ok(())
+}
+
+fn read_status(dir: &ClusterDir) -> Result<Status> {
     let mut command = Command::new(binaries::tandem()?);
     command.args(["status", "--json", "--timeout", "3s", "--config"]).arg(dir.config());
-    let status: Status = serde_json::from_str(&run_tool(&mut command)?)?;
+    Ok(serde_json::from_str(&run_tool(&mut command)?)?)
+}
+
+fn check_status(dir: &ClusterDir, launched: &[Launched]) -> Result<()> {
+    let status = read_status(dir)?;
     for service in launched.iter().map(|it| it.service).filter(|it| matches!(it, Service::Host(_)))
     {
         let name = service.to_string();
