@@ -78,6 +78,10 @@ pub enum Error {
     StillRunning(HostId),
     #[error("{0} was retired: choose another host, or start it with new flash")]
     Retired(HostId),
+    #[error(
+        "{host} is down: its lease in etcd has lapsed, and {why}. Start it, or choose another host, after `--abort` if `tandem disk show` has the disk migrating"
+    )]
+    DestinationDown { host: HostId, why: String },
     #[error("{host} holds nothing for other hosts now, but still serves {}: migrate or detach those disks, and evacuate again", disks.join(", "))]
     StillAttached { host: HostId, disks: Vec<String> },
     #[error("gave up after {}: {waiting}. What was started goes on. Look at `tandem status`, and repeat the command to go on waiting", format_duration(*after))]

@@ -197,6 +197,15 @@ fn a_migration_is_aborted_even_if_its_destination_is_paused() -> Result<()> {
 }
 
 #[test]
+fn a_migration_to_a_host_that_is_down_is_refused_and_changes_nothing() -> Result<()> {
+    let cluster = cluster().up()?;
+    dirty_disk(&cluster)?;
+    cluster.kill("h3")?;
+    assert_refused(&cluster, "disk migrate vm --to h3", "h3 is down")?;
+    cluster.migrate("vm", "h2").map(drop)
+}
+
+#[test]
 fn evacuation_names_attached_disks_and_leaves_nothing_on_the_host() -> Result<()> {
     let cluster = cluster().hosts(4).up()?;
     dirty_disk(&cluster)?;

@@ -61,19 +61,25 @@ impl Operator {
         self.disk(name).await?;
         tokio::select! {
             answer = self.retry(host, name, verb, overrides) => answer,
-            () = self.is_gone_for_good(host) => Err(Error::Retired(host)),
+            error = self.until_not_worth_waiting_for(host, verb) => Err(error),
         }
     }
 
-    /// Returns only if `host` is retired and silent. A prompt answer from it spares the check.
-    async fn is_gone_for_good(&self, host: HostId) {
+    /// Returns only if `host` is retired, or is down and is a migration's destination: the guest
+    /// runs meanwhile, and any other host would do. A prompt answer from it spares the check.
+    async fn until_not_worth_waiting_for(&self, host: HostId, verb: Verb) -> Error {
         loop {
             sleep(10 * POLL).await;
             let fleet = self.registry.fleet().await.unwrap_or_default();
-            if fleet.get(&host).is_some_and(|it| it.record.is_retired())
-                && self.problem_at(host).await.is_some()
+            let Some(member) = fleet.get(&host) else { continue };
+            if member.record.is_retired() && self.problem_at(host).await.is_some() {
+                return Error::Retired(host);
+            }
+            if !member.live
+                && matches!(verb, Verb::PrepareMigration)
+                && let Err(silence) = self.ask(host, sleep(self.time_limit.get())).await
             {
-                return;
+                return Error::DestinationDown { host, why: silence.to_string() };
             }
         }
     }
