@@ -94,8 +94,8 @@ impl From<etcd_client::Error> for Error {
         if status.message().contains("database space exceeded") {
             return Self::Full;
         }
-        let causes = std::iter::successors(std::error::Error::source(status), |it| it.source());
-        Self::Unavailable(causes.last().map_or(status.message().into(), ToString::to_string))
+        let cause = std::error::Error::source(status).map(tandem_tls::root_cause);
+        Self::Unavailable(cause.unwrap_or_else(|| status.message().into()))
     }
 }
 

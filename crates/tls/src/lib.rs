@@ -26,7 +26,7 @@ pub use authority::Authority;
 pub use credentials::{Credentials, install_provider};
 pub use records::{MAX_RECORD_BYTES, Opened, RecordError, Session};
 pub use role::Role;
-pub use stream::{Stream, avoid_pacing, dial, prepare_socket};
+pub use stream::{Stream, avoid_pacing, dial, prepare_socket, root_cause};
 
 /// Why certificates could not be made or used.
 #[derive(Debug, thiserror::Error)]

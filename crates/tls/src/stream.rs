@@ -1,10 +1,12 @@
 //! Connections for control traffic, with or without TLS.
 
+use std::error::Error;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustls::{AlertDescription, CertificateError};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -31,6 +33,31 @@ pub async fn dial(
     config.alpn_protocols = vec![protocol.into()];
     let name = peer.server_name().map_err(io::Error::other)?;
     Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, socket).await?))
+}
+
+/// Why a connection failed. HTTP libraries say only "connection error", and keep the reason in a
+/// chain of causes.
+pub fn root_cause(error: &(dyn Error + 'static)) -> String {
+    use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+    let mut cause = error;
+    // An I/O error's `source` passes over the error that it wraps.
+    while let Some(next) = match cause.downcast_ref::<io::Error>().and_then(io::Error::get_ref) {
+        Some(wrapped) => Some(wrapped as &dyn Error),
+        None => cause.source(),
+    } {
+        cause = next;
+    }
+    match cause.downcast_ref() {
+        Some(rustls::Error::AlertReceived(AlertDescription::CertificateExpired)) => {
+            "by its clock, this machine's certificate has expired or is not valid yet: check both \
+             clocks, and then renew the certificates"
+                .into()
+        }
+        Some(rustls::Error::InvalidCertificate(
+            Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. },
+        )) => format!("{cause}: check this machine's clock, and then renew the certificates"),
+        _ => cause.to_string(),
+    }
 }
 
 /// Keeps a socket from using BBR, which paces with timers, and every ten seconds cuts its window

@@ -9,7 +9,7 @@ use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::HostId;
 use tandem_protocol::Era;
-use tandem_tls::{Credentials, Role, dial};
+use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
 use super::{HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, TraceReport, Verb};
@@ -79,7 +79,9 @@ impl HostClient {
         let Self { host, address, .. } = self;
         let silent = |cause| format!("{host} does not answer at {address} ({cause})");
         let answer = self.exchange(method, path).await;
-        answer.map_err(|cause| CallError::Silent(silent(cause)))?.map_err(CallError::Answered)
+        answer
+            .map_err(|cause| CallError::Silent(silent(root_cause(&*cause))))?
+            .map_err(CallError::Answered)
     }
 
     async fn exchange<T: DeserializeOwned>(
@@ -103,6 +105,54 @@ impl HostClient {
             })
         };
         // The connection ends when the conversation drops its sender.
-        tokio::join!(conversation, connection).0
+        match tokio::join!(conversation, connection) {
+            // A request that had not been sent yet fails without the connection's reason.
+            (Err(_), Err(broken)) => Err(broken.into()),
+            (answer, _) => answer,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tandem_tls::Authority;
+    use tokio::net::TcpListener;
+    use tokio_rustls::TlsAcceptor;
+    use tokio_rustls::rustls::pki_types::UnixTime;
+    use tokio_rustls::rustls::time_provider::TimeProvider;
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct ClockThatWasNeverSet;
+
+    impl TimeProvider for ClockThatWasNeverSet {
+        fn current_time(&self) -> Option<UnixTime> {
+            Some(UnixTime::since_unix_epoch(Duration::ZERO))
+        }
+    }
+
+    #[tokio::test]
+    async fn a_host_whose_clock_is_before_the_certificates_is_reported_as_that() {
+        let (dir, host) = (tempfile::tempdir().unwrap(), "h1".parse().unwrap());
+        let authority = Authority::open(dir.path()).unwrap();
+        let [server, admin] = [Role::Host(host), Role::Admin].map(|role| {
+            authority.issue(role, &[]).unwrap();
+            Credentials::load(dir.path(), role).unwrap()
+        });
+        let mut config = Arc::unwrap_or_clone(server.server_config());
+        config.time_provider = Arc::new(ClockThatWasNeverSet);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            let (socket, _) = listener.accept().await.unwrap();
+            drop(TlsAcceptor::from(Arc::new(config)).accept(socket).await);
+        });
+
+        let client = HostClient { host, address, credentials: Some(admin) };
+        let message = client.status().await.unwrap_err().to_string();
+        assert!(message.contains("check both clocks"), "{message}");
     }
 }
