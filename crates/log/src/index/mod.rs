@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use self::blocks::{Blocks, CHUNK_BLOCKS};
 pub use self::replay::Replay;
-use crate::record::{BLOCK_BYTES, Kind, MAX_DATA_SECTORS, RecordMeta, SECTOR_LIMIT};
+use crate::record::{
+    BLOCK_BYTES, Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS, RecordMeta, SECTOR_LIMIT,
+};
 use crate::{SECTOR_BYTES, Sector, Seq, Span};
 
 /// The sectors in a 4 KiB block.
@@ -26,6 +28,9 @@ const WINDOW_SECTORS: u64 = CHUNK_BLOCKS * BLOCK_SECTORS;
 const EXTENT_BYTES: usize = 40;
 /// One step of a search looks at this many extents, which takes a few microseconds.
 const SEARCH_STEP_EXTENTS: usize = 128;
+/// Forgetting this many extents takes some tens of microseconds, and so does this many blocks.
+const CHANGE_STEP_EXTENTS: usize = 256;
+const CHANGE_STEP_BLOCKS: usize = 4096;
 
 /// Which record some sectors' data is in, and whether the array has it yet.
 ///
@@ -195,6 +200,33 @@ impl Index {
             *sectors += range.sectors();
             *dirty_sectors += range.sectors() * u64::from(version.is_dirty());
         }
+    }
+
+    /// The first part of a range that one record without data should cover: no more than a record
+    /// can, and no more than [`Self::set`] can replace without holding up the thread.
+    pub fn first_step(&self, range: Range<Sector>) -> Range<Sector> {
+        let boundary = |at: Sector| Sector(at.0 / BLOCK_SECTORS * BLOCK_SECTORS);
+        let mut end = range.end.min(boundary(range.start + MAX_RANGE_SECTORS));
+        if let Some((extent, _)) =
+            self.extents.overlapping(range.start..end).nth(CHANGE_STEP_EXTENTS)
+        {
+            end = boundary(extent.start);
+        }
+        let block = self.blocks.iter(blocks_of(&(range.start..end))).nth(CHANGE_STEP_BLOCKS);
+        range.start..block.map_or(end, |(block, _)| Sector(block * BLOCK_SECTORS))
+    }
+
+    /// Where the dirty zeros at the start of a range end, whichever records they are from. It
+    /// looks no further than one step of a search does.
+    pub fn end_of_dirty_zeros(&self, range: Range<Sector>) -> Sector {
+        let mut end = range.start;
+        for Piece { range, version } in self.pieces(range).take(SEARCH_STEP_EXTENTS) {
+            if range.start != end || !version.is_zero() || !version.is_dirty() {
+                break;
+            }
+            end = range.end;
+        }
+        end
     }
 
     /// Turns the block that `edge` cuts through into an extent, so that a part can be replaced.

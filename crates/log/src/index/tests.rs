@@ -36,6 +36,19 @@ fn a_step_of_a_search_passes_a_dense_chunk_or_some_sparse_ones_or_some_extents()
 }
 
 #[test]
+fn a_step_of_a_trim_replaces_few_extents_or_some_blocks_or_a_record_of_nothing() {
+    let step = |len: u64, stride: u64| {
+        let mut index = Index::default();
+        for start in (0..5000).map(|i| i * stride) {
+            index.apply(&meta(start, Kind::Data, start..start + len));
+        }
+        index.first_step(Sector(0)..Sector(1 << 30)).end.0
+    };
+    assert_eq!([step(1, 2), step(8, 8), step(8, 1 << 12)], [512, 4096 * 8, MAX_RANGE_SECTORS]);
+    assert_eq!(Index::default().first_step(Sector(3)..Sector(13)), Sector(3)..Sector(13));
+}
+
+#[test]
 fn every_block_is_found_however_full_its_chunk_is() {
     let mut blocks: Vec<_> = (0..CHUNK_BLOCKS).collect();
     fastrand::Rng::with_seed(1).shuffle(&mut blocks);

@@ -144,9 +144,8 @@ impl Owner {
 
     /// The most that one operation from `start` could cover.
     fn reach(&self, start: Sector) -> Range<Sector> {
-        let first = self.index.borrow().pieces(start..start + MAX_RANGE_SECTORS).next();
-        let zeros = first.filter(|piece| piece.version.is_zero()).map(|piece| piece.range.end);
-        start..zeros.unwrap_or(start).max(start + OPERATION_SECTORS)
+        let zeros_end = self.index.borrow().end_of_dirty_zeros(start..start + MAX_RANGE_SECTORS);
+        start..zeros_end.max(start + OPERATION_SECTORS)
     }
 
     /// Chooses what to write, unless what was due has been overwritten during the wait.
@@ -155,8 +154,9 @@ impl Owner {
         if range.start != reach.start || !version.is_dirty() || version.seq() >= due {
             return None;
         }
-        if version.is_zero() && range.sectors() >= OPERATION_SECTORS {
-            return Some((range, Plan::Zeros));
+        let zeros = reach.start..self.index.borrow().end_of_dirty_zeros(reach.clone());
+        if zeros.sectors() >= OPERATION_SECTORS {
+            return Some((zeros, Plan::Zeros));
         }
         let mut parts = self.parts(&(reach.start..reach.start + OPERATION_SECTORS));
         let dirty_end =

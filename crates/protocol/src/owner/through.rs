@@ -20,6 +20,7 @@ use super::locks::{Lock, Mode};
 use super::write::Waiter;
 use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
+use crate::task::yield_now;
 use crate::write::admission::WritePart;
 use crate::write::cut;
 use crate::{ArrayOp, MAX_ARRAY_BYTES, Policy};
@@ -74,25 +75,36 @@ impl Owner {
                 write.await
             };
 
-            // Without an invalidation record, only the watermark and the voids keep old records
-            // from a replay.
-            while stored == Stored::InPlace
-                && !self.is_logged(&part)
-                && !self.is_entry_recoverable()
-            {
-                self.write_superblock().await;
+            let mut rest = part;
+            while !rest.is_empty() {
+                let step = self.index.borrow().first_step(rest.clone());
+                rest.start = step.end;
+                // Records in the log supersede the older ones by themselves.
+                if stored == Stored::InPlace {
+                    self.supersede(&step).await;
+                }
+                self.write_path().finish(&whole.piece(step));
+                if !rest.is_empty() {
+                    yield_now().await;
+                }
             }
-            if stored == Stored::InLog {
-                // Its own records supersede the older ones.
-            } else if self.is_logged(&part) && holds(Rule::Supersede) {
-                self.progress.until(|| self.write_path().has_room_to_append()).await;
-                self.append_and_commit(Kind::Invalidate, part.clone(), &[]).await;
-            } else if holds(Rule::FollowWriteThroughs) {
-                self.change_index(&part, |index| index.set(part.clone(), None));
-            } else {
-                self.index.borrow_mut().set(part.clone(), None);
-            }
-            self.write_path().finish(&whole.piece(part));
+        }
+    }
+
+    /// Makes the index, and any takeover, look to the array for a range that was written in place.
+    async fn supersede(&self, range: &Range<Sector>) {
+        // Without an invalidation record, only the watermark and the voids keep old records from a
+        // replay.
+        while !self.is_logged(range) && !self.is_entry_recoverable() {
+            self.write_superblock().await;
+        }
+        if self.is_logged(range) && holds(Rule::Supersede) {
+            self.progress.until(|| self.write_path().has_room_to_append()).await;
+            self.append_and_commit(Kind::Invalidate, range.clone(), &[]).await;
+        } else if holds(Rule::FollowWriteThroughs) {
+            self.change_index(range, |index| index.set(range.clone(), None));
+        } else {
+            self.index.borrow_mut().set(range.clone(), None);
         }
     }
 

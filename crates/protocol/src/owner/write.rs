@@ -210,7 +210,7 @@ impl WritePath<'_> {
         let (WriteState { admission, commits, .. }, copies) =
             (&*self.state, self.entry.spec.copies);
         self.probe(|| Probe::Appended { write: admission.id(key), seq: commits.next(), copies });
-        let (part, data) = self.state.admission.take_record(key);
+        let (part, data) = self.state.admission.take_record(key, &self.owner.index.borrow());
         let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
         let log_bytes =
             self.append(kind, part.range.clone(), &data.unwrap_or_default(), Waiter::Guest(part));

@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use slab::Slab;
-use tandem_log::record::{MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
+use tandem_log::index::Index;
+use tandem_log::record::MAX_DATA_SECTORS;
 use tandem_log::{Sector, Span};
 
 use super::cut;
@@ -135,11 +136,14 @@ impl Admission {
 
     /// Admits as much of the write that [`Self::next`] gave as fits in one record. Returns that
     /// part and its data, which is `None` for zeros.
-    pub fn take_record(&mut self, key: WriteKey) -> (WritePart, Option<Bytes>) {
+    pub fn take_record(&mut self, key: WriteKey, index: &Index) -> (WritePart, Option<Bytes>) {
         let write = &self.writes[key.0];
         let is_large = write.is_large();
-        let (mut part, data) =
-            self.take(key, if write.has_data() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS });
+        let limit = match write.has_data() {
+            true => MAX_DATA_SECTORS,
+            false => index.first_step(write.admitted..write.range.end).sectors(),
+        };
+        let (mut part, data) = self.take(key, limit);
         part.window_bytes = if is_large { part.range.bytes() } else { 0 };
         self.large_uncommitted_bytes += part.window_bytes;
         (part, data)
@@ -157,7 +161,9 @@ impl Admission {
         write.admitted = range.end;
         self.last_was_large = write.is_large();
         self.is_contended &= !write.is_large();
-        if range.end == write.range.end {
+        // A trim leaves the queue until this part is safe. Parts that committed together would hold
+        // up the thread for as long as one record over all of them.
+        if range.end == write.range.end || !write.has_data() {
             let queue = if write.is_large() { &mut self.large } else { &mut self.small };
             assert_eq!(queue.pop_front(), Some(key.0), "only the head of a queue is admitted");
         }
@@ -182,6 +188,9 @@ impl Admission {
         assert_eq!(write.finished, part.range.start, "the parts of a write finish in order");
         write.finished = part.range.end;
         if write.finished < write.range.end {
+            if !write.has_data() && write.finished == write.admitted {
+                self.small.push_back(part.key.0);
+            }
             return None;
         }
         self.resumed.retain(|resumed| *resumed != part.key.0);
@@ -230,7 +239,7 @@ mod tests {
     }
 
     fn admit(admission: &mut Admission) -> Option<WritePart> {
-        admission.next(WINDOW_BYTES).map(|key| admission.take_record(key).0)
+        admission.next(WINDOW_BYTES).map(|key| admission.take_record(key, &Index::default()).0)
     }
 
     #[test]
