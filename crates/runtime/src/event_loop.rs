@@ -216,6 +216,7 @@ impl EventLoop {
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
     fn take_completions(&mut self) -> bool {
         let mut any = false;
+        self.flash.take_started().for_each(|op| self.host.flash_started(op));
         while let Some((op, result)) = self.flash.next_done(clock::now()) {
             self.tell(Event::FlashDone { op, result });
             any = true;

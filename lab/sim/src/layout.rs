@@ -94,6 +94,8 @@ pub struct Speeds {
     pub link_bytes_per_second: u64,
     /// A flash read or write.
     pub flash: Duration,
+    /// How many operations the flash takes at once. The rest wait in the driver, in order.
+    pub flash_depth: usize,
     /// A request to the array, there and back.
     pub array: Duration,
     /// The array's budget for writes, and again for reads. It charges for each started 64 KiB.
@@ -108,6 +110,7 @@ impl Default for Speeds {
             network: us(15),
             link_bytes_per_second: 25_000_000_000 / 8,
             flash: us(20),
+            flash_depth: usize::MAX,
             array: ms(4),
             array_ops_per_second: 150_000,
             registry: ms(2),

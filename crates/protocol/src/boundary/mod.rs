@@ -50,7 +50,7 @@ impl Sub for Time {
 pub struct OpId(pub u64);
 
 /// Whether a guest is waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// One is.
     Guest,
@@ -142,7 +142,7 @@ pub enum Action {
     Answer { id: GuestId, result: Result<ReadData, GuestError> },
     /// Send a message, connecting first if need be. It may be lost, delayed, reordered or repeated.
     Send { to: HostId, lane: Lane, message: Message },
-    /// Read or write this host's flash.
+    /// Read or write this host's flash. Call [`crate::Host::flash_started`] when the device has it.
     Flash { op: OpId, urgency: Urgency, request: FlashOp },
     /// Use a volume on the array.
     Array { op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp },

@@ -18,8 +18,11 @@ use crate::{FlashFailure, FlashState, OpId};
 /// How many heartbeats a suspect device waits before it is written to again. The wait doubles with
 /// each relapse, so that a flapping device does not start one repair after another.
 const PROBATION_HEARTBEATS: std::ops::Range<u32> = 5..100;
-/// After this many heartbeats of good service, earlier failures are forgiven.
-const FORGIVEN_AFTER_HEARTBEATS: u32 = 300;
+/// An error is a relapse if it comes within this many heartbeats of the return to service.
+const ERROR_RELAPSE_HEARTBEATS: u32 = 300;
+/// A hang is one only if it began as soon as the device had work again. Healthy drives pause now
+/// and then, often all together, and lose nothing by it.
+const HANG_RELAPSE_HEARTBEATS: u32 = FLASH_OPERATION_HEARTBEATS + 5;
 
 /// `W` is whoever waits for an operation.
 pub struct Device<W> {
@@ -35,7 +38,8 @@ pub struct Device<W> {
 
 struct Operation<W> {
     waiter: Option<W>,
-    heartbeats: u32,
+    /// How long the device has had it. `None` while it waits in the driver's queue.
+    heartbeats: Option<u32>,
 }
 
 impl<W> Device<W> {
@@ -71,7 +75,12 @@ impl<W> Device<W> {
     }
 
     pub fn start(&mut self, waiter: W) -> OpId {
-        OpId(self.outstanding.insert(Operation { waiter: Some(waiter), heartbeats: 0 }) as u64)
+        OpId(self.outstanding.insert(Operation { waiter: Some(waiter), heartbeats: None }) as u64)
+    }
+
+    /// The operation has left the driver's queue for the device.
+    pub fn given(&mut self, op: OpId) {
+        self.outstanding[op.0 as usize].heartbeats = Some(0);
     }
 
     /// Returns the operation's waiter, unless it has been told already that the device failed.
@@ -80,17 +89,14 @@ impl<W> Device<W> {
         self.outstanding.remove(op.0 as usize).waiter
     }
 
-    /// Ages the operations. Returns whether one that somebody waits for is overdue.
+    /// Ages the operations. Returns whether one that somebody waits for is overdue, or whether
+    /// the whole queue is, because it has not moved.
     pub fn heartbeat(&mut self) -> bool {
         self.heartbeats_in_state = self.heartbeats_in_state.saturating_add(1);
-        if self.state == FlashState::Working && self.heartbeats_in_state > FORGIVEN_AFTER_HEARTBEATS
-        {
-            self.probation_heartbeats = 0;
-        }
         let awaited = self.outstanding.iter_mut().filter(|(_, it)| it.waiter.is_some());
         let ages = awaited.map(|(_, operation)| {
-            operation.heartbeats += 1;
-            operation.heartbeats
+            operation.heartbeats = operation.heartbeats.map(|age| age + 1);
+            operation.heartbeats.unwrap_or(0)
         });
         let oldest = ages.max();
         self.silent_heartbeats = oldest.map_or(0, |_| self.silent_heartbeats + 1);
@@ -140,8 +146,14 @@ impl<W> Device<W> {
 
     fn enter(&mut self, state: FlashState) {
         if self.state == FlashState::Working {
-            self.probation_heartbeats = (self.probation_heartbeats * 2)
-                .clamp(PROBATION_HEARTBEATS.start, PROBATION_HEARTBEATS.end);
+            let relapse_within = match state {
+                FlashState::Failed(FlashFailure::Hung) => HANG_RELAPSE_HEARTBEATS,
+                _ => ERROR_RELAPSE_HEARTBEATS,
+            };
+            let is_relapse = self.heartbeats_in_state <= relapse_within;
+            self.probation_heartbeats =
+                (if is_relapse { self.probation_heartbeats * 2 } else { 0 })
+                    .clamp(PROBATION_HEARTBEATS.start, PROBATION_HEARTBEATS.end);
         }
         (self.state, self.heartbeats_in_state) = (state, 0);
     }
@@ -178,13 +190,37 @@ mod tests {
     #[test]
     fn one_lost_operation_is_noticed_while_others_finish() {
         let mut device = working();
-        device.start("lost");
+        let lost = device.start("lost");
+        device.given(lost);
         let overdue = (1..).find(|_| {
             let op = device.start("prompt");
             device.finish(op);
             device.heartbeat()
         });
         assert_eq!(overdue, Some(FLASH_OPERATION_HEARTBEATS));
+    }
+
+    #[test]
+    fn an_operation_that_waits_in_a_moving_queue_is_never_overdue() {
+        let mut device = working();
+        let queue: Vec<_> = (0..100).map(|_| device.start("read")).collect();
+        for op in queue {
+            device.given(op);
+            assert!(!device.heartbeat());
+            device.finish(op);
+        }
+    }
+
+    #[test]
+    fn a_hang_lengthens_probation_only_if_it_comes_straight_after_the_last() {
+        let mut device = working();
+        let mut hang = |quiet_heartbeats| {
+            assert!((0..quiet_heartbeats).all(|_| !device.heartbeat()));
+            device.fail(FlashFailure::Hung);
+            device.reads_work();
+            probation(&mut device)
+        };
+        assert_eq!([100, 100, 30, 8, 8, 8, 30].map(&mut hang), [5, 5, 5, 10, 20, 40, 5]);
     }
 
     #[test]

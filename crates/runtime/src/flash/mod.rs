@@ -67,6 +67,8 @@ pub struct Flash {
     /// By [`Class`].
     queues: [Queue; 4],
     submitted: bool,
+    /// Given to the device since the host was last told.
+    started: Vec<OpId>,
     /// Done by the device, and waiting out the injected latency. The earliest due is first.
     finished: VecDeque<Completion>,
     failures: u64,
@@ -78,7 +80,8 @@ impl Flash {
         let queues =
             [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES]
                 .map(Queue::new);
-        Self { device, latency, queues, submitted: true, finished: VecDeque::new(), failures: 0 }
+        let (started, finished) = Default::default();
+        Self { device, latency, queues, submitted: true, started, finished, failures: 0 }
     }
 
     /// Takes an operation, without starting it.
@@ -119,6 +122,11 @@ impl Flash {
         started | self.device.step() | self.reap()
     }
 
+    /// The operations that have left their queues for the device since this was last called.
+    pub fn take_started(&mut self) -> impl Iterator<Item = OpId> {
+        self.started.drain(..)
+    }
+
     /// The next operation that is complete at `now`.
     pub fn next_done(&mut self, now: Time) -> Option<(OpId, Result<Bytes, FlashFailed>)> {
         self.reap();
@@ -156,6 +164,7 @@ impl Flash {
             *offset += SEGMENTS_OFFSET;
             started_bytes += len.max(OPERATION_BYTES);
             queue.in_flight_bytes += len.max(OPERATION_BYTES);
+            self.started.push(op);
             self.device.start(Ticket { op, class, len, due: clock::now() + self.latency }, request);
         }
         started_bytes > 0

@@ -215,6 +215,20 @@ impl World {
         Ok(())
     }
 
+    /// Gives the device a queued operation if it has room, and tells the host so.
+    pub(super) fn feed_flash(&mut self, by: Process) {
+        let (daemon, flash) = self.machines[by.node.0].running(by).expect("it runs");
+        if let Some(op) = flash.start_next(by, &mut self.agenda) {
+            daemon.host.flash_started(op);
+        }
+    }
+
+    /// How many operations a host has asked of its flash that have not finished, and their bytes.
+    pub fn flash_backlog(&self, node: Node) -> (usize, u64) {
+        let extents = self.machines[node.0].flash.unfinished().map(FlashOp::extent);
+        extents.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.end - it.start))
+    }
+
     /// Lets a trap strike just before an action is carried out, or just after.
     fn intercept(&mut self, by: Process, action: Action) -> Verdict {
         let Some(trap) = self.trap.take_if(|trap| (trap.bait)(&action)) else {
@@ -251,7 +265,8 @@ impl World {
                     self.totals.guest_flash_reads += 1;
                     self.totals.guest_flash_read_bytes += len;
                 }
-                flash.submit(by, op, request, agenda)?;
+                flash.submit(by, op, request)?;
+                self.feed_flash(by);
             }
             Action::Array { op, volume, token, request: what } => {
                 let disk = self.array.disk_at(&volume.uri);

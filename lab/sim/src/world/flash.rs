@@ -1,6 +1,6 @@
 //! A flash device. Operations finish in any order, and a crash tears those in flight.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -33,6 +33,8 @@ pub(crate) struct Flash {
     geometry: Geometry,
     medium: Medium,
     in_flight: BTreeMap<OpId, FlashOp>,
+    /// Operations that the driver has not given to the device yet.
+    queued: VecDeque<(OpId, FlashOp)>,
     unreadable: BTreeSet<u64>,
     /// Those of `unreadable` that no write mends.
     dead: BTreeSet<u64>,
@@ -48,6 +50,7 @@ impl Flash {
             id,
             geometry,
             medium: Medium::default(),
+            queued: VecDeque::new(),
             in_flight: BTreeMap::new(),
             unreadable: BTreeSet::new(),
             dead: BTreeSet::new(),
@@ -56,13 +59,7 @@ impl Flash {
         }
     }
 
-    pub fn submit(
-        &mut self,
-        by: Process,
-        op: OpId,
-        request: FlashOp,
-        agenda: &mut Agenda,
-    ) -> Verdict {
+    pub fn submit(&mut self, by: Process, op: OpId, request: FlashOp) -> Verdict {
         let (offset, len) = (request.extent().start, request.extent().end - request.extent().start);
         let lengths = request.buffers().iter().map(|buffer| buffer.len() as u64);
         let aligned = lengths.chain([offset, len]).all(|it| it % self.geometry.sector_bytes == 0);
@@ -77,10 +74,23 @@ impl Flash {
             }
             other => other,
         };
+        self.queued.push_back((op, request));
+        Ok(())
+    }
+
+    /// Gives the device the oldest queued operation, if it has room for one.
+    pub fn start_next(&mut self, by: Process, agenda: &mut Agenda) -> Option<OpId> {
+        let has_room = self.in_flight.len() < agenda.speeds.flash_depth;
+        let (op, request) = self.queued.pop_front_if(|_| has_room)?;
         self.in_flight.insert(op, request);
         let delay = agenda.latency(agenda.speeds.flash, agenda.weather.late_flash, secs(1));
         agenda.after(delay, Step::Flash(by, op));
-        Ok(())
+        Some(op)
+    }
+
+    /// The operations that the host has asked for and that have not finished.
+    pub fn unfinished(&self) -> impl Iterator<Item = &FlashOp> {
+        self.in_flight.values().chain(self.queued.iter().map(|(_, request)| request))
     }
 
     /// Carries out an operation of the process that is running, and returns its completion.
@@ -130,6 +140,7 @@ impl Flash {
     }
 
     pub fn lose_power(&mut self, node: Node, rng: &mut Rng, promises: &mut Promises) {
+        self.queued.clear();
         for request in std::mem::take(&mut self.in_flight).into_values() {
             if let FlashOp::Write { offset, data } = request {
                 promises.protection.reached_flash(node, &self.tear(offset, &data, rng));
@@ -184,6 +195,7 @@ impl Flash {
         let medium = self.medium.clone();
         Self {
             medium,
+            queued: VecDeque::new(),
             in_flight: BTreeMap::new(),
             unreadable: BTreeSet::new(),
             dead: BTreeSet::new(),

@@ -176,6 +176,8 @@ impl World {
             Step::Flash(by, op) => {
                 let (_, flash) = self.machines[by.node.0].running(by).expect("it was seen to run");
                 let done = flash.finish(by, op, agenda, &mut self.promises);
+                self.feed_flash(by);
+                let agenda = &mut self.agenda;
                 if agenda.rng.one_in(agenda.weather.late_flash) {
                     let delay = agenda.rng.span(ms(1) / 100..ms(100));
                     agenda.after(delay, Step::Deliver(by, done));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tandem_protocol::{Event, Identity, Lane, MAX_MESSAGE_BYTES, Message, Time};
 
 use super::agenda::{Agenda, Step};
-use super::{Fault, Process};
+use super::{Fault, Process, World};
 use crate::Node;
 use crate::dice::{Dice, ms, secs, us};
 use crate::promises::{Promise, Verdict, ensure};
@@ -26,6 +26,14 @@ pub(crate) struct Envelope {
     pub to: Node,
     pub lane: Lane,
     pub message: Message,
+}
+
+impl World {
+    /// How long a host's link needs to send all that it has been given.
+    pub fn link_backlog(&self, node: Node) -> Duration {
+        let busy_until = self.network.busy_until.get(&(node, Lane::Bulk));
+        busy_until.map_or(Duration::ZERO, |until| *until - self.now())
+    }
 }
 
 impl Network {

@@ -57,6 +57,11 @@ impl Shards {
         self.busy[last] = true;
     }
 
+    pub fn flash_started(&mut self, op: OpId) {
+        let count = self.hosts.len() as u64;
+        self.hosts[(op.0 % count) as usize].flash_started(OpId(op.0 / count));
+    }
+
     /// Takes one step of one shard. Returns whether any has more to do.
     pub fn work(&mut self, now: Time) -> bool {
         for (busy, host) in self.busy.iter_mut().zip(&self.hosts) {
