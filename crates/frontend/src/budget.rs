@@ -18,7 +18,9 @@ pub const SMALL_BYTES: u64 = 16 << 10;
 /// In each class, a disk may always hold this much, or one request of any size, whatever its
 /// neighbours hold.
 const DISK_RESERVE_BYTES: u64 = 4 << 20;
-const HOST_LIMIT_BYTES: u64 = 1 << 30;
+/// Requests that wait for a slow link or the array use all of this, and cost up to twice as much in
+/// buffers. It is still 25 ms of the fastest drive.
+const HOST_LIMIT_BYTES: u64 = 128 << 20;
 /// At a round trip of 300 µs, this many are 100,000 writes a second.
 const SMALL_WINDOW_BYTES: u64 = 32 * SMALL_BYTES;
 /// As much as a disk's log may have uncommitted.

@@ -4,18 +4,16 @@
 //! link until every reply came too late, and would hold up the acknowledgements behind it.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use futures_intrusive::sync::LocalSemaphore;
 use tandem_log::{DiskId, HostId, Span};
 
-use crate::limits::CALL_WINDOW_BYTES;
+use crate::limits::{CALL_WINDOW_BYTES, SMALLEST_READ_BYTES};
 use crate::message::{Body, Health, HolderRequest, Reply, Request, SourceRequest};
 use crate::node::Node;
-use crate::task::{OnDrop, unless};
-use crate::{Identity, Lane, MAX_SHARDS, Urgency};
+use crate::task::{OnDrop, Room, Window, unless};
+use crate::{Identity, MAX_SHARDS, Time, Urgency};
 
 /// A reply, and exactly who gave it.
 pub struct Answer {
@@ -26,50 +24,84 @@ pub struct Answer {
 
 #[derive(Default)]
 pub struct Calls {
-    waiting: BTreeMap<u64, (HostId, oneshot::Sender<Answer>)>,
-    windows: BTreeMap<(HostId, Traffic), Rc<LocalSemaphore>>,
+    waiting: BTreeMap<u64, Call>,
+    windows: BTreeMap<(HostId, Traffic), Window>,
+}
+
+struct Call {
+    callee: HostId,
+    answer: oneshot::Sender<Answer>,
+    /// Once it has been sent: its room in a window, and when its reply counts as lost. The reply
+    /// fills the link whether or not the caller still wants it, so the room is kept until then.
+    room: Option<(Room, Time)>,
 }
 
 /// Each kind has its own window at a peer, so that none waits for a slower one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Traffic {
-    Records(Lane),
+    Records(Urgency),
     /// These may wait for the array.
     ForwardedReads,
 }
 
 /// How many bytes of data a request carries or asks for, and as what traffic, if there are any.
-fn load(request: &Request, lane: Lane) -> Option<(Traffic, u64)> {
+/// Every request is named here, so that a new one cannot go without a window unnoticed.
+#[deny(clippy::wildcard_enum_match_arm)]
+fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
+    let records = |bytes| Some((Traffic::Records(urgency), bytes));
     match request {
         Request::Holder(_, HolderRequest::Fetch(seqs)) | Request::Lend(seqs) => {
-            Some((Traffic::Records(lane), seqs.bytes()))
+            records(seqs.bytes())
         }
-        Request::Holder(_, HolderRequest::Put(bytes)) => {
-            Some((Traffic::Records(lane), bytes.len() as u64))
+        Request::Holder(_, HolderRequest::Put(bytes)) => records(bytes.len() as u64),
+        // The reply has a header and whole blocks.
+        Request::Holder(_, HolderRequest::Excerpt(piece)) => {
+            records(piece.range.bytes().max(SMALLEST_READ_BYTES))
         }
         Request::Source(_, SourceRequest::Read(range)) => {
             Some((Traffic::ForwardedReads, range.bytes()))
         }
-        _ => None,
+        // Each reply is one page, and its caller asks for the next only when it has that.
+        Request::Holder(_, HolderRequest::Seal(_) | HolderRequest::RecordMetas(_))
+        | Request::Source(_, SourceRequest::Follow { .. }) => None,
+        // The records travel in the callee's own window, as `Lend`.
+        Request::Holder(_, HolderRequest::Copy { .. }) => None,
     }
 }
 
 impl Calls {
-    fn window(&mut self, to: HostId, traffic: Traffic) -> Rc<LocalSemaphore> {
-        let fair = || Rc::new(LocalSemaphore::new(true, CALL_WINDOW_BYTES as usize));
-        self.windows.entry((to, traffic)).or_insert_with(fair).clone()
+    fn window(&mut self, to: HostId, traffic: Traffic) -> Window {
+        self.windows.entry((to, traffic)).or_insert_with(|| Window::new(CALL_WINDOW_BYTES)).clone()
     }
 
     pub fn answer(&mut self, call: u64, answer: Answer) {
-        if self.waiting.get(&call).is_some_and(|(callee, _)| *callee == answer.from.host)
-            && let Some((_, sender)) = self.waiting.remove(&call)
+        if self.waiting.get(&call).is_some_and(|call| call.callee == answer.from.host)
+            && let Some(call) = self.waiting.remove(&call)
         {
-            let _ = sender.send(answer);
+            let _ = call.answer.send(answer);
         }
     }
 
     pub fn fail_all_to(&mut self, host: HostId) {
-        self.waiting.retain(|_, (callee, _)| *callee != host);
+        self.waiting.retain(|_, call| call.callee != host);
+    }
+
+    /// Frees the room of calls whose callers have gone, and whose replies are lost.
+    pub fn expire(&mut self, now: Time) {
+        self.waiting.retain(|_, call| !call.answer.is_canceled() || call.is_on_its_way(now));
+    }
+
+    /// The caller waits no longer.
+    fn abandon(&mut self, call: u64, now: Time) {
+        if !self.waiting.get(&call).is_some_and(|call| call.is_on_its_way(now)) {
+            self.waiting.remove(&call);
+        }
+    }
+}
+
+impl Call {
+    fn is_on_its_way(&self, now: Time) -> bool {
+        self.room.as_ref().is_some_and(|(_, lost_at)| now < *lost_at)
     }
 }
 
@@ -86,22 +118,53 @@ impl Node {
     ) -> Option<Answer> {
         // Random, so that a late reply to an earlier incarnation matches nothing.
         let call = self.shard.tag(self.rng.borrow_mut().u64(..u64::MAX / MAX_SHARDS as u64));
-        let (sender, mut receiver) = oneshot::channel();
-        self.calls.borrow_mut().waiting.insert(call, (to, sender));
-        let _forget = OnDrop(|| drop(self.calls.borrow_mut().waiting.remove(&call)));
+        let (answer, mut receiver) = oneshot::channel();
+        self.calls.borrow_mut().waiting.insert(call, Call { callee: to, answer, room: None });
+        let _abandon = OnDrop(|| self.calls.borrow_mut().abandon(call, self.now()));
 
-        let window;
-        let _room = match load(&request, urgency.into()) {
-            Some((traffic, bytes)) => {
-                window = self.calls.borrow_mut().window(to, traffic);
-                Some(
-                    unless(&mut receiver, window.acquire(bytes.min(CALL_WINDOW_BYTES) as usize))
-                        .await?,
-                )
-            }
-            None => None,
-        };
+        if let Some((traffic, bytes)) = load(&request, urgency) {
+            let window = self.calls.borrow_mut().window(to, traffic);
+            let room = unless(&mut receiver, window.take(bytes)).await?;
+            self.calls.borrow_mut().waiting.get_mut(&call)?.room =
+                Some((room, self.now() + time_limit));
+        }
         self.send(to, urgency.into(), Body::Request { call, urgency, disk, request });
         self.clock.within(time_limit, receiver).await?.ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tandem_log::{FlashId, Geometry, Seq};
+
+    use super::*;
+    use crate::{HostConfig, Incarnation, Shard, Tuning};
+
+    const LIMIT: Duration = Duration::from_secs(2);
+
+    /// Asks a peer for a whole window of records, and gives up at once. Returns whether it was sent.
+    fn ask_and_give_up(node: &Node) -> bool {
+        let request = Request::Lend(Seq(0)..Seq(CALL_WINDOW_BYTES / tandem_log::SECTOR_BYTES));
+        let call = node.call("b".parse().unwrap(), Urgency::Guest, LIMIT, DiskId(1), request);
+        assert!(call.now_or_never().is_none());
+        node.actions.borrow_mut().pop().is_some()
+    }
+
+    #[test]
+    fn a_call_that_was_given_up_keeps_its_room_until_its_reply_is_overdue() {
+        let host = "a".parse().unwrap();
+        let config = HostConfig {
+            identity: Identity { host, incarnation: Incarnation(1), flash: FlashId(1) },
+            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 1 },
+            flash_failure: None,
+            tuning: Tuning::default(),
+        };
+        let node = Node::new(config, Shard::only());
+        assert!(ask_and_give_up(&node));
+        node.calls.borrow_mut().expire(Time(0) + LIMIT / 2);
+        assert!(!ask_and_give_up(&node));
+        node.calls.borrow_mut().expire(Time(0) + LIMIT);
+        assert!(ask_and_give_up(&node));
     }
 }

@@ -325,6 +325,7 @@ impl replica_set::Hosts for Node {
 pub async fn heartbeat(node: Rc<Node>) {
     loop {
         node.enforce_flash_deadline();
+        node.calls.borrow_mut().expire(node.now());
         node.ping();
         let mut totals = Totals::default();
         let mut need = node.own_fullness();

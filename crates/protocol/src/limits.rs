@@ -123,6 +123,25 @@ const _: () = {
     assert!(PIECES_PER_STEP * 6 * 10 <= payload);
 };
 
+// Queues for flash and the array. Whoever finds one full waits, or gives up optional work.
+
+/// How much of one disk's reading, of each urgency, may be at the flash.
+pub const FLASH_READ_WINDOW_BYTES: u64 = 1 << 20;
+/// What even the smallest piece counts for in that window, which so bounds operations too.
+pub const SMALLEST_READ_BYTES: u64 = 8 << 10;
+/// How much of a shard's fills may be unwritten. Destage's reads queue behind them.
+pub const FILL_BACKLOG_BYTES: u64 = 4 << 20;
+/// The same for log records, its own and other hosts'. Owners' windows keep them below this, unless
+/// the flash is so slow that their records commit without it.
+pub const LOG_BACKLOG_BYTES: u64 = 64 << 20;
+/// How many operations of 64 KiB one disk's misses may have at the array. At 4 ms, that is 1 GB a second.
+pub const MISS_WINDOW_OPERATIONS: u64 = 64;
+
+const _: () = assert!(
+    LOG_BACKLOG_BYTES >= 32 * COMMIT_WINDOW_BYTES,
+    "healthy flash must take the whole windows of all the disks that a shard is likely to hold"
+);
+
 // Noticing failures. A wrong guess here costs a repair or a wait, and never data.
 
 /// How often a host pings its peers and checks its flash for overdue operations. Deadlines are
@@ -138,7 +157,7 @@ pub const PARTNER_GRACE: Duration = Duration::from_millis(300);
 pub const SILENCE_TO_BE_ABSENT: Duration = Duration::from_secs(2);
 /// A flash device that has work, and finishes none of it for this many heartbeats, has hung.
 pub const FLASH_SILENT_HEARTBEATS: u32 = 7;
-/// The deadline of a single flash operation, which may have queued behind others in the driver.
+/// The deadline of a single flash operation, from when the driver gives it to the device.
 pub const FLASH_OPERATION_HEARTBEATS: u32 = 15;
 /// How long an owner waits for a broken connection to be made again before it drops the mirror.
 pub const RECONNECT_GRACE: Duration = Duration::from_millis(3);

@@ -18,6 +18,7 @@ pub use self::caretaker::find_orphans;
 pub use self::clients::settle_former_export;
 pub use self::commands::execute;
 pub use self::roles::{find_roles, find_roles_after_recovery};
+use crate::holder::ReadWindows;
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
 use crate::takeover::ClaimRate;
@@ -39,6 +40,7 @@ pub struct Disk {
     watched: Cell<bool>,
     /// How many commands and peers' requests are in progress. They keep the entry watched.
     users: Cell<u32>,
+    pub read_windows: ReadWindows,
     pub claim: RefCell<Option<Rc<Owner>>>,
     pub claim_rate: RefCell<ClaimRate>,
     /// A claim of this host that the array has shown to be behind, and how.
@@ -91,6 +93,7 @@ impl Disk {
             entries: Default::default(),
             watched: Cell::default(),
             users: Cell::default(),
+            read_windows: ReadWindows::default(),
             claim: RefCell::default(),
             claim_rate: RefCell::default(),
             outdated_claim: RefCell::default(),

@@ -161,7 +161,7 @@ impl Store {
 
     /// Takes the next write that counts as finished, and says whether it is durable.
     fn finish_next(&mut self, id: SegmentId) -> Option<(Write, bool)> {
-        let Segment { disk, writer, summary, .. } = self.segment(id);
+        let Segment { disk, writer, summary, .. } = &mut self.segments[id.0 as usize];
         let (disk, writer) = (*disk, writer.as_mut()?);
         let at = writer.in_flight.iter().position(|write| write.succeeded.is_some())?;
         if at > 0 && holds(Rule::SegmentOrder) {
@@ -169,6 +169,7 @@ impl Store {
         }
         let first: usize = writer.in_flight.range(..at).map(|write| write.records).sum();
         let write = writer.in_flight.remove(at)?;
+        self.backlog.remove(&write.seqs);
         let headers = writer.headers.drain(first..first + write.records);
         writer.failed |= write.succeeded == Some(false);
         if writer.failed {
@@ -197,7 +198,7 @@ impl Store {
 
 impl Node {
     /// Writes the first record, and as many as follow it in the log and fit in its segment. Returns
-    /// how many that is, which is none if the flash is full or failing.
+    /// how many that is, which is none if the flash is full, failing or far behind.
     pub fn append(
         self: &Rc<Self>,
         disk: DiskId,
@@ -235,6 +236,7 @@ impl Node {
                 succeeded: None,
             });
         }
+        store.backlog.add(&seqs);
         if !seqs.start.is_fill() && holds(Rule::KeepNeededRecords) {
             store.hold(id, seqs.end);
         }
@@ -248,7 +250,8 @@ impl Node {
         stream: Stream,
         record: &Record,
     ) -> Option<(SegmentId, u64)> {
-        if !self.flash_state().is_working() {
+        let has_room = self.store.borrow().backlog.has_room_for(record.seqs().start);
+        if !has_room || !self.flash_state().is_working() {
             return None;
         }
         loop {

@@ -18,7 +18,7 @@ use super::flash::{FlashError, Waiter};
 use super::store::SegmentId;
 use crate::node::Node;
 use crate::read::coalescer::Coalescer;
-use crate::task::Steps;
+use crate::task::{Room, Steps};
 use crate::{Action, FlashOp, GuestError, GuestRequest, Urgency};
 
 /// Pieces of one disk that are read from flash together.
@@ -26,6 +26,8 @@ use crate::{Action, FlashOp, GuestError, GuestRequest, Urgency};
 pub struct Batch {
     wanted: Vec<Wanted>,
     reads: Coalescer,
+    /// Its part of the disk's read window, from its start until its data has been verified.
+    room: Option<Room>,
 }
 
 /// A piece, and where its record was when the read began.
@@ -76,6 +78,7 @@ impl Node {
     pub fn recycle_batch(&self, mut batch: Batch) {
         batch.wanted.clear();
         batch.reads.clear();
+        batch.room = None;
         self.batches.borrow_mut().spare.push(batch);
     }
 
@@ -104,7 +107,8 @@ impl Node {
     }
 
     /// Starts the reads of a batch that has at least one piece.
-    pub fn start_batch(&self, mut batch: Batch, urgency: Urgency, reader: Reader) {
+    pub fn start_batch(&self, mut batch: Batch, urgency: Urgency, room: Room, reader: Reader) {
+        batch.room = Some(room);
         if urgency != Urgency::Background {
             let mut store = self.store.borrow_mut();
             for wanted in &batch.wanted {
@@ -181,22 +185,23 @@ impl Node {
     }
 
     /// For each piece, its excerpt if this flash has that intact.
-    pub async fn read_excerpts(
+    pub(super) async fn read_batch(
         self: &Rc<Self>,
         disk: DiskId,
-        pieces: impl Iterator<Item = Piece>,
+        pieces: &[Piece],
         urgency: Urgency,
+        room: Room,
     ) -> Vec<Option<Excerpt>> {
         let (mut batch, mut excerpts, mut places) = (self.new_batch(), Vec::new(), Vec::new());
         for piece in pieces {
-            if self.add_to_batch(&mut batch, disk, piece) {
+            if self.add_to_batch(&mut batch, disk, piece.clone()) {
                 places.push(excerpts.len());
             }
             excerpts.push(None);
         }
         if !places.is_empty() {
             let (sender, finished) = oneshot::channel();
-            self.start_batch(batch, urgency, Reader::Task(sender));
+            self.start_batch(batch, urgency, room, Reader::Task(sender));
             batch = finished.await.unwrap_or_default();
         }
         let (mut steps, mut unread) = (Steps::default(), Vec::new());
@@ -255,6 +260,7 @@ mod tests {
 
     use super::*;
     use crate::holder::{Completion, Stream};
+    use crate::task::Window;
     use crate::{HostConfig, Identity, Incarnation, Shard, Tuning};
 
     const DISK: DiskId = DiskId(7);
@@ -298,7 +304,8 @@ mod tests {
             let (node, record, piece) = with_a_fill();
             let (mut batch, (sender, mut finished)) = (node.new_batch(), oneshot::channel());
             assert!(node.add_to_batch(&mut batch, DISK, piece));
-            node.start_batch(batch, Urgency::Background, Reader::Task(sender));
+            let room = Window::new(1).try_take(1).unwrap();
+            node.start_batch(batch, Urgency::Background, room, Reader::Task(sender));
             if is_reused {
                 assert_eq!(node.store.borrow_mut().empty_segment(), Some(SegmentId(0)));
             }

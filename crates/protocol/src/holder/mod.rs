@@ -5,6 +5,7 @@
 //! the holder reads it again before it accepts anything.
 
 mod append;
+mod backlog;
 mod cache;
 mod copy;
 mod device;
@@ -14,6 +15,7 @@ mod held;
 mod pool;
 mod quarantine;
 mod read;
+mod read_windows;
 mod recovery;
 mod run_map;
 mod scrub;
@@ -34,6 +36,7 @@ pub use self::device::Device;
 pub use self::excerpts::{Batch, Batches, Reader};
 pub use self::flash::{Examinations, FlashError, Waiter, monitor_flash};
 pub use self::pool::SegmentPool;
+pub use self::read_windows::ReadWindows;
 pub use self::recovery::{Recovery, recover};
 pub use self::scrub::scrub;
 pub use self::status::{FlashReport, FlashStatus};
@@ -135,9 +138,8 @@ pub async fn serve(
             Reply::Bytes(Record::join(&node.read_records(disk.id, seqs, urgency).await))
         }
         HolderRequest::Excerpt(piece) => {
-            let pieces =
-                Some(piece).filter(|it| it.is_sound() && !it.version.is_zero()).into_iter();
-            Reply::Bytes(node.read_excerpts(disk.id, pieces, urgency).await.pop()??.encode())
+            let piece = Some(piece).filter(|it| it.is_sound() && !it.version.is_zero())?;
+            Reply::Bytes(disk.read_excerpts(&[piece], urgency).await.pop()??.encode())
         }
         HolderRequest::Copy { lender, seqs, needed } => {
             disk.copy_from(lender, seqs, needed).await?

@@ -10,6 +10,7 @@ use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 
 use super::append::{Stream, Writer};
+use super::backlog::Backlog;
 use super::cache::{Cache, CachePosition, Class};
 use super::held::Held;
 use super::quarantine::Quarantine;
@@ -84,6 +85,7 @@ pub struct Store {
     pub(super) extents: BTreeMap<DiskId, DiskExtents>,
     pub(super) cache: Cache,
     pub(super) quarantine: Quarantine,
+    pub backlog: Backlog,
     pub(super) shard: Rc<Shard>,
     pub(super) unread: Unread,
     /// Segments have been taken or freed since the shards' pool was last looked after.
@@ -99,6 +101,7 @@ impl Store {
             extents: BTreeMap::new(),
             cache: Cache::default(),
             quarantine: Quarantine::default(),
+            backlog: Backlog::default(),
             shard,
             unread: Unread::default(),
             pool_is_stale: false,

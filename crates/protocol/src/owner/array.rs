@@ -20,9 +20,10 @@ pub(super) use self::backoff::Backoff;
 use self::deadline::Deadline;
 use self::errors::RecentErrors;
 use super::Owner;
+use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
-use crate::task::{Signal, unless};
+use crate::task::{Signal, Window, unless};
 use crate::{Action, ArrayError, ArrayOp, Time, Token, Volume};
 
 /// The array charges one operation for each of these that is started.
@@ -85,13 +86,16 @@ pub struct Connection {
     /// Why the last fence failed, until one succeeds.
     fence_error: RefCell<Option<String>>,
     errors: RefCell<RecentErrors>,
+    /// Guests' misses wait for this before they are sent, and so before their deadline starts.
+    pub(super) misses: Window,
 }
 
 impl Connection {
     pub fn new(volume: &Volume, deadline: Duration) -> Self {
         let (number, fenced, changed, fence_error, errors) = Default::default();
         let (volume, deadline) = (Arc::new(volume.clone()), Deadline::new(deadline).into());
-        Self { volume, number, fenced, changed, deadline, fence_error, errors }
+        let misses = Window::new(MISS_WINDOW_OPERATIONS);
+        Self { volume, number, fenced, changed, deadline, fence_error, errors, misses }
     }
 
     /// What the operator should know about the volume now.

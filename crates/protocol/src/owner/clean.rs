@@ -78,6 +78,7 @@ impl Owner {
                 steps.make_room_for(2 * range.bytes()).await;
                 if !self.node.health().fullness.has_room()
                     || self.node.index_fullness() >= Fullness::SLOW
+                    || !self.node.store.borrow().backlog.has_room_for(Seq::FIRST_FILL)
                 {
                     return;
                 }

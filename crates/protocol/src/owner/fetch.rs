@@ -17,7 +17,7 @@ use crate::calls::Answer;
 use crate::limits::FETCH_TIMEOUT;
 use crate::message::{HolderRequest, Reply};
 
-/// For clean data, the array is a good second choice.
+/// For clean data, the array is a good second choice. This includes the wait for the link.
 const CLEAN_DATA_TIMEOUT: Duration = Duration::from_millis(20);
 const FETCHES_AT_ONCE: usize = 8;
 
@@ -111,9 +111,8 @@ impl Owner {
 
     /// Gives data to every part that some flash, or the journal, has.
     pub(super) async fn gather(&self, parts: &mut [Part], urgency: Urgency) {
-        let here =
-            self.node.read_excerpts(self.disk.id, parts.iter().filter_map(Part::piece), urgency);
-        let mut here = here.await.into_iter();
+        let pieces: Vec<_> = parts.iter().filter_map(Part::piece).collect();
+        let mut here = self.disk.read_excerpts(&pieces, urgency).await.into_iter();
         let mut elsewhere = Vec::new();
         for part in parts {
             let Some(piece) = part.piece() else {
@@ -147,10 +146,11 @@ impl Owner {
                     self.warm_source.get().filter(|host| self.node.standing_of(*host).is_some())
                 }
             };
-            return self.fetch_piece_from(peer?, &piece, urgency, CLEAN_DATA_TIMEOUT).await;
+            let fetch = self.fetch_piece_from(peer?, &piece, urgency);
+            return self.node.clock.within(CLEAN_DATA_TIMEOUT, fetch).await?;
         }
         for host in self.sources(seq) {
-            if let Some(data) = self.fetch_piece_from(host, &piece, urgency, FETCH_TIMEOUT).await {
+            if let Some(data) = self.fetch_piece_from(host, &piece, urgency).await {
                 return Some(data);
             }
         }
@@ -162,10 +162,9 @@ impl Owner {
         host: HostId,
         piece: &Piece,
         urgency: Urgency,
-        time_limit: Duration,
     ) -> Option<Bytes> {
         let answer =
-            self.ask(host, urgency, time_limit, HolderRequest::Excerpt(piece.clone())).await?;
+            self.ask(host, urgency, FETCH_TIMEOUT, HolderRequest::Excerpt(piece.clone())).await?;
         let Reply::Bytes(bytes) = answer.reply else { return None };
         let excerpt = Excerpt::decode(&bytes, &piece.range).ok()?;
         let Header { disk, meta, .. } = excerpt.header();

@@ -82,17 +82,19 @@ impl Owner {
             }
             reached = end;
         }
-        if reached < range.end {
+        let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
+        let room = self.disk.read_windows.try_take(pieces, Urgency::Guest);
+        let Some(room) = room.filter(|_| reached == range.end) else {
             self.node.recycle_batch(batch);
             return Err(request);
-        }
+        };
         self.clean.stream_for(range);
         if batch.wanted().is_empty() {
             self.node.recycle_batch(batch);
             self.figures.borrow_mut().read_hits += 1;
             self.node.act(Action::Answer { id: request.id, result: Ok(zeros(range).into()) });
         } else {
-            self.node.start_batch(batch, Urgency::Guest, Reader::Guest(request, self.epoch));
+            self.node.start_batch(batch, Urgency::Guest, room, Reader::Guest(request, self.epoch));
         }
         Ok(())
     }
@@ -241,6 +243,7 @@ impl Owner {
     }
 
     async fn read_array(&self, range: &Range<Sector>) -> Result<Bytes, MediumError> {
+        let _room = self.array.misses.take(operations(range)).await;
         let asked = self.node.now();
         let bytes = self.retry_unless_medium_error(ArrayOp::read(range)).await?;
         self.node.share.read_in(self.node.now(), self.node.now() - asked);

@@ -6,6 +6,7 @@
 
 mod clock;
 mod signal;
+mod window;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use slab::Slab;
 
 pub use self::clock::{Alarm, Clock};
 pub use self::signal::Signal;
+pub use self::window::{Room, Window};
 use crate::Urgency;
 
 /// However busy the guests are, background tasks get one poll in this many. So do large requests.

@@ -1,0 +1,177 @@
+//! Guests ask for more than a flash, a link or the array can give. They wait, and nothing is
+//! taken to have failed.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Command, GuestId};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const NEIGHBOUR: DiskId = DiskId(2);
+const OWNER: Node = Node(0);
+const MIRROR: Node = Node(1);
+const MIB: u64 = (1 << 20) / SECTOR_BYTES;
+
+/// Two hosts with 128 MiB of flash, which destage nothing unasked.
+fn attached(change: impl FnOnce(&mut Layout)) -> Verdict<World> {
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(1, 32 << 20), DiskLayout::new(2, 1 << 20)];
+    for host in &mut layout.hosts {
+        host.geometry.segments = 1024;
+        (host.tuning.hold, host.tuning.scrub_bytes_per_second) = (secs(3600), 0);
+    }
+    change(&mut layout);
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.attach(OWNER, NEIGHBOUR)?;
+    world.run_for(secs(1))?;
+    Ok(world)
+}
+
+fn ask(world: &mut World, disk: DiskId, asks: impl IntoIterator<Item = Ask>) -> Vec<GuestId> {
+    let connection = world.connect(OWNER, disk).expect("the disk is attached");
+    asks.into_iter().map(|it| world.ask(connection, it)).collect()
+}
+
+fn megabytes(count: u64) -> impl Iterator<Item = Range<u64>> {
+    (0..count).map(|number| number * MIB..(number + 1) * MIB)
+}
+
+/// Waits until all these requests have succeeded. Returns the most that `gauge` showed meanwhile.
+fn most<T: Ord>(world: &mut World, ids: &[GuestId], gauge: impl Fn(&World) -> T) -> Verdict<T> {
+    let mut most = gauge(world);
+    for id in ids {
+        let deadline = world.now() + TIMEOUT;
+        while world.answer(*id).is_none() && world.now() < deadline {
+            world.run_for(ms(1))?;
+            most = most.max(gauge(world));
+        }
+        assert!(world.answer(*id).is_some_and(|(result, _)| result.is_ok()));
+    }
+    Ok(most)
+}
+
+/// Gives each of the first sectors a record of its own, too far from the next to be read with it.
+fn fragment(world: &mut World, sectors: u64) -> Verdict {
+    for sector in 0..sectors {
+        world.write(OWNER, DISK, sector..sector + 1)?;
+        world.write(OWNER, DISK, MIB..MIB + 16)?;
+    }
+    Ok(())
+}
+
+fn latency(world: &mut World, disk: DiskId, request: Ask) -> Verdict<Duration> {
+    let id = ask(world, disk, [request])[0];
+    assert!(world.succeeds(id, TIMEOUT)?);
+    Ok(world.answer(id).expect("it succeeded").1)
+}
+
+#[test]
+fn a_cold_read_drops_the_fills_that_its_flash_cannot_keep_up_with() -> Verdict {
+    let mut world = attached(|it| (it.speeds.flash, it.speeds.flash_depth) = (ms(2), 1))?;
+    let reads = ask(&mut world, DISK, megabytes(32).map(Ask::Read));
+    let backlog_bytes = most(&mut world, &reads, |world| world.flash_backlog(OWNER).1)?;
+    assert!((1 << 20..5 << 20).contains(&backlog_bytes), "{backlog_bytes}");
+    Ok(())
+}
+
+#[test]
+fn deep_reads_of_fragments_leave_a_short_queue_for_a_neighbours_hit() -> Verdict {
+    let mut world = attached(|it| it.speeds.flash_depth = 1)?;
+    world.write(OWNER, NEIGHBOUR, 0..128)?;
+    fragment(&mut world, 256)?;
+    for sectors in [256, 32] {
+        let reads = ask(&mut world, DISK, vec![Ask::Read(0..sectors); 400]);
+        world.run_for(ms(50))?;
+        let waited = latency(&mut world, NEIGHBOUR, Ask::Read(0..128))?;
+        assert!(waited < ms(10), "{waited:?}");
+        assert!(most(&mut world, &reads, |world| world.flash_backlog(OWNER).0)? < 300);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_flash_whose_queue_takes_longer_than_an_operations_deadline_has_not_failed() -> Verdict {
+    let mut world = attached(|it| (it.speeds.flash, it.speeds.flash_depth) = (ms(40), 1))?;
+    fragment(&mut world, 128)?;
+    let reads = ask(&mut world, DISK, vec![Ask::Read(0..128); 2]);
+    while reads.iter().any(|id| world.answer(*id).is_none()) {
+        assert!(world.report(OWNER)?.is_some_and(|report| !report.flash_failing));
+        world.run_for(ms(100))?;
+    }
+    assert!(world.answer(reads[1]).is_some_and(|(_, took)| took > secs(5)));
+    Ok(())
+}
+
+#[test]
+fn pauses_of_every_flash_twice_a_minute_each_cost_no_more_than_the_first() -> Verdict {
+    let mut world = attached(|_| ())?;
+    for _ in 0..6 {
+        [OWNER, MIRROR]
+            .map(Fault::FlashStalls)
+            .into_iter()
+            .for_each(|it| world.inject_for(it, secs(2)));
+        world.run_for(ms(1900))?;
+        assert!(world.report(OWNER)?.is_some_and(|report| report.flash_failing));
+        world.run_for(secs(3))?;
+        assert!(world.report(OWNER)?.is_some_and(|report| !report.flash_failing));
+        world.run_for(secs(22))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn deep_reads_of_data_on_a_peer_put_only_a_window_on_its_link() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.speeds.link_bytes_per_second = 12_500_000;
+        layout.speeds.array_ops_per_second = 2;
+    })?;
+    megabytes(16).try_for_each(|sectors| world.write(OWNER, DISK, sectors))?;
+    world.inject(Fault::FlashDies(OWNER));
+    world.run_for(secs(3))?;
+    let reads = ask(&mut world, DISK, megabytes(16).map(Ask::Read));
+    let backlog = most(&mut world, &reads, |world| world.link_backlog(MIRROR))?;
+    assert!((ms(50)..ms(200)).contains(&backlog), "{backlog:?}");
+    Ok(())
+}
+
+#[test]
+fn deep_misses_at_a_slow_array_do_not_time_out_in_their_own_queue() -> Verdict {
+    let mut world = attached(|it| it.speeds.array_ops_per_second = 20)?;
+    let reads = ask(&mut world, DISK, megabytes(32).map(Ask::Read));
+    most(&mut world, &reads, |_| ())?;
+    assert_eq!(world.report(OWNER)?.map(|report| report.counters.array_timeouts), Some(0));
+    Ok(())
+}
+
+#[test]
+fn a_trim_of_many_extents_goes_in_steps_and_reaches_the_array_in_one_operation() -> Verdict {
+    let mut world = attached(|_| ())?;
+    (0..4096).try_for_each(|sector| world.write(OWNER, DISK, 2 * sector..2 * sector + 1))?;
+    let one_record = latency(&mut world, DISK, Ask::Zero(16 * MIB - 8..16 * MIB))?;
+    let trim = ask(&mut world, DISK, [Ask::Zero(0..16 * MIB)])[0];
+    latency(&mut world, DISK, Ask::Write(17 * MIB..17 * MIB + 8))?;
+    assert!(world.answer(trim).is_none(), "the write went between two steps");
+    assert!(world.succeeds(trim, TIMEOUT)?);
+    assert!(world.answer(trim).is_some_and(|(_, took)| took > 8 * one_record));
+
+    let before = world.totals().array_write_ops;
+    world.require(OWNER, Command::Drain(DISK))?;
+    assert!(world.totals().array_write_ops - before < 8);
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn a_trim_of_many_extents_that_is_written_through_survives_its_owner() -> Verdict {
+    let mut world = attached(|it| it.speeds.array_ops_per_second = 10)?;
+    (0..1024).try_for_each(|sector| world.write(OWNER, DISK, 2 * sector..2 * sector + 1))?;
+    world.inject(Fault::Isolated(MIRROR));
+    world.run_for(secs(2))?;
+    latency(&mut world, DISK, Ask::Zero(0..MIB))?;
+    world.lift(Fault::Isolated(MIRROR));
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(MIRROR, DISK)?;
+    world.read(MIRROR, DISK, 0..MIB)
+}
