@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos migrations restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos flood migrations restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -59,6 +59,9 @@ full-size: build-deps ## Measure a restart and the index at 3 TB; needs 10 GB of
 
 chaos: build ## Check the promises through an hour of faults on real processes
 	$(LAB) chaos --duration 1h --netns
+
+flood: build ## Overload a host on a block device and 1 Gbit/s links for ten minutes; needs root
+	$(LAB) bench flood
 
 migrations: deps ## Migrate real guests 100 times while daemons are killed; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture a_hundred_migrations

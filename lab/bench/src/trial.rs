@@ -69,13 +69,18 @@ impl<'a> Trial<'a> {
         if let Subject::Tandem { .. } = subject {
             plan.fit_in_dirs()?;
         }
+        let seats = plan.seats();
+        Self::start_with(plan, subject, seats)
+    }
+
+    /// For a scenario that chooses its own disks.
+    pub fn start_with(plan: Plan<'a>, subject: &Subject, mut seats: Vec<Seat>) -> Result<Self> {
         let (started, layout) = (Instant::now(), plan.layout()?);
         let can_be_busy = !plan.args.build.busy || !layout.hosts.is_empty();
         ensure!(can_be_busy, "--busy needs hosts with cores of their own: pass --cores");
         let mut report = Report::new(subject, &plan);
         report.conditions.set("cores_per_host", layout.cores_per_host());
         let mut hosts_confine_themselves = false;
-        let mut seats = plan.seats();
         let mut earlier_array_ops = 0;
         let (servers, clients, expect) = match subject {
             Subject::Floor(_) => bail!("this scenario has no floor: leave it out"),
@@ -197,6 +202,13 @@ impl<'a> Trial<'a> {
         parallel::map(&mut self.guests, warm).map(drop)
     }
 
+    /// Gives each guest its job, if it has one, and waits until all are done. Nothing is measured.
+    pub fn prepare(&mut self, job: impl Fn(&Seat) -> Option<Job>) -> Result<()> {
+        let threads = self.layout.generator.clone();
+        let load = Load { threads, warm_up_seconds: 0.0, expected_seconds: 0.0 };
+        load.run(&mut self.guests, job, |control| control.wait(f64::INFINITY)).map(drop)
+    }
+
     /// Writes the chosen disks from end to end, if the workload reads them so.
     ///
     /// Then writes as the workload does, but flat out, until the chosen disks of each host hold the
@@ -204,21 +216,16 @@ impl<'a> Trial<'a> {
     /// the same, so that they too are measured with their buffers and threads in place.
     pub fn fill(&mut self, chosen: impl Fn(&Seat) -> bool) -> Result<()> {
         let (shape, wanted) = (self.plan.shape.only_writes(), self.plan.dirty_bytes());
-        let threads = self.layout.generator.clone();
-        let load = Load { threads, warm_up_seconds: 0.0, expected_seconds: 0.0 };
         let flat_out = |requests| Job { shape, pace: Pace::Closed { depth: FILL_DEPTH, requests } };
-        let until_done = |control: &Control<'_>| control.wait(f64::INFINITY);
         if self.plan.shape.is_prewritten() {
             let job = Job { shape, pace: Pace::EndToEnd { depth: END_TO_END_DEPTH } };
-            load.run(&mut self.guests, |seat| chosen(seat).then_some(job), until_done)?;
+            self.prepare(|seat| chosen(seat).then_some(job))?;
         }
         if wanted == 0 {
             return Ok(());
         }
-        let Servers::Cluster(cluster) = &self.servers else {
-            return load
-                .run(&mut self.guests, |_| Some(flat_out(PEER_FILL_WRITES)), until_done)
-                .map(drop);
+        let Ok(cluster) = &self.cluster() else {
+            return self.prepare(|_| Some(flat_out(PEER_FILL_WRITES)));
         };
         let mut is_destaging = false;
         for _ in 0..FILL_ROUNDS {
@@ -244,7 +251,7 @@ impl<'a> Trial<'a> {
                 let requests = (bytes / shape.mean_write_bytes()).ceil() as u64;
                 chosen(seat).then_some(flat_out(requests))
             };
-            load.run(&mut self.guests, job, until_done)?;
+            self.prepare(job)?;
         }
         bail!("the cache will not stay dirty: pass a lower --array-iops, or --dirty 0")
     }

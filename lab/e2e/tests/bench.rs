@@ -73,6 +73,20 @@ fn on_loop_devices_tandem_and_the_floor_both_use_io_uring_and_direct_io() {
 }
 
 #[test]
+fn a_flooded_host_serves_every_guest_and_gives_up_neither_its_flash_nor_a_link() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("SKIPPED: this test needs root, for loop devices and namespaces");
+    }
+    let run = &runs("flood --duration 5s --flash-size 512M --hosts 3 --cores 0 --no-drain")[0];
+    let figures = &run["figures"];
+    assert!(figures["flash_failures"] == 0 && figures["link_drops"] == 0, "{run}");
+    assert!(figures["ram_beyond_index_most_bytes"].as_u64() < Some(512 << 20), "{run}");
+    for guests in ["cold_read", "fragment_read", "failed_over", "large_write", "small_write"] {
+        assert!(figures[format!("{guests}_megabytes_per_second")].as_f64() > Some(0.0), "{run}");
+    }
+}
+
+#[test]
 fn moved_disks_are_followed_over_both_front_ends() {
     for front_end in ["nbd", "vhost"] {
         let moved = &runs(&format!("migration {SMALL} --dirty 4M --front-end {front_end}"))[0];

@@ -5,6 +5,7 @@ mod debt;
 mod failed_flash;
 mod failover;
 mod fleet;
+mod flood;
 mod migration;
 mod mirror_loss;
 mod rate;
@@ -49,6 +50,8 @@ pub enum Scenario {
     Migration,
     /// Progress and fairness while bulk writers hold the cache full
     Debt,
+    /// Whether a host that is asked for far too much takes its flash or a link to have failed
+    Flood,
     /// The cost of many hosts: `status`, etcd's writes and each host's cores
     Fleet,
 }
@@ -77,6 +80,7 @@ impl Scenario {
             Self::Failover => failover::run,
             Self::Migration => migration::run,
             Self::Debt => debt::run,
+            Self::Flood => flood::run,
             Self::Fleet => fleet::run,
         };
         scenario(args, subject)

@@ -215,6 +215,17 @@ pub const LARGE: Shape = Shape {
 
 pub const LARGEST: Shape = Shape { sizes: &[(1024 * KIB, 1000)], ..LARGE };
 
+/// As a backup reads.
+pub const SCAN: Shape = Shape { sequential: 1.0, ..LARGEST };
+
+/// Writes that leave each sector in a record of its own, and reads that then need hundreds of them.
+pub const SECTORS: Shape = Shape { sizes: &[(512, 1000)], ..PLAIN };
+pub const FRAGMENTS: Shape = Shape { sizes: &[(256 * KIB, 1000)], ..PLAIN };
+
+/// Ten reads for each write, half of them small and half large.
+pub const MODEST: Shape =
+    Shape { sizes: &[(4 * KIB, 500), (64 * KIB, 500)], scattered_reads: 10.0, ..PLAIN };
+
 /// Random, so that no stream can be sent past the cache.
 pub const BULK: Shape = Shape { sizes: &[(64 * KIB, 1000)], ..PLAIN };
 
