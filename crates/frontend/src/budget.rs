@@ -144,7 +144,7 @@ impl DiskAccount {
     }
 }
 
-/// What all connections to one disk share.
+/// What the connections of one attachment of a disk share.
 #[derive(Debug)]
 pub struct DiskBudget(Rc<DiskAccount>);
 

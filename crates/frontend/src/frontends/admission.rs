@@ -103,7 +103,7 @@ impl Frontends {
             }
         };
         let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
-        let budget = offer.budget.open_connection();
+        let budget = offer.open_budget(generation);
         let session = Session { key, export, budget };
         offer.clients.push(key);
         self.recount.insert(disk);

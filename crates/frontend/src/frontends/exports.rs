@@ -14,7 +14,7 @@ use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
 use super::{Frontends, Role};
-use crate::budget::DiskBudget;
+use crate::budget::{Budget, DiskBudget};
 use crate::closer::{Closer, Guarded};
 use crate::connection::Complaints;
 use crate::directory::Directory;
@@ -31,11 +31,21 @@ pub(super) struct Offer {
     pub export: Export,
     /// The attachments that are known to be over, and since when.
     ended: BTreeMap<Generation, Instant>,
-    pub budget: DiskBudget,
+    /// For the latest attachment's connections alone, so that stale clients cannot starve them.
+    budget: DiskBudget,
+    stale_budget: DiskBudget,
     listeners: Vec<usize>,
     /// Oldest first.
     pub clients: Vec<usize>,
     pub complaints: Complaints,
+}
+
+impl Offer {
+    /// The budget of a new connection that is stamped with `generation`.
+    pub fn open_budget(&self, generation: Generation) -> Budget {
+        let is_latest = generation == self.export.generation;
+        if is_latest { &self.budget } else { &self.stale_budget }.open_connection()
+    }
 }
 
 pub(super) struct Listener {
@@ -144,10 +154,15 @@ impl Frontends {
             export: export.clone(),
             ended: BTreeMap::new(),
             budget: self.budget.open_disk(),
+            stale_budget: self.budget.open_disk(),
             listeners: Vec::new(),
             clients: Vec::new(),
             complaints: Complaints::default(),
         });
+        if offer.export.generation != export.generation {
+            // The connections that are open now keep the old one.
+            offer.budget = self.budget.open_disk();
+        }
         offer.export.clone_from(export);
         offer.ended.remove(&export.generation);
         for earlier in generations(dir, export.disk) {

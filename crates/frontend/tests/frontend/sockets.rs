@@ -13,7 +13,7 @@ use tandem_protocol::Export;
 use tempfile::tempdir;
 
 use crate::memory_host::{MemoryHost, addresses, export, open_directory, wait_until};
-use crate::raw_nbd::RawNbd;
+use crate::raw_nbd::{READ, RawNbd, header};
 
 const EIO: u32 = 5;
 
@@ -42,6 +42,25 @@ fn an_attachments_address_gives_only_errors_under_a_later_one_even_after_a_resta
     host.export("a", 3);
     assert_eq!(RawNbd::open_at(&addresses(dir.path(), "a", 1)).write(0, &[1; 512]), EIO);
     assert_eq!(RawNbd::open(&host, "a").read(0, 512), [0; 512]);
+}
+
+#[test]
+fn stale_clients_that_hold_all_they_can_do_not_starve_the_rightful_one() {
+    for connect_before_the_end in [false, true] {
+        let dir = tempdir().unwrap();
+        let host = MemoryHost::start(dir.path());
+        let connect = || [(); 2].map(|()| RawNbd::open_at(&addresses(dir.path(), "a", 1)));
+        let early = connect_before_the_end.then(connect);
+        host.export("a", 3);
+        host.stall(Some("a"));
+        let mut stale = early.unwrap_or_else(connect);
+        stale.iter_mut().for_each(|it| it.send(&header(READ, 0, 20 << 20).repeat(2)));
+        wait_until("the stale reads are in", || host.waiting() == 4);
+
+        let mut rightful = RawNbd::open(&host, "a");
+        rightful.send(&header(READ, 0, 1 << 20));
+        wait_until("the rightful read is in", || host.waiting() == 5);
+    }
 }
 
 #[test]
