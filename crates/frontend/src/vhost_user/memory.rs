@@ -19,8 +19,7 @@ use vm_memory::{
 use super::Fault;
 
 pub const MAX_REGIONS: usize = 32;
-/// Keeps one VMM from using up the daemon's address space.
-const MAX_MEMORY_BYTES: u64 = 4 << 40;
+pub const MAX_MEMORY_BYTES: u64 = 4 << 40;
 const LOG_PAGE_BYTES: u64 = 4096;
 /// Twice what a bit for every page needs, because guest addresses have holes.
 const MAX_LOG_BYTES: u64 = 2 * MAX_MEMORY_BYTES / LOG_PAGE_BYTES / 8;
@@ -52,10 +51,13 @@ impl Memory {
         self.regions.clear();
     }
 
+    pub fn mapped_bytes(&self) -> u64 {
+        self.regions.iter().map(|region| region.len).sum()
+    }
+
     pub fn add(&mut self, region: &VhostUserMemoryRegion, file: File) -> io::Result<()> {
         let (guest_address, len) = (region.guest_phys_addr, region.memory_size);
-        let mapped_bytes: u64 = self.regions.iter().map(|region| region.len).sum();
-        if self.regions.len() == MAX_REGIONS || len > MAX_MEMORY_BYTES - mapped_bytes {
+        if self.regions.len() == MAX_REGIONS || len > MAX_MEMORY_BYTES - self.mapped_bytes() {
             return Err(io::Error::other("a guest may have at most 32 regions and 4 TiB"));
         }
         let mapping = Mapping::new(file, region.mmap_offset, len, &self.fuse)?;

@@ -8,9 +8,9 @@ use std::thread;
 
 use tandem_frontend::{Addresses, SocketStore};
 use tempfile::{TempDir, tempdir};
-use vhost::VhostBackend;
 use vhost::vhost_user::message::{FrontendReq, VhostUserConfigFlags};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
+use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
@@ -221,6 +221,21 @@ fn the_relay_waits_for_no_acknowledgement_that_the_daemon_will_not_send() {
     vmm.write_all(get_features.map(u32::to_ne_bytes).as_flattened()).unwrap();
     vmm.set_read_timeout(Some(TIMEOUT)).unwrap();
     vmm.read_exact(&mut [0; 20]).unwrap();
+}
+
+#[test]
+fn more_connections_do_not_get_a_disk_more_address_space() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    host.export("b", 1);
+    let file = shared_file(3 << 40);
+    let (memory_size, mmap_handle) = (3 << 40, file.as_raw_fd());
+    let table = [VhostUserMemoryRegionInfo { memory_size, mmap_handle, ..Default::default() }];
+    let share = |name| Some(negotiate(&host, name)).filter(|it| it.set_mem_table(&table).is_ok());
+    let first = share("a").unwrap();
+    assert!(share("a").is_none() && share("b").is_some());
+    drop(first);
+    wait_until("the space is given back", || share("a").is_some());
 }
 
 #[test]

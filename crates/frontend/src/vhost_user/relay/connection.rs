@@ -14,6 +14,7 @@ use rustix::io::retry_on_intr;
 use vhost::vhost_user::message::FrontendReq;
 
 use super::Attachment;
+use super::address_space::Share;
 use super::message::{Message, Received, malformed};
 use super::successor::Successor;
 use super::vmm_state::{RELAY_FEATURES, VmmState};
@@ -52,8 +53,8 @@ impl Sockets {
     }
 }
 
-pub fn run(attachment: &Attachment, sockets: &Sockets) {
-    let mut connection = Connection { sockets, state: VmmState::new(attachment) };
+pub fn run(attachment: &Attachment, sockets: &Sockets, share: Share) {
+    let mut connection = Connection { sockets, state: VmmState::new(attachment, share) };
     let outcome = set_timeouts(&sockets.vmm())
         .and_then(|()| connection.forward())
         .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
@@ -70,7 +71,7 @@ pub fn run(attachment: &Attachment, sockets: &Sockets) {
 
 struct Connection<'a> {
     sockets: &'a Sockets,
-    state: VmmState,
+    state: VmmState<'a>,
 }
 
 impl Connection<'_> {

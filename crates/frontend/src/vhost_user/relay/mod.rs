@@ -13,6 +13,7 @@
 //! If the relay is itself killed in a migration, the destination's relay can tell by a [`marker`],
 //! and does not let the guest run.
 
+mod address_space;
 mod connection;
 mod marker;
 mod message;
@@ -30,8 +31,10 @@ use std::thread::{self, ScopedJoinHandle};
 
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use serde::{Deserialize, Serialize};
-use tandem_protocol::Export;
+use tandem_log::DiskId;
+use tandem_protocol::{Export, Generation};
 
+use self::address_space::AddressSpace;
 use self::connection::Sockets;
 pub(super) use self::message::dismiss;
 
@@ -40,6 +43,7 @@ const MAX_CONNECTIONS_PER_ATTACHMENT: usize = 16;
 /// Far more than a disk's name and a socket's path.
 const MAX_ATTACHMENT_BYTES: usize = 16 << 10;
 
+type AttachmentId = (DiskId, Generation);
 type Launch = Box<dyn FnMut(OwnedFd) -> io::Result<()> + Send>;
 
 /// What a connection belongs to.
@@ -101,8 +105,9 @@ impl Relay {
     /// The relay itself. Returns when the daemon has gone, and every connection has been handed
     /// over or closed.
     pub fn serve(daemon: impl AsFd) -> io::Result<()> {
+        let space = &AddressSpace::default();
         thread::scope(|scope| {
-            let mut threads: Vec<(_, Weak<Sockets>, ScopedJoinHandle<()>)> = Vec::new();
+            let mut threads: Vec<(AttachmentId, Weak<Sockets>, ScopedJoinHandle<()>)> = Vec::new();
             loop {
                 let (attachment, sockets) = match next_connection(&daemon) {
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
@@ -122,7 +127,7 @@ impl Relay {
                 let run = move || {
                     // A VMM that reconnects must not have its rings served twice, even for a moment.
                     siblings.iter().filter_map(Weak::upgrade).for_each(|it| it.pass_on_hangup());
-                    connection::run(&attachment, &sockets);
+                    connection::run(&attachment, &sockets, space.open(id));
                 };
                 match thread::Builder::new().spawn_scoped(scope, run) {
                     Ok(thread) => threads.push((id, watched, thread)),

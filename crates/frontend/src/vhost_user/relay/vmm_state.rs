@@ -12,6 +12,7 @@ use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use vm_memory::ByteValued;
 
 use super::Attachment;
+use super::address_space::Share;
 use super::marker::Marker;
 use super::message::{FIRST_REGION_AT, Message, malformed};
 use super::setup::Setup;
@@ -39,8 +40,8 @@ struct Queue {
     rings: Option<Rings>,
 }
 
-#[derive(Debug, Default)]
-pub struct VmmState {
+#[derive(Debug)]
+pub struct VmmState<'a> {
     size_bytes: u64,
     /// The daemon acknowledges no message before the VMM has asked for the features.
     has_features: bool,
@@ -48,6 +49,7 @@ pub struct VmmState {
     event_index: bool,
     status: u64,
     memory: Memory,
+    share: Share<'a>,
     queues: BTreeMap<u32, Queue>,
     has_had_log: bool,
     /// The VMM is starting the device with no in-flight region: after a migration, or a reset.
@@ -56,9 +58,22 @@ pub struct VmmState {
     setup: Setup,
 }
 
-impl VmmState {
-    pub fn new(attachment: &Attachment) -> Self {
-        Self { size_bytes: attachment.export.size_bytes, ..Self::default() }
+impl<'a> VmmState<'a> {
+    pub fn new(attachment: &Attachment, share: Share<'a>) -> Self {
+        Self {
+            size_bytes: attachment.export.size_bytes,
+            has_features: false,
+            protocol_features: 0,
+            event_index: false,
+            status: 0,
+            memory: Memory::default(),
+            share,
+            queues: BTreeMap::new(),
+            has_had_log: false,
+            is_first_start: false,
+            has_stale_memory: false,
+            setup: Setup::default(),
+        }
     }
 
     /// Whether a message belongs to one of the [`RELAY_FEATURES`].
@@ -96,11 +111,14 @@ impl VmmState {
             SET_MEM_TABLE => {
                 self.memory.clear();
                 for (region, file) in message.regions()? {
-                    self.memory.add(&region, File::from(file.try_clone()?))?;
+                    self.map(&region, File::from(file.try_clone()?))?;
                 }
             }
-            ADD_MEM_REG => self.memory.add(&message.field(FIRST_REGION_AT)?, message.file()?)?,
-            REM_MEM_REG => self.memory.remove(&message.field(FIRST_REGION_AT)?)?,
+            ADD_MEM_REG => self.map(&message.field(FIRST_REGION_AT)?, message.file()?)?,
+            REM_MEM_REG => {
+                self.memory.remove(&message.field(FIRST_REGION_AT)?)?;
+                self.share.resize(self.memory.mapped_bytes())?;
+            }
             SET_VRING_NUM => {
                 let VhostUserVringState { index, num } = message.field(0)?;
                 self.queue(index).size = num.clamp(1, MAX_QUEUE_SIZE.into()) as u16;
@@ -121,6 +139,11 @@ impl VmmState {
             _ => {}
         }
         self.setup.record(message)
+    }
+
+    fn map(&mut self, region: &VhostUserMemoryRegion, file: File) -> io::Result<()> {
+        self.share.resize(self.memory.mapped_bytes().saturating_add(region.memory_size))?;
+        self.memory.add(region, file)
     }
 
     /// Takes note of a reply that is about to go to the VMM.
