@@ -133,7 +133,9 @@ fn blank_out(guarded: &[(Arc<MmapRegion>, Fuse)], address: usize) -> Option<()> 
     fuse.0.store(true, Ordering::SeqCst);
     let access = ProtFlags::READ | ProtFlags::WRITE;
     let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
-    // SAFETY: the range is exactly a live mapping of ours, and is only ever accessed as volatile
-    // memory that another process may change at any time.
+    // SAFETY: the range is exactly a live mapping of ours, and stays mapped with the same access, so
+    // no pointer into it dangles. Its bytes become zeros, which any other process that has the file
+    // could have made them at any time. Users allow for that: they copy through raw pointers or use
+    // atomics, and never make a slice of it.
     unsafe { mmap_anonymous(region.as_ptr().cast(), region.size(), access, flags) }.ok().map(drop)
 }
