@@ -38,6 +38,15 @@ The price is that emptying `socket_dir` under a guest on the fixed path leaves t
 because its attachment is alive. So an older process gets errors only if an earlier attachment's file was still there at the offer,
 which proves that nothing had been wiped. Otherwise its connection is closed.
 
+That price turned out to be paid at every reboot, which empties `/run`: a guest that started while its daemon was still reading flash was
+turned away for ever. We had written the rule for a file from another boot, and overlooked that no such file survives.
+
+| option | verdict |
+| --- | --- |
+| Keep the last boot id, and admit everybody at the first start in a boot | It cannot say which attachments were here before the boot. A guest that waited for one that has ended would get the next. |
+| Move the files to the state directory | A data thread would write to the system disk at each attach, and wait when that does. |
+| Copy the files there, on another thread | Chosen. A missing copy only brings the old behaviour back. |
+
 - **Clock.** Start times count from boot, so setting the date changes nothing. A file from another boot admits everybody, rightly.
   One from another time namespace counts as lost.
 - **Granularity.** Start times are rounded down to 10 ms. A process from the offer's own tick is refused, and `attach` waits

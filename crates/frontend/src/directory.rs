@@ -49,6 +49,14 @@ impl SocketDirectory {
         self.lock().relay = Some(relay);
     }
 
+    /// Keeps copies of the offers' times in `dir`, which should outlast a reboot. Without them, a guest
+    /// that starts before the daemon after a reboot is turned away at its fixed address.
+    pub fn keep_offers_in(&self, dir: &Path) {
+        if let Err(error) = self.lock().log.keep_copies_in(dir) {
+            tracing::warn!(?dir, %error, "cannot keep the times of offers through a reboot");
+        }
+    }
+
     pub(crate) fn shards(&self) -> usize {
         self.shards
     }

@@ -157,6 +157,9 @@ impl Runtime {
         let path = settings.socket_dir.clone();
         let directory = SocketDirectory::open(path.clone(), self.kept_sockets, count)
             .map_err(|error| Error::SocketDir { path, error })?;
+        if let Some(dir) = &settings.state_dir {
+            directory.keep_offers_in(&dir.join("offers"));
+        }
         if let Some(relay) = self.relay {
             directory.set_relay(relay);
         }

@@ -20,6 +20,8 @@ pub struct Settings {
     pub flash: FlashSettings,
     /// Where its disks' sockets are made.
     pub socket_dir: PathBuf,
+    /// A directory that outlasts a reboot. No data depends on it.
+    pub state_dir: Option<PathBuf>,
     /// Its certificate, or `None` to talk to peers and the array without TLS.
     pub credentials: Option<Credentials>,
     /// The protocol's settings.

@@ -33,6 +33,7 @@ impl Daemon {
             name: "h1".parse().expect("a host name"),
             listen: ([127, 0, 0, 1], 0).into(),
             flash,
+            state_dir: None,
             socket_dir: dir.join("sockets"),
             credentials: None,
             tuning: Tuning::default(),

@@ -31,7 +31,7 @@ impl QemuIo {
     fn start(addresses: &Attachment) -> Result<Self> {
         let socket = nbd_socket(addresses)?;
         let options = format!(
-            "driver=nbd,server.type=unix,server.path={},reconnect-delay={}",
+            "driver=nbd,server.type=unix,server.path={0},reconnect-delay={1},open-timeout={1}",
             socket.display(),
             TIMEOUT.as_secs()
         );
@@ -99,13 +99,29 @@ fn a_new_disk_with_an_old_name_serves_none_of_the_old_disks_clients() -> Result<
 }
 
 #[test]
-fn with_the_socket_directory_wiped_an_older_process_needs_the_printed_address() -> Result<()> {
+fn a_guest_that_starts_before_its_daemon_is_served_although_a_reboot_emptied_the_sockets()
+-> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let copies = cluster.dir().join("state/h1/offers");
+    let is_offer = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "offer");
+    wait_until("a copy", || fs::read_dir(&copies).is_ok_and(|it| it.flatten().any(is_offer)))?;
+    cluster.kill("h1")?;
+    fs::remove_dir_all(cluster.dir().join("sockets/h1"))?;
+    let mut guest = QemuIo::start(&printed.fixed("vm")?)?;
+    cluster.start("h1")?;
+    assert!(guest.writes()?);
+    Ok(())
+}
+
+#[test]
+fn with_both_directories_wiped_an_older_process_needs_the_printed_address() -> Result<()> {
     let (cluster, printed) = disk_at_h1()?;
     let fixed = printed.fixed("vm")?;
     let mut guest = QemuIo::start(&fixed)?;
     assert!(guest.writes()?);
     cluster.kill("h1")?;
     fs::remove_dir_all(cluster.dir().join("sockets/h1"))?;
+    fs::remove_dir_all(cluster.dir().join("state/h1"))?;
     cluster.start("h1")?;
     wait_for("the printed address", || Ok(Client::connect(&printed.nbd, TIMEOUT)?))?;
     assert!(Client::connect(&fixed.nbd, TIMEOUT).is_err());

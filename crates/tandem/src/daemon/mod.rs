@@ -51,6 +51,9 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
             latency: section.flash_latency,
         },
         socket_dir: section.socket_dir.clone(),
+        // This is how systemd names the unit's `StateDirectory`.
+        state_dir: std::env::var_os("STATE_DIRECTORY")
+            .and_then(|list| std::env::split_paths(&list).next()),
         credentials: credentials.clone(),
         tuning: config.tuning.clone(),
         polling: section.polling,

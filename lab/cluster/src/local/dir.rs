@@ -76,6 +76,11 @@ impl ClusterDir {
         self.0.join(format!("sockets/{service}"))
     }
 
+    /// What systemd would give the process as its `StateDirectory`.
+    pub fn state_directory(&self, service: Service) -> PathBuf {
+        self.0.join(format!("state/{service}"))
+    }
+
     pub fn log(&self, service: Service) -> PathBuf {
         self.0.join(format!("logs/{service}.log"))
     }

@@ -51,6 +51,7 @@ pub(super) fn launch(
             command.env_remove(name);
         }
     }
+    command.env("STATE_DIRECTORY", dir.state_directory(service));
 
     let log = dir.log(service);
     let log_start_bytes = log.metadata().map_or(0, |file| file.len());

@@ -1,9 +1,12 @@
 //! Which attachments this host has offered, and when it first did: a small file for each, beside
 //! its sockets.
 //!
-//! The files must last as long as the guests' processes do, and no longer. So they are not on
-//! flash, which can be lost under running guests, and they are never synced. A lost file makes an
-//! offer look later than it was, which can only keep a process out.
+//! The files must last as long as the guests' processes do. So they are not on flash, which can be
+//! lost under running guests. A lost file makes an offer look later than it was, which can only keep
+//! a process out. A reboot loses them all, and would keep out every guest that starts before the
+//! daemon. So each also has a [copy](copies) in a directory that lasts.
+
+mod copies;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
+use self::copies::Copies;
 use crate::address::attachment_stem;
 use crate::process::{Origin, Tick};
 
@@ -30,6 +34,9 @@ struct Record {
     /// Whether an earlier attachment's record was still here then. That proves the directory had
     /// not been wiped, so `first_offered` is exact and not merely an upper bound.
     exact: bool,
+    /// Only its copy was left. That proves nothing about later offers, whose copies may be missing.
+    #[serde(skip)]
+    is_restored: bool,
 }
 
 /// How a process's start relates to an attachment's first offer.
@@ -47,6 +54,7 @@ pub struct OfferLog {
     dir: PathBuf,
     origin: Origin,
     records: BTreeMap<(DiskId, Generation), Record>,
+    copies: Option<Copies>,
 }
 
 impl OfferLog {
@@ -56,22 +64,17 @@ impl OfferLog {
     }
 
     fn open_with(dir: &Path, origin: Origin, now: Tick) -> io::Result<Self> {
-        let mut records = BTreeMap::new();
-        for file in fs::read_dir(dir)? {
-            let path = file?.path();
-            if path.extension().is_none_or(|it| it != EXTENSION) {
-                continue;
-            }
-            let read = || io::Result::Ok(serde_json::from_slice::<Record>(&fs::read(&path)?)?);
-            match read() {
-                Ok(mut record) => {
-                    record.rebase(&origin, now);
-                    records.insert((record.export.disk, record.export.generation), record);
-                }
-                Err(error) => tracing::warn!(?path, %error, "ignoring an unreadable offer"),
-            }
+        let records = read_records(dir, &origin, now)?;
+        Ok(Self { dir: dir.to_owned(), origin, records, copies: None })
+    }
+
+    /// Keeps a copy of each record in `dir`, and restores those that only the copies have.
+    pub fn keep_copies_in(&mut self, dir: &Path) -> io::Result<()> {
+        self.copies = Some(Copies::open(dir)?);
+        for (key, record) in read_records(dir, &self.origin, Tick::now())? {
+            self.records.entry(key).or_insert(Record { is_restored: true, ..record });
         }
-        Ok(Self { dir: dir.to_owned(), origin, records })
+        Ok(())
     }
 
     /// Notes that an attachment is on offer, unless it was before. After an error the note holds
@@ -83,28 +86,31 @@ impl OfferLog {
         };
         let path = self.path(export);
         // A file that is there and yet not on record was unreadable.
-        let exact = self.exports().any(earlier) && !path.exists();
+        let exact = self.records.values().any(|it| !it.is_restored && earlier(&it.export))
+            && !path.exists();
         let record =
             self.records.entry((export.disk, export.generation)).or_insert_with(|| Record {
                 export: export.clone(),
                 origin: self.origin.clone(),
                 first_offered: now,
                 exact,
+                is_restored: false,
             });
         record.export.clone_from(export);
+        record.is_restored = false;
 
-        let draft = path.with_extension("new");
-        let mut options = File::options();
-        options.write(true).create(true).truncate(true).mode(FILE_MODE);
-        options.open(&draft)?.write_all(&serde_json::to_vec(record)?)?;
-        fs::rename(draft, path)
+        let text = serde_json::to_vec(record)?;
+        self.copies.iter().for_each(|copies| copies.write(&path, text.clone()));
+        replace(&path, &text).map(drop)
     }
 
     /// Forgets an attachment that has ended.
     pub fn forget(&mut self, disk: DiskId, generation: Generation) {
         if let Some(record) = self.records.remove(&(disk, generation)) {
             // If it stays, the next run finds out again that the attachment has ended.
-            let _ = fs::remove_file(self.path(&record.export));
+            let path = self.path(&record.export);
+            self.copies.iter().for_each(|copies| copies.remove(&path));
+            let _ = fs::remove_file(path);
         }
     }
 
@@ -129,6 +135,37 @@ impl OfferLog {
         let stem = attachment_stem(&export.name, export.disk, export.generation);
         self.dir.join(format!("{stem}.{EXTENSION}"))
     }
+}
+
+fn read_records(
+    dir: &Path,
+    origin: &Origin,
+    now: Tick,
+) -> io::Result<BTreeMap<(DiskId, Generation), Record>> {
+    let mut records = BTreeMap::new();
+    for file in fs::read_dir(dir)? {
+        let path = file?.path();
+        if path.extension().is_none_or(|it| it != EXTENSION) {
+            continue;
+        }
+        let read = || io::Result::Ok(serde_json::from_slice::<Record>(&fs::read(&path)?)?);
+        match read() {
+            Ok(mut record) => {
+                record.rebase(origin, now);
+                records.insert((record.export.disk, record.export.generation), record);
+            }
+            Err(error) => tracing::warn!(?path, %error, "ignoring an unreadable offer"),
+        }
+    }
+    Ok(records)
+}
+
+/// Puts a whole file in place, and returns it unsynced.
+fn replace(path: &Path, text: &[u8]) -> io::Result<File> {
+    let (draft, mut options) = (path.with_extension("new"), File::options());
+    let mut file = options.write(true).create(true).truncate(true).mode(FILE_MODE).open(&draft)?;
+    file.write_all(text)?;
+    fs::rename(draft, path).map(|()| file)
 }
 
 impl Record {
@@ -189,6 +226,28 @@ mod tests {
         let dir = tempdir().unwrap();
         run(dir.path(), BOOT, 900, &export(1, 1));
         let log = run(dir.path(), ("second", ""), 50, &export(1, 1));
+        assert_eq!(log.standing(&export(1, 1), Tick(10)), Standing::Younger);
+    }
+
+    #[test]
+    fn after_a_reboot_that_empties_the_directory_the_copies_admit_early_guests() {
+        let (before, after, copies) = (tempdir().unwrap(), tempdir().unwrap(), tempdir().unwrap());
+        let start = |dir: &Path, boot: &str| {
+            let origin = Origin { boot_id: boot.into(), time_offsets: String::new() };
+            let mut log = OfferLog::open_with(dir, origin, Tick(0)).unwrap();
+            log.keep_copies_in(copies.path()).map(|()| log).unwrap()
+        };
+        let mut log = start(before.path(), "first");
+        (1..=3).for_each(|disk| log.note(&export(disk, 1), Tick(900)).unwrap());
+        log.forget(DiskId(3), Generation(1));
+        log.copies.take().unwrap().finish();
+
+        let mut log = start(after.path(), "second");
+        assert_eq!(log.exports().count(), 2);
+        // A guest that waited for an attachment that ended meanwhile must not get the next.
+        log.note(&export(2, 3), Tick(50)).unwrap();
+        assert_eq!(log.standing(&export(2, 3), Tick(10)), Standing::Unproven);
+        log.note(&export(1, 1), Tick(50)).unwrap();
         assert_eq!(log.standing(&export(1, 1), Tick(10)), Standing::Younger);
     }
 
