@@ -151,6 +151,9 @@ pub const HEARTBEAT: Duration = Duration::from_millis(200);
 pub const MISSED_PINGS_TO_BE_DOWN: u32 = 5;
 /// A peer may join a write set only if it has answered a ping that was sent this recently.
 pub const PROOF_OF_LIFE_LASTS: Duration = HEARTBEAT.saturating_mul(3);
+/// After a restart, `detach` gives a disk's clients this long to connect again. The vhost-user relay
+/// tries every 20 ms, and a busy NBD client's first two tries are a second apart.
+pub const CLIENTS_RETURN_WITHIN: Duration = Duration::from_secs(3);
 /// How long a takeover waits for partners to answer before it opens without mirrors.
 pub const PARTNER_GRACE: Duration = Duration::from_millis(300);
 /// A host whose registration has expired gets a caretaker only after this much silence as well.

@@ -29,6 +29,24 @@ fn a_guest_that_was_forced_out_while_its_daemon_was_down_gets_errors_from_the_ne
     Ok(())
 }
 
+#[test]
+fn a_client_that_is_still_reconnecting_after_a_restart_keeps_its_disk() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    let disk = world.disks()[0];
+    world.attach(OLD, disk)?;
+    let guest = world.connect(OLD, disk).expect("the disk is exported");
+    world.inject(Fault::Down(OLD));
+    world.lift(Fault::Down(OLD));
+    world.run_until(TIMEOUT, |world| Ok(world.reconnect(guest).is_some()))?;
+
+    let detach = world.command(OLD, Command::Detach { disk, force: false }).expect("it is up");
+    world.run_for(secs(2))?;
+    world.count_clients(world.reconnect(guest).expect("its address is open"), 1);
+    world.run_until(TIMEOUT, |world| Ok(world.result(detach).is_some()))?;
+    assert_eq!(world.result(detach), Some(&Err(Refusal::ClientsConnected(1))));
+    Ok(())
+}
+
 /// The client comes during the first drain, or during the second, for which requests are held back.
 #[test]
 fn a_client_that_connects_during_the_drain_keeps_its_disk() -> Verdict {

@@ -5,12 +5,26 @@ use std::rc::Rc;
 use tandem_log::DiskId;
 
 use super::Disk;
+use crate::limits::CLIENTS_RETURN_WITHIN;
 use crate::node::{Node, Stage};
 use crate::{Action, Clients, Generation};
 
 impl Disk {
     pub fn count_clients(&self, clients: Clients) {
         self.clients.set(Some(clients));
+    }
+
+    /// Takes note that `generation` is being offered. If the last run offered it too, its clients
+    /// are only now able to connect again.
+    pub(super) fn expect_clients_back(&self, generation: Generation) {
+        if generation == self.former_export.get() {
+            self.clients_back_by.set(self.node.now() + CLIENTS_RETURN_WITHIN);
+        }
+    }
+
+    /// Waits until a count of zero means that there are no clients.
+    pub(super) async fn let_clients_return(&self) {
+        self.node.clock.sleep_until(self.clients_back_by.get()).await;
     }
 
     /// The connections that use the attachment, if it is to this host.

@@ -165,6 +165,9 @@ async fn drain(disk: &Disk) -> Result<(), Refusal> {
 
 /// A client can connect at any point of a long drain, so each step looks for one again.
 async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
+    if !force {
+        disk.let_clients_return().await;
+    }
     let unused = || match disk.connected_clients() {
         count @ 1.. if !force => Err(Refusal::ClientsConnected(count)),
         _ => Ok(()),

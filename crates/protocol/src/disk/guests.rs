@@ -158,6 +158,7 @@ impl Disk {
         }
         let export = Export { disk: self.id, name, size_bytes, generation: right.generation };
         self.export.replace(Some(export.clone()));
+        self.expect_clients_back(right.generation);
         self.node.act(Action::Export(export));
     }
 

@@ -53,6 +53,8 @@ pub struct Disk {
     /// The generation that an earlier run of this host exported.
     pub former_export: Cell<Generation>,
     clients: Cell<Option<Clients>>,
+    /// Until then, that run's clients may be yet to reconnect.
+    clients_back_by: Cell<Time>,
     /// Guests' requests that wait for this host to own the disk.
     waiting: RefCell<Vec<(GuestRequest, Option<InDoubt>)>>,
 
@@ -101,6 +103,7 @@ impl Disk {
             export: RefCell::default(),
             former_export: Cell::default(),
             clients: Cell::default(),
+            clients_back_by: Cell::default(),
             waiting: RefCell::default(),
             arrived: Cell::default(),
             caught_up: Cell::default(),

@@ -87,6 +87,24 @@ fn a_guest_sees_no_error_when_every_daemon_is_restarted_in_turn(site: &Site) -> 
     Ok(())
 }
 
+#[test]
+fn detach_refuses_under_a_paused_vhost_user_guest_whose_daemon_has_restarted() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let mut vm = site.machine("churn").boot(&site.at_h1.fixed(DISK)?)?;
+        vm.expect_work()?;
+        vm.pause()?;
+        for stop in [Cluster::stop, Cluster::kill] {
+            stop(&site.cluster, "h1")?;
+            site.cluster.start("h1")?;
+            let refusal = site.cluster.run(&["disk", "detach", DISK]).err();
+            let refusal = format!("{:#}", refusal.context("the disk was detached")?);
+            assert!(refusal.contains("1 open connection"), "{refusal}");
+        }
+        vm.resume()?;
+        vm.expect_work()
+    })
+}
+
 fn a_database_that_loses_its_host_has_every_commit_on_another(site: &Site) -> Result<()> {
     let vm = site.machine("ledger").boot(&site.at_h1)?;
     vm.wait_for_progress(100)?;

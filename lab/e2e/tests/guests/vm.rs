@@ -188,7 +188,11 @@ impl Vm {
         Ok(())
     }
 
-    /// Runs the guest on at the source of a migration.
+    pub fn pause(&mut self) -> Result<()> {
+        self.qmp.call("stop", json!({})).map(drop)
+    }
+
+    /// Runs the guest on after a pause, or at the source of a migration.
     pub fn resume(&mut self) -> Result<()> {
         self.qmp.call("cont", json!({})).map(drop)
     }
