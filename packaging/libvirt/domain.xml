@@ -25,9 +25,9 @@
       <target dev='vda' bus='virtio'/>
     </disk>
     <!-- NBD needs no shared memory. Its `reconnect` takes libvirt 9.2: with an older one, the
-         daemon's restart gives the guest I/O errors.
+         daemon's restart gives the guest I/O errors. `directsync` spares the guest needless flushes.
     <disk type='network' device='disk'>
-      <driver name='qemu' type='raw' cache='none' discard='unmap'/>
+      <driver name='qemu' type='raw' cache='directsync' discard='unmap'/>
       <source protocol='nbd' name='example-data'>
         <host transport='unix' socket='/run/tandem/example-data.nbd'/>
         <reconnect delay='3600'/>

@@ -33,6 +33,7 @@ pub const FEATURES: u64 = 1 << VIRTIO_F_VERSION_1
     | 1 << VIRTIO_BLK_F_SEG_MAX
     | 1 << VIRTIO_BLK_F_BLK_SIZE
     | 1 << VIRTIO_BLK_F_FLUSH
+    | 1 << VIRTIO_BLK_F_CONFIG_WCE
     | 1 << VIRTIO_BLK_F_TOPOLOGY
     | 1 << VIRTIO_BLK_F_MQ
     | 1 << VIRTIO_BLK_F_DISCARD
@@ -56,6 +57,8 @@ pub fn read_config(size_bytes: u64, offset: u32, len: u32) -> Vec<u8> {
         blk_size: SECTOR_BYTES as u32,
         physical_block_exp: SECTORS_PER_BLOCK.ilog2() as u8,
         min_io_size: SECTORS_PER_BLOCK as u16,
+        // A write is durable when it is answered. A guest that knows so sends no flushes.
+        wce: 0u8,
         num_queues: MAX_QUEUES,
         max_discard_sectors: MAX_ZERO_SECTORS,
         max_discard_seg: 1u32,

@@ -76,7 +76,7 @@ impl VhostUserBackendReqHandlerMut for Device {
         Ok(block::read_config(self.export.size_bytes, offset, size))
     }
 
-    /// No field can be changed.
+    /// A guest may turn its write cache on. It then sends flushes, and nothing changes here.
     fn set_config(&mut self, _: u32, _: &[u8], _: VhostUserConfigFlags) -> Result<()> {
         Ok(())
     }

@@ -12,6 +12,7 @@ mod vm;
 use anyhow::{Context, Result};
 use image::Image;
 use stale::*;
+use tandem_admin::{Config, Operator};
 use tandem_cluster::harness::{Attachment, Cluster};
 use vm::{FrontEnd, Machine, Vm};
 
@@ -40,6 +41,7 @@ over_each_front_end! {
     a_cancelled_migration_leaves_the_source_running,
     a_guest_sees_no_error_when_its_daemon_is_killed_and_restarted,
     a_guest_sees_no_error_when_every_daemon_is_restarted_in_turn,
+    a_write_with_fdatasync_reaches_the_daemon_as_one_request,
     a_database_that_loses_its_host_has_every_commit_on_another,
     a_forced_out_guest_gets_errors_at_its_printed_address_when_the_disk_returns,
     a_forced_out_guest_gets_errors_at_the_fixed_address_when_the_disk_returns,
@@ -102,6 +104,24 @@ fn detach_refuses_under_a_paused_vhost_user_guest_whose_daemon_has_restarted() -
         }
         vm.resume()?;
         vm.expect_work()
+    })
+}
+
+fn a_write_with_fdatasync_reaches_the_daemon_as_one_request(site: &Site) -> Result<()> {
+    let commits = site.machine("commit").boot(&site.at_h1)?.wait_for_progress(1)?;
+    assert_eq!(site.writes_and_flushes("h1")?, (commits, 0));
+    Ok(())
+}
+
+#[test]
+fn a_guest_that_booted_believing_in_a_write_cache_migrates_and_goes_on_flushing() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let front_end = FrontEnd::VhostUserWithoutCacheMode;
+        let vm = Machine { front_end, ..site.machine("churn") }.boot(&site.at_h1)?;
+        let vm = site.move_guest(vm, "h2")?;
+        site.crash_under(&vm, "h2")?;
+        assert_ne!(site.writes_and_flushes("h2")?.1, 0);
+        Ok(())
     })
 }
 
@@ -175,6 +195,16 @@ impl Site {
 
     fn expect_dirty_data(&self) -> Result<()> {
         self.cluster.wait_for_disk(DISK, "dirty data", |disk| disk.dirty_bytes > Some(0)).map(drop)
+    }
+
+    /// How many of each a host's daemon has answered since it started.
+    fn writes_and_flushes(&self, host: &str) -> Result<(u64, u64)> {
+        let (config, host) = (Config::load(&self.cluster.config_path())?, host.parse()?);
+        let report = tokio::runtime::Runtime::new()?.block_on(async {
+            let mut reports = Operator::new(config)?.latencies([host].into_iter()).await;
+            reports.remove(&host).context("the host did not answer")
+        })?;
+        Ok((report.write.counts.iter().sum(), report.flush.counts.iter().sum()))
     }
 
     fn owner(&self) -> Result<String> {

@@ -25,6 +25,8 @@ pub const STEPS_PER_SWEEP: u64 = 68;
 pub enum FrontEnd {
     Nbd,
     VhostUser,
+    /// As a guest has it that booted when the daemon did not say whether it has a write cache.
+    VhostUserWithoutCacheMode,
 }
 
 /// All that the QEMUs of one guest have in common.
@@ -81,9 +83,13 @@ impl Machine<'_> {
         Ok(match self.front_end {
             FrontEnd::Nbd => format!(
                 "-drive id=disk,if=none,format=raw,file={},file.reconnect-delay=3600,werror=report \
-                 -device virtio-blk-pci,drive=disk",
+                 -device virtio-blk-pci,drive=disk,write-cache=off",
                 disk.nbd
             ),
+            FrontEnd::VhostUserWithoutCacheMode => {
+                let usual = Machine { front_end: FrontEnd::VhostUser, ..*self };
+                usual.disk_options(disk)? + ",config-wce=off"
+            }
             FrontEnd::VhostUser => {
                 let help = run_tool(Command::new(&self.image.qemu).arg("-help"))?;
                 let retry =
