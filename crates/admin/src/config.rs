@@ -119,6 +119,7 @@ impl HostSection {
             admin: self.admin.clone(),
             evacuating: false,
             retired: Vec::new(),
+            failed_over: Vec::new(),
             unknown: Default::default(),
         }
     }

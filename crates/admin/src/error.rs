@@ -72,6 +72,10 @@ pub enum Error {
     NotGone(HostId),
     #[error("{0}: check that its daemon runs, with `tandem status`")]
     Silent(String),
+    #[error(
+        "{host} is not dead: it has just answered {asker}. Migrate its guests, or pass --force to take its disks all the same, which fails every request of the guests that run there"
+    )]
+    NotDead { host: HostId, asker: String },
     #[error("{host} refuses: {message}")]
     Refused { host: HostId, message: String },
     #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]

@@ -5,6 +5,7 @@ pub mod api;
 pub mod config;
 mod error;
 pub mod operations;
+mod placement;
 pub mod units;
 pub mod view;
 

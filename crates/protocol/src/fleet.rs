@@ -21,6 +21,8 @@ use crate::write::replica_set;
 use crate::{HostInfo, Identity, Lane, Time};
 
 const PROBE_POLL: Duration = Duration::from_millis(1);
+/// How long a peer that is said to be dead has to answer a ping.
+const LAST_CALL: Duration = Duration::from_millis(100);
 
 pub struct Fleet {
     me: HostId,
@@ -282,6 +284,22 @@ impl Node {
                 fleet.is_prompt(*host) && fleet.peers[host].last_heard <= Some(asked)
             });
         }
+    }
+
+    /// Whether a peer that was taken to be up answers a ping that is sent now.
+    pub async fn hears(&self, host: HostId) -> bool {
+        let (asked, is_up) = (self.now(), || self.fleet.borrow().up(host).is_some());
+        if is_up() {
+            self.send(host, Lane::Fast, Body::Ping(self.new_ping()));
+        }
+        while is_up() && self.now() < asked + LAST_CALL {
+            self.clock.sleep(PROBE_POLL).await;
+            if self.fleet.borrow().peers[&host].alive_at.is_some_and(|(pinged, _)| pinged >= asked)
+            {
+                return true;
+            }
+        }
+        false
     }
 
     fn ping(&self) {

@@ -90,6 +90,7 @@ async fn main() {
             admin,
             evacuating: false,
             retired,
+            failed_over: Vec::new(),
             unknown: Default::default(),
         };
         let run = Run { incarnation: Incarnation(0), port: None };

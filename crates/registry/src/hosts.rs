@@ -31,6 +31,9 @@ pub struct HostRecord {
     pub evacuating: bool,
     /// Flash that the operator has declared gone for good.
     pub retired: Vec<FlashId>,
+    /// The disks that `tandem host failover` has set out to take from it since it last started.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_over: Vec<String>,
     /// What a later release has added.
     #[serde(flatten)]
     pub unknown: UnknownFields,

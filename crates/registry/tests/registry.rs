@@ -47,6 +47,7 @@ fn record(flash: u64) -> HostRecord {
         admin,
         evacuating: false,
         retired: vec![],
+        failed_over: Vec::new(),
         unknown: Default::default(),
     }
 }

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use tandem_admin::api::LONGEST_TRACE;
+use tandem_admin::operations::{Failover, MovedDisk};
 use tandem_admin::units::parse_duration;
 use tandem_log::HostId;
 
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act};
+use crate::tables::{align, known};
 use crate::{daemon, trace};
 
 /// How long a host has to answer once its trace is over.
@@ -28,6 +30,14 @@ pub enum Command {
         /// How long to watch, up to 10m
         #[arg(long = "for", default_value = "5s", value_parser = parse_span, value_name = "TIME")]
         span: Duration,
+    },
+    /// Attach all of a dead host's disks elsewhere, and print where
+    Failover {
+        /// The host
+        name: HostId,
+        /// Take them even if it answers. Its guests then get only errors
+        #[arg(long)]
+        force: bool,
     },
     /// Return when a host can be switched off with nothing underprotected
     Evacuate {
@@ -53,6 +63,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             let report = act(global, span + TRACE_SLACK, async |it| it.trace(name, span).await)?;
             global.print(&report, trace::text)
         }
+        Command::Failover { name, force } => fail_over(global, name, force),
         Command::Evacuate { name } => {
             act(global, MOVE_LIMIT, async |it| it.evacuate(name).await)?;
             let next = format!("can be switched off; `tandem host resume {name}` puts it back");
@@ -67,6 +78,40 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             global.confirm(name.as_str(), "is retired; it can join again only with new flash")
         }
     }
+}
+
+fn fail_over(global: &Global, name: HostId, force: bool) -> anyhow::Result<()> {
+    let failover = act(global, CHANGE_LIMIT, async |it| it.fail_over(name, force).await)?;
+    global.print(&failover, describe_failover)?;
+    let stuck = failover.disks.iter().filter_map(|disk| Some((&disk.name, disk.problem.as_ref()?)));
+    let stuck: Vec<_> = stuck.map(|(disk, problem)| format!("  {disk}: {problem}")).collect();
+    anyhow::ensure!(
+        stuck.is_empty(),
+        "{} of {name}'s disks are not served yet. One that waits goes on by itself when it can. \
+         Repeat this command for its addresses.\n{}",
+        stuck.len(),
+        stuck.join("\n"),
+    );
+    Ok(())
+}
+
+fn describe_failover(Failover { host, disks }: &Failover) -> String {
+    if disks.is_empty() {
+        return format!("No disk is attached to {host}.");
+    }
+    let row = |disk: &MovedDisk| {
+        let sockets = disk.sockets.as_ref();
+        let state = match disk {
+            MovedDisk { problem: Some(_), .. } => "not served",
+            MovedDisk { moved_earlier: true, .. } => "moved earlier",
+            _ => "moved",
+        };
+        let nbd = known(sockets.map(|it| &it.nbd));
+        let vhost_user = known(sockets.and_then(|it| Some(it.vhost_user.as_ref()?.display())));
+        [disk.name.clone(), disk.host.to_string(), state.into(), nbd, vhost_user]
+    };
+    let headings = ["DISK", "HOST", "STATE", "NBD", "VHOST-USER"].map(Into::into);
+    align([headings].into_iter().chain(disks.iter().map(row)))
 }
 
 fn parse_span(text: &str) -> anyhow::Result<Duration> {

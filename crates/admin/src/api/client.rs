@@ -8,11 +8,13 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::HostId;
-use tandem_protocol::Era;
+use tandem_protocol::{Era, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
-use super::{HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, TraceReport, Verb};
+use super::{
+    HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Sockets, TraceReport, Verb,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ANSWER_BYTES: usize = 32 << 20;
@@ -60,6 +62,16 @@ impl HostClient {
     /// The host's ledger. From then on it acts on no further entry from before the era `freeze`.
     pub async fn ledger(&self, freeze: Era) -> Result<LedgerAnswer, CallError> {
         self.call(Method::POST, &format!("/v1/ledger?freeze={}", freeze.0)).await
+    }
+
+    /// Whether it hears `other`, and what it could do for that host's disks.
+    pub async fn witness(&self, other: HostId) -> Result<Witness, CallError> {
+        self.call(Method::GET, &format!("/v1/witness/{other}")).await
+    }
+
+    /// Has it take a disk that is attached to `from`, however long that takes.
+    pub async fn take_from(&self, disk: &str, from: HostId) -> Result<Sockets, CallError> {
+        self.call(Method::POST, &format!("/v1/disks/{disk}/take-from/{from}")).await
     }
 
     /// Has the host carry out a command, however long that takes.

@@ -10,9 +10,9 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
 use tandem_frontend::{Addresses, until_next_tick};
-use tandem_log::HostId;
+use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Command, Era, HostReport, Outcome, Refusal};
+use tandem_protocol::{Command, Era, HostReport, Outcome, Refusal, Witness};
 use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{Handle, Stopped};
 use tandem_tls::Role;
@@ -84,6 +84,8 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(trace))
         .routes(routes!(ledger))
         .routes(routes!(command))
+        .routes(routes!(witness))
+        .routes(routes!(take_from))
 }
 
 pub(super) fn router(daemon: Arc<Daemon>) -> Router {
@@ -228,26 +230,84 @@ async fn command(
     Path((name, verb)): Path<(String, Verb)>,
     Query(overrides): Query<Overrides>,
 ) -> Answer<Response> {
-    if caller != Role::Admin {
-        tracing::warn!(%caller, ?verb, "refused a command from a caller who is not an operator");
-        return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
-    }
-    let found = daemon.registry.find(&name).await.map_err(Problem::unavailable)?;
-    let disk = found.ok_or(Refusal::NoSuchDisk)?.entry.spec.id;
+    let disk = daemon.disk_to_command(caller, &name).await?;
     let Overrides { force, accept_loss } = overrides;
     tracing::info!(disk = name, ?verb, force, accept_loss, "an operator asks");
-    let outcome = daemon.handle.command(verb.command(disk, overrides)).await??;
-    let Outcome::Exported(generation) = outcome else {
-        return Ok(Json(Done::Empty(Empty {})).into_response());
-    };
-    // Whatever the caller starts next must count as younger than the offer, at the fixed addresses.
-    sleep(until_next_tick()).await;
-    let Addresses { nbd_uri, vhost_user, .. } =
-        Addresses::of_attachment(&daemon.socket_dir, &name, disk, generation);
-    Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user: Some(vhost_user) })).into_response())
+    daemon.carry_out(verb.command(disk, overrides), &name, disk).await
+}
+
+/// Whether this host hears another, and what it could do for that host's disks
+///
+/// `tandem host failover` asks every host this before it chooses where the disks go.
+#[utoipa::path(
+    get,
+    path = "/v1/witness/{host}",
+    params(("host" = String, Path, description = "The host that is said to be dead.")),
+    responses(
+        (status = OK, description = "It waits 100 ms at most for the other host.", body = Witness),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn witness(
+    State(daemon): State<Arc<Daemon>>,
+    Path(host): Path<HostId>,
+) -> Answer<Json<Witness>> {
+    Ok(Json(match daemon.ask(daemon.handle.command(Command::Witness(host))).await? {
+        Some(Ok(Outcome::Witness(witness))) => witness,
+        _ => Witness::default(),
+    }))
+}
+
+/// Attach a disk to this host, if it is still attached to a dead one
+///
+/// Unlike a forced `attach`, it never takes the disk from a third host. It can be repeated.
+#[utoipa::path(
+    post,
+    path = "/v1/disks/{name}/take-from/{host}",
+    params(
+        ("name" = String, Path, description = "The disk."),
+        ("host" = String, Path, description = "The dead host."),
+    ),
+    responses(
+        (status = OK, description = "The disk is served here.", body = Sockets),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
+        (status = CONFLICT, description = "It is attached to neither host, or its data is lost.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn take_from(
+    State(daemon): State<Arc<Daemon>>,
+    Extension(caller): Extension<Role>,
+    Path((name, from)): Path<(String, HostId)>,
+) -> Answer<Response> {
+    let disk = daemon.disk_to_command(caller, &name).await?;
+    tracing::info!(disk = name, %from, "an operator fails a disk over");
+    daemon.carry_out(Command::TakeFrom { disk, from }, &name, disk).await
 }
 
 impl Daemon {
+    async fn disk_to_command(&self, caller: Role, name: &str) -> Answer<DiskId> {
+        if caller != Role::Admin {
+            tracing::warn!(%caller, disk = name, "refused a command from a caller who is not an operator");
+            return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
+        }
+        let found = self.registry.find(name).await.map_err(Problem::unavailable)?;
+        Ok(found.ok_or(Refusal::NoSuchDisk)?.entry.spec.id)
+    }
+
+    async fn carry_out(&self, command: Command, name: &str, disk: DiskId) -> Answer<Response> {
+        let Outcome::Exported(generation) = self.handle.command(command).await?? else {
+            return Ok(Json(Done::Empty(Empty {})).into_response());
+        };
+        // Whatever the caller starts next must count as younger than the offer, at the fixed addresses.
+        sleep(until_next_tick()).await;
+        let Addresses { nbd_uri, vhost_user, .. } =
+            Addresses::of_attachment(&self.socket_dir, name, disk, generation);
+        Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user: Some(vhost_user) }))
+            .into_response())
+    }
+
     /// The host's view of itself.
     pub async fn status(&self) -> Answer<HostStatus> {
         // Read first: the report must take account of every host that is listed.

@@ -98,7 +98,11 @@ impl Operator {
         self.amend(host, retire).await.map(drop)
     }
 
-    async fn amend(&self, host: HostId, change: impl Fn(&mut HostRecord)) -> Result<HostRecord> {
+    pub(super) async fn amend(
+        &self,
+        host: HostId,
+        change: impl Fn(&mut HostRecord),
+    ) -> Result<HostRecord> {
         let changed = |mut record: Option<HostRecord>| {
             record.iter_mut().for_each(&change);
             record

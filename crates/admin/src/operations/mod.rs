@@ -3,6 +3,7 @@
 
 mod attachment;
 mod catalog;
+mod failover;
 mod maintenance;
 mod migration;
 mod owner_routing;
@@ -13,6 +14,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 pub use catalog::{AddRisks, Limits, NewDisk};
+pub use failover::{Failover, MovedDisk};
 pub use recovery::{DiskPlan, RecoveryOptions, RecoveryPlan, Remedy};
 use tandem_log::HostId;
 use tandem_registry::{Disk, Registry};

@@ -142,7 +142,7 @@ fn may_pass(code: ProblemCode, verb: Verb) -> bool {
     }
 }
 
-fn progress_of(view: &DiskView) -> Progress {
+pub(super) fn progress_of(view: &DiskView) -> Progress {
     let DiskView { name, state, dirty_bytes, detail, waiting_for, .. } = view;
     let mut waiting = format!("{name} is in state {state}");
     if let Some(dirty) = dirty_bytes {

@@ -18,6 +18,8 @@ pub enum Command {
     /// Attach a disk to this host. Done when it is exported and served. `force` takes it from
     /// another host. `accept_loss` opens it with whatever records can be found.
     Attach { disk: DiskId, force: bool, accept_loss: bool },
+    /// Attach a disk to this host if it is attached to `from`. Done when it is exported and served.
+    TakeFrom { disk: DiskId, from: HostId },
     /// Record the intent to move a disk to this host. Done when it is exported and this host has
     /// caught up with the owner's index, or at once if the disk is already attached here.
     PrepareMigration(DiskId),
@@ -32,6 +34,8 @@ pub enum Command {
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
     /// that follows does not vouch for a peer that fell silent a moment ago.
     ProbeReplicas,
+    /// Say whether this peer still answers, and how much of each disk's log is on this host's flash.
+    Witness(HostId),
     /// Describe this host, and the disks that it owns or is taking over. Waits for nothing.
     Report,
     /// Return the newest entry that this host knows of each disk, and from now on act on no
@@ -47,12 +51,17 @@ impl Command {
     pub fn disk(&self) -> Option<DiskId> {
         match self {
             Self::Attach { disk, .. }
+            | Self::TakeFrom { disk, .. }
             | Self::PrepareMigration(disk)
             | Self::FinishMigration(disk)
             | Self::AbortMigration(disk)
             | Self::Drain(disk)
             | Self::Detach { disk, .. } => Some(*disk),
-            Self::ProbeReplicas | Self::Report | Self::ReadLedger { .. } | Self::Shutdown => None,
+            Self::ProbeReplicas
+            | Self::Witness(_)
+            | Self::Report
+            | Self::ReadLedger { .. }
+            | Self::Shutdown => None,
         }
     }
 }
@@ -64,6 +73,8 @@ pub enum Outcome {
     Done,
     /// The same, for an attach or a prepared migration, whose addresses follow from this.
     Exported(Generation),
+    /// The answer to [`Command::Witness`].
+    Witness(Witness),
     /// The answer to [`Command::Report`].
     Report(HostReport),
     /// The answer to [`Command::ReadLedger`].
@@ -75,6 +86,7 @@ impl Outcome {
     pub fn merge(self, other: Self) -> Self {
         match (self, other) {
             (Self::Report(one), Self::Report(other)) => Self::Report(one.merge(other)),
+            (Self::Witness(one), Self::Witness(other)) => Self::Witness(one.merge(other)),
             (Self::Ledger(one), Self::Ledger(other)) => Self::Ledger(one.merge(other)),
             (one, other) => {
                 assert_eq!(one, other, "shards answer one command in one way");
@@ -121,6 +133,39 @@ pub enum Refusal {
         "the disk has no journal, which every disk now needs, and it has not been touched: detach it with the version that added it, run `tandem disk remove`, grow its volume by 64M, and add it again with --size {0}"
     )]
     NoJournal(u64),
+}
+
+/// What a host can tell whoever is about to fail another over.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Witness {
+    /// Whether the other host answered a ping that was sent after the question came.
+    pub hears_host: bool,
+    /// Whether this one can take disks.
+    pub ready: bool,
+    /// What its flash can take before writers are slowed. Flash that does not work has no room.
+    pub room_bytes: u64,
+    /// The disks that it owns or is taking over, with the size of each one's log.
+    pub owned: Vec<LogSize>,
+    /// The disks that it has records of, with the flash that those take.
+    pub held: Vec<LogSize>,
+}
+
+/// How much there is of a disk's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[allow(missing_docs)]
+pub struct LogSize {
+    pub disk: DiskId,
+    pub bytes: u64,
+}
+
+impl Witness {
+    fn merge(mut self, other: Self) -> Self {
+        self.hears_host |= other.hears_host;
+        self.ready &= other.ready;
+        self.owned.extend(other.owned);
+        self.held.extend(other.held);
+        self
+    }
 }
 
 /// A host's view of itself.

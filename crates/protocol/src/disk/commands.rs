@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
+use tandem_log::HostId;
 
 use super::Disk;
 use crate::fullness::Fullness;
@@ -20,12 +21,14 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
             node.probe_replicas().await;
             return Ok(Outcome::Done);
         }
+        Command::Witness(host) => return Ok(Outcome::Witness(witness(node, host).await)),
         Command::Report => return Ok(Outcome::Report(report(node))),
         Command::ReadLedger { freeze } => {
             return Ok(Outcome::Ledger(read_ledger(node, freeze).await));
         }
         Command::Shutdown => return Ok(shut_down(node).await),
         Command::Attach { disk, .. }
+        | Command::TakeFrom { disk, .. }
         | Command::PrepareMigration(disk)
         | Command::FinishMigration(disk)
         | Command::AbortMigration(disk)
@@ -44,6 +47,10 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
             attach(&disk, force, accept_loss).await?;
             return exported(&disk);
         }
+        Command::TakeFrom { from, .. } => {
+            take_from(&disk, from).await?;
+            return exported(&disk);
+        }
         Command::PrepareMigration(_) => {
             prepare_migration(&disk).await?;
             return exported(&disk);
@@ -55,6 +62,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         Command::Drain(_) => drain(&disk).await,
         Command::Detach { force, .. } => detach(&disk, force).await,
         Command::ProbeReplicas
+        | Command::Witness(_)
         | Command::Report
         | Command::ReadLedger { .. }
         | Command::Shutdown => unreachable!("answered above, without a disk"),
@@ -97,6 +105,27 @@ async fn served_here(disk: &Disk) -> Result<(), Refusal> {
     }
 }
 
+fn attach_to(entry: &mut Entry, host: HostId) {
+    // A guest that was already on its way there keeps its connections.
+    let intent = entry.migration.filter(|intent| intent.host == host);
+    let attachment = intent.unwrap_or_else(|| entry.new_attachment(host));
+    entry.reattach(attachment);
+}
+
+async fn take_from(disk: &Rc<Disk>, from: HostId) -> Result<(), Refusal> {
+    let me = disk.node.me.host;
+    disk.update(|entry| match entry.attachment.ok_or(Refusal::NotAttached)?.host {
+        host if host == me => Ok(()),
+        host if host == from => {
+            attach_to(entry, me);
+            Ok(())
+        }
+        other => Err(Refusal::AttachedElsewhere(other)),
+    })
+    .await?;
+    served_here(disk).await
+}
+
 async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), Refusal> {
     let me = disk.node.me.host;
     let accepted = &disk.loss_accepted;
@@ -107,12 +136,7 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
         match entry.attachment {
             Some(attachment) if attachment.host == me => {}
             Some(other) if !force => return Err(Refusal::AttachedElsewhere(other.host)),
-            _ => {
-                // A guest that was already on its way here keeps its connections.
-                let intent = entry.migration.filter(|intent| intent.host == me);
-                let attachment = intent.unwrap_or_else(|| entry.new_attachment(me));
-                entry.reattach(attachment);
-            }
+            _ => attach_to(entry, me),
         }
         Ok(())
     })
@@ -218,12 +242,37 @@ async fn read_ledger(node: &Rc<Node>, freeze: Era) -> HostLedger {
     HostLedger { identity: node.me, cluster: node.ledger.cluster(), records, frozen_until }
 }
 
+async fn witness(node: &Node, host: HostId) -> Witness {
+    let hears_host = node.hears(host).await;
+    let HostReport { ready, flash_failing, held_bytes, disks, .. } = report(node);
+    let log_of = |it: DiskReport| LogSize {
+        disk: it.disk,
+        bytes: it.figures.map_or(0, |figures| figures.log_bytes),
+    };
+    Witness {
+        hears_host,
+        ready,
+        room_bytes: if flash_failing {
+            0
+        } else {
+            slow_from_bytes(node).saturating_sub(held_bytes)
+        },
+        owned: disks.into_iter().map(log_of).collect(),
+        held: node.store.borrow().held_logs().filter(|_| !flash_failing).collect(),
+    }
+}
+
+/// How much flash may be held before writers are slowed.
+fn slow_from_bytes(node: &Node) -> u64 {
+    (node.geometry.bytes() as f64 * Fullness::SLOW.fraction()) as u64
+}
+
 fn report(node: &Node) -> HostReport {
     let (claims, store) = (node.claims(), node.store.borrow());
     let mut disks: Vec<_> = claims.iter().map(|owner| owner.report()).collect();
     disks.extend(node.disks.borrow().values().filter_map(|disk| disk.report_if_stopped()));
     let drains = disks.iter().map(|disk| disk.figures.as_ref()?.seconds_to_drain);
-    let slow_from = (node.geometry.bytes() as f64 * Fullness::SLOW.fraction()) as u64;
+    let slow_from = slow_from_bytes(node);
     let readable = u64::from(node.flash_state().is_readable());
     HostReport {
         ready: node.stage.get() == Stage::Running,

@@ -29,6 +29,10 @@ impl<T: Ord + Copy> Held<T> {
         self.top.as_ref().or_else(|| self.tree.last())
     }
 
+    pub fn len(&self) -> usize {
+        self.tree.len() + usize::from(self.top.is_some())
+    }
+
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &T> {
         self.tree.iter().chain(&self.top)
     }
@@ -76,7 +80,7 @@ mod tests {
             }
             assert!(held.iter().eq(&plain) && held.range(item..).eq(plain.range(item..)));
             assert_eq!((held.first(), held.last()), (plain.first(), plain.last()));
-            assert_eq!(held.is_empty(), plain.is_empty());
+            assert_eq!((held.is_empty(), held.len()), (plain.is_empty(), plain.len()));
         }
     }
 }

@@ -17,6 +17,7 @@ use super::quarantine::Quarantine;
 use super::recovery::Unread;
 use super::run_map::RunMap;
 use super::status::FlashReport;
+use crate::LogSize;
 use crate::Shard;
 use crate::fullness::Fullness;
 use crate::limits::MAX_INVENTORY_RUNS;
@@ -122,6 +123,15 @@ impl Store {
 
     pub fn holds_any(&self, disk: DiskId) -> bool {
         self.extents.get(&disk).is_some_and(|extents| !extents.held.is_empty())
+    }
+
+    /// The flash that holds records still needed, for each disk that has any.
+    pub fn held_logs(&self) -> impl Iterator<Item = LogSize> {
+        let held = self.extents.iter().filter(|(_, extents)| !extents.held.is_empty());
+        held.map(|(disk, extents)| LogSize {
+            disk: *disk,
+            bytes: extents.held.len() as u64 * self.geometry.segment_bytes,
+        })
     }
 
     /// The flash that holds records still needed, in all shards.

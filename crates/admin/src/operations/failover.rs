@@ -1,0 +1,245 @@
+//! Attaching all of a dead host's disks elsewhere.
+//!
+//! A survivor takes a disk only while the entry still attaches it to the dead host. So runs that are
+//! repeated or concurrent never take a disk from the host that another has given it to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::future::{join_all, try_join_all};
+use serde::Serialize;
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::{DiskState, Entry, Refusal, Witness};
+use tandem_registry::{Fleet, HostRecord, Member};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::owner_routing::progress_of;
+use super::{Operator, POLL};
+use crate::Error;
+use crate::api::{CallError, ProblemCode, Sockets};
+use crate::error::Result;
+use crate::placement::{Candidate, Orphan, place};
+use crate::view::State;
+
+/// How long the host has to show that it runs. A machine that is off says nothing, so every
+/// fail-over from one waits this long.
+const LAST_CALL: Duration = Duration::from_millis(100);
+/// How long survivors have to answer at first. It doubles for as long as none does.
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A disk that cannot be served for this long is reported, so that it does not hold up the others.
+const PATIENCE: Duration = Duration::from_secs(5);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
+/// Where a dead host's disks are now.
+#[derive(Clone, Debug, Serialize)]
+pub struct Failover {
+    /// The dead host.
+    pub host: HostId,
+    /// Its disks, by name, with those that an earlier run has moved.
+    pub disks: Vec<MovedDisk>,
+}
+
+/// One of them.
+#[derive(Clone, Debug, Serialize)]
+pub struct MovedDisk {
+    /// Its name.
+    pub name: String,
+    /// The host that it is attached to.
+    pub host: HostId,
+    /// Its addresses there, once it is served.
+    #[serde(flatten)]
+    pub sockets: Option<Sockets>,
+    /// Why it is not served, if it is not.
+    pub problem: Option<String>,
+    /// It had left the dead host before this run began, so its guest may be running already.
+    pub moved_earlier: bool,
+}
+
+/// What came of asking one host for one disk.
+enum Attempt {
+    Served(Sockets),
+    /// It needs the operator, or a host that is down.
+    Stuck(String),
+    /// The entry or the host was not as expected.
+    Missed(String),
+}
+
+fn attached_to(entry: &Entry) -> Option<HostId> {
+    entry.attachment.map(|right| right.host)
+}
+
+impl Operator {
+    /// Attaches the disks of `dead` to other hosts, and returns when each is served or cannot be.
+    /// Unless `force`, it refuses if that host shows any sign of life.
+    pub async fn fail_over(&self, dead: HostId, force: bool) -> Result<Failover> {
+        let (mut done, mut first_round) = (BTreeMap::<DiskId, MovedDisk>::new(), None);
+        let mut survey_timeout = SURVEY_TIMEOUT;
+        loop {
+            self.with_retries(|| self.registry.cluster()).await?.era()?;
+            let (mut entries, fleet) = self.disks_of(dead).await?;
+            entries.retain(|entry| !done.contains_key(&entry.spec.id));
+            if entries.is_empty() {
+                let mut disks: Vec<_> = done.into_values().collect();
+                disks.sort_by(|a, b| a.name.cmp(&b.name));
+                return Ok(Failover { host: dead, disks });
+            }
+            let orphans: Vec<_> = entries
+                .iter()
+                .filter(|it| attached_to(it) == Some(dead) && it.stopped.is_none())
+                .collect();
+            let mut places = BTreeMap::new();
+            if !orphans.is_empty() {
+                let witnesses = self.survey(dead, &fleet, force, survey_timeout).await?;
+                places = choose_hosts(&orphans, &fleet, &witnesses);
+                if places.is_empty() {
+                    self.note(format!("no other host is up and in service to take {dead}'s disks"));
+                    survey_timeout = (2 * survey_timeout).min(PATIENCE);
+                    sleep(POLL).await;
+                    continue;
+                }
+                self.remember(dead, &orphans).await?;
+            }
+            let (started, moved_now): &(_, BTreeSet<_>) = first_round
+                .get_or_insert_with(|| (Instant::now(), places.keys().copied().collect()));
+
+            self.note(format!("{} of {dead}'s disks are being taken over", entries.len()));
+            let moves = entries.iter().map(async |entry| {
+                let (id, name) = (entry.spec.id, entry.spec.name.clone());
+                let planned = places.get(&id).copied();
+                let host = planned.or(attached_to(entry))?;
+                let (sockets, problem) = match self.hand_to(host, entry, dead).await {
+                    Attempt::Served(sockets) => (Some(sockets), None),
+                    Attempt::Stuck(why) => (None, Some(why)),
+                    Attempt::Missed(why) if planned.is_none() && started.elapsed() > PATIENCE => {
+                        (None, Some(format!("{why}; if {host} is dead too, fail it over")))
+                    }
+                    Attempt::Missed(why) => {
+                        self.note(format!("{name} is not served yet: {why}"));
+                        sleep(POLL).await;
+                        return None;
+                    }
+                };
+                let moved_earlier = !moved_now.contains(&id);
+                Some((id, MovedDisk { name, host, sockets, problem, moved_earlier }))
+            });
+            done.extend(join_all(moves).await.into_iter().flatten());
+        }
+    }
+
+    /// The disks that are attached to `dead`, and those that were failed over and are attached elsewhere.
+    async fn disks_of(&self, dead: HostId) -> Result<(Vec<Entry>, Fleet)> {
+        let scanned = self.with_retries(|| self.registry.scan(std::slice::from_ref(&dead))).await?;
+        let here = scanned.into_iter().filter(|disk| attached_to(&disk.entry) == Some(dead));
+        // A disk is on record before it moves, so one that the scan has missed is found here.
+        let fleet = self.with_retries(|| self.registry.fleet()).await?;
+        let earlier = &fleet.get(&dead).ok_or(Error::NoSuchHost(dead))?.record.failed_over;
+        let moved = try_join_all(earlier.iter().map(|name| self.find(name))).await?;
+        let all = here.chain(moved.into_iter().flatten()).map(|it| (it.entry.spec.id, it.entry));
+        let newest: BTreeMap<_, _> = all.collect();
+        Ok((newest.into_values().filter(|entry| entry.attachment.is_some()).collect(), fleet))
+    }
+
+    /// Asks every live host what it has, and whether `dead` answers it.
+    async fn survey(
+        &self,
+        dead: HostId,
+        fleet: &Fleet,
+        force: bool,
+        limit: Duration,
+    ) -> Result<BTreeMap<HostId, Witness>> {
+        let ask = async |host, limit| {
+            let asking = async { self.client(host).await.ok()?.witness(dead).await.ok() };
+            Some((host, timeout(limit, asking).await.ok()??))
+        };
+        let survivors = fleet.iter().filter(|(host, it)| it.live && **host != dead);
+        let asks = survivors.map(|(host, _)| ask(*host, limit)).chain([ask(dead, LAST_CALL)]);
+        let mut witnesses: BTreeMap<_, _> = join_all(asks).await.into_iter().flatten().collect();
+        let answers_us = witnesses.remove(&dead).map(|_| "this command".to_owned());
+        let answers_peer = witnesses.iter().find(|(_, it)| it.hears_host);
+        match answers_us.or(answers_peer.map(|(peer, _)| peer.to_string())) {
+            Some(asker) if !force => Err(Error::NotDead { host: dead, asker }),
+            _ => Ok(witnesses),
+        }
+    }
+
+    /// Once a disk has moved, nothing in its entry says where from. A later run finds it here.
+    async fn remember(&self, dead: HostId, orphans: &[&Entry]) -> Result<()> {
+        let add = |record: &mut HostRecord| {
+            record.failed_over.extend(orphans.iter().map(|entry| entry.spec.name.clone()));
+            record.failed_over.sort();
+            record.failed_over.dedup();
+        };
+        self.amend(dead, add).await.map(drop)
+    }
+
+    async fn hand_to(&self, host: HostId, entry: &Entry, dead: HostId) -> Attempt {
+        if let Some(reason) = &entry.stopped {
+            return Attempt::Stuck(Refusal::Stopped(reason.clone()).to_string());
+        }
+        let name = &entry.spec.name;
+        let asking = async {
+            let client = self.client(host).await.map_err(|it| CallError::Silent(it.to_string()))?;
+            client.take_from(name, dead).await
+        };
+        tokio::select! {
+            answer = asking => match answer {
+                Ok(sockets) => Attempt::Served(sockets),
+                Err(CallError::Answered(problem))
+                    if matches!(problem.code, ProblemCode::DataLost | ProblemCode::Forbidden) =>
+                {
+                    Attempt::Stuck(problem.message)
+                }
+                Err(error) => Attempt::Missed(error.to_string()),
+            },
+            setback = self.setback(host, name) => setback,
+        }
+    }
+
+    /// Returns if `host` has fallen silent, or its takeover has been waiting for a while.
+    async fn setback(&self, host: HostId, name: &str) -> Attempt {
+        let mut unblocked = Instant::now();
+        loop {
+            sleep(CHECK_EVERY).await;
+            if let Some(problem) = self.problem_at(host).await {
+                return Attempt::Missed(problem);
+            }
+            let Ok(view) = self.show(name).await else { continue };
+            let progress = progress_of(&view);
+            // A takeover that is merely long has no note.
+            if view.detail.is_none() || view.state == State::Reported(DiskState::Caretaker) {
+                unblocked = Instant::now();
+            } else if unblocked.elapsed() > PATIENCE {
+                return Attempt::Stuck(progress.waiting);
+            }
+            self.progress.send_replace(progress);
+        }
+    }
+}
+
+fn choose_hosts(
+    orphans: &[&Entry],
+    fleet: &Fleet,
+    witnesses: &BTreeMap<HostId, Witness>,
+) -> BTreeMap<DiskId, HostId> {
+    let is_orphan = |disk| orphans.iter().any(|entry| entry.spec.id == disk);
+    let in_service = |it: &Member| !it.record.evacuating && !it.record.is_retired();
+    let able = witnesses.iter().filter(|(host, it)| it.ready && in_service(&fleet[host]));
+    let candidate = |(host, it): (&HostId, &Witness)| Candidate {
+        host: *host,
+        log_bytes: it.owned.iter().filter(|it| !is_orphan(it.disk)).map(|it| it.bytes).collect(),
+        room_bytes: it.room_bytes,
+    };
+    let orphan = |entry: &&Entry| {
+        let held = witnesses.iter().filter_map(|(host, witness)| {
+            Some((*host, witness.held.iter().find(|log| log.disk == entry.spec.id)?.bytes))
+        });
+        let held_bytes: BTreeMap<_, _> = held.collect();
+        Orphan {
+            disk: entry.spec.id,
+            log_bytes: held_bytes.values().sum::<u64>() / (entry.spec.copies as u64 - 1),
+            held_bytes,
+            bound_for: entry.migration.map(|right| right.host),
+        }
+    };
+    place(&Vec::from_iter(orphans.iter().map(orphan)), &Vec::from_iter(able.map(candidate)))
+}

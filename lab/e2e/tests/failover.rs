@@ -1,0 +1,194 @@
+//! `tandem host failover`, on real processes.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use tandem_cluster::harness::{Builder, Cluster, wait_for};
+use tandem_guest::Client;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+const FAILOVER: [&str; 3] = ["host", "failover", "h1"];
+
+#[derive(Debug, Deserialize, PartialEq)]
+struct Moved {
+    name: String,
+    host: String,
+    nbd: Option<String>,
+    problem: Option<String>,
+    moved_earlier: bool,
+}
+
+#[derive(Deserialize)]
+struct Failover {
+    disks: Vec<Moved>,
+}
+
+/// Nothing is destaged, so what a disk reads after its move came from a mirror.
+fn hosts(count: usize) -> Builder {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    builder.hosts(count).flash_size("256M").set("hold", "1h")
+}
+
+fn data(disk: &str) -> Vec<u8> {
+    disk.bytes().cycle().take(64 << 10).collect()
+}
+
+/// Makes the disks d0, d1 and so on, each dirty on h1. Returns their guests.
+fn dirty_disks(cluster: &Cluster, count: usize) -> Result<Vec<Client>> {
+    let make = |number| {
+        let disk = format!("d{number}");
+        cluster.create_disk(&disk, "64M")?;
+        let mut guest = Client::connect(&cluster.attach(&disk, "h1")?.nbd, PATIENCE)?;
+        guest.write(0, &data(&disk))?;
+        Ok(guest)
+    };
+    (0..count).map(make).collect()
+}
+
+fn fail_over(cluster: &Cluster) -> Result<Vec<Moved>> {
+    Ok(cluster.json::<Failover>(&FAILOVER)?.disks)
+}
+
+/// Checks that there are `count` disks, each served where it is said to be, with its data.
+fn check_served(cluster: &Cluster, disks: &[Moved], count: usize) -> Result<()> {
+    assert_eq!(disks.len(), count, "{disks:?}");
+    for Moved { name, host, nbd, .. } in disks {
+        let mut guest = Client::connect(nbd.as_ref().context("no address")?, PATIENCE)?;
+        assert!(guest.read(0, 64 << 10)? == data(name), "{name} has lost its data");
+        guest.write(1 << 20, &[1; 4096])?;
+        assert!(host != "h1" && cluster.show(name)?.owner.as_ref() == Some(host), "{disks:?}");
+    }
+    Ok(())
+}
+
+fn addresses(disks: &[Moved]) -> Vec<&Option<String>> {
+    disks.iter().map(|disk| &disk.nbd).collect()
+}
+
+#[test]
+fn it_spreads_the_disks_over_the_hosts_in_service_and_a_repeat_says_where_they_went() -> Result<()>
+{
+    let cluster = hosts(5).up()?;
+    cluster.run(&["host", "evacuate", "h5"])?;
+    dirty_disks(&cluster, 9)?;
+    cluster.create_disk("other", "64M")?;
+    cluster.attach("other", "h2")?;
+    cluster.kill("h1")?;
+
+    let first = fail_over(&cluster)?;
+    check_served(&cluster, &first, 9)?;
+    for host in ["h2", "h3", "h4"] {
+        assert!((2..=4).contains(&first.iter().filter(|it| it.host == host).count()), "{first:?}");
+    }
+    assert!(first.iter().all(|it| it.host != "h5" && !it.moved_earlier), "{first:?}");
+
+    let again = fail_over(&cluster)?;
+    assert_eq!(addresses(&again), addresses(&first));
+    assert_eq!(cluster.run(&FAILOVER)?.matches("moved earlier").count(), 9);
+
+    cluster.start("h1")?;
+    wait_for("h1 to have no disks to speak of", || {
+        ensure!(cluster.run(&FAILOVER)? == "No disk is attached to h1.\n");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_disk_goes_to_the_host_that_has_its_log() -> Result<()> {
+    let cluster = hosts(6).set("standbys", "0").up()?;
+    dirty_disks(&cluster, 1)?;
+    let holders = cluster.show("d0")?.holders;
+    cluster.kill("h1")?;
+    assert_eq!(holders, ["h1", &fail_over(&cluster)?[0].host]);
+    Ok(())
+}
+
+#[test]
+fn a_host_that_is_alive_keeps_its_disks_unless_they_are_taken_by_force() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let mut guest = dirty_disks(&cluster, 1)?.remove(0);
+    assert!(cluster.refusal(&FAILOVER)?.contains("h1 is not dead"));
+
+    // Only the operator's own way to the host is broken.
+    let mut config: toml::Table = std::fs::read_to_string(cluster.config_path())?.parse()?;
+    config["hosts"]["h1"]["admin"] = "127.0.0.1:1".into();
+    let blind = cluster.dir().join("blind.toml");
+    std::fs::write(&blind, config.to_string())?;
+    let blind = ["--config", blind.to_str().context("a strange path")?];
+    let refusal = cluster.refusal(&[&FAILOVER[..], &blind].concat())?;
+    assert!(refusal.contains("it has just answered h"), "{refusal}");
+    guest.write(4 << 20, &[1; 512])?;
+
+    let forced: Failover = cluster.json(&[&FAILOVER[..], &["--force"]].concat())?;
+    check_served(&cluster, &forced.disks, 1)?;
+    assert!(guest.write(0, &[1; 512]).is_err());
+    Ok(())
+}
+
+#[test]
+fn runs_at_once_agree_on_the_disks_of_a_silent_host_and_its_guests_stay_out() -> Result<()> {
+    let cluster = hosts(4).up()?;
+    let mut guests = dirty_disks(&cluster, 6)?;
+    cluster.pause("h1")?;
+    let runs = std::thread::scope(|scope| {
+        let runs: Vec<_> = (0..3).map(|_| scope.spawn(|| fail_over(&cluster))).collect();
+        runs.into_iter()
+            .map(|run| run.join().expect("it does not panic"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    assert!(runs.iter().all(|run| addresses(run) == addresses(&runs[0])), "{runs:?}");
+    cluster.resume("h1")?;
+    assert!(guests.iter_mut().all(|guest| guest.write(0, &[9; 512]).is_err()));
+    check_served(&cluster, &runs[0], 6)
+}
+
+#[test]
+fn a_run_that_is_killed_halfway_is_finished_by_the_next() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    dirty_disks(&cluster, 4)?;
+    cluster.kill("h1")?;
+    // No takeover ends without the array.
+    cluster.pause("array")?;
+    let mut run = cluster.command(&FAILOVER).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    wait_for("a disk to leave h1", || {
+        let disks = cluster.status()?["disks"].take();
+        ensure!(disks.as_array().into_iter().flatten().any(|it| it["attached_to"] != "h1"));
+        Ok(())
+    })?;
+    run.kill()?;
+    run.wait()?;
+    cluster.resume("array")?;
+    let disks = wait_for("the disks to be served", || fail_over(&cluster))?;
+    assert!(disks.iter().any(|it| it.moved_earlier), "{disks:?}");
+    check_served(&cluster, &disks, 4)
+}
+
+#[test]
+fn a_disk_that_must_wait_is_named_and_does_not_hold_up_the_others() -> Result<()> {
+    let cluster = hosts(4).set("standbys", "0").up()?;
+    dirty_disks(&cluster, 1)?;
+    let mirror = cluster.show("d0")?.holders.remove(1);
+    // This one has all of its data on the array.
+    cluster.run(&["disk", "create", "d1", "--size", "64M", "--policy", "write-through"])?;
+    Client::connect(&cluster.attach("d1", "h1")?.nbd, PATIENCE)?.write(0, &data("d1"))?;
+    // A mirror that had restarted could not vouch for the log alone, so this one is only paused.
+    cluster.pause(&mirror)?;
+    cluster.kill("h1")?;
+
+    let output = cluster.command(&FAILOVER).arg("--json").output()?;
+    let (message, mut disks) = (
+        String::from_utf8(output.stderr)?,
+        serde_json::from_slice::<Failover>(&output.stdout)?.disks,
+    );
+    assert!(!output.status.success() && message.contains("d0: "), "{message}");
+    let waiting = disks.remove(0);
+    assert!(waiting.nbd.is_none() && waiting.problem.is_some_and(|it| it.contains(&mirror)));
+    check_served(&cluster, &disks, 1)?;
+
+    cluster.resume(&mirror)?;
+    let disks = wait_for("d0 to be served", || fail_over(&cluster))?;
+    assert_eq!(disks[0].host, waiting.host);
+    check_served(&cluster, &disks, 2)
+}
