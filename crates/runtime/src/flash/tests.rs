@@ -282,7 +282,9 @@ impl Rig {
             }
             let device: Box<dyn Device> = match kind {
                 "inline" => Box::new(Inline::new(MemoryFile::new(file, SIZE).unwrap().view())),
-                "threads" => Box::new(Threads::new(file.into(), &bell).unwrap()),
+                "threads" => {
+                    Box::new(Threads::new(file.into(), &FailedSyncs::default(), &bell).unwrap())
+                }
                 _ => {
                     let syncs = if kind == "ring" { Syncs::Own } else { Syncs::Shared };
                     let failed = FailedSyncs::default();
@@ -429,6 +431,21 @@ fn a_write_that_syncs_itself_fails_if_one_fails_on_another_ring_meanwhile() {
     let done = std::iter::repeat_with(|| one.flash.next_done(clock::now())).flatten().next();
     assert_eq!(done, Some((OpId(0), Err(FlashFailed))));
     assert!(one.run(Urgency::Guest, vec![write(0)])[0].is_ok());
+}
+
+#[test]
+fn without_io_uring_a_sync_that_fails_fails_the_writes_under_way_too() {
+    let (poll, failed) = (Poll::new().unwrap(), FailedSyncs::default());
+    let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
+    // It takes every write, and refuses every sync.
+    let file = File::options().write(true).open("/dev/null").unwrap();
+    let device = Box::new(Threads::new(file.into(), &failed, &bell).unwrap());
+    let flash = Flash::new(device, Duration::ZERO);
+    let mut rig = Rig { flash, poll, bell, scratch: Scratch::new() };
+    let under_way = failed.count();
+    let write = FlashOp::Write { offset: 0, data: vec![7; 512].into() };
+    assert_eq!(rig.run(Urgency::Guest, vec![write]), [Err(FlashFailed)]);
+    assert!(failed.synced_alone(under_way, Ok(())).is_err());
 }
 
 #[test]

@@ -130,7 +130,7 @@ impl Drive {
                     Ok(ring) => Box::new(ring),
                     Err(error) => {
                         tracing::warn!(%error, "no io_uring: flash will be slower");
-                        Box::new(Threads::new(file.clone(), bell)?)
+                        Box::new(Threads::new(file.clone(), failed, bell)?)
                     }
                 }
             }

@@ -23,13 +23,36 @@ pub struct SharedSync {
     failed: FailedSyncs,
 }
 
-/// Counts the failed syncs of all the rings on one drive.
+/// Counts the failed syncs of all the devices on one drive.
 #[derive(Clone, Default)]
 pub struct FailedSyncs(Arc<AtomicU64>);
 
 /// How many syncs have failed. Any write that was under way may have been lost with one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Failures(u64);
+
+impl FailedSyncs {
+    /// Call it before a write starts.
+    pub fn count(&self) -> Failures {
+        Failures(self.0.load(Ordering::SeqCst))
+    }
+
+    /// The outcome of a write that synced itself. If it failed, that may have been its sync.
+    pub fn synced_alone(&self, before: Failures, result: io::Result<()>) -> io::Result<Bytes> {
+        if result.is_err() {
+            self.0.fetch_add(1, Ordering::SeqCst);
+        }
+        result.and_then(|()| self.outcome(before))
+    }
+
+    /// The outcome of a write whose own sync has succeeded.
+    fn outcome(&self, before: Failures) -> io::Result<Bytes> {
+        match before == self.count() {
+            true => Ok(Bytes::new()),
+            false => Err(io::Error::other("a sync failed during the write")),
+        }
+    }
+}
 
 impl SharedSync {
     pub fn new(failed: FailedSyncs) -> Self {
@@ -41,7 +64,7 @@ impl SharedSync {
     }
 
     pub fn failures(&self) -> Failures {
-        Failures(self.failed.0.load(Ordering::SeqCst))
+        self.failed.count()
     }
 
     /// Takes a finished write, with what [`Self::failures`] was when it started.
@@ -49,20 +72,8 @@ impl SharedSync {
         self.waiting.push((ticket, before));
     }
 
-    /// The outcome of a write that synced itself. If it failed, that may have been its sync.
     pub fn synced_alone(&self, before: Failures, result: io::Result<()>) -> io::Result<Bytes> {
-        if result.is_err() {
-            self.failed.0.fetch_add(1, Ordering::SeqCst);
-        }
-        result.and_then(|()| self.outcome(before))
-    }
-
-    /// The outcome of a write whose own sync has succeeded.
-    fn outcome(&self, before: Failures) -> io::Result<Bytes> {
-        match before == self.failures() {
-            true => Ok(Bytes::new()),
-            false => Err(io::Error::other("a sync failed during the write")),
-        }
+        self.failed.synced_alone(before, result)
     }
 
     /// Whether the caller must start a sync now.
@@ -82,7 +93,7 @@ impl SharedSync {
         }
         let result = || result.map_err(io::Error::from_raw_os_error);
         for (ticket, before) in &self.covered {
-            done.push_back((*ticket, result().and_then(|()| self.outcome(*before))));
+            done.push_back((*ticket, result().and_then(|()| self.failed.outcome(*before))));
         }
         self.covered.clear();
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tandem_protocol::FlashOp;
 
 use super::buffer::{Buffer, DIRECT_ALIGN};
-use super::{Completion, Device, Ticket};
+use super::{Completion, Device, FailedSyncs, Ticket};
 use crate::doorbell::{self, Doorbell};
 use crate::flash::Class;
 
@@ -25,10 +25,10 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn new(file: Arc<File>, bell: &Arc<Doorbell>) -> io::Result<Self> {
+    pub fn new(file: Arc<File>, failed: &FailedSyncs, bell: &Arc<Doorbell>) -> io::Result<Self> {
         let (report, finished) = bell.channel();
-        let guest = spawn_pool(GUEST_THREADS, &file, &report)?;
-        let background = spawn_pool(BACKGROUND_THREADS, &file, &report)?;
+        let guest = spawn_pool(GUEST_THREADS, &file, failed, &report)?;
+        let background = spawn_pool(BACKGROUND_THREADS, &file, failed, &report)?;
         Ok(Self { guest, background, finished })
     }
 }
@@ -50,23 +50,25 @@ impl Device for Threads {
 fn spawn_pool(
     threads: usize,
     file: &Arc<File>,
+    failed: &FailedSyncs,
     report: &doorbell::Sender<Completion>,
 ) -> io::Result<Jobs> {
     let (jobs, queue) = mpsc::channel();
     let queue = Arc::new(Mutex::new(queue));
     for _ in 0..threads {
         let (file, queue, report) = (file.clone(), queue.clone(), report.clone());
+        let failed = failed.clone();
         let next = move || queue.lock().ok()?.recv().ok();
         std::thread::Builder::new().name("flash".into()).spawn(move || {
             while let Some((ticket, request)) = next() {
-                report.send((ticket, transfer(&file, request)));
+                report.send((ticket, transfer(&file, &failed, request)));
             }
         })?;
     }
     Ok(jobs)
 }
 
-fn transfer(file: &File, request: FlashOp) -> io::Result<Bytes> {
+fn transfer(file: &File, failed: &FailedSyncs, request: FlashOp) -> io::Result<Bytes> {
     match request {
         FlashOp::Read { offset, len } => {
             let mut buffer = Buffer::new(len as usize, DIRECT_ALIGN);
@@ -77,9 +79,9 @@ fn transfer(file: &File, request: FlashOp) -> io::Result<Bytes> {
             let extent = write.extent();
             let mut buffer = Buffer::new((extent.end - extent.start) as usize, DIRECT_ALIGN);
             buffer.set(write.buffers());
-            file.write_all_at(buffer.contents(), extent.start)?;
-            file.sync_data()?;
-            Ok(Bytes::new())
+            let before = failed.count();
+            let written = file.write_all_at(buffer.contents(), extent.start);
+            failed.synced_alone(before, written.and_then(|()| file.sync_data()))
         }
     }
 }
