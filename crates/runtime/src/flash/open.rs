@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Advice, fadvise, ioctl_blksszget};
+use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, ioctl_blksszget, statx};
 use tandem_log::{FlashId, HostId};
 
 use super::deadline::Progress;
@@ -53,6 +53,11 @@ pub enum FlashError {
     OtherSectorSize(u64),
     #[error("sectors of {0} bytes will not do: use 512 or 4096, and no less than the device's")]
     BadSectorSize(u64),
+    #[error(
+        "its file system has no direct I/O in sectors of {0} bytes, without which a power cut can \
+         damage acknowledged writes: move the file to another file system, or use a block device"
+    )]
+    NoDirectIo(u64),
     #[error(
         "the device has sectors of {0} bytes: set flash_sector_size to that on every host, or \
          format the drive with smaller sectors; nothing was written to it"
@@ -217,16 +222,17 @@ impl Opening<'_> {
     }
 
     /// Refuses a device that cannot work, before anything is written to it. Returns the size of
-    /// its logical sectors. A file takes writes of any size.
+    /// its logical sectors, or for a file those of the device under it, if the kernel says.
     fn check_device(&self) -> Result<u64, FlashError> {
-        if !self.is_device {
-            return Ok(1);
-        }
         // A drive whose controller has failed keeps its node, with no capacity.
-        if length(self.file)? == 0 {
+        if self.is_device && length(self.file)? == 0 {
             return Err(FlashError::Absent);
         }
-        let device_bytes = u64::from(ioctl_blksszget(self.file).map_err(io::Error::from)?);
+        let device_bytes = u64::from(match self.is_device {
+            true => ioctl_blksszget(self.file).map_err(io::Error::from)?,
+            false => statx(self.file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)
+                .map_or(0, |it| it.stx_dio_offset_align),
+        });
         if device_bytes > self.settings.sector_bytes {
             return Err(FlashError::SectorsTooLarge(device_bytes));
         }

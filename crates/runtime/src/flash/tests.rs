@@ -254,6 +254,41 @@ fn a_4kn_device_with_a_format_of_small_sectors_is_formatted_again_unless_it_hold
     }
 }
 
+/// Runs `test` with flash that is a file in a file system of its own. `mount` gets the directory.
+fn in_file_system(mount: &str, test: impl FnOnce(&mut Scratch) + std::panic::UnwindSafe) {
+    let dir = TempDir::new().unwrap();
+    let run = |script| Command::new("sh").args(["-c", script]).arg(dir.path()).status().unwrap();
+    if !run(mount).success() {
+        return eprintln!("SKIPPED: this test needs root, to mount a file system");
+    }
+    let path = dir.path().join("flash");
+    let result = std::panic::catch_unwind(|| {
+        let mut scratch = Scratch::new();
+        scratch.settings.path = path;
+        test(&mut scratch);
+    });
+    assert!(run("umount -l $0").success() && result.is_ok());
+}
+
+#[test]
+fn a_file_without_direct_io_is_refused() {
+    in_file_system("mount -t ramfs none $0", |scratch| {
+        assert!(matches!(Drive::new(scratch.open().unwrap()), Err(FlashError::NoDirectIo(512))));
+    });
+}
+
+#[test]
+fn a_file_on_a_4kn_device_is_left_blank_until_the_sector_size_fits_it() {
+    let mut under = Scratch::new();
+    fs::write(&under.settings.path, vec![0; 4 * SIZE as usize]).unwrap();
+    let Some(device) = LoopDevice::over(&mut under) else { return };
+    in_file_system(&format!("mkfs.ext4 -q {0:?} && mount {0:?} $0", device.0), |scratch| {
+        assert!(matches!(scratch.open(), Err(FlashError::SectorsTooLarge(4096))));
+        scratch.settings.sector_bytes = 4096;
+        assert!(Drive::new(scratch.open().unwrap()).is_ok());
+    });
+}
+
 #[test]
 fn a_superblock_that_cannot_be_read_is_an_error_and_not_a_missing_one() {
     let scratch = Scratch::new();

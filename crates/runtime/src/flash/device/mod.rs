@@ -75,8 +75,7 @@ pub enum Drive {
         file: Arc<File>,
         sector_bytes: u64,
         syncs: Syncs,
-        /// Writes that sync themselves need this too. Without direct I/O, the kernel reports a page
-        /// that it could not write to whichever sync asks first, and to no other.
+        /// Writes that sync themselves need this too, since they share the drive's cache.
         failed: FailedSyncs,
     },
 }
@@ -92,18 +91,15 @@ impl Drive {
             return Ok(Self::Memory(MemoryFile::new(file, superblock.size_bytes)?));
         }
         let sector_bytes = superblock.geometry.sector_bytes;
-        let mut syncs = match shared_sync::needs_flushes(&file) {
+        let syncs = match shared_sync::needs_flushes(&file) {
             true => Syncs::Shared,
             false => Syncs::Own,
         };
-        if let Err(error) = bypass_cache(&file, sector_bytes) {
-            if is_device {
-                // Writing part of a device's sector would rewrite the records that share it.
-                return Err(FlashError::BadSectorSize(sector_bytes));
-            }
-            tracing::warn!(%error, "no direct I/O at this sector size: flash will be slower");
-            syncs = Syncs::Own;
-        }
+        // The page cache would write whole pages, and with them the records that share a page.
+        bypass_cache(&file, sector_bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidInput => FlashError::NoDirectIo(sector_bytes),
+            _ => error.into(),
+        })?;
         Ok(Self::File { file: Arc::new(file), sector_bytes, syncs, failed: FailedSyncs::default() })
     }
 
@@ -138,18 +134,14 @@ impl Drive {
     }
 }
 
-/// Turns on direct I/O if it works for single sectors.
+/// Turns on direct I/O. Fails unless it works for single sectors.
 pub fn bypass_cache(file: &File, sector_bytes: u64) -> io::Result<()> {
     // A direct write that finds its range in the page cache takes a slow path.
     fadvise(file, 0, None, Advice::DontNeed)?;
-    let flags = fcntl_getfl(file)?;
-    fcntl_setfl(file, flags | OFlags::DIRECT)?;
+    fcntl_setfl(file, fcntl_getfl(file)? | OFlags::DIRECT)?;
     let len = sector_bytes as usize;
     match Buffer::new(len, DIRECT_ALIGN).read(file, sector_bytes, len) {
-        Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-            fcntl_setfl(file, flags)?;
-            Err(error)
-        }
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(error),
         _ => Ok(()),
     }
 }
