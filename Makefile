@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos flood migrations restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos power-cuts flood migrations restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -62,6 +62,12 @@ chaos: build ## Check the promises through an hour of faults on real processes
 
 flood: build ## Overload a host on a block device and 1 Gbit/s links for ten minutes; needs root
 	$(LAB) bench flood
+
+power-cuts: build ## Play every fault scenario and random faults on io_uring, with drives that lose unsynced writes
+	$(LAB) chaos --flash device --scenario all
+	$(LAB) chaos --flash file --scenario all
+	$(LAB) chaos --flash device --duration 20m --netns
+	$(LAB) chaos --flash file --duration 10m --netns
 
 migrations: deps ## Migrate real guests 100 times while daemons are killed; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture a_hundred_migrations

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use tandem_cluster::cores;
-use tandem_cluster::harness::{Cluster, FaultyFile, FileMode, TIMEOUT};
+use tandem_cluster::harness::{Cluster, FaultyFile, FileMode, FlashKind, TIMEOUT};
 use tandem_guest::Client;
 
 use crate::destage::Reading;
@@ -152,7 +152,7 @@ impl<'a> Trial<'a> {
     pub fn restart_on_faulty_flash(&mut self, host: usize) -> Result<FaultyFile> {
         let (cluster, name) = (self.cluster()?, host_name(host));
         cluster.kill(&name)?;
-        let device = cluster.start_on_faulty_flash(&name, FileMode::Working)?;
+        let device = cluster.start_on_faulty_flash(&name, FlashKind::File, FileMode::Working)?;
         for guest in self.guests.iter_mut().filter(|guest| guest.seat.host == host) {
             guest.client = None;
             let attachment = cluster.attach(&guest.seat.name, &name)?;

@@ -22,6 +22,7 @@ use itertools::Itertools;
 pub use scenarios::{SCENARIOS, Scenario};
 use serde::Serialize;
 use tandem_admin::units::{parse_duration, parse_size};
+use tandem_cluster::harness::FlashKind;
 use trial::{FrontEnd, Options};
 
 /// The options of `tandem-lab chaos`.
@@ -41,6 +42,10 @@ pub struct Args {
     /// How each VM's main guest connects; a second one always uses NBD
     #[arg(long, default_value = "both")]
     front_end: FrontEnd,
+    /// Run every host through io_uring and direct I/O, and make every kill a power cut; needs root
+    /// [default: flash in memory]
+    #[arg(long, value_name = "KIND")]
+    flash: Option<FlashKind>,
     /// Add partitions to the random faults; needs root
     #[arg(long)]
     netns: bool,
@@ -94,6 +99,7 @@ fn trials(args: &Args, timeout: Option<Duration>) -> Result<Vec<trial::Report>> 
     let options = Options {
         binary: args.binary.clone().map_or_else(tandem_cluster::binaries::tandem, Ok)?,
         front_end: args.front_end,
+        flash: args.flash,
         seed: args.seed.unwrap_or_else(|| fastrand::u32(..).into()),
         deadline: timeout.map(|timeout| Instant::now() + timeout),
     };

@@ -78,6 +78,8 @@ mod promises_hold_when {
         owner_flash_has_a_bad_sector
         owner_starts_with_dead_flash
         owner_starts_with_hung_flash
+        power_cut_leaves_one_drive
+        flash_syncs_fail
         both_copies_gone
         retire
         migrate_around
@@ -107,6 +109,17 @@ mod promises_hold_when {
 fn promises_hold_through_random_faults() -> Result<()> {
     chaos(&["--seed", "1", "--duration", "15s", "--netns", "--hosts", "4", "--disks", "3"])
         .map(drop)
+}
+
+#[test]
+fn promises_hold_through_random_faults_and_power_cuts_on_block_devices() -> Result<()> {
+    let shape = ["--duration", "15s", "--hosts", "4", "--disks", "3"];
+    chaos(&[&["--seed", "2", "--flash", "device"], &shape[..]].concat()).map(drop)
+}
+
+#[test]
+fn promises_hold_through_power_cuts_when_each_write_syncs_itself() -> Result<()> {
+    chaos(&["--seed", "1", "--flash", "file", "--scenario", "power-cut-leaves-one-drive"]).map(drop)
 }
 
 #[test]

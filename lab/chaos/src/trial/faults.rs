@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{
-    EtcdSnapshot, FaultyFile, FileMode, FlashSnapshot, TwinFlash, TwinStart, VolumeFault,
-    wait_until,
+    Cluster, EtcdSnapshot, FaultyFile, FileMode, FlashKind, FlashSnapshot, TwinFlash, TwinStart,
+    VolumeFault, wait_until,
 };
 use tandem_cluster::roster::Roster;
 
@@ -32,6 +32,8 @@ pub(super) struct Damage {
     faulty_volumes: BTreeSet<Arc<str>>,
     /// The devices of the hosts that run on faulty flash, whether or not it misbehaves now.
     faulty_flash: BTreeMap<String, FaultyFile>,
+    /// What was lost from the caches of the devices that those have replaced.
+    lost_sectors: u64,
 }
 
 /// A way to put a process out of action without touching its files.
@@ -54,8 +56,6 @@ impl Trial {
 
     fn expect_death(&mut self, kind: &'static str, name: &str) -> Result<()> {
         self.inject(kind, name);
-        // A process cannot end while the kernel waits for its device.
-        self.damage.faulty_flash.get(name).inspect(|it| it.fail_if_hung());
         self.damage.paused.remove(name);
         self.damage.dead.insert(name.to_owned());
         self.tell_vms_on(name, Fact::HostDown)
@@ -71,18 +71,44 @@ impl Trial {
         Ok(())
     }
 
-    /// Kills these processes at the same moment.
+    /// Kills these processes at the same moment. For a host on faulty flash, that is a power cut.
     pub fn kill(&mut self, names: &[&str]) -> Result<()> {
         self.nobody_died()?;
         names.iter().try_for_each(|name| self.expect_death("kill", name))?;
-        self.cluster.kill_together(names)
+        let drives = names.iter().filter_map(|name| self.damage.faulty_flash.get(*name));
+        self.cluster.cut_power(names, &drives.collect::<Vec<_>>())
     }
 
     /// Asks a process to exit, and waits until it has.
     pub fn shut_down(&mut self, name: &str) -> Result<()> {
         self.nobody_died()?;
         self.expect_death("shutdown", name)?;
-        self.cluster.stop(name)
+        self.let_exit(name, |cluster| cluster.stop(name))
+    }
+
+    /// Cuts the power of a process's drive, if it has one, after `exit` has seen the process go.
+    fn let_exit(&self, name: &str, exit: impl FnOnce(&Cluster) -> Result<()>) -> Result<()> {
+        let drive = self.damage.faulty_flash.get(name);
+        // A process cannot end while the kernel waits for its device.
+        drive.inspect(|it| it.fail_if_hung());
+        exit(&self.cluster)?;
+        Ok(drive.map_or(Ok(()), FaultyFile::cut_power)?)
+    }
+
+    /// Restarts the hosts of a new cluster on drives, if the trial is to have them.
+    pub(super) fn move_to_drives(&mut self) -> Result<()> {
+        for host in self.options.flash.iter().flat_map(|_| self.cluster.hosts()).collect::<Vec<_>>()
+        {
+            self.cluster.stop(&host)?;
+            self.restart(&host)?;
+        }
+        Ok(())
+    }
+
+    /// How many written sectors the hosts' drives have lost from their caches.
+    pub fn lost_sectors(&self) -> u64 {
+        let present = self.damage.faulty_flash.values().map(FaultyFile::lost_sectors);
+        self.damage.lost_sectors + present.sum::<u64>()
     }
 
     /// Kills these hosts and removes their flash.
@@ -143,8 +169,10 @@ impl Trial {
         ensure!(twin.outcome()? == TwinStart::Joined, "the twin did not join:\n{}", twin.log()?);
         self.dawdle(TWIN_TENURE);
         self.expect_death("displacement", host)?;
-        self.cluster.resume(host)?;
-        wait_until("the displaced daemon to stop", || !self.cluster.is_alive(host))
+        self.let_exit(host, |cluster| {
+            cluster.resume(host)?;
+            wait_until("the displaced daemon to stop", || !cluster.is_alive(host))
+        })
     }
 
     /// Declares a dead host gone for good.
@@ -158,13 +186,17 @@ impl Trial {
     /// Starts a dead process again.
     pub fn restart(&mut self, name: &str) -> Result<()> {
         self.expect_start(name)?;
-        self.cluster.start(name)
+        match self.options.flash.is_some() && self.cluster.hosts().iter().any(|it| it == name) {
+            true => self.start_on_faulty_flash(name, FileMode::Working),
+            false => self.cluster.start(name),
+        }
     }
 
     fn expect_start(&mut self, name: &str) -> Result<()> {
         self.say(format_args!("start {name}"));
         self.damage.dead.remove(name);
-        self.damage.faulty_flash.remove(name);
+        let old_drive = self.damage.faulty_flash.remove(name);
+        self.damage.lost_sectors += old_drive.map_or(0, |it| it.lost_sectors());
         self.tell_vms_on(name, Fact::HostUp)
     }
 
@@ -175,7 +207,12 @@ impl Trial {
         if mode != FileMode::Working {
             self.inject("flash fault at start", format_args!("{host}: {mode:?}"));
         }
-        let device = self.cluster.start_on_faulty_flash(host, mode)?;
+        self.start_on_faulty_flash(host, mode)
+    }
+
+    fn start_on_faulty_flash(&mut self, host: &str, mode: FileMode) -> Result<()> {
+        let kind = self.options.flash.unwrap_or(FlashKind::File);
+        let device = self.cluster.start_on_faulty_flash(host, kind, mode)?;
         self.damage.faulty_flash.insert(host.to_owned(), device);
         Ok(())
     }

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use serde::Serialize;
-use tandem_cluster::harness::Cluster;
+use tandem_cluster::harness::{Cluster, FlashKind};
 pub use vm::Vm;
 
 use crate::check::{Checker, Verdict};
@@ -51,6 +51,8 @@ pub struct Options {
     /// The `tandem` that runs the cluster.
     pub binary: PathBuf,
     pub front_end: FrontEnd,
+    /// What every host has for a drive, if its flash is not to be plain memory.
+    pub flash: Option<FlashKind>,
     pub seed: u64,
     /// When to give up.
     pub deadline: Option<Instant>,
@@ -69,6 +71,8 @@ pub struct Setup {
     pub standbys: bool,
     /// Nothing is destaged unasked while there is space, so idle disks stay dirty.
     pub holds_dirty_data: bool,
+    /// The hosts' drives, for a story that needs them, unless [`Options::flash`] says otherwise.
+    pub flash: Option<FlashKind>,
 }
 
 impl Setup {
@@ -80,6 +84,7 @@ impl Setup {
         short_array_deadline: false,
         standbys: true,
         holds_dirty_data: false,
+        flash: None,
     };
 
     pub const fn hosts(self, hosts: usize) -> Self {
@@ -88,6 +93,10 @@ impl Setup {
 
     pub const fn netns(self) -> Self {
         Self { netns: true, ..self }
+    }
+
+    pub const fn on_devices(self) -> Self {
+        Self { flash: Some(FlashKind::Device), ..self }
     }
 
     pub const fn array_iops(self, array_iops: u64) -> Self {
@@ -151,6 +160,8 @@ pub struct Report {
     error: Option<String>,
     /// How many of each fault and move.
     injected: BTreeMap<&'static str, u64>,
+    /// How many written sectors the drives lost from their caches.
+    lost_sectors: u64,
     #[serde(flatten)]
     verdict: Verdict,
 }
@@ -166,7 +177,8 @@ impl Trial {
         let started = Instant::now();
         let mut trial = Self::start(setup, options)?;
         trial.say(format_args!("{name}, seed {}, in {:?}", options.seed, trial.cluster.dir()));
-        let error = story(&mut trial).and_then(|()| trial.calm()).err();
+        let played = trial.move_to_drives().and_then(|()| story(&mut trial));
+        let error = played.and_then(|()| trial.calm()).err();
         let verdict = trial.judge.checker().verdict().clone();
         let passed = error.is_none() && verdict.is_clean();
         if !passed {
@@ -178,6 +190,7 @@ impl Trial {
             seconds: started.elapsed().as_secs(),
             passed,
             error: error.map(|error| format!("{error:#}")),
+            lost_sectors: trial.lost_sectors(),
             injected: trial.injected,
             verdict,
         })
@@ -201,7 +214,7 @@ impl Trial {
             disks: Vec::new(),
             cluster: if setup.netns { builder.netns() } else { builder }.up()?,
             rng: fastrand::Rng::with_seed(options.seed),
-            options: options.clone(),
+            options: Options { flash: options.flash.or(setup.flash), ..options.clone() },
             recorder: Recorder::new(judge.clone()),
             judge,
             attachments: 0,
@@ -272,6 +285,9 @@ impl fmt::Display for Report {
         let kinds: Vec<_> = self.injected.iter().map(|(kind, n)| format!("{n} {kind}")).collect();
         let total: u64 = self.injected.values().sum();
         writeln!(f, "{total} faults and moves injected: {}", kinds.join(", "))?;
+        if self.lost_sectors > 0 {
+            writeln!(f, "{} unsynced sectors were lost", self.lost_sectors)?;
+        }
         self.verdict.fmt(f)
     }
 }

@@ -6,14 +6,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use tandem_admin::Config;
 use tandem_array::{ArrayAdmin, ClientOptions, VolumeFault, VolumeUri};
 use tandem_tls::Role;
 use tempfile::TempPath;
 
-use super::{Cluster, FaultyFile, FileMode, run_tool, wait_for, wait_until};
+use super::{Cluster, FaultyFile, FileMode, FlashKind, run_tool, wait_for, wait_until};
 
 /// A copy of a host's flash, deleted when dropped.
 #[derive(Debug)]
@@ -41,24 +41,33 @@ impl Cluster {
 
     /// Sends SIGKILL, and returns when the process has gone.
     pub fn kill(&self, name: &str) -> Result<()> {
-        self.end(&[name], Signal::KILL)
+        self.kill_together(&[name])
     }
 
     /// Sends SIGKILL to all of them before waiting for any.
     pub fn kill_together(&self, names: &[&str]) -> Result<()> {
-        self.end(names, Signal::KILL)
+        self.cut_power(names, &[])
+    }
+
+    /// Kills these processes, and cuts the power of these drives under them. No process sees its
+    /// drive fail.
+    pub fn cut_power(&self, names: &[&str], drives: &[&FaultyFile]) -> Result<()> {
+        drives.iter().for_each(|drive| drive.set(FileMode::Hung));
+        self.end(names, Signal::KILL, drives)
     }
 
     /// Sends SIGTERM, and returns when the process has gone.
     pub fn stop(&self, name: &str) -> Result<()> {
-        self.end(&[name], Signal::TERM)
+        self.end(&[name], Signal::TERM, &[])
     }
 
-    fn end(&self, names: &[&str], signal: Signal) -> Result<()> {
+    fn end(&self, names: &[&str], signal: Signal, drives: &[&FaultyFile]) -> Result<()> {
         let members = names.iter().map(|name| self.process(name)).collect::<Result<Vec<_>>>()?;
         for member in &members {
             member.identity().signal(signal)?;
         }
+        // A process cannot end while the kernel waits for its drive.
+        drives.iter().try_for_each(|drive| drive.cut_power())?;
         wait_until(&format!("{names:?} to exit"), || !members.iter().any(|it| it.is_alive()))
     }
 
@@ -80,10 +89,23 @@ impl Cluster {
     }
 
     /// Starts a dead host on flash that can be made to fail. Its next start is on plain flash again.
-    pub fn start_on_faulty_flash(&self, host: &str, mode: FileMode) -> Result<FaultyFile> {
-        FaultyFile::interpose(&self.dead_hosts_flash(host)?.canonicalize()?, mode, || {
-            self.start(host)
-        })
+    pub fn start_on_faulty_flash(
+        &self,
+        host: &str,
+        kind: FlashKind,
+        mode: FileMode,
+    ) -> Result<FaultyFile> {
+        let path = self.dead_hosts_flash(host)?;
+        if !path.exists() {
+            let config = Config::load(&self.config_path())?;
+            let size = config.hosts.get(&host.parse()?).and_then(|it| it.flash_size);
+            File::create(&path)?.set_len(size.context("the host's flash has no size")?)?;
+        }
+        let (path, start) = (path.canonicalize()?, || self.start(host));
+        match kind {
+            FlashKind::File => FaultyFile::interpose(&path, mode, start),
+            FlashKind::Device => FaultyFile::interpose_device(&path, mode, start),
+        }
     }
 
     /// Whether the process exists. A paused one does.

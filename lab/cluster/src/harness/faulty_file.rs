@@ -1,4 +1,5 @@
-//! Flash that fails or hangs under a running daemon: a FUSE file system that consists of one file.
+//! Flash that fails, hangs or loses power under a running daemon: a FUSE file system that consists
+//! of one file, and has a volatile cache.
 
 use std::ffi::CString;
 use std::fs::File;
@@ -7,18 +8,25 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use fuser::{
     Config, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, INodeNo, KernelConfig,
     LockOwner, OpenFlags, ReplyAttr, ReplyData, ReplyEmpty, ReplyOpen, ReplyWrite, Request,
-    Session, SessionACL, WriteFlags,
+    Session, SessionACL, SetAttr, WriteFlags,
 };
 use parking_lot::{Mutex, RwLock};
-use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, unmount};
+
+use super::loop_device;
+use super::volatile_cache::VolatileCache;
 
 const THREADS: usize = 2;
+/// Long enough for a power cut to find writes that wait for a sync.
+const SYNC_TIME: Duration = Duration::from_micros(500);
+const SYNCS_PER_FAILURE: u32 = 50;
 /// As many as one shard ever has in flight.
 const QUEUE_DEPTH: u16 = 1024;
 
@@ -33,6 +41,17 @@ pub enum FileMode {
     Hung,
     /// Reads that include this byte fail with `EIO`.
     BadSector(u64),
+    /// Now and then a sync fails with `EIO`, and the cache is lost as in a power cut.
+    FlakySyncs,
+}
+
+/// What a daemon takes a [`FaultyFile`] for. It drives either through io_uring and direct I/O.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum FlashKind {
+    /// A file, on which each write syncs itself.
+    File,
+    /// A block device that needs flushes, on which writes share their syncs.
+    Device,
 }
 
 /// The switch of a file that a process has opened through FUSE. Dropping it heals the file.
@@ -60,9 +79,9 @@ impl FaultyFile {
     ) -> Result<Self> {
         let read_write = |path: &Path| File::options().read(true).write(true).open(path);
         let file = read_write(path).with_context(|| format!("cannot open {}", path.display()))?;
-        let size = file.metadata()?.len();
-        let device = Device { file, size, queue_depth, mode: mode.into(), held: Mutex::default() };
-        let this = Self(Arc::new(device));
+        let medium = Medium { file, cache: Mutex::default(), lost_sectors: AtomicU64::new(0) };
+        let (mode, held) = (RwLock::new(Some(mode)), Mutex::default());
+        let this = Self(Arc::new(Device { medium, queue_depth, mode, held }));
 
         let fuse = read_write("/dev/fuse".as_ref()).context("faulty flash needs /dev/fuse")?;
         let options = format!("fd={},rootmode=100000,user_id=0,group_id=0", fuse.as_raw_fd());
@@ -78,18 +97,51 @@ impl FaultyFile {
         opened.map(|()| this)
     }
 
-    /// Changes the mode. When it returns, whatever was hung has been treated by the new mode.
+    /// The same as [`Self::interpose`], but `path` leads to a block device over the file.
+    pub fn interpose_device(
+        path: &Path,
+        mode: FileMode,
+        open: impl FnOnce() -> Result<()>,
+    ) -> Result<Self> {
+        let mut device = None;
+        let this = Self::interpose(path, FileMode::Working, || {
+            device = Some(loop_device::attach(path, &["--direct-io=on", "--sector-size=512"])?);
+            Ok(())
+        })?;
+        let (node, _held_open) = device.context("no loop device was attached")?;
+        this.set(mode);
+        mount_bind(node, path).context("cannot put a loop device in the flash's place")?;
+        let opened = open();
+        unmount(path, UnmountFlags::DETACH).context("cannot unmount the loop device")?;
+        opened.map(|()| this)
+    }
+
+    /// Changes the mode, unless the power is cut. When it returns, whatever was hung has been treated
+    /// by the new mode.
     pub fn set(&self, new: FileMode) {
-        let mut mode = self.0.mode.write();
+        let Some(mode) = &mut *self.0.mode.write() else { return };
         *mode = new;
         if new != FileMode::Hung {
-            self.0.held.lock().drain(..).for_each(|operation| operation(&self.0.file, new));
+            self.0.held.lock().drain(..).for_each(|operation| operation(&self.0.medium, Some(new)));
         }
+    }
+
+    /// Loses and tears the writes that are unsynced or hung, and fails every operation from now on.
+    pub fn cut_power(&self) -> io::Result<()> {
+        let mut mode = self.0.mode.write();
+        *mode = None;
+        self.0.held.lock().drain(..).for_each(|operation| operation(&self.0.medium, None));
+        self.0.medium.lose_cache()
+    }
+
+    /// How many written sectors have been lost from the cache.
+    pub fn lost_sectors(&self) -> u64 {
+        self.0.medium.lost_sectors.load(Relaxed)
     }
 
     /// Turns a hang into errors, as a driver does when it gives up on its device.
     pub fn fail_if_hung(&self) {
-        if *self.0.mode.read() == FileMode::Hung {
+        if *self.0.mode.read() == Some(FileMode::Hung) {
             self.set(FileMode::Failing);
         }
     }
@@ -106,23 +158,57 @@ impl Drop for FaultyFile {
     }
 }
 
-type Operation = Box<dyn FnOnce(&File, FileMode) + Send>;
+/// It is given the mode, or `None` if the power is being cut.
+type Operation = Box<dyn FnOnce(&Medium, Option<FileMode>) + Send>;
 
 struct Device {
     queue_depth: u16,
-    file: File,
-    size: u64,
-    mode: RwLock<FileMode>,
+    medium: Medium,
+    /// `None` once the power is cut.
+    mode: RwLock<Option<FileMode>>,
     held: Mutex<Vec<Operation>>,
+}
+
+/// The real file is never synced, since no test that uses this cuts the machine's own power.
+struct Medium {
+    file: File,
+    cache: Mutex<VolatileCache>,
+    lost_sectors: AtomicU64,
+}
+
+impl Medium {
+    fn lose_cache(&self) -> io::Result<()> {
+        let lost = self.cache.lock().lose(&self.file, &mut fastrand::Rng::new())?;
+        self.lost_sectors.fetch_add(lost, Relaxed);
+        Ok(())
+    }
+
+    /// Makes the first `writes` durable.
+    fn sync(&self, writes: u64, mode: Option<FileMode>) -> io::Result<()> {
+        match mode {
+            Some(FileMode::FlakySyncs) if fastrand::u32(..SYNCS_PER_FAILURE) == 0 => {
+                self.lose_cache().and_then(|()| Err(io_error()))
+            }
+            Some(FileMode::Failing) | None => Err(io_error()),
+            Some(_) => {
+                self.cache.lock().sync(writes);
+                Ok(())
+            }
+        }
+    }
+}
+
+fn io_error() -> io::Error {
+    io::Error::from_raw_os_error(libc::EIO)
 }
 
 struct Server(Arc<Device>);
 
 impl Server {
-    fn submit(&self, operation: impl FnOnce(&File, FileMode) + Send + 'static) {
+    fn submit(&self, operation: impl FnOnce(&Medium, Option<FileMode>) + Send + 'static) {
         match *self.0.mode.read() {
-            FileMode::Hung => self.0.held.lock().push(Box::new(operation)),
-            mode => operation(&self.0.file, mode),
+            Some(FileMode::Hung) => self.0.held.lock().push(Box::new(operation)),
+            mode => operation(&self.0.medium, mode.or(Some(FileMode::Failing))),
         }
     }
 }
@@ -136,10 +222,13 @@ impl Filesystem for Server {
     }
 
     fn getattr(&self, _: &Request, ino: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let Ok(size) = self.0.medium.file.metadata().map(|it| it.len()) else {
+            return reply.error(Errno::EIO);
+        };
         let attributes = FileAttr {
             ino,
-            size: self.0.size,
-            blocks: self.0.size / 512,
+            size,
+            blocks: size / 512,
             atime: UNIX_EPOCH,
             mtime: UNIX_EPOCH,
             ctime: UNIX_EPOCH,
@@ -154,6 +243,22 @@ impl Filesystem for Server {
             flags: 0,
         };
         reply.attr(&Duration::from_secs(3600), &attributes);
+    }
+
+    /// Formatting a file sets its size.
+    fn setattr(
+        &self,
+        request: &Request,
+        ino: INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        match changes.size.map_or(Ok(()), |size| self.0.medium.file.set_len(size)) {
+            Ok(()) => self.getattr(request, ino, None, reply),
+            Err(error) => reply.error(error.into()),
+        }
     }
 
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -174,8 +279,9 @@ impl Filesystem for Server {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.submit(move |file, mode| {
-            let bytes = offset..offset + u64::from(size);
+        self.submit(move |Medium { file, .. }, mode| {
+            let (mode, bytes) =
+                (mode.unwrap_or(FileMode::Failing), offset..offset + u64::from(size));
             let is_bad = matches!(mode, FileMode::BadSector(at) if bytes.contains(&at));
             if is_bad || mode == FileMode::Failing {
                 return reply.error(Errno::EIO);
@@ -196,25 +302,33 @@ impl Filesystem for Server {
         offset: u64,
         data: &[u8],
         _: WriteFlags,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let data = data.to_vec();
-        self.submit(move |file, mode| match mode {
-            FileMode::Failing => reply.error(Errno::EIO),
-            _ => match file.write_all_at(&data, offset) {
+        let (data, syncs_itself) = (data.to_vec(), flags.0 & libc::O_DSYNC != 0);
+        self.submit(move |medium, mode| {
+            if mode == Some(FileMode::Failing) {
+                return reply.error(Errno::EIO);
+            }
+            let mut cache = medium.cache.lock();
+            let (written, writes) = (cache.write(&medium.file, offset, &data), cache.writes());
+            drop(cache);
+            let must_sync = syncs_itself || mode.is_none();
+            match written.and_then(|()| if must_sync { medium.sync(writes, mode) } else { Ok(()) })
+            {
                 Ok(()) => reply.written(data.len() as u32),
                 Err(error) => reply.error(error.into()),
-            },
+            }
         });
     }
 
-    /// The real file is not synced, since no test that uses this cuts the machine's power.
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.submit(move |_, mode| match mode {
-            FileMode::Failing => reply.error(Errno::EIO),
-            _ => reply.ok(),
+        let writes = self.0.medium.cache.lock().writes();
+        std::thread::sleep(SYNC_TIME);
+        self.submit(move |medium, mode| match medium.sync(writes, mode) {
+            Ok(()) => reply.ok(),
+            Err(error) => reply.error(error.into()),
         });
     }
 }

@@ -24,12 +24,8 @@ impl LoopDevice {
     pub fn new(dir: &Path, size_bytes: u64) -> Result<Self> {
         let backing = tempfile::NamedTempFile::new_in(dir)?;
         backing.as_file().set_len(size_bytes)?;
-        let made = run_tool(Command::new("losetup").args(["--find", "--show"]).arg(backing.path()));
-        let path = PathBuf::from(made.context("a loop device needs root")?.trim());
-        let open = File::open(&path);
-        // For a device that is open, this only takes effect at the last close.
-        run_tool(Command::new("losetup").arg("--detach").arg(&path))?;
-        Ok(Self { path, size_bytes, backing: backing.into_file(), _open: open? })
+        let (path, open) = attach(backing.path(), &[])?;
+        Ok(Self { path, size_bytes, backing: backing.into_file(), _open: open })
     }
 
     /// Its node in `/dev`.
@@ -53,4 +49,14 @@ impl LoopDevice {
         }
         Ok(())
     }
+}
+
+/// Makes a loop device over `file`, which lasts until its last close. Returns its node, and it open.
+pub(super) fn attach(file: &Path, options: &[&str]) -> Result<(PathBuf, File)> {
+    let made = run_tool(Command::new("losetup").args(["--find", "--show"]).args(options).arg(file));
+    let path = PathBuf::from(made.context("a loop device needs root")?.trim());
+    let open = File::open(&path);
+    // For a device that is open, this only takes effect at the last close.
+    run_tool(Command::new("losetup").arg("--detach").arg(&path))?;
+    Ok((path, open?))
 }

@@ -26,6 +26,7 @@ mod partition;
 mod san;
 mod twin;
 mod valve;
+mod volatile_cache;
 mod wait;
 
 use std::path::{Path, PathBuf};
@@ -38,7 +39,7 @@ pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use etcd_loss::EtcdSnapshot;
 pub use faults::FlashSnapshot;
-pub use faulty_file::{FaultyFile, FileMode};
+pub use faulty_file::{FaultyFile, FileMode, FlashKind};
 pub use frozen::FrozenThread;
 pub use loop_device::LoopDevice;
 pub use san::San;
