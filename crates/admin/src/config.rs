@@ -119,6 +119,7 @@ impl HostSection {
             admin: self.admin.clone(),
             evacuating: false,
             retired: Vec::new(),
+            retired_at: None,
             failed_over: Vec::new(),
             unknown: Default::default(),
         }

@@ -68,8 +68,8 @@ pub enum Error {
     Stopped { name: String, reason: String },
     #[error(transparent)]
     Unusable(tandem_protocol::Refusal),
-    #[error("{0} answers, so it is not gone: leave it out of --gone")]
-    NotGone(HostId),
+    #[error(transparent)]
+    Recovery(#[from] tandem_protocol::recovery::Refused),
     #[error("{0}: check that its daemon runs, with `tandem status`")]
     Silent(String),
     #[error(

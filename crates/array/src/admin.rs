@@ -4,7 +4,7 @@ use std::io;
 
 use tandem_log::Epoch;
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
-use tandem_protocol::{DiskSpec, MAX_ARRAY_BYTES, Refusal, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, MAX_ARRAY_BYTES, Refusal, Token, Volume};
 
 use crate::client::dial::dial;
 use crate::iscsi::probe;
@@ -141,6 +141,22 @@ impl ArrayAdmin {
         Ok(VolumeFacts { fence, superblock: JournalSuperblock::decode(&bytes) })
     }
 
+    /// Fences a volume against every owner up to `epoch`. A later fence is left as it is.
+    pub async fn end_epoch(&self, volume: &Volume, epoch: Epoch) -> Result<(), AdminError> {
+        let token = Token::ending(epoch);
+        match volume.uri.parse()? {
+            VolumeUri::Iscsi(lun) => probe::fence(lun.expecting(volume), token).await,
+            VolumeUri::Test { address, name } => {
+                let identity = volume.identity.clone();
+                let call = Call::Io { volume: name, identity, token, op: ArrayOp::Fence };
+                match self.exchange(&address, call).await? {
+                    Ok(_) | Err(ArrayError::Fenced | ArrayError::TokenUsed) => Ok(()),
+                    Err(error) => Err(AdminError::Refused(error.to_string())),
+                }
+            }
+        }
+    }
+
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.
     pub async fn give_back(&self, volume: &Volume, epoch: Epoch) -> Result<(), AdminError> {
         match volume.uri.parse()? {
@@ -180,14 +196,26 @@ impl ArrayAdmin {
         call: Call,
         expected: fn(Answer) -> Option<T>,
     ) -> Result<T, AdminError> {
-        let unreachable = |source| AdminError::Unreachable { address: address.to_owned(), source };
+        let result = self.exchange(address, call).await?;
+        let answer = result.map_err(|error| AdminError::Refused(error.to_string()))?;
+        let unexpected = || wire::invalid("it answered another question");
+        expected(answer).ok_or_else(|| unreachable(address, unexpected()))
+    }
+
+    async fn exchange(
+        &self,
+        address: &str,
+        call: Call,
+    ) -> Result<Result<Answer, ArrayError>, AdminError> {
         let exchange = dial(address, &self.options, async |mut reader, mut writer| {
             writer.send(&Request { id: 0, call }).await?;
             writer.flush().await?;
             reader.receive::<Response>().await
         });
-        let result = exchange.await.map_err(unreachable)?.result;
-        let answer = result.map_err(|error| AdminError::Refused(error.to_string()))?;
-        expected(answer).ok_or_else(|| unreachable(wire::invalid("it answered another question")))
+        Ok(exchange.await.map_err(|source| unreachable(address, source))?.result)
     }
+}
+
+fn unreachable(address: &str, source: io::Error) -> AdminError {
+    AdminError::Unreachable { address: address.to_owned(), source }
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 use utoipa::ToSchema;
 
+use crate::Doubt;
 use crate::limits::{JOURNAL_SUPERBLOCK_BYTES, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
 
@@ -111,6 +112,15 @@ pub struct Volume {
     pub identity: Option<VolumeId>,
     /// The size of the journal, which starts where the disk ends.
     pub journal_bytes: u64,
+}
+
+impl Volume {
+    /// The part of the URI that is the same whichever password and options it is reached with.
+    pub fn place(&self) -> &str {
+        let after_scheme = self.uri.split_once("://").map_or(&*self.uri, |(_, rest)| rest);
+        let before_query = after_scheme.split('?').next().unwrap_or_default();
+        before_query.rsplit('@').next().unwrap_or_default()
+    }
 }
 
 /// Leaves out the password that a URI may have before an `@`.
@@ -235,6 +245,9 @@ pub struct Entry {
     /// Why no host may act on this entry until `tandem recover` has rebuilt it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stopped: Option<String>,
+    /// What `tandem recover` could not prove, if it was a recovery that stopped the disk.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Box<Doubt>>,
     /// The operator has removed the disk. The entry stays as a tombstone, because a holder frees
     /// records only below a watermark, and never because an entry is missing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -266,6 +279,7 @@ impl Entry {
             era: Era::default(),
             rebuilt: false,
             stopped: None,
+            doubt: None,
             removed: false,
             unknown: UnknownFields::new(),
         }
@@ -293,7 +307,7 @@ impl Entry {
     /// What is left of a disk once it is removed. Its watermark frees every record, and it has no
     /// URI, since that may hold a password.
     pub fn tombstone(&self) -> Self {
-        let mut tombstone = Self { removed: true, stopped: None, ..self.clone() };
+        let mut tombstone = Self { removed: true, stopped: None, doubt: None, ..self.clone() };
         tombstone.spec.volume.uri.clear();
         tombstone.raise_watermark(Seq::FIRST_FILL);
         tombstone.set_version_after(self);
@@ -319,13 +333,14 @@ impl Entry {
 
     /// A field that is not named here counts as part of the log's state. Whether an unknown field
     /// does is for the release that knows it to say, by the log version.
-    fn has_same_log(&self, other: &Self) -> bool {
+    pub(crate) fn has_same_log(&self, other: &Self) -> bool {
         let Self { attachment, migration, generation, epoch, taker, log, era, .. } = *other;
-        let (spec, stopped) = (other.spec.clone(), other.stopped.clone());
+        let (spec, stopped, doubt) =
+            (other.spec.clone(), other.stopped.clone(), other.doubt.clone());
         let (rebuilt, removed, unknown) = (other.rebuilt, other.removed, other.unknown.clone());
         let claimed =
             Self { spec, attachment, migration, generation, epoch, taker, ..self.clone() };
-        Self { log, era, rebuilt, stopped, removed, unknown, ..claimed } == *other
+        Self { log, era, rebuilt, stopped, doubt, removed, unknown, ..claimed } == *other
     }
 
     /// Gives an entry that is about to replace `old` its log version.

@@ -19,6 +19,7 @@
 mod boundary;
 mod calls;
 mod disk;
+mod doubt;
 mod entry;
 mod fleet;
 mod fullness;
@@ -47,6 +48,7 @@ mod tuning;
 mod write;
 
 pub use boundary::*;
+pub use doubt::{Doubt, Floor, Unproved};
 pub use entry::*;
 pub use host::{Host, HostConfig};
 pub use ledger::LedgerRecord;

@@ -83,6 +83,7 @@ async fn main() {
         let report = |it: Stored| seen.send(it.entry.unwrap().watermark.0).unwrap();
         let (domain, peer, admin, flashes, retired) = Default::default();
         let record = HostRecord {
+            retired_at: None,
             domain,
             flash: FlashId(0),
             flashes,

@@ -248,10 +248,10 @@ impl Registry {
     }
 
     /// The keys of what no two disks may share: a name, a volume's address, and its identity.
-    pub fn unique_keys(&self, spec: &DiskSpec) -> Vec<String> {
+    fn unique_keys(&self, spec: &DiskSpec) -> Vec<String> {
         let keys = self.keys();
         let identity = spec.volume.identity.iter().map(|identity| keys.volume_id(identity));
-        [keys.name(&spec.name), keys.volume(&spec.volume.uri)].into_iter().chain(identity).collect()
+        [keys.name(&spec.name), keys.volume(&spec.volume)].into_iter().chain(identity).collect()
     }
 
     pub(crate) async fn transact(&self, transaction: Txn) -> Result<TxnResponse> {

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
-use tandem_protocol::{HostInfo, Revision, UnknownFields};
+use tandem_protocol::recovery::FlashHistory;
+use tandem_protocol::{Era, HostInfo, Revision, UnknownFields};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, encode};
@@ -31,6 +32,9 @@ pub struct HostRecord {
     pub evacuating: bool,
     /// Flash that the operator has declared gone for good.
     pub retired: Vec<FlashId>,
+    /// The registry's position when that last happened.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retired_at: Option<(Era, Revision)>,
     /// The disks that `tandem host failover` has set out to take from it since it last started.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_over: Vec<String>,
@@ -45,6 +49,28 @@ impl HostRecord {
         self.retired.contains(&self.flash)
     }
 
+    /// What it says of the host's flash devices.
+    pub fn history(&self) -> FlashHistory {
+        FlashHistory {
+            flashes: self.flashes.iter().chain([&self.flash]).copied().collect(),
+            retired: self.retired.iter().copied().collect(),
+            retired_at: self.retired_at,
+        }
+    }
+
+    /// The record with what a recovery has learned of the host's flash devices.
+    pub fn with_history(self, learned: &FlashHistory) -> Self {
+        let mut history = self.history();
+        history.merge(learned);
+        let FlashHistory { flashes, retired, retired_at } = history;
+        Self {
+            flashes: Vec::from_iter(flashes),
+            retired: Vec::from_iter(retired),
+            retired_at,
+            ..self
+        }
+    }
+
     /// The record after a start that `fresh` describes.
     pub(crate) fn restarted_as(self, fresh: &Self) -> Self {
         // The replacement of a retired host starts in service.
@@ -52,7 +78,14 @@ impl HostRecord {
         let mut flashes = if self.flashes.is_empty() { vec![self.flash] } else { self.flashes };
         flashes.retain(|flash| !fresh.flashes.contains(flash));
         flashes.extend(&fresh.flashes);
-        Self { evacuating, flashes, retired: self.retired, unknown: self.unknown, ..fresh.clone() }
+        Self {
+            evacuating,
+            flashes,
+            retired: self.retired,
+            retired_at: self.retired_at,
+            unknown: self.unknown,
+            ..fresh.clone()
+        }
     }
 }
 

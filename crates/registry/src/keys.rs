@@ -3,6 +3,7 @@
 //! ```text
 //! cluster/ids/ID        empty; a host uses no etcd that lacks the id on its flash
 //! cluster/admission     the era whose entries may change, or why none may
+//! last-recovery         the era of the last recovery that began
 //! disks/ID              the entry, or a removed disk's tombstone
 //! names/NAME            ID; made and removed with the entry
 //! volumes/PLACE         NAME; likewise, so that no volume serves two disks
@@ -18,7 +19,7 @@ use etcd_client::{KeyValue, ResponseHeader, TxnOpResponse, TxnResponse};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tandem_log::{ClusterId, DiskId, HostId};
-use tandem_protocol::VolumeId;
+use tandem_protocol::{Volume, VolumeId};
 
 use crate::{Error, Result};
 
@@ -39,6 +40,10 @@ impl Keys {
         format!("{}admission", self.cluster())
     }
 
+    pub fn last_recovery(&self) -> String {
+        format!("{}/last-recovery", self.prefix)
+    }
+
     pub fn disks(&self) -> String {
         format!("{}/disks/", self.prefix)
     }
@@ -51,12 +56,8 @@ impl Keys {
         format!("{}/names/{name}", self.prefix)
     }
 
-    /// The same volume has the same key whichever password and options it is reached with.
-    pub fn volume(&self, uri: &str) -> String {
-        let after_scheme = uri.split_once("://").map_or(uri, |(_, rest)| rest);
-        let before_query = after_scheme.split('?').next().unwrap_or_default();
-        let place = before_query.rsplit('@').next().unwrap_or_default();
-        format!("{}/volumes/{place}", self.prefix)
+    pub fn volume(&self, volume: &Volume) -> String {
+        format!("{}/volumes/{}", self.prefix, volume.place())
     }
 
     pub fn volume_id(&self, identity: &VolumeId) -> String {

@@ -25,7 +25,6 @@ pub use follow::Watches;
 pub use hosts::{Fleet, HostRecord, Member};
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};
-pub use rebuild::{Listing, Precondition};
 
 /// Why the registry could not do as it was asked.
 #[derive(Debug, thiserror::Error)]
@@ -76,8 +75,6 @@ pub enum Error {
     MustRejoin,
     #[error("no disk's entry can change, because {0}: run `tandem recover`")]
     Halted(String),
-    #[error("etcd changed during the recovery, perhaps by another one: run `tandem recover` again")]
-    RecoveryOvertaken,
 }
 
 impl Error {

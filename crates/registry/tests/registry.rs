@@ -8,13 +8,13 @@ use std::pin::pin;
 use etcd::{Etcd, answered, in_time, registry_at};
 use serde_json::{Value, json};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
+use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
     DiskSpec, Entry, Era, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Revision, Stored,
     Volume,
 };
 use tandem_registry::{
-    BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Listing, Precondition, Registry, Run,
-    Watches,
+    BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Registry, Run, Watches,
 };
 use tokio::sync::watch;
 
@@ -47,6 +47,7 @@ fn record(flash: u64) -> HostRecord {
         admin,
         evacuating: false,
         retired: vec![],
+        retired_at: None,
         failed_over: Vec::new(),
         unknown: Default::default(),
     }
@@ -432,13 +433,19 @@ async fn a_swap_from_before_a_recovery_never_lands_after_it() {
     let etcd = Etcd::start(1);
     let registry = etcd.registry();
     let disk = create(&registry, 1).await;
-    let (overtaken, halt) =
-        (registry.begin_recovery().await.unwrap(), registry.begin_recovery().await.unwrap());
-    let rebuilt = Entry { era: Era(1), ..disk.entry.clone() };
-    let rewrite = |halt| registry.rewrite(&rebuilt, Listing::Listed, Precondition::Halt(halt));
-    assert!(matches!(rewrite(overtaken).await, Err(Error::RecoveryOvertaken)));
-    rewrite(halt).await.unwrap();
-    registry.finish_recovery(halt, &Default::default(), Era(1)).await.unwrap();
+    let begin = async |era| {
+        let seen = registry.facts().await.unwrap().admission_revision;
+        (seen, registry.begin_recovery(seen, era).await.unwrap().unwrap())
+    };
+    let ((first_seen, overtaken), (_, halt)) = (begin(Era(1)).await, begin(Era(2)).await);
+    assert_eq!(registry.begin_recovery(first_seen, Era(1)).await.unwrap(), None);
+    assert_eq!(registry.facts().await.unwrap().last_recovery, Era(2));
+    let rebuilt = Entry { era: Era(2), ..disk.entry.clone() };
+    let what = Rewrite { entry: rebuilt.clone(), replaces: disk.revision, gives_up: None };
+    let rewrite = |halt| registry.rewrite(&what, Precondition::Halt(halt));
+    assert!(!rewrite(overtaken).await.unwrap() && rewrite(halt).await.unwrap());
+    assert!(!registry.finish_recovery(overtaken, Era(1)).await.unwrap());
+    assert!(registry.finish_recovery(halt, Era(2)).await.unwrap());
 
     let now = registry.get(DiskId(1)).await.unwrap().revision;
     assert!(registry.compare_and_swap(now, &disk.entry).await.unwrap().is_err());
@@ -498,7 +505,8 @@ async fn a_client_that_knows_no_revision_takes_a_member_that_is_open_over_a_halt
     let (_real, stray, client) = with_a_stray_member().await;
     // Each of these raises its revision, as hosts do by joining it.
     for _ in 0..20 {
-        answered(async || stray.registry().begin_recovery().await).await;
+        let seen = answered(async || stray.registry().facts().await).await.admission_revision;
+        stray.registry().begin_recovery(seen, Era(1)).await.unwrap().unwrap();
     }
     for _ in 0..10 {
         let stored = answered(async || client().get(DiskId(1)).await).await;
@@ -627,8 +635,9 @@ async fn evidence_from_before_the_last_recovery_halts_nothing() {
     let etcd = Etcd::start(1);
     let registry = etcd.registry();
     create(&registry, 1).await;
-    let halt = registry.begin_recovery().await.unwrap();
-    registry.finish_recovery(halt, &Default::default(), Era(1)).await.unwrap();
+    let seen = registry.facts().await.unwrap().admission_revision;
+    let halt = registry.begin_recovery(seen, Era(1)).await.unwrap().unwrap();
+    assert!(registry.finish_recovery(halt, Era(1)).await.unwrap());
 
     for (evidence_of, halts) in [(Era(0), false), (Era(1), true)] {
         let seen = Box::new(answered(async || registry.get(DiskId(2)).await).await);

@@ -1,8 +1,9 @@
 //! `tandem recover`.
 
 use anyhow::bail;
-use tandem_admin::operations::{DiskPlan, RecoveryOptions, RecoveryPlan, Remedy};
-use tandem_log::HostId;
+use tandem_log::{ClusterId, DiskId, HostId};
+use tandem_protocol::Unproved;
+use tandem_protocol::recovery::{DiskPlan, Options, Plan, Remedy};
 
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act};
@@ -13,19 +14,26 @@ pub struct Args {
     /// Carry out the plan. Without this, it is only shown
     #[arg(long)]
     yes: bool,
-    /// Go on without this host, and retire it: its flash is gone for good
+    /// Go on without this host, and retire its flash, which is gone for good
     #[arg(long, value_name = "HOST")]
     gone: Vec<HostId>,
     /// Open this disk although it cannot be proved to have every acknowledged write
     #[arg(long, value_name = "NAME")]
     accept_loss: Vec<String>,
     /// Remove the disk with this id, and lose those of its writes that are not on the array
-    #[arg(long, value_name = "ID")]
-    discard: Vec<String>,
+    #[arg(long, value_name = "ID", value_parser = |id: &str| u64::from_str_radix(id, 16).map(DiskId))]
+    discard: Vec<DiskId>,
+    /// Take the flash of this cluster for our own, and recover its disks into this etcd
+    #[arg(long, value_name = "ID", value_parser = |id: &str| u64::from_str_radix(id, 16).map(ClusterId))]
+    cluster: Vec<ClusterId>,
+    /// etcd was restored from a snapshot: rebuild every entry, even if no host can tell
+    #[arg(long)]
+    restored: bool,
 }
 
-pub fn run(global: &Global, Args { yes, gone, accept_loss, discard }: Args) -> anyhow::Result<()> {
-    let options = RecoveryOptions { gone, accept_loss, discard };
+pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
+    let Args { yes, gone, accept_loss, discard, cluster, restored } = args;
+    let options = Options { gone, accept_loss, discard, clusters: cluster, restored };
     let plan = act(global, CHANGE_LIMIT, async |operator| match yes {
         true => operator.recover(&options).await,
         false => operator.plan_recovery(&options).await,
@@ -35,11 +43,10 @@ pub fn run(global: &Global, Args { yes, gone, accept_loss, discard }: Args) -> a
     let stopped = plan.disks.iter().filter(|disk| disk.remedy == Remedy::LeaveStopped).count();
     let is_needed = plan.diagnosis.is_some() || !plan.disks.is_empty();
     if is_needed && !plan.waiting_for.is_empty() {
-        let hosts: Vec<_> = plan.waiting_for.keys().map(HostId::as_str).collect();
         bail!(
-            "no disk was opened, because {} must be heard first: start each and run this again, or \
+            "{} must be heard first: start each, or mend its flash, and run this again; or \
              pass --gone HOST for one whose flash is gone for good",
-            hosts.join(", ")
+            names(plan.waiting_for.keys())
         );
     } else if plan.has_work() && !plan.applied {
         bail!("this is only the plan: pass --yes to carry it out");
@@ -48,13 +55,26 @@ pub fn run(global: &Global, Args { yes, gone, accept_loss, discard }: Args) -> a
             "{stopped} disk(s) stay stopped: --accept-loss NAME opens one that may lack \
              acknowledged writes, and --discard ID removes one"
         );
+    } else if !plan.foreign.is_empty() {
+        bail!(
+            "the flash of {} was left out, because it is another cluster's: erase it or take it back \
+             there. Only if that is the cluster which this etcd has lost, pass --cluster ID",
+            names(plan.foreign.keys())
+        );
     }
     Ok(())
 }
 
-fn describe(plan: &RecoveryPlan) -> String {
+fn names<'a>(hosts: impl IntoIterator<Item = &'a HostId>) -> String {
+    hosts.into_iter().map(HostId::as_str).collect::<Vec<_>>().join(", ")
+}
+
+fn describe(plan: &Plan) -> String {
     let mut lines = vec![match &plan.diagnosis {
         Some(diagnosis) => diagnosis.clone(),
+        None if plan.clusters.is_empty() && !plan.foreign.is_empty() => {
+            "etcd holds no cluster, and the hosts' flash belongs to several".into()
+        }
         None if plan.disks.is_empty() => "etcd agrees with every host that answers".into(),
         None => "etcd agrees with the hosts, but some disks are stopped".into(),
     }];
@@ -63,10 +83,25 @@ fn describe(plan: &RecoveryPlan) -> String {
         lines.push(align([headings].into_iter().chain(plan.disks.iter().map(row))));
     }
     for disk in &plan.disks {
-        lines.extend(disk.unproved.iter().map(|why| format!("{}: not proved: {why}", disk.name)));
+        if !disk.unproved.is_empty() {
+            lines.push(format!(
+                "{}: not proved: {}",
+                disk.name,
+                Unproved::describe(&disk.unproved)
+            ));
+        }
         lines.extend(disk.note.iter().map(|note| format!("{}: {note}", disk.name)));
     }
     lines.extend(plan.waiting_for.values().cloned());
+    lines.extend(
+        plan.foreign.iter().map(|(host, id)| format!("{host}'s flash belongs to cluster {id}")),
+    );
+    if plan.diagnosis.is_some() && plan.lost_ledgers.len() > 1 {
+        lines.push(format!(
+            "The ledgers of {} are missing. A disk that only they served is not listed, and its volume may lack its last writes.",
+            names(&plan.lost_ledgers)
+        ));
+    }
     if plan.diagnosis.is_some() {
         lines.push("A disk that no host has ever served is known only to etcd. If one is missing here, add it again.".into());
     }
@@ -83,7 +118,7 @@ fn row(disk: &DiskPlan) -> [String; 6] {
     let found_on: Vec<_> = disk.found_on.iter().map(HostId::as_str).collect();
     [
         disk.name.clone(),
-        disk.id.clone(),
+        disk.id.to_string(),
         remedy.into(),
         disk.epoch.to_string(),
         disk.attached_to.map_or("-".into(), |host| host.to_string()),

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use http_body_util::{BodyExt, Empty, Limited};
+use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Bytes;
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
-use tandem_log::HostId;
-use tandem_protocol::{Era, Witness};
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::{Doubt, Era, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
@@ -60,8 +60,13 @@ impl HostClient {
     }
 
     /// The host's ledger. From then on it acts on no further entry from before the era `freeze`.
-    pub async fn ledger(&self, freeze: Era) -> Result<LedgerAnswer, CallError> {
-        self.call(Method::POST, &format!("/v1/ledger?freeze={}", freeze.0)).await
+    pub async fn ledger(
+        &self,
+        freeze: Era,
+        doubts: &[(DiskId, Doubt)],
+    ) -> Result<LedgerAnswer, CallError> {
+        let body = serde_json::to_vec(doubts).expect("a doubt has no maps");
+        self.send(Method::POST, &format!("/v1/ledger?freeze={}", freeze.0), body.into()).await
     }
 
     /// Whether it hears `other`, and what it could do for that host's disks.
@@ -88,9 +93,18 @@ impl HostClient {
     }
 
     async fn call<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, CallError> {
+        self.send(method, path, Bytes::new()).await
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> Result<T, CallError> {
         let Self { host, address, .. } = self;
         let silent = |cause| format!("{host} does not answer at {address} ({cause})");
-        let answer = self.exchange(method, path).await;
+        let answer = self.exchange(method, path, body).await;
         answer
             .map_err(|cause| CallError::Silent(silent(root_cause(&*cause))))?
             .map_err(CallError::Answered)
@@ -100,6 +114,7 @@ impl HostClient {
         &self,
         method: Method,
         path: &str,
+        body: Bytes,
     ) -> Result<Result<T, Problem>, AnyError> {
         let role = Role::Host(self.host);
         let connecting = dial(&self.address, self.credentials.as_ref(), role, "http/1.1");
@@ -107,7 +122,7 @@ impl HostClient {
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         let request = Request::builder().method(method).uri(path);
-        let request = request.header(header::HOST, &self.address).body(Empty::<Bytes>::new())?;
+        let request = request.header(header::HOST, &self.address).body(Full::new(body))?;
         let conversation = async move {
             let (head, body) = sender.send_request(request).await?.into_parts();
             let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await?.to_bytes();

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::{Body, to_bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -29,6 +30,7 @@ use super::{
 };
 
 const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
+const MAX_DOUBTS_BYTES: usize = 32 << 20;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The running host that the API speaks for.
@@ -173,11 +175,12 @@ async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
 
 /// The newest entry that this host knows of each disk, for `tandem recover`
 ///
-/// It answers even while the host waits for etcd. Its body is for the same version of `tandem` only.
+/// It answers even while the host waits for etcd. Both bodies are for the same version of `tandem` only.
 #[utoipa::path(
     post,
     path = "/v1/ledger",
     params(("freeze" = Option<u64>, Query, description = "From now on, act on no further entry from before this era.")),
+    request_body(content = Option<Object>, description = "The recovery's doubts, for the ledger to keep."),
     responses(
         (status = OK, description = "The ledger, and the hosts' records.", body = Object),
         (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
@@ -188,13 +191,22 @@ async fn ledger(
     State(daemon): State<Arc<Daemon>>,
     Extension(caller): Extension<Role>,
     Query(LedgerQuery { freeze }): Query<LedgerQuery>,
+    body: Body,
 ) -> Answer<Json<LedgerAnswer>> {
     // Entries hold the volumes' passwords.
     if caller != Role::Admin {
         tracing::warn!(%caller, "refused the ledger to a caller who is not an operator");
         return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
     }
-    let read = daemon.handle.command(Command::ReadLedger { freeze: Era(freeze) });
+    let bad = |cause: String| {
+        Problem::new(ProblemCode::Conflict, format!("the doubts cannot be read: {cause}"))
+    };
+    let body = to_bytes(body, MAX_DOUBTS_BYTES).await.map_err(|it| bad(it.to_string()))?;
+    let doubts = match body.is_empty() {
+        true => Vec::new(),
+        false => serde_json::from_slice(&body).map_err(|it| bad(it.to_string()))?,
+    };
+    let read = daemon.handle.command(Command::ReadLedger { freeze: Era(freeze), doubts });
     let ledger = match daemon.ask(read).await?.transpose()? {
         Some(Outcome::Ledger(ledger)) => ledger,
         _ => daemon.ledger_at_start.clone(),

@@ -91,7 +91,12 @@ impl Operator {
         if !matches!(self.ask(host, sleep(LAST_CALL)).await, Err(CallError::Silent(_))) {
             return Err(Error::StillRunning(host));
         }
+        // A halted registry has no position, and a recovery then assumes the worst.
+        let retired_at = self.with_retries(|| self.registry.position()).await.ok();
         let retire = |record: &mut HostRecord| {
+            if !flashes.iter().all(|flash| record.retired.contains(flash)) {
+                record.retired_at = retired_at;
+            }
             record.retired.retain(|flash| !flashes.contains(flash));
             record.retired.extend(&flashes);
         };

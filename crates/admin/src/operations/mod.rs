@@ -15,7 +15,6 @@ use std::time::Duration;
 
 pub use catalog::{AddRisks, Limits, NewDisk};
 pub use failover::{Failover, MovedDisk};
-pub use recovery::{DiskPlan, RecoveryOptions, RecoveryPlan, Remedy};
 use tandem_log::HostId;
 use tandem_registry::{Disk, Registry};
 use tandem_tls::{Credentials, Role};

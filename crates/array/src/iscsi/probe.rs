@@ -83,6 +83,15 @@ pub(crate) async fn peek(lun: Lun, extent: Range<u64>) -> Result<(Epoch, Bytes),
     .await
 }
 
+/// Raises the fence to `token`, unless it is there or higher already.
+pub(crate) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
+    on_own_thread(lun, async move |lun| match Tenure::begin(lun, Key::of(token)?).await {
+        Ok(_) | Err(Fault::Fenced) => Ok(()),
+        Err(fault) => Err(fault),
+    })
+    .await
+}
+
 pub(crate) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;

@@ -21,6 +21,14 @@ pub struct Token {
     pub connection: u64,
 }
 
+impl Token {
+    /// The token with which `tandem recover` shuts out every connection up to `epoch`. It begins no
+    /// epoch, since a fence above every known epoch is the sign of a forgotten claim.
+    pub fn ending(epoch: Epoch) -> Self {
+        Self { epoch, connection: 1 << 31 }
+    }
+}
+
 /// An operation on a volume. Offsets and lengths are in bytes, and multiples of 512.
 ///
 /// All but `Fence` take effect only while their token is the volume's fence. A slow array makes

@@ -5,7 +5,7 @@ use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
 use crate::recovery::HostLedger;
-use crate::{Era, FlashState, Generation, Policy};
+use crate::{Doubt, Era, FlashState, Generation, Policy};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,8 +39,9 @@ pub enum Command {
     /// Describe this host, and the disks that it owns or is taking over. Waits for nothing.
     Report,
     /// Return the newest entry that this host knows of each disk, and from now on act on no
-    /// further entry from before the era `freeze`, so that the answer stays true.
-    ReadLedger { freeze: Era },
+    /// further entry from before the era `freeze`, so that the answer stays true. The answer comes
+    /// once the ledger has recorded that era and the `doubts`, or has failed to.
+    ReadLedger { freeze: Era, doubts: Vec<(DiskId, Doubt)> },
     /// Close every epoch that this host owns, so that its next start waits for nobody. Requests
     /// from guests wait from now on. The driver exits when this is done, or tires of waiting.
     Shutdown,

@@ -1,11 +1,10 @@
 //! The operator's commands.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
-use tandem_log::HostId;
+use tandem_log::{DiskId, HostId};
 
 use super::Disk;
 use crate::fullness::Fullness;
@@ -23,8 +22,8 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         }
         Command::Witness(host) => return Ok(Outcome::Witness(witness(node, host).await)),
         Command::Report => return Ok(Outcome::Report(report(node))),
-        Command::ReadLedger { freeze } => {
-            return Ok(Outcome::Ledger(read_ledger(node, freeze).await));
+        Command::ReadLedger { freeze, doubts } => {
+            return Ok(Outcome::Ledger(read_ledger(node, freeze, &doubts).await));
         }
         Command::Shutdown => return Ok(shut_down(node).await),
         Command::Attach { disk, .. }
@@ -227,19 +226,24 @@ async fn shut_down(node: &Node) -> Outcome {
 }
 
 /// What this host has accepted since its ledger last worked is as good as the ledger itself.
-async fn read_ledger(node: &Rc<Node>, freeze: Era) -> HostLedger {
+async fn read_ledger(node: &Rc<Node>, freeze: Era, doubts: &[(DiskId, Doubt)]) -> HostLedger {
     node.ledger.first_read().await;
-    let frozen_until = node.ledger.frozen_until();
-    if freeze > frozen_until {
-        node.ledger.freeze(freeze);
+    if freeze > Era(0) {
         node.spawn(Urgency::Background, super::find_roles_after_recovery(node.clone()));
     }
+    let health = node.ledger.record_recovery(freeze, doubts).await;
     let disks = node.disks.borrow();
     let records =
         node.ledger.records().into_iter().chain(disks.values().filter_map(|it| it.known()));
-    let newest: BTreeMap<_, _> = records.map(|record| (record.entry.spec.id, record)).collect();
-    let records = newest.into_values().map(Arc::unwrap_or_clone).collect();
-    HostLedger { identity: node.me, cluster: node.ledger.cluster(), records, frozen_until }
+    let mut ledger = HostLedger {
+        identity: node.me,
+        health,
+        cluster: node.ledger.cluster(),
+        records: records.map(Arc::unwrap_or_clone).collect(),
+        frozen_until: node.ledger.frozen_until(),
+    };
+    ledger.keep_newest_records();
+    ledger
 }
 
 async fn witness(node: &Node, host: HostId) -> Witness {

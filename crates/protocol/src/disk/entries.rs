@@ -147,7 +147,8 @@ impl Disk {
             && (entry.epoch > entry.log.opened || entry.write_set.first() == Some(&me));
         let owned_before = self.known().map(|it| it.owned).unwrap_or_default();
         let owned = if is_own_claim { entry.epoch } else { owned_before };
-        let record = Arc::new(LedgerRecord { revision: stored.revision, entry, owned });
+        let record =
+            Arc::new(LedgerRecord { revision: stored.revision, entry, owned, doubt: None });
         self.entries.accepted.replace(Some(record.clone()));
         self.offer_to_ledger();
         let disk = self.clone();
@@ -331,7 +332,12 @@ mod tests {
     use crate::recovery::tests::{after, attached_entry, host};
 
     fn is_usable(known: &Entry, revision: u64, entry: Option<&Entry>) -> bool {
-        let known = LedgerRecord { revision: Revision(10), entry: known.clone(), owned: Epoch(0) };
+        let known = LedgerRecord {
+            revision: Revision(10),
+            entry: known.clone(),
+            owned: Epoch(0),
+            doubt: None,
+        };
         let (disk, revision) = (known.entry.spec.id, Revision(revision));
         let stored = Stored { disk, revision, entry: entry.cloned() };
         !matches!(compare(Some(&known), &stored, false), Comparison::Unusable(_))

@@ -22,8 +22,9 @@ pub(crate) use self::table::Table;
 use crate::holder::FlashError;
 use crate::limits::LEDGER_WRITE_TIMEOUT;
 use crate::node::Node;
+use crate::recovery::LedgerHealth;
 use crate::task::Signal;
-use crate::{Entry, Era, FlashOp, Revision, Shard, Urgency};
+use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Urgency};
 
 const RETRY: Duration = Duration::from_millis(500);
 const READ_BYTES: u64 = 64 << 10;
@@ -39,9 +40,21 @@ pub struct LedgerRecord {
     /// The last epoch that this ledger followed from when its host claimed it. For that epoch it has
     /// every watermark that the owner relied on.
     pub owned: Epoch,
+    /// Why a recovery has stopped the disk since. The entry stays as the host last acted on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Box<Doubt>>,
 }
 
 impl LedgerRecord {
+    /// Takes on a doubt, unless the entry has ended it or the record has a later one.
+    pub(crate) fn note(&mut self, doubt: &Doubt) {
+        if !doubt.is_ended_by(&self.entry)
+            && self.doubt.as_ref().is_none_or(|it| it.floor <= doubt.floor)
+        {
+            self.doubt = Some(doubt.clone().into());
+        }
+    }
+
     /// Its place in the registry's history.
     pub fn position(&self) -> (Era, Revision) {
         (self.entry.era, self.revision)
@@ -66,6 +79,8 @@ pub struct LedgerState {
     failing: bool,
     full: bool,
     cluster: Option<ClusterId>,
+    /// The freeze, which holds even if the flash cannot be read.
+    frozen_until: Era,
     /// The disks whose entries some shard watches. Their records are never dropped for room.
     in_use: BTreeSet<DiskId>,
     /// Counts the writes that have succeeded.
@@ -79,19 +94,12 @@ pub struct Ledger {
     shard: Rc<Shard>,
     /// A copy, because every answer to a peer depends on it.
     full: Cell<bool>,
-    /// `tandem recover` has read this ledger in order to begin that era.
-    frozen_until: Cell<Era>,
     changed: Signal,
 }
 
 impl Ledger {
     pub fn new(shard: Rc<Shard>) -> Self {
-        Self {
-            shard,
-            full: false.into(),
-            frozen_until: Cell::default(),
-            changed: Signal::default(),
-        }
+        Self { shard, full: false.into(), changed: Signal::default() }
     }
 
     fn state(&self) -> MutexGuard<'_, LedgerState> {
@@ -159,12 +167,24 @@ impl Ledger {
         self.full.get()
     }
 
-    pub fn freeze(&self, until: Era) {
-        self.frozen_until.set(until);
+    /// Freezes the ledger for a recovery of `era`, and notes its doubts about the disks that are here.
+    /// Waits until both are durable, or will not be soon.
+    pub async fn record_recovery(&self, era: Era, doubts: &[(DiskId, Doubt)]) -> LedgerHealth {
+        let serial = self.change(|LedgerState { table, frozen_until, in_use, .. }| {
+            *frozen_until = era.max(*frozen_until);
+            let table = table.as_mut()?;
+            Some(table.record_recovery(era, doubts, |disk| in_use.contains(&disk)))
+        });
+        let Some(serial) = serial else { return LedgerHealth::Unreadable };
+        let is_durable = || self.look(|table| Some(table.has_written(serial))) == Some(true);
+        self.changed.until(|| is_durable() || self.state().failing).await;
+        if self.state().failing { LedgerHealth::Unwritable } else { LedgerHealth::Working }
     }
 
+    /// The era of the last recovery that has read this ledger. No entry from before it is acted on.
     pub fn frozen_until(&self) -> Era {
-        self.frozen_until.get()
+        let state = self.state();
+        state.table.iter().map(Table::frozen_until).fold(state.frozen_until, Era::max)
     }
 
     pub fn set_in_use(&self, disk: DiskId, in_use: bool) {

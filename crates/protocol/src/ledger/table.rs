@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry};
 
 use super::LedgerRecord;
 use super::frame::Frame;
-use crate::FlashOp;
+use crate::{Doubt, Era, FlashOp};
 
 /// The disks that are in use leave no room for another record.
 #[derive(Debug, PartialEq, Eq)]
@@ -18,11 +19,14 @@ pub struct Table {
     flash: FlashId,
     geometry: Geometry,
     cluster: Option<ClusterId>,
+    frozen_until: Era,
     rows: BTreeMap<DiskId, Row>,
     used_bytes: u64,
     /// The rows that have changed since the last write began.
     unwritten: BTreeSet<DiskId>,
     serial: u64,
+    /// The serial of the last frame that is known to be durable.
+    durable_serial: u64,
     /// The half that has the newest durable snapshot.
     half: u64,
     /// Where in that half the next update goes, or `None` if a snapshot must come next.
@@ -48,7 +52,13 @@ struct Write {
     end: u64,
 }
 
-fn encode(record: &LedgerRecord) -> Bytes {
+/// Follows the records in every frame, once a recovery has frozen the ledger.
+#[derive(Serialize, Deserialize)]
+struct Freeze {
+    frozen_until: Era,
+}
+
+fn encode(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("every key in an entry is a string").into()
 }
 
@@ -63,6 +73,8 @@ impl Table {
             flash,
             geometry,
             cluster: None,
+            frozen_until: Era(0),
+            durable_serial: 0,
             rows: BTreeMap::new(),
             used_bytes: 0,
             unwritten: BTreeSet::new(),
@@ -80,6 +92,8 @@ impl Table {
             for encoded in &frame.records {
                 if let Ok(record) = serde_json::from_slice::<LedgerRecord>(encoded) {
                     newest.insert(record.entry.spec.id, (Arc::new(record), encoded, frame.serial));
+                } else if let Ok(Freeze { frozen_until }) = serde_json::from_slice(encoded) {
+                    table.frozen_until = frozen_until;
                 }
             }
         }
@@ -97,7 +111,7 @@ impl Table {
         self.serial += 1 << 32;
         for row in self.rows.values_mut() {
             Arc::make_mut(&mut row.latest).owned = Epoch(0);
-            row.encoded = encode(&row.latest);
+            row.encoded = encode(&*row.latest);
         }
         self.used_bytes = self.rows.values().map(|row| row.encoded.len() as u64).sum();
     }
@@ -107,9 +121,45 @@ impl Table {
     }
 
     pub fn set_cluster(&mut self, cluster: ClusterId) {
-        if self.cluster.replace(cluster) != Some(cluster) {
+        let before = self.cluster.replace(cluster);
+        if before != Some(cluster) {
             self.tail = None;
         }
+        if before.is_some_and(|before| before != cluster) {
+            // Each cluster counts its own eras.
+            self.frozen_until = Era(0);
+        }
+    }
+
+    pub fn frozen_until(&self) -> Era {
+        self.frozen_until
+    }
+
+    /// Takes a recovery's era, and its doubts about the disks that have a record here. Returns the
+    /// serial of the frame that will hold them. An era of zero is no recovery's.
+    pub fn record_recovery(
+        &mut self,
+        era: Era,
+        doubts: &[(DiskId, Doubt)],
+        in_use: impl Fn(DiskId) -> bool,
+    ) -> u64 {
+        if era == Era(0) && doubts.is_empty() {
+            return 0;
+        }
+        for (disk, doubt) in doubts {
+            if let Some(mut record) = self.latest(*disk).cloned() {
+                Arc::make_mut(&mut record).note(doubt);
+                // If there is no room for it, the other ledgers have it.
+                let _ = self.put(record, &in_use);
+            }
+        }
+        (self.frozen_until, self.tail) = (era.max(self.frozen_until), None);
+        self.serial + 1
+    }
+
+    /// Whether the frame with this serial is durable, or a later one that includes it.
+    pub fn has_written(&self, serial: u64) -> bool {
+        self.durable_serial >= serial
     }
 
     /// The newest record of every disk, durable or not.
@@ -134,11 +184,17 @@ impl Table {
     /// Replaces a disk's record, evicting those of disks that are not `in_use` if need be.
     pub fn put(
         &mut self,
-        record: Arc<LedgerRecord>,
+        mut record: Arc<LedgerRecord>,
         in_use: impl Fn(DiskId) -> bool,
     ) -> Result<(), LedgerFull> {
         let disk = record.entry.spec.id;
-        let encoded = encode(&record);
+        let old_doubt = self.latest(disk).and_then(|it| it.doubt.as_deref());
+        if let Some(doubt) =
+            old_doubt.filter(|it| record.doubt.is_none() && !it.is_ended_by(&record.entry))
+        {
+            Arc::make_mut(&mut record).note(doubt);
+        }
+        let encoded = encode(&*record);
         let old_bytes = self.rows.get(&disk).map_or(0, |row| row.encoded.len() as u64);
         // A half has room for three copies of a snapshot, so that one bad sector cannot spoil every
         // place for it. Disks that are here already may grow further than new ones are let in, since
@@ -154,11 +210,16 @@ impl Table {
         Ok(())
     }
 
-    /// A detached disk goes last, since no host has a role in it that would keep its entry.
+    /// A doubt goes last. Before it goes a detached disk, since no host has a role in that which
+    /// would keep its entry.
     fn evict(&mut self, may_go: impl Fn(DiskId) -> bool) -> Result<(), LedgerFull> {
         let rank = |row: &Row| {
             let entry = &row.latest.entry;
-            (entry.attachment.is_none() && !entry.removed, row.changed_at)
+            (
+                row.latest.doubt.is_some(),
+                entry.attachment.is_none() && !entry.removed,
+                row.changed_at,
+            )
         };
         let candidates = self.rows.iter().filter(|(disk, _)| may_go(**disk));
         let (&disk, row) = candidates.min_by_key(|(_, row)| rank(row)).ok_or(LedgerFull)?;
@@ -171,7 +232,8 @@ impl Table {
     }
 
     pub fn needs_write(&self) -> bool {
-        !self.unwritten.is_empty() || (self.tail.is_none() && self.cluster.is_some())
+        !self.unwritten.is_empty()
+            || (self.tail.is_none() && (self.cluster.is_some() || self.frozen_until > Era(0)))
     }
 
     /// The next write. It must be [finished](Self::finish_write) before another is begun.
@@ -210,7 +272,10 @@ impl Table {
     }
 
     fn frame(&self, disks: &[DiskId], is_snapshot: bool) -> Bytes {
-        let records = disks.iter().map(|disk| self.rows[disk].encoded.clone()).collect();
+        let frozen_until = self.frozen_until;
+        let freeze = (frozen_until > Era(0)).then(|| encode(&Freeze { frozen_until }));
+        let records =
+            disks.iter().map(|disk| self.rows[disk].encoded.clone()).chain(freeze).collect();
         Frame { cluster: self.cluster, serial: self.serial, is_snapshot, records }
             .encode(self.flash, self.geometry.sector_bytes)
     }
@@ -219,7 +284,7 @@ impl Table {
         let Write { records, half, end } = self.in_flight.take().expect("a write was begun");
         self.tail = self.tail.and(Some(end)).filter(|_| succeeded);
         if succeeded {
-            (self.half, self.retry_at) = (half, None);
+            (self.half, self.retry_at, self.durable_serial) = (half, None, self.serial);
         }
         for record in records {
             let disk = record.entry.spec.id;
@@ -248,7 +313,7 @@ mod tests {
     fn record(disk: u64, revision: u64) -> Arc<LedgerRecord> {
         let mut entry = attached_entry();
         entry.spec.id = DiskId(disk);
-        Arc::new(LedgerRecord { revision: Revision(revision), entry, owned: Epoch(0) })
+        Arc::new(LedgerRecord { revision: Revision(revision), entry, owned: Epoch(0), doubt: None })
     }
 
     fn next_write(table: &mut Table) -> (usize, Bytes) {

@@ -70,6 +70,16 @@ impl JournalSuperblock {
         entries.filter(|(_, it)| it.spec.id == spec.id).max_by_key(|(_, it)| it.log)
     }
 
+    #[cfg(test)]
+    pub(crate) fn holding(entry: Entry) -> Self {
+        Self { slots: [Some(entry), None] }
+    }
+
+    /// The entries in both slots, whichever disks they are of.
+    pub(crate) fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.slots.iter().flatten()
+    }
+
     /// The newest entry of this disk.
     pub fn entry(&self, spec: &DiskSpec) -> Option<Entry> {
         let mut entry = self.newest_slot(spec)?.1.clone();

@@ -3,27 +3,22 @@
 mod draw;
 mod harm;
 mod nemesis;
+mod recovery;
 mod traffic;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fastrand::Rng;
 use nemesis::Nemesis;
-use tandem_protocol::recovery::Doubt;
 use tandem_protocol::{Command, DiskState, Entry};
 use tracing::info;
 use traffic::Traffic;
 
 use crate::dice::{Dice, ms, secs};
-use crate::promises::ensure;
 use crate::{Fault, Node, Promise, Totals, Verdict, World};
 
 /// Far more than any sound run takes.
 const STEP_LIMIT: u64 = 5_000_000;
-
-/// How the names of the faults start that can leave a ledger missing or behind.
-const LOSE_LEDGERS: [&str; 6] =
-    ["Twin", "BadFlashSectors", "Wiped", "RolledBack", "Destroyed", "Flash"];
 
 /// Plays one seed.
 pub fn play(seed: u64) -> (Totals, Verdict) {
@@ -59,33 +54,10 @@ fn storm(world: &mut World, rng: &mut Rng) -> Verdict {
     }
     world.run_for(rng.span(ms(1)..secs(4)))?;
     if world.needs_recovery() {
-        recover(world)?;
+        recovery::finish(world, rng)?;
     }
     if rng.one_in(16) && !nemesis.harms.any_hidden(world)? {
         disaster(world, rng)?;
-    }
-    Ok(())
-}
-
-/// A recovery may be in doubt only if some ledger has been lost too, or if a restored entry was
-/// opened before anybody noticed. The operator then goes ahead.
-fn recover(world: &mut World) -> Verdict {
-    for (disk, doubt) in world.recover(true)? {
-        let faults = world.totals().faults;
-        let is_excused =
-            faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)));
-        // See docs/promises.md: a restored registry is believed until some host knows better.
-        let has_forked =
-            matches!(doubt, Doubt::TwoHistories(..)) && faults.contains_key("RegistryRestored");
-        ensure!(
-            is_excused || has_forked,
-            Promise::Protection,
-            "d{} cannot be recovered: {doubt}",
-            disk.0
-        );
-        world.promises.loss_possible.insert(disk);
-        let now = world.promises.tick();
-        world.promises.history(disk).forgive(now);
     }
     Ok(())
 }

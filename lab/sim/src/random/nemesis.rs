@@ -144,7 +144,7 @@ impl Nemesis {
         };
         world.run_for(self.rng.span(gaps))?;
         if world.needs_recovery() && self.rng.one_in(3) {
-            super::recover(world)?;
+            super::recovery::attempt(world, &mut self.rng)?;
         } else if self.rng.one_in(6) {
             world.snapshot_registry();
         }

@@ -22,6 +22,9 @@ use crate::dice::{Dice, ms, us};
 use crate::promises::{Promise, Verdict, ensure};
 use crate::{Node, trace};
 
+/// The cluster that every host joins.
+pub(crate) const CLUSTER: ClusterId = ClusterId(1);
+
 /// The calls to `work` that a host gets before others have their turn.
 const WORK_SLICE: usize = 32;
 
@@ -124,7 +127,7 @@ impl World {
             inbox: former
                 .into_iter()
                 .map(|(disk, generation)| Event::FormerExport { disk, generation })
-                .chain([Event::Joined(ClusterId(1))])
+                .chain([Event::Joined(CLUSTER)])
                 .collect(),
             interrupted: None,
             wake: None,

@@ -92,6 +92,8 @@ pub enum Fault {
     RegistryEmptied,
     /// The registry goes back to [`World::snapshot_registry`], once. The same holds.
     RegistryRestored,
+    /// One more machine answers a recovery, with another cluster's flash in place of its own.
+    ForeignFlash,
 }
 
 impl Fault {

@@ -4,13 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tandem_log::{DiskId, FlashId};
+use tandem_log::{DiskId, FlashId, HostId};
+use tandem_protocol::recovery::{FlashHistory, Precondition, RegistryFacts, Rewrite};
 use tandem_protocol::{
     Entry, Era, Event, HostInfo, OpId, RegistryOp, RegistryReply, Revision, Stored, Time,
 };
 use tracing::debug;
 
 use super::agenda::{Agenda, Step};
+use super::driver::CLUSTER;
 use super::{Fault, Process};
 use crate::dice::{Dice, ms, secs};
 use crate::promises::Promises;
@@ -40,7 +42,17 @@ impl RegistryStep {
         }
     }
 }
+
 type Entries = BTreeMap<DiskId, (Revision, Entry)>;
+type Records = BTreeMap<HostId, FlashHistory>;
+
+#[derive(Clone)]
+struct Snapshot {
+    era: Option<Era>,
+    revision: Revision,
+    entries: Entries,
+    records: Records,
+}
 
 pub(crate) struct Registry {
     /// How many compare-and-swaps have taken place.
@@ -49,11 +61,20 @@ pub(crate) struct Registry {
     pub era: Option<Era>,
     /// It has lost data, and has not been recovered yet.
     pub is_damaged: bool,
-    /// It shows no entries. They are kept for the simulator's own use.
-    is_empty: bool,
+    /// The entries that it does not show. They are kept for the simulator's own use.
+    missing: BTreeSet<DiskId>,
+    /// Rises whenever it is halted, opened or damaged.
+    admission_revision: Revision,
+    last_recovery: Era,
+    /// While it does not hold the cluster, the processes that had joined before it lost that.
+    joined_before: Option<BTreeSet<Process>>,
+    /// The hosts' records as it has them, and as hosts last saw them. Hosts themselves are always
+    /// told the truth.
+    records: Records,
+    records_seen: Records,
     revision: Revision,
     entries: Entries,
-    snapshot: (Option<Era>, Revision, Entries),
+    snapshot: Snapshot,
     watchers: BTreeMap<DiskId, BTreeSet<Process>>,
     hosts: Vec<Registration>,
 }
@@ -88,9 +109,14 @@ impl Registry {
             swaps: 0,
             era,
             is_damaged: false,
-            is_empty: false,
+            missing: BTreeSet::new(),
+            admission_revision: Revision(1),
+            last_recovery: Era(0),
+            joined_before: None,
+            records: Records::new(),
+            records_seen: Records::new(),
             revision,
-            snapshot: (era, revision, entries.clone()),
+            snapshot: Snapshot { era, revision, entries: entries.clone(), records: Records::new() },
             entries,
             watchers: BTreeMap::new(),
             hosts: layout.nodes().map(register).collect(),
@@ -121,38 +147,112 @@ impl Registry {
     }
 
     pub fn stored(&self, disk: DiskId) -> Stored {
-        let (revision, entry) = self.entries.get(&disk).filter(|_| !self.is_empty).cloned().unzip();
+        let (revision, entry) =
+            self.entries.get(&disk).filter(|_| !self.missing.contains(&disk)).cloned().unzip();
         Stored { disk, revision: revision.unwrap_or_default(), entry }
     }
 
     pub fn take_snapshot(&mut self) {
-        if !self.is_damaged {
-            self.snapshot = (self.era, self.revision, self.entries.clone());
+        if !self.is_damaged && self.missing.is_empty() {
+            let (entries, records) = (self.entries.clone(), self.records.clone());
+            self.snapshot = Snapshot { era: self.era, revision: self.revision, entries, records };
         }
     }
 
     /// Goes back to the snapshot. Revisions climb again from there, and may soon be past the old ones.
     pub fn restore(&mut self, agenda: &mut Agenda) {
-        (self.era, self.revision, self.entries) = self.snapshot.clone();
+        let Snapshot { era, revision, entries, records } = self.snapshot.clone();
+        (self.revision, self.entries) = (revision, entries);
+        (self.records, self.records_seen) = (records.clone(), records);
         self.revision.0 += agenda.rng.pick(&[0, 0, 3, 1000]);
-        (self.is_damaged, self.is_empty) = (true, false);
-        self.reconnect_watches(agenda);
+        (self.missing, self.joined_before) = (BTreeSet::new(), None);
+        self.damage(era, agenda);
     }
 
     /// Loses every entry. Hosts read on, as they would if nothing told them that it is another etcd.
     pub fn empty(&mut self, agenda: &mut Agenda) {
-        (self.era, self.revision) = (None, Revision(0));
-        (self.is_damaged, self.is_empty) = (true, true);
+        let joined = self.hosts.iter().filter_map(|host| Some(host.renewed?.0)).collect();
+        self.joined_before.get_or_insert(joined);
+        (self.revision, self.missing) = (Revision(0), self.entries.keys().copied().collect());
+        self.records.clear();
+        self.damage(None, agenda);
+    }
+
+    fn damage(&mut self, era: Option<Era>, agenda: &mut Agenda) {
+        (self.is_damaged, self.last_recovery) = (true, era.unwrap_or_default());
+        self.set_admission(era);
         self.reconnect_watches(agenda);
     }
 
-    /// Ends a recovery: all entries are replaced, and can be swapped in `era`.
-    pub fn rebuild(&mut self, era: Era, entries: Vec<Entry>, agenda: &mut Agenda) {
-        (self.era, self.is_damaged, self.is_empty) = (Some(era), false, false);
-        for entry in entries {
-            debug!("registry: recovery sets {}", describe(&entry));
-            self.put(entry, agenda);
+    fn set_admission(&mut self, era: Option<Era>) {
+        self.era = era;
+        self.admission_revision.0 += 1;
+    }
+
+    /// What a recovery reads.
+    pub fn facts(&self) -> RegistryFacts {
+        let shown = self.entries.iter().filter(|(disk, _)| !self.missing.contains(disk));
+        RegistryFacts {
+            clusters: self.joined_before.is_none().then_some(CLUSTER).into_iter().collect(),
+            admission: Some(self.era.ok_or("a host or a recovery has halted it".into())),
+            admission_revision: self.admission_revision,
+            last_recovery: self.last_recovery,
+            entries: shown.map(|(disk, stored)| (*disk, stored.clone())).collect(),
+            fleet: self.records.clone(),
         }
+    }
+
+    /// The hosts' records that a process would give a recovery.
+    pub fn fleet_seen_by(&self, process: Process) -> Records {
+        let has_joined = self.joined_before.as_ref().is_none_or(|it| it.contains(&process));
+        if has_joined { self.records_seen.clone() } else { Records::new() }
+    }
+
+    pub fn recorded_as_retired(&self, host: HostId) -> bool {
+        self.records_seen.get(&host).is_some_and(FlashHistory::is_retired)
+    }
+
+    pub fn begin_recovery(&mut self, seen: Revision, era: Era) -> Option<Revision> {
+        (seen == self.admission_revision).then(|| {
+            debug!("registry: a recovery halts it for {era:?}");
+            (self.is_damaged, self.last_recovery) = (true, era);
+            self.set_admission(None);
+            self.admission_revision
+        })
+    }
+
+    pub fn allows(&self, rewrite: &Rewrite, only_if: Precondition) -> bool {
+        match only_if {
+            Precondition::Halt(halt) => halt == self.admission_revision,
+            Precondition::Entry => {
+                self.era == Some(rewrite.entry.era)
+                    && self.stored(rewrite.entry.spec.id).revision == rewrite.replaces
+            }
+        }
+    }
+
+    pub fn restore_host(&mut self, node: Node, history: &FlashHistory, agenda: &mut Agenda) {
+        self.records.entry(node.id()).or_default().merge(history);
+        self.records_seen.entry(node.id()).or_default().merge(history);
+        self.amend(node, agenda, |info| {
+            let retired = &history.retired | &info.retired.iter().copied().collect();
+            info.retired = Vec::from_iter(retired);
+        });
+    }
+
+    pub fn admit(&mut self, halt: Revision) -> bool {
+        self.joined_before.take_if(|_| halt == self.admission_revision);
+        halt == self.admission_revision
+    }
+
+    pub fn finish_recovery(&mut self, halt: Revision, era: Era) -> bool {
+        let is_in_force = halt == self.admission_revision;
+        if is_in_force {
+            debug!("registry: a recovery opens {era:?}");
+            self.is_damaged = false;
+            self.set_admission(Some(era));
+        }
+        is_in_force
     }
 
     fn reconnect_watches(&mut self, agenda: &mut Agenda) {
@@ -200,7 +300,21 @@ impl Registry {
 
     /// Changes what the registry says of a host, and tells everybody.
     pub fn amend(&mut self, node: Node, agenda: &mut Agenda, change: impl FnOnce(&mut HostInfo)) {
-        change(&mut self.hosts[node.0].info);
+        let info = &mut self.hosts[node.0].info;
+        let retired_before = info.retired.len();
+        change(info);
+        let history = FlashHistory {
+            flashes: [info.flash].into(),
+            retired: info.retired.iter().copied().collect(),
+            retired_at: self
+                .era
+                .filter(|_| info.retired.len() > retired_before)
+                .map(|era| (era, self.revision)),
+        };
+        if self.joined_before.is_none() {
+            self.records.entry(node.id()).or_default().merge(&history);
+            self.records_seen.entry(node.id()).or_default().merge(&history);
+        }
         debug!("registry: {:?}", self.hosts[node.0].info);
         for (process, _) in self.hosts.iter().filter_map(|host| host.renewed) {
             send(RegistryStep::Fleet(process), agenda);
@@ -263,14 +377,15 @@ impl Registry {
             }
             RegistryOp::Halt { seen, evidence_of, reason } => {
                 let current = self.stored(seen.disk);
-                if current == *seen && self.era <= Some(evidence_of) {
+                if current == *seen && self.era.is_some_and(|era| era <= evidence_of) {
                     debug!("registry: {by:?} halts it: {reason}");
-                    self.era = None;
+                    self.set_admission(None);
                 }
                 RegistryReply::Current(current.into())
             }
             RegistryOp::CompareAndSwap { expected, entry }
-                if self.entries[&entry.spec.id].0 == expected =>
+                if self.stored(entry.spec.id).entry.is_some()
+                    && self.entries[&entry.spec.id].0 == expected =>
             {
                 debug!("registry: {by:?} sets {}", describe(&entry));
                 promises.entry_changed(self.entry(entry.spec.id), &entry);
@@ -287,7 +402,8 @@ impl Registry {
             RegistryOp::Scan(hosts) => {
                 let found =
                     self.entries().filter(|entry| hosts.iter().any(|host| entry.concerns(*host)));
-                RegistryReply::Found(found.map(|entry| self.stored(entry.spec.id)).collect())
+                let found = found.map(|entry| self.stored(entry.spec.id));
+                RegistryReply::Found(found.filter(|stored| stored.entry.is_some()).collect())
             }
         }
     }
@@ -297,6 +413,7 @@ impl Registry {
         self.revision.0 += 1;
         let (disk, revision) = (entry.spec.id, self.revision);
         self.entries.insert(disk, (revision, entry));
+        self.missing.remove(&disk);
         for &to in self.watchers.get(&disk).into_iter().flatten() {
             let stored = Some(Box::new(self.stored(disk)));
             send(RegistryStep::Notify { to, disk, stored }, agenda);

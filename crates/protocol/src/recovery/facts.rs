@@ -1,0 +1,176 @@
+//! What a recovery reads from the hosts, the registry and the volumes, and what the operator tells it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, HostId};
+
+use super::JournalSuperblock;
+use crate::ledger::Table;
+use crate::{Entry, Era, Identity, LedgerRecord, Revision};
+
+/// What the operator gives up, or vouches for, in order to go on.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// Hosts whose flash is gone for good. They are not waited for, and that flash is retired.
+    pub gone: Vec<HostId>,
+    /// Disks, by name, to open although they may lack acknowledged writes.
+    pub accept_loss: Vec<String>,
+    /// Disks to remove, with whatever the hosts hold of them.
+    pub discard: Vec<DiskId>,
+    /// Clusters whose flash belongs here, although nothing shows that.
+    pub clusters: Vec<ClusterId>,
+    /// The registry has been restored, so it may lack changes that only a missing ledger had.
+    pub restored: bool,
+}
+
+/// Everything that a recovery has read.
+#[derive(Clone, Debug, Default)]
+pub struct Facts {
+    /// Every host that anybody knows of, with its answer or why there is none.
+    pub hosts: BTreeMap<HostId, Result<HostFacts, String>>,
+    /// Read after the hosts: the other order would make any new entry look like a lost one.
+    pub registry: RegistryFacts,
+    /// The volumes of the disks that are decided about, or why each could not be read.
+    pub volumes: BTreeMap<DiskId, Result<VolumeFacts, String>>,
+}
+
+/// One host's answer.
+#[derive(Clone, Debug)]
+pub struct HostFacts {
+    /// Its ledger.
+    pub ledger: HostLedger,
+    /// The hosts' records as it last saw them. It is empty unless this run has joined the registry.
+    pub fleet: BTreeMap<HostId, FlashHistory>,
+}
+
+/// What was read from the registry.
+#[derive(Clone, Debug, Default)]
+pub struct RegistryFacts {
+    /// The clusters whose hosts it lets in.
+    pub clusters: BTreeSet<ClusterId>,
+    /// The era in which it is open, or why it is halted. `None` if it has never been either.
+    pub admission: Option<Result<Era, String>>,
+    /// When that last changed.
+    pub admission_revision: Revision,
+    /// The era of the last recovery that began in it.
+    pub last_recovery: Era,
+    /// Every entry, tombstones included.
+    pub entries: BTreeMap<DiskId, (Revision, Entry)>,
+    /// The hosts' records.
+    pub fleet: BTreeMap<HostId, FlashHistory>,
+}
+
+/// What was read from a disk's volume.
+#[derive(Clone, Debug, Default)]
+pub struct VolumeFacts {
+    /// The epoch of its fence.
+    pub fence: Epoch,
+    /// The superblock of its journal.
+    pub superblock: JournalSuperblock,
+}
+
+/// The flash devices that one host has had.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FlashHistory {
+    /// All of them.
+    pub flashes: BTreeSet<FlashId>,
+    /// Those that the operator has declared gone for good.
+    pub retired: BTreeSet<FlashId>,
+    /// The registry's position at the last retirement. No later entry relies on retired flash.
+    pub retired_at: Option<(Era, Revision)>,
+}
+
+impl FlashHistory {
+    /// Whether the host is known to have had flash, and none that is not retired.
+    pub fn is_retired(&self) -> bool {
+        !self.flashes.is_empty() && self.flashes.is_subset(&self.retired)
+    }
+
+    /// Adds what another source knows of the same host.
+    pub fn merge(&mut self, other: &Self) {
+        self.flashes.extend(&other.flashes);
+        self.retired.extend(&other.retired);
+        self.retired_at = self.retired_at.max(other.retired_at);
+    }
+}
+
+/// How well a host's ledger works, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LedgerHealth {
+    /// Its flash cannot be read, so what the ledger holds is unknown.
+    Unreadable,
+    /// It was read, and the host has kept it current in memory, but it cannot be written.
+    Unwritable,
+    /// It was read. The host can write nothing until it has joined the registry.
+    Idle,
+    /// Its flash has what the recovery asked it to record.
+    Working,
+}
+
+/// A host's ledger, as `tandem recover` gets it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostLedger {
+    /// The run that answers.
+    pub identity: Identity,
+    /// How far the rest can be relied on.
+    pub health: LedgerHealth,
+    /// The cluster that its flash last joined, or `None` if that is new or cannot be read.
+    pub cluster: Option<ClusterId>,
+    /// The newest entry that it knows of each disk, in the order of their ids.
+    pub records: Vec<LedgerRecord>,
+    /// The era that the last recovery froze it for, whether or not that recovery finished.
+    pub frozen_until: Era,
+}
+
+impl HostLedger {
+    /// Puts together what two shards know. Each may be ahead on its own disks.
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        self.records.extend(other.records);
+        self.keep_newest_records();
+        let (health, frozen_until) =
+            (self.health.min(other.health), self.frozen_until.max(other.frozen_until));
+        Self { health, frozen_until, ..self }
+    }
+
+    /// Leaves one record of each disk: the newest, with the newest doubt that any of them had.
+    pub(crate) fn keep_newest_records(&mut self) {
+        self.records.sort_by_key(|it| (it.entry.spec.id, Reverse(it.position())));
+        self.records.dedup_by(|older, newest| {
+            let is_same_disk = older.entry.spec.id == newest.entry.spec.id;
+            if is_same_disk && let Some(doubt) = &older.doubt {
+                newest.note(doubt);
+            }
+            is_same_disk
+        });
+    }
+
+    /// Reads the bytes of [`Geometry::ledger`], for a host that is not running yet. There are none
+    /// if its flash could not be opened.
+    pub fn from_flash(identity: Identity, geometry: Geometry, region: &[u8]) -> Self {
+        let table = Table::load(identity.flash, geometry, region);
+        Self {
+            identity,
+            health: if region.is_empty() { LedgerHealth::Unreadable } else { LedgerHealth::Idle },
+            cluster: table.cluster(),
+            records: table.records().map(|record| LedgerRecord::clone(record)).collect(),
+            frozen_until: table.frozen_until(),
+        }
+    }
+
+    /// The only cluster that this flash may join. A ledger without entries binds it to none.
+    pub fn bound_to(&self) -> Option<ClusterId> {
+        self.cluster.filter(|_| !self.records.is_empty())
+    }
+
+    /// The newest revision of the registry that the host has acted on.
+    pub fn position(&self) -> (Era, Revision) {
+        self.records.iter().map(LedgerRecord::position).max().unwrap_or_default()
+    }
+
+    pub(super) fn record(&self, disk: DiskId) -> Option<&LedgerRecord> {
+        let at = self.records.binary_search_by_key(&disk, |it| it.entry.spec.id).ok()?;
+        Some(&self.records[at])
+    }
+}

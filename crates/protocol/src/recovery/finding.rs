@@ -1,0 +1,253 @@
+//! One disk's newest entry, and what cannot be proved about it.
+
+use std::collections::BTreeSet;
+
+use tandem_log::{DiskId, Epoch, FlashId, HostId};
+
+use super::VolumeFacts;
+use super::survey::Survey;
+use crate::{
+    Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord, Revision, Unproved,
+};
+
+/// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
+/// this many of each for every era that has begun since the evidence was made.
+const SKIPPED: u64 = 1024;
+
+/// What the evidence says of one disk.
+pub(super) struct Finding {
+    /// The newest entry that was found.
+    pub newest: Entry,
+    /// The hosts whose ledgers have that state of the log.
+    pub found_on: Vec<HostId>,
+    /// What keeps the disk stopped, whatever becomes of other disks.
+    pub reasons: Vec<Unproved>,
+    /// Whether an earlier recovery found another disk with its name or its volume.
+    pub had_rival: bool,
+    /// The entry that opens the disk again. Its attachment is the newest, so that guest carries on.
+    pub rebuilt: Entry,
+    unheard: Vec<HostId>,
+    floor: Floor,
+}
+
+impl Finding {
+    /// The entry that keeps the disk stopped. Its log is as it was found, so that a ledger which is
+    /// heard later can outrank it.
+    pub fn stopped(&self, reasons: Vec<Unproved>) -> Entry {
+        let (unheard, found_in, floor) = (self.unheard.clone(), self.newest.era, self.floor);
+        let doubt = Doubt { reasons, unheard, found_in, floor };
+        let (era, stopped) = (floor.era, Some(doubt.describe()));
+        Entry { era, stopped, doubt: Some(doubt.into()), ..self.newest.clone() }
+    }
+}
+
+impl Floor {
+    fn of(entry: &Entry) -> Self {
+        Self { era: entry.era, epoch: entry.epoch, generation: entry.generation }
+    }
+
+    /// A fence does not say which era it is from, so it counts as from the first.
+    fn of_fence(epoch: Epoch) -> Self {
+        Self { era: Era(0), epoch, generation: Generation::NONE }
+    }
+
+    /// Each era in between began with a recovery that may be known to nobody now.
+    fn above(self, seen: Self) -> Self {
+        let skipped = SKIPPED * self.era.0.saturating_sub(seen.era.0);
+        let epoch = self.epoch.max(Epoch(seen.epoch.0 + skipped));
+        let generation = self.generation.max(Generation(seen.generation.0 + skipped));
+        Self { epoch, generation, ..self }
+    }
+}
+
+/// An entry as it was before anybody stopped it.
+fn as_found(entry: &Entry) -> Entry {
+    let era = entry.doubt.as_ref().map_or(entry.era, |doubt| doubt.found_in);
+    Entry { era, stopped: None, doubt: None, ..entry.clone() }
+}
+
+/// The log decides, because a restored entry can be claimed and attached without being opened.
+fn newest<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<&'a Entry> {
+    entries.max_by_key(|entry| (entry.log, entry.watermark, entry.attachment_order(), entry.epoch))
+}
+
+/// Whether the volume can be shown to be the disk's still. A volume that was given back may have been
+/// overwritten, or made into another disk, whose epochs then start at the fence that it found.
+fn is_own_volume(newest: &Entry, volume: &VolumeFacts) -> bool {
+    let last = volume.superblock.entries().max_by_key(|entry| entry.log.opened);
+    match last {
+        Some(last) if last.spec.id == newest.spec.id => true,
+        Some(other) if other.log.opened > newest.log.opened.max(first_epoch(newest)) => false,
+        // The first owner writes the superblock in the background, but it has fenced the volume.
+        _ => newest.log.opened == Epoch(0) || volume.fence > Epoch(0),
+    }
+}
+
+/// A disk that has never been opened is younger than all that its volume shows, if it is still its own.
+fn first_epoch(entry: &Entry) -> Epoch {
+    if entry.log.opened == Epoch(0) { entry.epoch } else { Epoch(0) }
+}
+
+impl<'a> Survey<'a> {
+    /// The newest of the ledgers' entries and the registry's, which says where the volume is.
+    pub fn newest(&self, disk: DiskId) -> &'a Entry {
+        newest(self.records(disk).map(|(_, record)| &record.entry).chain(self.in_registry(disk)))
+            .expect("the registry or a ledger has each disk that is decided about")
+    }
+
+    /// Weighs all that is known of one disk, for a recovery of `era`.
+    pub fn examine(&self, disk: DiskId, volume: Result<&VolumeFacts, &str>, era: Era) -> Finding {
+        let on_volume = volume.ok().and_then(|it| it.superblock.entry(&self.newest(disk).spec));
+        let in_ledgers = self.records(disk).map(|(_, record)| &record.entry);
+        let acted_on: Vec<_> = on_volume.iter().chain(in_ledgers).collect();
+        let all = acted_on.iter().copied().chain(self.in_registry(disk));
+        let all: Vec<_> = all.map(as_found).collect();
+        // A swap that had timed out can land on a restored entry, and get a version that was used.
+        let is_namesake = |entry: &Entry| {
+            let mut same_version = acted_on.iter().filter(|it| it.log == entry.log).peekable();
+            same_version.peek().is_some() && !same_version.any(|it| it.has_same_log(entry))
+        };
+        let candidates = all.iter().filter(|entry| !is_namesake(entry));
+        let mut newest = newest(candidates).expect("no entry is its own namesake").clone();
+        all.iter().for_each(|entry| newest.keep_latest_attachment(entry));
+        let fence = volume.map(|it| it.fence).ok();
+
+        let in_ledgers = self.records(disk).filter_map(|(_, record)| record.doubt.as_deref());
+        let earlier = in_ledgers.chain(self.in_registry(disk).and_then(|it| it.doubt.as_deref()));
+        let earlier: Vec<_> =
+            earlier.filter(|doubt| !all.iter().any(|entry| doubt.is_ended_by(entry))).collect();
+
+        let mut unheard: BTreeSet<_> = self.lost_since(self.position_of(&newest)).collect();
+        unheard.extend(earlier.iter().flat_map(|doubt| self.still_unheard(doubt)));
+        let mut reasons = Vec::from_iter(match volume {
+            Ok(facts) => (!is_own_volume(&newest, facts)).then_some(Unproved::VolumeDisowned),
+            Err(why) => Some(Unproved::VolumeUnreadable(why.into())),
+        });
+        let kept = |is_kind: fn(&Unproved) -> bool, stands: &dyn Fn(&Doubt) -> bool| {
+            let standing = earlier.iter().filter(|doubt| stands(doubt));
+            standing.flat_map(|doubt| &doubt.reasons).find(|it| is_kind(it)).cloned()
+        };
+        // No evidence can merge two histories, and only a missing ledger can settle a doubt about those.
+        let forked = kept(|it| matches!(it, Unproved::TwoHistories(..)), &|_| true);
+        reasons.extend(forked.or_else(|| second_history(&newest, &all)));
+        let no_news = |doubt: &Doubt| self.still_unheard(doubt).count() == doubt.unheard.len();
+        let hidden = kept(|it| matches!(it, Unproved::LedgersLost(_)), &no_news);
+        reasons.extend(hidden.or_else(|| self.hidden_write_set(&newest, &all, fence?, &unheard)));
+
+        let seen = all.iter().map(Floor::of).chain(earlier.iter().map(|doubt| doubt.floor));
+        let seen = seen.chain(fence.map(Floor::of_fence));
+        let floor = seen.fold(Floor { era, ..Floor::default() }, Floor::above);
+        let found_on = self.records(disk).filter(|(_, record)| record.entry.log == newest.log);
+        Finding {
+            found_on: found_on.map(|(identity, _)| identity.host).collect(),
+            reasons,
+            had_rival: kept(|it| matches!(it, Unproved::Rival(_)), &|_| true).is_some(),
+            rebuilt: self.rebuild(&newest, &all, fence.unwrap_or_default(), floor),
+            unheard: unheard.into_iter().collect(),
+            floor,
+            newest,
+        }
+    }
+
+    /// The registry's last position at which a ledger shows the log to have been as in `entry`.
+    fn position_of(&self, entry: &Entry) -> (Era, Revision) {
+        let records = self.records(entry.spec.id).map(|(_, record)| record);
+        let no_later = records.filter(|record| record.entry.log <= entry.log);
+        no_later.map(LedgerRecord::position).max().unwrap_or_default()
+    }
+
+    /// Flash that replaced a missing one has nothing from before the doubt, however much it has since.
+    fn still_unheard(&self, doubt: &Doubt) -> impl Iterator<Item = HostId> {
+        let is_heard = move |host: HostId| {
+            let ledgers = self.ledgers.iter().filter(move |ledger| ledger.identity.host == host);
+            ledgers
+                .flat_map(|ledger| &ledger.records)
+                .any(|it| it.entry.era <= doubt.found_in && it.entry.era < doubt.floor.era)
+        };
+        doubt.unheard.iter().copied().filter(move |host| !is_heard(*host))
+    }
+
+    fn rebuild(&self, newest: &Entry, all: &[Entry], fence: Epoch, floor: Floor) -> Entry {
+        let mut entry = Entry { era: floor.era, ..newest.clone() };
+        (entry.epoch, entry.generation) = (Epoch(floor.epoch.0 + 1), floor.generation);
+        if entry.removed {
+            return entry;
+        }
+        entry.log.changes = all.iter().map(|it| it.log.changes).fold(0, u64::max) + 1;
+        (entry.taker, entry.rebuilt) = (None, true);
+        if all.iter().all(|it| it.epoch < fence) {
+            // A claim that is forgotten may also have forced this guest out.
+            (entry.attachment, entry.migration) = (None, None);
+        }
+        let still_runs = |owner: &Identity| self.ledgers.iter().any(|it| it.identity == *owner);
+        if !entry.write_set.first().is_none_or(still_runs) {
+            // The owner may have listed a mirror in a change that is lost. But a host acknowledges
+            // only in an epoch that its ledger has, and the takeover hears from every holder.
+            for (Identity { host, flash, .. }, record) in self.records(entry.spec.id) {
+                let is_listed = entry.holders.iter().any(|holder| holder.host == host);
+                if record.entry.log.opened == entry.log.opened && !is_listed {
+                    entry.holders.push(Holder { host, flash });
+                }
+            }
+        }
+        entry
+    }
+
+    /// Acknowledged writes can be out of sight only if some host may have changed the log without
+    /// its ledger's showing it, and the ledgers of a whole write set are missing.
+    fn hidden_write_set(
+        &self,
+        newest: &Entry,
+        all: &[Entry],
+        fence: Epoch,
+        unheard: &BTreeSet<HostId>,
+    ) -> Option<Unproved> {
+        let current: Vec<_> = all.iter().filter(|it| it.log == newest.log).collect();
+        let writers: BTreeSet<_> =
+            current.iter().flat_map(|entry| self.unheard_writers(entry, fence)).collect();
+        // A claim on a restored entry is harmless if its own host's ledger shows no more than that.
+        let is_accounted_for =
+            unheard.is_empty() && self.records(newest.spec.id).any(|(_, it)| it.owned == fence);
+        let has_unknown_claim = current.iter().all(|it| it.epoch < fence) && !is_accounted_for;
+        let lost = &writers | unheard;
+        let is_hidden =
+            (!writers.is_empty() || has_unknown_claim) && lost.len() >= newest.spec.copies;
+        is_hidden.then(|| Unproved::LedgersLost(lost.into_iter().collect()))
+    }
+
+    /// The hosts that could have made the next change to the log, unless their ledgers would show it.
+    fn unheard_writers(&self, entry: &Entry, fence: Epoch) -> Vec<HostId> {
+        let lacks = |host: HostId, shows: &dyn Fn(FlashId, &LedgerRecord) -> bool| {
+            let mut records = self.records(entry.spec.id);
+            !records.any(|(it, record)| it.host == host && shows(it.flash, record))
+        };
+        let mut unheard = Vec::new();
+        if let (Some(owner), Some(listed)) = (entry.owner, entry.write_set.first())
+            && lacks(owner.host, &|flash, it| flash == listed.flash && it.owned >= owner.epoch)
+        {
+            unheard.push(owner.host);
+        }
+        // A takeover fences the volume before it changes the log.
+        if let Some(taker) = entry.taker.filter(|_| entry.epoch > entry.log.opened)
+            && fence >= entry.epoch
+            && lacks(taker, &|_, it| it.entry.epoch >= entry.epoch)
+        {
+            unheard.push(taker);
+        }
+        // A handover need not wait for its fence, but there is none unless an epoch has been open.
+        if let Some(intent) = entry.migration
+            && (entry.log.opened > Epoch(0) || fence >= entry.epoch)
+            && lacks(intent.host, &|_, it| it.entry.generation >= intent.generation)
+        {
+            unheard.push(intent.host);
+        }
+        unheard
+    }
+}
+
+fn second_history(newest: &Entry, all: &[Entry]) -> Option<Unproved> {
+    // A history that an earlier recovery gave up is no news.
+    let mut this_era = all.iter().filter(|it| it.era >= newest.era && !newest.rebuilt);
+    let other = this_era.find(|it| !newest.log.descends_from(it.log))?;
+    Some(Unproved::TwoHistories(other.log.opened, newest.log.opened))
+}

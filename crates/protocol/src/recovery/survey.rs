@@ -1,0 +1,271 @@
+//! What the facts say of the cluster as a whole: whose ledgers count, who must be waited for, and
+//! whether the registry has lost anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tandem_log::{ClusterId, DiskId, FlashId, HostId};
+
+use super::{Facts, FlashHistory, HostLedger, LedgerHealth, Options, Refused, RegistryFacts};
+use crate::{Entry, Era, Identity, LedgerRecord, Revision};
+
+pub(super) struct Survey<'a> {
+    pub registry: &'a RegistryFacts,
+    /// The clusters that belong to this registry.
+    pub clusters: BTreeSet<ClusterId>,
+    /// The ledgers of the hosts that answer, except those of other clusters.
+    pub ledgers: Vec<&'a HostLedger>,
+    /// The hosts whose flash is another cluster's. Nothing of theirs is used or changed.
+    pub foreign: BTreeMap<HostId, ClusterId>,
+    /// The hosts that must be heard before anything changes, and why each has not been.
+    pub silent: BTreeMap<HostId, String>,
+    /// The hosts whose ledgers will not be heard. For one that had been retired, this says when.
+    lost: BTreeMap<HostId, Option<(Era, Revision)>>,
+    /// All that is known of each host's flash.
+    histories: BTreeMap<HostId, FlashHistory>,
+    /// Why every entry must be rebuilt, if that is so.
+    pub diagnosis: Option<String>,
+}
+
+impl<'a> Survey<'a> {
+    pub fn new(facts: &'a Facts, options: &Options) -> Result<Self, Refused> {
+        if let Some(unknown) = options.gone.iter().find(|host| !facts.hosts.contains_key(host)) {
+            return Err(Refused::NoSuchHost(*unknown));
+        }
+        let clusters = own_clusters(facts, options);
+        let other_cluster = |it: &HostLedger| it.bound_to().filter(|id| !clusters.contains(id));
+        let answers = || facts.hosts.values().flatten().map(|answer| &answer.ledger);
+        let mut survey = Self {
+            registry: &facts.registry,
+            ledgers: answers().filter(|it| other_cluster(it).is_none()).collect(),
+            foreign: answers()
+                .filter_map(|it| Some((it.identity.host, other_cluster(it)?)))
+                .collect(),
+            clusters,
+            silent: BTreeMap::new(),
+            lost: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            diagnosis: None,
+        };
+        survey.diagnosis = survey.diagnose(options);
+        survey.histories = survey.collect_histories(facts);
+        survey.call_the_roll(facts, options)?;
+        Ok(survey)
+    }
+
+    fn diagnose(&self, options: &Options) -> Option<String> {
+        if self.clusters.is_empty() && !self.foreign.is_empty() {
+            // The operator must first say which cluster to recover.
+            return None;
+        }
+        let lacks = |id: ClusterId| !self.registry.clusters.contains(&id);
+        if (self.registry.clusters.is_empty() && !self.clusters.is_empty())
+            || self.ledgers.iter().filter_map(|ledger| ledger.bound_to()).any(lacks)
+        {
+            return Some("etcd does not hold the cluster that the hosts' flash belongs to".into());
+        }
+        if options.restored {
+            return Some("etcd has been restored".into());
+        }
+        let era = match self.registry.admission.as_ref()? {
+            Ok(era) => *era,
+            Err(reason) => return Some(format!("etcd is halted, because {reason}")),
+        };
+        if self.ledgers.iter().any(|ledger| ledger.frozen_until > era) {
+            return Some("etcd is from before a recovery that hosts have taken part in".into());
+        }
+        // A record of an earlier era is from flash that a recovery went without.
+        let is_ahead = |known: &&LedgerRecord| {
+            known.entry.era >= era
+                && match self.registry.entries.get(&known.entry.spec.id) {
+                    None => !known.entry.removed,
+                    Some((revision, entry)) => {
+                        entry.stopped.is_none() && !known.is_followed_by(entry, *revision)
+                    }
+                }
+        };
+        let behind: BTreeSet<_> =
+            self.all_records().filter(is_ahead).map(|it| it.entry.spec.id).collect();
+        let count = behind.len();
+        (count > 0).then(|| format!("etcd is behind the hosts' ledgers for {count} disk(s)"))
+    }
+
+    fn collect_histories(&self, facts: &Facts) -> BTreeMap<HostId, FlashHistory> {
+        let mut histories = BTreeMap::<_, FlashHistory>::new();
+        let views = facts.hosts.values().flatten().flat_map(|answer| &answer.fleet);
+        for (host, seen) in views.chain(&self.registry.fleet) {
+            histories.entry(*host).or_default().merge(seen);
+        }
+        let in_registry = self.registry.entries.values().map(|(_, entry)| entry);
+        let entries = self.all_records().map(|record| &record.entry).chain(in_registry);
+        let listed = entries.flat_map(|entry| &entry.holders).map(|it| (it.host, it.flash));
+        let running = self.ledgers.iter().map(|it| (it.identity.host, it.identity.flash));
+        for (host, flash) in listed.chain(running) {
+            histories.entry(host).or_default().flashes.insert(flash);
+        }
+        histories
+    }
+
+    /// Every host is heard, waited for, or lost.
+    fn call_the_roll(&mut self, facts: &Facts, options: &Options) -> Result<(), Refused> {
+        let bound: BTreeSet<_> = self.ledgers.iter().filter_map(|it| it.bound_to()).collect();
+        // New flash has no past, even if it has founded a cluster of its own in an empty registry.
+        let is_new =
+            |it: &HostLedger| it.cluster.is_none_or(|id| !bound.is_empty() && !bound.contains(&id));
+        for (&host, answer) in &facts.hosts {
+            let ledger = answer.as_ref().map(|answer| &answer.ledger);
+            let retirement = self.retirement(host).filter(|_| ledger.is_err());
+            let is_foreign = self.foreign.contains_key(&host);
+            let trouble = match ledger {
+                Ok(_) if is_foreign => None,
+                Ok(ledger) => ledger.health.trouble(host),
+                Err(_) if retirement.is_some() => None,
+                Err(why) => Some(why.clone()),
+            };
+            match (trouble, options.gone.contains(&host)) {
+                (Some(why), false) => drop(self.silent.insert(host, why)),
+                (None, true) if ledger.is_ok() && !is_foreign => {
+                    return Err(Refused::NotGone(host));
+                }
+                _ if is_foreign || ledger.ok().is_none_or(is_new) => {
+                    self.lost.insert(host, retirement.flatten());
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// When a host was retired, if it can be believed not to have come back since with new flash.
+    /// A damaged registry's record of it may be from in between, and hosts repeat what that says.
+    fn retirement(&self, host: HostId) -> Option<Option<(Era, Revision)>> {
+        let may_be_old = self.diagnosis.is_some() && self.registry.fleet.contains_key(&host);
+        let history = self.histories.get(&host).filter(|it| it.is_retired() && !may_be_old)?;
+        Some(history.retired_at)
+    }
+
+    /// Each host's history once a recovery of `era` has retired the flash of those that are `gone`.
+    pub fn histories_after(&self, gone: &[HostId], era: Era) -> BTreeMap<HostId, FlashHistory> {
+        let mut histories = self.histories.clone();
+        for &host in gone {
+            let history = histories.entry(host).or_default();
+            if history.flashes.is_empty() {
+                // Nobody remembers its flash, and none has the id zero.
+                history.flashes.insert(FlashId(0));
+            }
+            // A daemon stops when the id that it runs under is retired, and its guests with it.
+            let running = self.ledgers.iter().find(|it| it.identity.host == host);
+            let is_spared = |flash| running.is_some_and(|it| it.identity.flash == flash);
+            let before = history.retired.len();
+            history.retired.extend(history.flashes.iter().filter(|flash| !is_spared(**flash)));
+            if history.retired.len() > before {
+                history.retired_at = Some(match self.diagnosis {
+                    Some(_) => (era, Revision(0)),
+                    None => self.registry_position(era),
+                });
+            }
+        }
+        histories
+    }
+
+    fn registry_position(&self, era: Era) -> (Era, Revision) {
+        let revisions = self.registry.entries.values().map(|(revision, _)| *revision);
+        (era, revisions.fold(self.registry.admission_revision, Revision::max))
+    }
+
+    /// The hosts whose ledgers are missing, and might have had a change made after `position`.
+    pub fn lost_since(&self, position: (Era, Revision)) -> impl Iterator<Item = HostId> {
+        let lost = self.lost.iter();
+        lost.filter(move |(_, retired)| retired.is_none_or(|at| at >= position)).map(|it| *it.0)
+    }
+
+    /// The hosts whose ledgers are missing, other than those that had been retired before.
+    pub fn newly_lost(&self) -> Vec<HostId> {
+        self.lost.iter().filter(|(_, retired)| retired.is_none()).map(|it| *it.0).collect()
+    }
+
+    fn all_records(&self) -> impl Iterator<Item = &'a LedgerRecord> {
+        self.ledgers.iter().flat_map(|ledger| &ledger.records)
+    }
+
+    pub fn records(&self, disk: DiskId) -> impl Iterator<Item = (Identity, &'a LedgerRecord)> {
+        self.ledgers.iter().filter_map(move |ledger| Some((ledger.identity, ledger.record(disk)?)))
+    }
+
+    pub fn in_registry(&self, disk: DiskId) -> Option<&'a Entry> {
+        self.registry.entries.get(&disk).map(|(_, entry)| entry)
+    }
+
+    /// The disks to decide about. A sound registry is left alone, but for the entries that are
+    /// stopped, and those that only flash from an earlier era has.
+    pub fn disks(&self) -> BTreeSet<DiskId> {
+        let is_damaged = self.diagnosis.is_some();
+        let in_ledgers = self.all_records().map(|record| &record.entry).filter(|entry| {
+            is_damaged || (!entry.removed && self.in_registry(entry.spec.id).is_none())
+        });
+        let in_registry = self.registry.entries.values().map(|(_, entry)| entry);
+        let in_registry = in_registry.filter(|entry| is_damaged || entry.stopped.is_some());
+        in_ledgers.chain(in_registry).map(|entry| entry.spec.id).collect()
+    }
+
+    /// The latest era that the registry or any host has heard of.
+    pub fn last_era(&self) -> Era {
+        let hosts = self.ledgers.iter().flat_map(|it| [it.position().0, it.frozen_until]);
+        let entries = self.registry.entries.values().map(|(_, entry)| entry.era);
+        let open = self.registry.admission.iter().flatten().copied();
+        hosts.chain(entries).chain(open).fold(self.registry.last_recovery, Era::max)
+    }
+}
+
+impl LedgerHealth {
+    /// Why a host with such a ledger counts as silent, if it does. Its flash may hold the only word
+    /// of a later owner, and could not keep a recovery's era or its doubts.
+    pub fn trouble(self, host: HostId) -> Option<String> {
+        match self {
+            Self::Unreadable => Some(format!("{host} answers, but cannot read its ledger")),
+            Self::Unwritable => Some(format!("{host} answers, but cannot write its ledger")),
+            Self::Idle | Self::Working => None,
+        }
+    }
+}
+
+/// The clusters whose flash belongs to this registry. There can be several, because new flash founds
+/// a cluster when it finds the registry empty.
+fn own_clusters(facts: &Facts, options: &Options) -> BTreeSet<ClusterId> {
+    let answers = || facts.hosts.values().flatten();
+    let ledgers: Vec<_> = answers().map(|answer| &answer.ledger).collect();
+    // A daemon joins only a registry that holds its cluster.
+    let joined = answers().filter(|it| !it.fleet.is_empty()).filter_map(|it| it.ledger.cluster);
+    let named = facts.registry.clusters.iter().chain(&options.clusters).copied();
+    let shown = with_kin(named.chain(joined).collect(), &ledgers);
+
+    // If the registry was lost and the hosts have restarted, nothing says which cluster it held. That
+    // is taken to be the only one with any disk, unless as many hosts have joined one without.
+    let is_in = |clusters: &BTreeSet<_>, id: Option<_>| id.is_some_and(|id| clusters.contains(&id));
+    let count = |clusters| ledgers.iter().filter(|it| is_in(clusters, it.cluster)).count();
+    let bound: BTreeSet<_> = ledgers.iter().filter_map(|it| it.bound_to()).collect();
+    let candidate = match bound.first() {
+        Some(first) => with_kin([*first].into(), &ledgers),
+        None => ledgers.iter().filter_map(|it| it.cluster).collect(),
+    };
+    let is_evident = facts.registry.entries.is_empty()
+        && bound.is_subset(&candidate)
+        && count(&candidate) > count(&shown);
+    if is_evident { &shown | &candidate } else { shown }
+}
+
+/// Adds the clusters whose hosts have shared a disk with these. Disks' ids are random.
+fn with_kin(mut clusters: BTreeSet<ClusterId>, ledgers: &[&HostLedger]) -> BTreeSet<ClusterId> {
+    loop {
+        let (inside, outside): (Vec<&HostLedger>, Vec<_>) =
+            ledgers.iter().partition(|it| it.cluster.is_none_or(|id| clusters.contains(&id)));
+        let is_shared = |record: &LedgerRecord| {
+            inside
+                .iter()
+                .any(|it| it.cluster.is_some() && it.record(record.entry.spec.id).is_some())
+        };
+        match outside.iter().find(|ledger| ledger.records.iter().any(is_shared)) {
+            Some(kin) => clusters.extend(kin.cluster),
+            None => return clusters,
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! An operator whose runs of `tandem recover` are killed, overlap, and meet foreign flash.
+
+use fastrand::Rng;
+use tandem_log::DiskId;
+use tandem_protocol::Unproved;
+
+use crate::dice::Dice;
+use crate::promises::ensure;
+use crate::{Fault, Promise, Verdict, World};
+
+/// How the names of the faults start that can leave a ledger missing or behind.
+const LOSE_LEDGERS: [&str; 7] =
+    ["Twin", "BadFlashSectors", "Wiped", "RolledBack", "Destroyed", "Flash", "ForeignFlash"];
+
+/// More than a recovery of a simulated cluster takes.
+const MOST_STEPS: usize = 24;
+
+/// Recovers the registry, or leaves that half done for other faults to find.
+pub fn attempt(world: &mut World, rng: &mut Rng) -> Verdict {
+    match rng.u32(..8) {
+        0 => fumble(world, rng),
+        1 => world.recover(false).and_then(|losses| check(world, &losses)),
+        _ => finish(world, rng),
+    }
+}
+
+/// Recovers the registry, and opens the disks that are in doubt.
+pub fn finish(world: &mut World, rng: &mut Rng) -> Verdict {
+    if rng.one_in(16) {
+        world.inject(Fault::ForeignFlash);
+    }
+    while rng.one_in(3) {
+        fumble(world, rng)?;
+    }
+    // Writes are forgiven only for a doubt that the last run still reports.
+    let mut losses = world.recover(false)?;
+    while !losses.is_empty() && rng.bool() {
+        check(world, &losses)?;
+        losses = world.recover(false)?;
+    }
+    check(world, &losses)?;
+    for (disk, _) in &losses {
+        world.promises.loss_possible.insert(*disk);
+        let now = world.promises.tick();
+        world.promises.history(*disk).forgive(now);
+    }
+    if !losses.is_empty() {
+        world.recover(true)?;
+    }
+    world.lift(Fault::ForeignFlash);
+    Ok(())
+}
+
+/// Starts one to three runs at once, and kills each at any step or none.
+fn fumble(world: &mut World, rng: &mut Rng) -> Verdict {
+    let options = world.recovery_options();
+    let runs: Vec<_> =
+        (0..rng.u32(1..=3)).map(|_| (&options, rng.usize(1..2 * MOST_STEPS))).collect();
+    world.run_recoveries(&runs).map(drop)
+}
+
+/// A recovery may be in doubt only if some ledger has been lost too, or if a restored entry was
+/// opened before anybody noticed.
+fn check(world: &World, losses: &[(DiskId, Unproved)]) -> Verdict {
+    let faults = world.totals().faults;
+    let is_excused = faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)));
+    for (disk, doubt) in losses {
+        // See docs/promises.md: a restored registry is believed until some host knows better.
+        let has_forked =
+            matches!(doubt, Unproved::TwoHistories(..)) && faults.contains_key("RegistryRestored");
+        ensure!(
+            is_excused || has_forked,
+            Promise::Protection,
+            "d{} cannot be recovered: {doubt}",
+            disk.0
+        );
+    }
+    Ok(())
+}

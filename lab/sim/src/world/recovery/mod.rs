@@ -1,0 +1,148 @@
+//! `tandem recover`: the real command's procedure and decisions, and an operator who runs it.
+
+mod site;
+
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+
+use tandem_log::{DiskId, HostId};
+use tandem_protocol::recovery::{self, Options, Plan, Refused, Remedy};
+use tandem_protocol::{Doubt, Entry, Era, Floor, Generation, Unproved};
+use tracing::info;
+
+use self::site::{Site, Stop};
+use super::World;
+use super::driver::CLUSTER;
+use crate::dice::{Dice, ms, us};
+use crate::promises::{Promise, Verdict};
+use crate::{Node, TIMEOUT};
+
+/// What came of one run of the command. It is `None` if the run was cut short.
+pub type RecoveryOutcome = Option<Result<Plan, Refused>>;
+
+impl World {
+    /// Copies the registry, for [`Fault::RegistryRestored`](super::Fault::RegistryRestored).
+    pub fn snapshot_registry(&mut self) {
+        info!("the registry is copied");
+        self.registry.take_snapshot();
+    }
+
+    /// Whether the registry has lost data that has not been recovered, or a recovery has left a doubt.
+    pub fn needs_recovery(&self) -> bool {
+        self.registry.is_damaged || self.registry.entries().any(|entry| entry.doubt.is_some())
+    }
+
+    /// Runs the command once for each of `runs`, all at the same time. Each has its options, and the
+    /// number of steps after which it is killed.
+    pub fn run_recoveries(&mut self, runs: &[(&Options, usize)]) -> Verdict<Vec<RecoveryOutcome>> {
+        info!("operator: runs recover: {runs:?}");
+        let world = RefCell::new(self);
+        let sites: Vec<_> = runs.iter().map(|(options, _)| Site::new(&world, options)).collect();
+        let mut running: Vec<(usize, usize, Pin<Box<_>>)> = Vec::new();
+        for (index, (site, (options, steps))) in sites.iter().zip(runs).enumerate() {
+            running.push((index, *steps, Box::pin(recovery::recover(site, options))));
+        }
+        let mut outcomes = vec![None; runs.len()];
+        while !running.is_empty() {
+            let turn = world.borrow_mut().agenda.rng.usize(..running.len());
+            let (index, steps_left, run) = &mut running[turn];
+            let step = run.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+            sites[*index].verdict()?;
+            *steps_left = steps_left.saturating_sub(1);
+            match step {
+                Poll::Ready(Err(Stop::Broken(violation))) => return Err(violation),
+                Poll::Ready(Err(Stop::Refused(refused))) => outcomes[*index] = Some(Err(refused)),
+                Poll::Ready(Ok(plan)) => outcomes[*index] = Some(Ok(plan)),
+                Poll::Pending if *steps_left > 0 => {
+                    let mut world = world.borrow_mut();
+                    let pause = world.agenda.rng.span(us(10)..ms(5));
+                    world.run_for(pause)?;
+                    continue;
+                }
+                Poll::Pending => info!("operator: a recovery is killed"),
+            }
+            drop(running.remove(turn));
+        }
+        Ok(outcomes)
+    }
+
+    /// The options of an operator who knows what has happened: whether the registry was damaged, and
+    /// which hosts are destroyed.
+    pub fn recovery_options(&self) -> Options {
+        let is_destroyed = |node: &Node| self.suffers(super::Fault::Destroyed(*node));
+        let unretired = |node: &Node| !self.registry.recorded_as_retired(node.id());
+        let gone = self.layout.nodes().filter(is_destroyed).filter(unretired).map(Node::id);
+        Options { gone: gone.collect(), restored: self.registry.is_damaged, ..Options::default() }
+    }
+
+    /// Runs the command until it has done all that it can, and does what it advises in between.
+    /// Returns the possible losses that it reports. Those disks are opened if the operator `accepts` them.
+    pub fn recover(&mut self, accepts: bool) -> Verdict<Vec<(DiskId, Unproved)>> {
+        let (mut options, mut losses) = (self.recovery_options(), Vec::new());
+        let give_up_at = self.now() + TIMEOUT;
+        loop {
+            options.restored = self.registry.is_damaged;
+            let outcome = self.run_recoveries(&[(&options, usize::MAX)])?.remove(0);
+            let outcome = outcome.expect("it was not cut short");
+            match &outcome {
+                Ok(plan) if self.follow_advice(plan, &mut options) => {}
+                Ok(plan) => {
+                    let stopped = plan.disks.iter().filter(|it| it.remedy == Remedy::LeaveStopped);
+                    let stopped: Vec<_> = stopped.collect();
+                    let reasons =
+                        || stopped.iter().flat_map(|it| it.unproved.iter().map(|why| (it.id, why)));
+                    if reasons().all(|(_, why)| why.is_possible_loss()) {
+                        losses.extend(reasons().map(|(disk, why)| (disk, why.clone())));
+                        if !accepts || stopped.is_empty() {
+                            info!("operator: recovered, with doubts {losses:?}");
+                            return Ok(losses);
+                        }
+                        options.accept_loss = stopped.iter().map(|it| it.name.clone()).collect();
+                        continue;
+                    }
+                }
+                Err(Refused::NotGone(host)) => options.gone.retain(|gone| gone != host),
+                Err(_) => {}
+            }
+            if self.now() > give_up_at {
+                let outcome = outcome.map(|plan| (plan.waiting_for, plan.disks));
+                return Err(self.stuck(Promise::Drain, &format!("recovery ends in {outcome:?}")));
+            }
+            self.run_for(ms(100))?;
+        }
+    }
+
+    /// Returns whether the command must be run again.
+    fn follow_advice(&mut self, plan: &Plan, options: &mut Options) -> bool {
+        let is_lost = |host: &&HostId| self.has_lost_flash(Node::of(**host));
+        options.gone.extend(plan.waiting_for.keys().filter(is_lost));
+        if plan.foreign.keys().any(|host| self.layout.find(*host).is_some()) {
+            options.clusters = vec![CLUSTER];
+        }
+        if self.registry.is_damaged || !plan.waiting_for.is_empty() {
+            return true;
+        }
+        let mut missing = self.disks();
+        missing.retain(|disk| self.registry.stored(*disk).entry.is_none());
+        missing.iter().for_each(|disk| self.add_again(*disk));
+        !missing.is_empty()
+    }
+
+    /// The operator adds a disk again if no ledger has it. A real one would get a new id, which no old
+    /// guest or claim has. This one keeps its id, so it is detached and above the old counters instead.
+    fn add_again(&mut self, disk: DiskId) {
+        info!("operator: adds d{} again", disk.0);
+        let Entry { spec, epoch, generation, .. } = self.entry(disk).clone();
+        let (floor, found_in) = (Floor { era: Era(0), epoch, generation }, Era(0));
+        let doubt = Doubt { reasons: Vec::new(), unheard: Vec::new(), found_in, floor };
+        let entry = Entry {
+            generation: Generation(generation.0 + 1),
+            era: self.registry.era.unwrap_or_default(),
+            stopped: Some("it has been added again".into()),
+            doubt: Some(doubt.into()),
+            ..Entry::new(spec)
+        };
+        self.registry.put(entry, &mut self.agenda);
+    }
+}
