@@ -191,6 +191,7 @@ async fn start(node: Rc<Node>) {
     node.advance(Stage::Running);
     node.spawn(Urgency::Background, holder::scrub(node.clone()));
     node.spawn(Urgency::Background, disk::find_orphans(node.clone()));
+    node.spawn(Urgency::Background, disk::find_removals(node.clone()));
 }
 
 fn receive(node: &Rc<Node>, from: Identity, body: Body) {

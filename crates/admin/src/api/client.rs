@@ -79,6 +79,12 @@ impl HostClient {
         self.call(Method::POST, &format!("/v1/disks/{disk}/take-from/{from}")).await
     }
 
+    /// Has the host look for a removed disk's tombstone.
+    pub async fn note_removal(&self, disk: DiskId) -> Result<(), CallError> {
+        let path = format!("/v1/removals/{}", disk.0);
+        self.call::<serde::de::IgnoredAny>(Method::POST, &path).await.map(drop)
+    }
+
     /// Has the host carry out a command, however long that takes.
     pub async fn command<T: DeserializeOwned>(
         &self,

@@ -85,6 +85,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(latencies))
         .routes(routes!(trace))
         .routes(routes!(ledger))
+        .routes(routes!(note_removal))
         .routes(routes!(command))
         .routes(routes!(witness))
         .routes(routes!(take_from))
@@ -213,6 +214,26 @@ async fn ledger(
     };
     let fleet = daemon.fleet.borrow().iter().map(|(host, it)| (*host, it.record.clone())).collect();
     Ok(Json(LedgerAnswer { ledger, record: daemon.record.clone(), fleet }))
+}
+
+/// Tell this host that a disk has been removed
+///
+/// The host checks that in etcd, and replaces the disk's entry in its ledger by the tombstone.
+#[utoipa::path(
+    post,
+    path = "/v1/removals/{id}",
+    params(("id" = u64, Path, description = "The disk's id.")),
+    responses(
+        (status = OK, description = "The host has looked the disk up, or does not know it.", body = Object),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn note_removal(
+    State(daemon): State<Arc<Daemon>>,
+    Path(id): Path<u64>,
+) -> Answer<Json<serde_json::Value>> {
+    daemon.ask(daemon.handle.command(Command::NoteRemoval(DiskId(id)))).await?;
+    Ok(Json(serde_json::json!({})))
 }
 
 /// Have this host carry out a command

@@ -3,13 +3,14 @@
 use std::path::Path;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tandem_array::{AdminError, ArrayAdmin, ClientOptions, VolumeInfo, VolumeUri};
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
 use tandem_registry::Insertion;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use super::{Operator, POLL};
+use super::{Operator, POLL, TIMEOUT};
 use crate::Error;
 use crate::error::Result;
 
@@ -175,7 +176,22 @@ impl Operator {
                     .await?;
             }
             self.with_retries(|| self.registry.remove(&disk)).await?;
+            self.announce_removal(disk.entry.spec.id).await?;
         }
+        Ok(())
+    }
+
+    /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not
+    /// answer looks for it later.
+    async fn announce_removal(&self, disk: DiskId) -> Result<()> {
+        let mut calls = Vec::new();
+        for (host, member) in self.with_retries(|| self.registry.fleet()).await? {
+            if member.live {
+                let client = self.client(host).await?;
+                calls.push(timeout(TIMEOUT, async move { client.note_removal(disk).await }));
+            }
+        }
+        join_all(calls).await;
         Ok(())
     }
 

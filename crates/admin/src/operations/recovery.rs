@@ -25,7 +25,7 @@ use crate::error::Result;
 /// How long one call to a host or a volume may take.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a host has to join etcd and write its ledger. It may have to wait out its last run's lease.
-const HOST_PATIENCE: Duration = Duration::from_secs(15);
+const HOST_PATIENCE: Duration = Duration::from_secs(30);
 /// How long volumes that cannot be reached are tried again, in all. A SAN may be gone for good.
 const ARRAY_PATIENCE: Duration = Duration::from_secs(5);
 const VOLUMES_AT_ONCE: usize = 16;

@@ -31,6 +31,8 @@ pub enum Command {
     Drain(DiskId),
     /// For the owner: drain, then end the attachment. Only `force` does so under a client.
     Detach { disk: DiskId, force: bool },
+    /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
+    NoteRemoval(DiskId),
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
     /// that follows does not vouch for a peer that fell silent a moment ago.
     ProbeReplicas,
@@ -57,6 +59,7 @@ impl Command {
             | Self::FinishMigration(disk)
             | Self::AbortMigration(disk)
             | Self::Drain(disk)
+            | Self::NoteRemoval(disk)
             | Self::Detach { disk, .. } => Some(*disk),
             Self::ProbeReplicas
             | Self::Witness(_)

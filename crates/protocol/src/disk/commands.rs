@@ -25,6 +25,10 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         Command::ReadLedger { freeze, doubts } => {
             return Ok(Outcome::Ledger(read_ledger(node, freeze, &doubts).await));
         }
+        Command::NoteRemoval(disk) => {
+            super::removals::look_up(node, disk).await;
+            return Ok(Outcome::Done);
+        }
         Command::Shutdown => return Ok(shut_down(node).await),
         Command::Attach { disk, .. }
         | Command::TakeFrom { disk, .. }
@@ -64,6 +68,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         | Command::Witness(_)
         | Command::Report
         | Command::ReadLedger { .. }
+        | Command::NoteRemoval(_)
         | Command::Shutdown => unreachable!("answered above, without a disk"),
     }
     .map(|()| Outcome::Done)

@@ -6,6 +6,7 @@ mod commands;
 mod duty;
 mod entries;
 mod guests;
+mod removals;
 mod roles;
 
 use std::cell::{Cell, RefCell};
@@ -17,6 +18,7 @@ use tandem_log::{DiskId, Epoch};
 pub use self::caretaker::find_orphans;
 pub use self::clients::settle_former_export;
 pub use self::commands::execute;
+pub use self::removals::find_removals;
 pub use self::roles::{find_roles, find_roles_after_recovery};
 use crate::holder::ReadWindows;
 use crate::node::Node;

@@ -9,7 +9,7 @@ use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry};
 
 use super::LedgerRecord;
 use super::frame::Frame;
-use crate::{Doubt, Era, FlashOp};
+use crate::{Doubt, Entry, Era, FlashOp};
 
 /// The disks that are in use leave no room for another record.
 #[derive(Debug, PartialEq, Eq)]
@@ -200,8 +200,17 @@ impl Table {
         // place for it. Disks that are here already may grow further than new ones are let in, since
         // their records are freed only through this ledger.
         let limit = self.half_bytes() / 16 * if old_bytes == 0 { 4 } else { 5 };
-        while self.used_bytes - old_bytes + encoded.len() as u64 > limit {
-            self.evict(|other| other != disk && !in_use(other))?;
+        let needed = |table: &Self| table.used_bytes - old_bytes + encoded.len() as u64;
+        if needed(self) > limit {
+            // An eviction costs a snapshot, so it makes room for more than one record if tombstones can.
+            while needed(self) > limit - limit / 8
+                && self
+                    .evict(|other, entry| other != disk && entry.removed && !in_use(other))
+                    .is_ok()
+            {}
+        }
+        while needed(self) > limit {
+            self.evict(|other, _| other != disk && !in_use(other))?;
         }
         self.used_bytes = self.used_bytes - old_bytes + encoded.len() as u64;
         let durable = self.rows.remove(&disk).and_then(|row| row.durable);
@@ -212,7 +221,7 @@ impl Table {
 
     /// A doubt goes last. Before it goes a detached disk, since no host has a role in that which
     /// would keep its entry.
-    fn evict(&mut self, may_go: impl Fn(DiskId) -> bool) -> Result<(), LedgerFull> {
+    fn evict(&mut self, may_go: impl Fn(DiskId, &Entry) -> bool) -> Result<(), LedgerFull> {
         let rank = |row: &Row| {
             let entry = &row.latest.entry;
             (
@@ -221,7 +230,7 @@ impl Table {
                 row.changed_at,
             )
         };
-        let candidates = self.rows.iter().filter(|(disk, _)| may_go(**disk));
+        let candidates = self.rows.iter().filter(|(disk, row)| may_go(**disk, &row.latest.entry));
         let (&disk, row) = candidates.min_by_key(|(_, row)| rank(row)).ok_or(LedgerFull)?;
         self.used_bytes -= row.encoded.len() as u64;
         self.rows.remove(&disk);
@@ -301,7 +310,7 @@ impl Table {
 mod tests {
     use super::*;
     use crate::recovery::tests::attached_entry;
-    use crate::{Entry, Revision};
+    use crate::{Floor, Revision};
 
     const FLASH: FlashId = FlashId(7);
     const GEOMETRY: Geometry = Geometry { sector_bytes: 512, segment_bytes: 1 << 16, segments: 0 };
@@ -444,5 +453,42 @@ mod tests {
         write(&mut table, &mut region);
         let kept = [0, 1, 2, refused].map(|disk| revision_on_flash(&region, disk));
         assert_eq!(kept, [Some(1), Some(1000), None, Some(1)]);
+    }
+
+    #[test]
+    fn a_ledger_that_is_full_of_tombstones_seldom_writes_a_snapshot() {
+        let mut region = blank();
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        let mut snapshots = 0;
+        for disk in 0..1000 {
+            let entry = record(disk, 1).entry.tombstone();
+            table
+                .put(Arc::new(LedgerRecord { entry, ..(*record(disk, 1)).clone() }), |_| false)
+                .unwrap();
+            snapshots += u32::from(table.tail.is_none());
+            write(&mut table, &mut region);
+        }
+        assert!(table.rows.len() < 100 && snapshots < 500, "{snapshots} for {}", table.rows.len());
+    }
+
+    #[test]
+    fn a_recoverys_era_and_doubts_outlast_a_restart_and_entries_from_before_it() {
+        let mut region = blank();
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        table.put(record(1, 1), |_| true).unwrap();
+        let floor = Floor { era: Era(3), epoch: Epoch(3072), ..Floor::default() };
+        let doubt = Doubt { reasons: Vec::new(), unheard: Vec::new(), found_in: Era(0), floor };
+        let serial = table.record_recovery(Era(3), &[(DiskId(1), doubt.clone())], |_| true);
+        assert!(!table.has_written(serial));
+        write(&mut table, &mut region);
+        assert!(table.has_written(serial));
+
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        table.put(record(1, 2), |_| true).unwrap();
+        let kept = |table: &Table| table.latest(DiskId(1)).unwrap().doubt.clone();
+        assert_eq!((table.frozen_until(), kept(&table)), (Era(3), Some(doubt.into())));
+        let entry = Entry { era: Era(3), epoch: Epoch(3073), ..record(1, 1).entry.clone() };
+        table.put(Arc::new(LedgerRecord { entry, ..(*record(1, 1)).clone() }), |_| true).unwrap();
+        assert_eq!(kept(&table), None);
     }
 }
