@@ -36,6 +36,9 @@ pub struct Args {
     /// Leave out the final drain, which is slow, and so the check of the array. Reads are still checked
     #[arg(long)]
     pub(crate) no_drain: bool,
+    /// Run `tandem host trace` on every owner for this long after the warm-up, and print what it finds
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    pub(crate) trace: Option<Duration>,
     /// Draw the small writes' latencies into this SVG file, and keep their figures beside it as CSV
     #[arg(long, value_name = "FILE")]
     pub(crate) plot: Option<PathBuf>,
@@ -81,7 +84,14 @@ pub struct Args {
     #[arg(long, default_value = "200us", value_name = "TIME", value_parser = parse_duration)]
     #[arg(help_heading = "The load")]
     pub(crate) goal: Duration,
-    /// What happens to the mirror in `mirror-loss`
+    /// The disks of the host that dies in `host-failover`. --dirty is theirs [default there: 2.4 GB]
+    #[arg(long, default_value_t = 10, value_name = "N", value_parser = value_parser!(u16).range(1..))]
+    #[arg(help_heading = "The load")]
+    pub(crate) lost_disks: u16,
+    /// Write that dirty data 4 KiB at a time, and not in pieces of up to 1 MiB
+    #[arg(long, help_heading = "The load")]
+    pub(crate) small_records: bool,
+    /// What happens to the host in `mirror-loss` and `host-failover`
     #[arg(long, value_enum, default_value_t = Fault::Kill, help_heading = "The load")]
     pub(crate) fault: Fault,
     /// The generator's threads [default: by the load and the cores]

@@ -14,6 +14,7 @@ mod plan;
 mod report;
 mod scenario;
 mod subject;
+mod traces;
 mod trial;
 mod workload;
 

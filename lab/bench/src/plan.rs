@@ -32,9 +32,23 @@ const PREWRITTEN_COLD_SHARE: f64 = 0.5;
 const DISKS_PER_FLASH: f64 = 4.0;
 /// Array files and ledgers together, as a multiple of the flash.
 const REST_PER_FLASH: f64 = 0.4;
+/// The same if the array gets only what destage writes within its budget.
+const UNDRAINED_REST_PER_FLASH: f64 = 0.1;
 
 /// The part of a disk that its bulk writes go round and round in.
 const BULK_AREA_BYTES: u64 = 128 * MIB;
+
+/// The most that a host starts with, if it is to survive another.
+const SURVIVOR_DIRTY_BYTES: u64 = 512 * MIB;
+/// A survivor has room for repair at this rate, which is twice the default.
+const REPAIR_BYTES_PER_SECOND: f64 = 1e9;
+
+/// The first host, in a scenario in which it dies with disks of its own.
+#[derive(Clone, Copy)]
+pub struct DoomedHost {
+    pub disks: usize,
+    pub dirty_bytes: u64,
+}
 
 /// What a scenario wants when the command line doesn't say.
 #[derive(Clone, Copy)]
@@ -79,6 +93,7 @@ pub struct Plan<'a> {
     pub bulk_writers: Vec<usize>,
     dirty_bytes: Option<u64>,
     flash_bytes: Option<u64>,
+    doomed: Option<DoomedHost>,
 }
 
 impl<'a> Plan<'a> {
@@ -108,6 +123,7 @@ impl<'a> Plan<'a> {
             array_iops_per_host: args.array_iops.map_or(ARRAY_OPS_PER_SECOND, f64::from),
             dirty_bytes: args.dirty.or(defaults.dirty_bytes),
             flash_bytes: args.flash_size.or(defaults.flash_bytes),
+            doomed: None,
         })
     }
 
@@ -183,6 +199,38 @@ impl<'a> Plan<'a> {
         self
     }
 
+    /// Makes the first host one that will die, and puts every other at the mean load. The survivors'
+    /// flash has room for their share of its log, for the repair, and for all the writes of the run.
+    pub fn with_doomed_host(mut self, doomed: DoomedHost) -> Self {
+        (self.even_hosts, self.doomed) = (true, Some(doomed));
+        self.dirty_bytes = Some(SURVIVOR_DIRTY_BYTES.min(doomed.dirty_bytes));
+        let survivors = (self.hosts - 1).max(1) as f64;
+        let share = self.doomed_log_bytes(doomed) / survivors * UNEVEN_MIRRORING;
+        let repair = share.min(REPAIR_BYTES_PER_SECOND * self.seconds);
+        let load = 2.0 * self.hosts as f64 / survivors * self.own_log_bytes(self.seconds);
+        let bytes = ((share + repair + load) / FULLEST) as u64;
+        let needed = bytes.max(MIN_FLASH_BYTES).next_multiple_of(64 * MIB);
+        self.flash_bytes = Some(self.args.flash_size.unwrap_or(needed));
+        self
+    }
+
+    fn doomed_log_bytes(&self, doomed: DoomedHost) -> f64 {
+        let header = if self.args.small_records { self.args.flash_sector } else { 64 };
+        doomed.dirty_bytes as f64 * (1.0 + header as f64 / 4096.0)
+    }
+
+    /// The log of an average host, this long after the warm-up.
+    fn own_log_bytes(&self, seconds: f64) -> f64 {
+        let writes = self.rate * (self.warm_up_seconds() + seconds);
+        self.dirty_bytes() as f64 * PREWRITTEN_PER_DIRTY + writes * self.record_bytes()
+    }
+
+    /// The flash of a host that will die. It has all of its own log, and none of the run's.
+    pub fn doomed_flash_bytes(&self) -> Option<u64> {
+        let bytes = (self.doomed_log_bytes(self.doomed?) + 2.0 * self.own_log_bytes(1.0)) / FULLEST;
+        Some((bytes as u64).max(MIN_FLASH_BYTES).next_multiple_of(64 * MIB))
+    }
+
     /// Changes the rate, and keeps the flash that the present one needs.
     pub fn overloaded_by(mut self, factor: f64) -> Self {
         self.flash_bytes = Some(self.flash_bytes());
@@ -193,17 +241,18 @@ impl<'a> Plan<'a> {
     /// Shortens the run, if it must, until its cluster fits in its directories.
     pub fn fit_in_dirs(&mut self) -> Result<()> {
         let args = self.args;
+        let rest = if args.no_drain { UNDRAINED_REST_PER_FLASH } else { REST_PER_FLASH };
         match &args.flash_dir {
-            Some(dir) => {
-                self.fit_in(dir, 1.0).and_then(|()| self.fit_in(&args.dir, REST_PER_FLASH))
-            }
-            None => self.fit_in(&args.dir, 1.0 + REST_PER_FLASH),
+            Some(dir) => self.fit_in(dir, 1.0).and_then(|()| self.fit_in(&args.dir, rest)),
+            None => self.fit_in(&args.dir, 1.0 + rest),
         }
     }
 
     fn fit_in(&mut self, dir: &Path, space_per_flash: f64) -> Result<()> {
-        let space_bytes =
-            |plan: &Self| (plan.flash_bytes() as f64 * plan.hosts as f64 * space_per_flash) as u64;
+        let space_bytes = |plan: &Self| {
+            let first = plan.doomed_flash_bytes().unwrap_or(plan.flash_bytes());
+            ((first + plan.flash_bytes() * (plan.hosts as u64 - 1)) as f64 * space_per_flash) as u64
+        };
         let room = room_bytes(dir)?;
         let (needed, asked) = (space_bytes(self), self.seconds);
         while space_bytes(self) > room {
@@ -224,8 +273,10 @@ impl<'a> Plan<'a> {
 
     /// Every disk, host by host. A disk's size follows its load, so all are equally dirty.
     pub fn seats(&self) -> Vec<Seat> {
-        let even = vec![1.0 / self.disks as f64; self.disks];
-        let disks = if self.even_disks { even } else { skew::disks(self.disks) };
+        let shares = |disks| match self.even_disks {
+            true => vec![1.0 / disks as f64; disks],
+            false => skew::disks(disks),
+        };
         let (host_bytes, cold_share) = if self.shape.is_prewritten() {
             let written_bytes = self.dirty_bytes() as f64 * PREWRITTEN_PER_DIRTY;
             (written_bytes / (1.0 - PREWRITTEN_COLD_SHARE), PREWRITTEN_COLD_SHARE)
@@ -234,6 +285,15 @@ impl<'a> Plan<'a> {
         };
         let mut seats = Vec::new();
         for (host, host_share) in self.host_shares().into_iter().enumerate() {
+            // A doomed host's disks have, on average, the load of any other disk.
+            let (disks, host_share, host_bytes) = match self.doomed.filter(|_| host == 0) {
+                Some(DoomedHost { disks, dirty_bytes }) => (
+                    shares(disks),
+                    disks as f64 / self.disks as f64,
+                    dirty_bytes as f64 / (1.0 - cold_share),
+                ),
+                None => (shares(self.disks), host_share, host_bytes),
+            };
             let bulk_bytes =
                 if host == 0 && self.args.bulk.is_some() { BULK_AREA_BYTES } else { 0 };
             seats.extend(disks.iter().enumerate().map(|(rank, disk_share)| Seat {

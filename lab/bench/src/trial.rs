@@ -17,7 +17,8 @@ use crate::report::{FLASH_PATH, Figures, Report};
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
 use crate::subject::{Subject, array, ceph, cluster};
-use crate::workload::{MIN_DISK_BYTES, WARM_SECTORS};
+use crate::traces::{self, Traces};
+use crate::workload::{MIN_DISK_BYTES, PREWRITE_SIZES, Sizes, WARM_SECTORS};
 
 const FILL_DEPTH: usize = 16;
 const END_TO_END_DEPTH: usize = 4;
@@ -209,6 +210,13 @@ impl<'a> Trial<'a> {
         load.run(&mut self.guests, job, |control| control.wait(f64::INFINITY)).map(drop)
     }
 
+    /// Writes the chosen disks from end to end, in pieces of these sizes.
+    pub fn write_end_to_end(&mut self, chosen: impl Fn(&Seat) -> bool, sizes: Sizes) -> Result<()> {
+        let pace = Pace::EndToEnd { depth: END_TO_END_DEPTH, sizes };
+        let job = Job { shape: self.plan.shape.only_writes(), pace };
+        self.prepare(|seat| chosen(seat).then_some(job))
+    }
+
     /// Writes the chosen disks from end to end, if the workload reads them so.
     ///
     /// Then writes as the workload does, but flat out, until the chosen disks of each host hold the
@@ -218,8 +226,7 @@ impl<'a> Trial<'a> {
         let (shape, wanted) = (self.plan.shape.only_writes(), self.plan.dirty_bytes());
         let flat_out = |requests| Job { shape, pace: Pace::Closed { depth: FILL_DEPTH, requests } };
         if self.plan.shape.is_prewritten() {
-            let job = Job { shape, pace: Pace::EndToEnd { depth: END_TO_END_DEPTH } };
-            self.prepare(|seat| chosen(seat).then_some(job))?;
+            self.write_end_to_end(&chosen, PREWRITE_SIZES)?;
         }
         if wanted == 0 {
             return Ok(());
@@ -277,8 +284,13 @@ impl<'a> Trial<'a> {
         self.confine_servers()?;
         self.report.figures.set("setup_seconds", self.started.elapsed().as_secs_f64());
         let before = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
-        let mut costs = Figures::default();
+        let (mut costs, mut traces) = (Figures::default(), None);
+        let (trace, owners) = (self.plan.args.trace, self.plan.owners);
         let metered = |control: &Control<'_>| {
+            if let Some((cluster, span)) = cluster.as_deref().zip(trace) {
+                traces = Some(Traces::start(cluster, owners, span)?);
+                control.wait(traces::START_SECONDS)?;
+            }
             // Read under load: destage that only resumes when the guests stop must not count.
             let array_stats = || cluster.as_deref().map(array::stats).transpose();
             let (meter, first) = (Meter::start(servers), array_stats()?);
@@ -299,6 +311,7 @@ impl<'a> Trial<'a> {
         cores::confine_this_thread(args.machine_cores())?;
         drop(busy);
         let (record, outcome) = ran?;
+        traces.map_or(Ok(()), Traces::print)?;
         let after = cluster.as_ref().map(|it| Reading::take(it, &self.guests)).transpose()?;
 
         self.report.add_record(&record);

@@ -95,6 +95,28 @@ fn moved_disks_are_followed_over_both_front_ends() {
 }
 
 #[test]
+fn a_dead_hosts_guests_restart_on_the_survivors_and_the_repair_is_timed() {
+    let small = "--disks 2 --lost-disks 3 --rate 200 --dirty 40M --array-iops 20 --cores 0";
+    for variant in ["--small-records --front-end nbd", "--fault pause"] {
+        let args = format!("host-failover {small} --flash-size 1G --duration 60s {variant}");
+        let figures = &runs(&args)[0]["figures"];
+        let figure = |name: &str| figures[name].as_f64().unwrap();
+        assert!(figure("dirty_at_failover_bytes") > 0.0 && figure("repaired_bytes") > 0.0);
+        let command = figure("failover_command_seconds");
+        assert!(command > 0.0 && figure("first_write_seconds") > command, "{figures}");
+        assert!(figure("protected_again_after_seconds") > command, "{figures}");
+    }
+}
+
+#[test]
+fn a_run_can_be_traced() {
+    let dir = tempfile::tempdir().unwrap();
+    let args = format!("{SMALL} --subjects tandem --dirty 0 --hosts 2 --trace 1s");
+    let printed = String::from_utf8(bench(&dir, &args).output().unwrap().stderr).unwrap();
+    assert_eq!(printed.matches("The slowest 1% of small writes").count(), 2, "{printed}");
+}
+
+#[test]
 fn the_floor_and_the_peers_are_measured_in_turn() {
     let over_nbd = runs(&format!("{SMALL} --hosts 2 --subjects floor,qemu,nbdkit --front-end nbd"));
     let subjects: Vec<_> = over_nbd.iter().map(|run| &run["subject"]).collect();

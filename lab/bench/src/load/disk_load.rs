@@ -85,6 +85,10 @@ pub(super) struct DiskLoad<'a> {
     depth: Option<usize>,
     /// The request after the planned ones. `None` once there are no more.
     wanted: Option<Wanted>,
+    /// Requests that come next, ahead of any from `source`. The last is first.
+    inserted: Vec<Wanted>,
+    /// When its host died, if it has restarted since.
+    died: Option<f64>,
     /// When to try again for sectors and a buffer.
     retry_at: f64,
     planned: VecDeque<Planned>,
@@ -108,7 +112,7 @@ impl<'a> DiskLoad<'a> {
             Pace::OpenWithBulk { writes_per_second, turns } => {
                 (None, writes_per_second + SMALL_WRITES_PER_SECOND_IN_TURN, Some(turns))
             }
-            Pace::Closed { depth, .. } | Pace::EndToEnd { depth } => (Some(depth), 0.0, None),
+            Pace::Closed { depth, .. } | Pace::EndToEnd { depth, .. } => (Some(depth), 0.0, None),
         };
         let per_second = writes_per_second * job.shape.requests_per_write();
         let expected_samples = (per_second * expected_seconds * 1.5) as usize + 256;
@@ -126,6 +130,8 @@ impl<'a> DiskLoad<'a> {
             source,
             turns,
             depth,
+            inserted: Vec::new(),
+            died: None,
             retry_at: 0.0,
             planned: VecDeque::with_capacity(MAX_PLANNED),
             planned_bytes: 0,
@@ -196,6 +202,20 @@ impl<'a> DiskLoad<'a> {
         (self.guest.client, self.ready, self.paused) = (Some(client), 0, false);
     }
 
+    /// The same for a guest that was not running from `died` until `now`, and so asked for nothing.
+    pub fn restart(&mut self, client: Client, died: f64, now: f64) {
+        let Guest { ledger, picker, buffers, .. } = &mut *self.guest;
+        self.planned.drain(..).for_each(|planned| ledger.release(planned.op.sectors()));
+        buffers.reset();
+        let mut arrivals = std::iter::from_fn(|| self.source.next(&self.shape, picker));
+        self.inserted.extend(arrivals.find(|it| it.due.is_none_or(|due| due >= now)));
+        let read = Op::Read(picker.block_write(&self.shape).sectors());
+        self.inserted.push(Wanted { op: read, due: Some(died) });
+        self.wanted = Some(Wanted { op: picker.block_write(&self.shape), due: Some(died) });
+        (self.planned_bytes, self.died, self.held_back) = (0, Some(died), now);
+        self.resume(client);
+    }
+
     pub fn is_quiet(&self) -> bool {
         self.in_flight.is_empty() && self.unchecked.is_empty()
     }
@@ -218,6 +238,10 @@ impl<'a> DiskLoad<'a> {
     }
 
     pub fn into_track(mut self) -> Track {
+        let died = self.died.map(|at| at as f32);
+        for sample in self.samples.iter_mut().filter(|it| Some(it.due_seconds) == died) {
+            sample.kind = if sample.is_write() { Kind::FirstWrite } else { Kind::FirstRead };
+        }
         for sample in self.samples.iter_mut().filter(|it| it.kind == Kind::SmallWrite) {
             if self.turns.is_some_and(|turns| turns.contains(sample.due_seconds.into())) {
                 sample.kind = Kind::SmallWriteBesideBulk;
@@ -242,7 +266,8 @@ impl<'a> DiskLoad<'a> {
             self.retry_at = now + RETRY_SECONDS;
             return Ok(());
         };
-        let following = self.source.next(&self.shape, &mut self.guest.picker);
+        let following =
+            self.inserted.pop().or_else(|| self.source.next(&self.shape, &mut self.guest.picker));
         let Wanted { op, due } =
             std::mem::replace(&mut self.wanted, following).context("nothing to plan")?;
         let version = self.guest.ledger.new_version();

@@ -27,7 +27,7 @@ pub use self::ledger::Expect;
 pub use self::sample::{Fate, Kind, Record, Sample};
 use self::worker::{Order, Worker};
 use crate::interrupt;
-use crate::workload::{Shape, Turns};
+use crate::workload::{Shape, Sizes, Turns};
 
 /// What one guest does in a run.
 #[derive(Clone, Copy, Debug)]
@@ -44,8 +44,8 @@ pub enum Pace {
     OpenWithBulk { writes_per_second: f64, turns: Turns },
     /// `depth` requests are kept in flight, until `requests` have been sent.
     Closed { depth: usize, requests: u64 },
-    /// The disk is written from end to end, in pieces of all sizes and in no order.
-    EndToEnd { depth: usize },
+    /// The disk is written from end to end, in pieces of these sizes and in no order.
+    EndToEnd { depth: usize, sizes: Sizes },
 }
 
 /// The generator's own threads.
@@ -84,13 +84,28 @@ impl Control<'_> {
     /// Moves a guest as a VMM does: it finishes what is in flight, and goes on over the connection
     /// that `connect` returns. Requests fall due all the while.
     pub fn reconnect(&self, disk: &str, connect: impl FnOnce() -> Result<Client>) -> Result<()> {
-        let (worker, disk_load) = self.disk_loads.get(disk).context("the disk has no load")?;
-        let send = |order| worker.send(order).map_err(|_| anyhow!("the generator stopped"));
-        let (reply, handed_over) = mpsc::sync_channel(1);
-        send(Order::Pause(*disk_load, reply))?;
         // It is closed only once the guest runs again, which a VMM's source does not hold up.
-        let _old = handed_over.recv_timeout(tandem_cluster::harness::TIMEOUT)?;
-        send(Order::Resume(*disk_load, connect()?))
+        let _old = self.stop(disk)?;
+        let client = connect()?;
+        self.order(disk, |disk_load| Order::Resume(disk_load, client))
+    }
+
+    /// Has a guest finish what is in flight and send no more. Returns its connection.
+    pub fn stop(&self, disk: &str) -> Result<Client> {
+        let (reply, handed_over) = mpsc::sync_channel(1);
+        self.order(disk, |disk_load| Order::Pause(disk_load, reply))?;
+        Ok(handed_over.recv_timeout(tandem_cluster::harness::TIMEOUT)?)
+    }
+
+    /// Starts a stopped guest afresh, as after its host's death at the time `died`. It makes one
+    /// write and one read that count from then, and goes on at its old rate with no backlog.
+    pub fn restart(&self, disk: &str, client: Client, died: f64) -> Result<()> {
+        self.order(disk, |disk_load| Order::Restart { disk_load, client, died })
+    }
+
+    fn order(&self, disk: &str, order: impl FnOnce(usize) -> Order) -> Result<()> {
+        let (worker, disk_load) = self.disk_loads.get(disk).context("the disk has no load")?;
+        worker.send(order(*disk_load)).map_err(|_| anyhow!("the generator stopped"))
     }
 }
 

@@ -15,6 +15,10 @@ pub enum Kind {
     LargeRead,
     ColdRead,
     Flush,
+    /// The first write of a guest that has restarted. It was due when its host died.
+    FirstWrite,
+    /// The same for its first read, which is of any block that it had written.
+    FirstRead,
 }
 
 /// How it ended.

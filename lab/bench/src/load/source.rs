@@ -42,7 +42,7 @@ impl Source {
                 Self::OpenWithBulk { ordinary: (ordinary, first.0), added: (added, first.1) }
             }
             Pace::Closed { requests, .. } => Self::Closed { left: requests },
-            Pace::EndToEnd { .. } => Self::Listed(picker.end_to_end()),
+            Pace::EndToEnd { sizes, .. } => Self::Listed(picker.end_to_end(sizes)),
         }
     }
 

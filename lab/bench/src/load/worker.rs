@@ -23,6 +23,11 @@ pub(super) enum Order {
     /// Stop sending, and hand the connection over once nothing is in flight on it.
     Pause(usize, SyncSender<Client>),
     Resume(usize, Client),
+    Restart {
+        disk_load: usize,
+        client: Client,
+        died: f64,
+    },
 }
 
 pub(super) struct Worker<'a> {
@@ -49,7 +54,7 @@ impl Worker<'_> {
                     .with_context(|| disk_load.guest.seat.name.clone())?;
             }
             busy |= self.work_in_background(clock)?;
-            self.take_orders(&mut pausing);
+            self.take_orders(&mut pausing, now);
             if now > end {
                 interrupt::check()?;
                 let waited = now - end;
@@ -87,13 +92,16 @@ impl Worker<'_> {
         Ok(worked)
     }
 
-    fn take_orders(&mut self, pausing: &mut Vec<(usize, SyncSender<Client>)>) {
+    fn take_orders(&mut self, pausing: &mut Vec<(usize, SyncSender<Client>)>, now: f64) {
         match self.orders.try_recv() {
             Ok(Order::Pause(disk_load, reply)) => {
                 self.disk_loads[disk_load].paused = true;
                 pausing.push((disk_load, reply));
             }
             Ok(Order::Resume(disk_load, client)) => self.disk_loads[disk_load].resume(client),
+            Ok(Order::Restart { disk_load, client, died }) => {
+                self.disk_loads[disk_load].restart(client, died, now)
+            }
             Err(_) => {}
         }
         pausing.retain(|(disk_load, reply)| {

@@ -67,7 +67,7 @@ impl Report {
         conditions.set("scenario", spelling(&args.scenario));
         conditions.set("workload", spelling(&plan.workload));
         conditions.set("hosts", plan.hosts);
-        conditions.set("disks", plan.owners * plan.disks);
+        conditions.set("disks", plan.seats().len());
         conditions.set("rate", plan.rate.round() as u64);
         conditions.set("seconds", plan.seconds);
         conditions.set("machine_cores", args.machine_cores().len());

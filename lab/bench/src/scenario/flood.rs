@@ -15,7 +15,7 @@ use crate::report::{Figures, Report, Summary};
 use crate::subject::usage::kib_field;
 use crate::subject::{Subject, cluster};
 use crate::trial::Trial;
-use crate::workload::{FRAGMENTS, LARGEST, MODEST, PLAIN, SCAN, SECTORS, Shape};
+use crate::workload::{FRAGMENTS, LARGEST, MODEST, PLAIN, PREWRITE_SIZES, SCAN, SECTORS, Shape};
 
 const MIB: u64 = 1 << 20;
 /// A fail-over comes this often, so that some data is always new on a peer.
@@ -116,7 +116,9 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     trial.report.conditions.set("workload", "flood");
     let (cluster, plan) = (trial.cluster()?, trial.plan.clone());
     trial.prepare(|seat| match Role::of(seat) {
-        Neighbour => Some(Job { shape: MODEST, pace: Pace::EndToEnd { depth: 1 } }),
+        Neighbour => {
+            Some(Job { shape: MODEST, pace: Pace::EndToEnd { depth: 1, sizes: PREWRITE_SIZES } })
+        }
         // Twice as many writes as sectors leave one in seven unwritten.
         FragmentReader => {
             let pace = Pace::Closed { depth: 32, requests: 2 * seat.size_bytes / 512 };

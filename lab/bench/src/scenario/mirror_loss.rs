@@ -74,6 +74,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     }
     report.figures.set("p99_during_repair_us", during_repair.p99);
     report.figures.set("protected_again_after_seconds", repaired.map(|at| at - struck));
+    report.figures.set("ended_unprotected", u8::from(repaired.is_none()));
     report.add_latency("worst_host_during_repair", during_repair);
     trial.finish("longest_write_us")
 }

@@ -6,6 +6,7 @@ mod failed_flash;
 mod failover;
 mod fleet;
 mod flood;
+mod host_failover;
 mod migration;
 mod mirror_loss;
 mod rate;
@@ -46,6 +47,8 @@ pub enum Scenario {
     HungFlash,
     /// The time to serve a dirty disk again: on another host, and after a crash
     Failover,
+    /// The time to serve and to protect a dead host's disks, with every survivor at peak
+    HostFailover,
     /// The wait and the hit rate when ten disks leave a host at once
     Migration,
     /// Progress and fairness while bulk writers hold the cache full
@@ -78,6 +81,7 @@ impl Scenario {
             Self::DeadFlash => failed_flash::dead_mirror,
             Self::HungFlash => failed_flash::hung_owner,
             Self::Failover => failover::run,
+            Self::HostFailover => host_failover::run,
             Self::Migration => migration::run,
             Self::Debt => debt::run,
             Self::Flood => flood::run,

@@ -48,6 +48,10 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
     let has_cores = layout.cores_per_host() > 0 && builder.knows_flag("--cores")?;
     builder = builder.args(has_cores.then(|| format!("--cores={}", layout.cores_per_host())));
     let cluster = builder.up()?;
+    if let Some(bytes) = plan.doomed_flash_bytes() {
+        // It destages only if space is short, so what it is given is still dirty when it dies.
+        cluster.rebuild_host("h1", bytes, ("hold", "1h"))?;
+    }
     if let Some(gigabits) = build.link {
         cluster.limit_links(u64::from(gigabits) * 1_000_000_000)?;
     }

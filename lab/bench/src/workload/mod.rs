@@ -203,7 +203,7 @@ pub const DATABASE: Shape = Shape {
 const LOG_SIZES: Sizes = &[(512, 250), (KIB, 200), (2 * KIB, 150), (4 * KIB, 300), (8 * KIB, 100)];
 
 /// What a disk is written from end to end with. Three quarters of it get writes of 1 MiB.
-const PREWRITE_SIZES: Sizes =
+pub const PREWRITE_SIZES: Sizes =
     &[(4 * KIB, 200), (16 * KIB, 200), (64 * KIB, 250), (256 * KIB, 150), (1024 * KIB, 200)];
 
 /// Large writes, and as many large reads of a disk that was written from end to end.

@@ -12,7 +12,7 @@ use std::ops::Range;
 use fastrand::Rng;
 use tandem_guest::SECTOR_BYTES;
 
-use super::{BULK_BLOCK_BYTES, LOG_SIZES, PLAIN, PREWRITE_SIZES, Shape, Sizes};
+use super::{BULK_BLOCK_BYTES, LOG_SIZES, PLAIN, Shape, Sizes};
 
 /// The smallest disk with room for all three areas.
 pub const MIN_DISK_BYTES: u64 = 16 << 20;
@@ -168,10 +168,10 @@ impl Picker {
 
     /// Writes that cover the written area once. They are shuffled, so that no cache takes them for
     /// a stream that it need not keep.
-    pub fn end_to_end(&mut self) -> Vec<Range<u64>> {
+    pub fn end_to_end(&mut self, sizes: Sizes) -> Vec<Range<u64>> {
         let (mut pieces, mut start) = (Vec::new(), self.written.start);
         while start < self.written.end {
-            let end = self.written.end.min(start + self.sectors(PREWRITE_SIZES));
+            let end = self.written.end.min(start + self.sectors(sizes));
             pieces.push(start..end);
             start = end;
         }
@@ -331,7 +331,7 @@ mod tests {
 
     #[test]
     fn reads_land_all_over_what_was_written_beforehand_and_only_cold_ones_elsewhere() {
-        let mut pieces = picker(0).end_to_end();
+        let mut pieces = picker(0).end_to_end(crate::workload::PREWRITE_SIZES);
         pieces.sort_by_key(|piece| piece.start);
         assert!(pieces.windows(2).all(|pair| pair[0].end == pair[1].start));
         assert!(pieces.iter().any(|piece| piece.end - piece.start == 2048));

@@ -113,6 +113,26 @@ impl Cluster {
         self.process(name).is_ok_and(|member| member.is_alive())
     }
 
+    /// Restarts a host on a new flash file of another size, and with one field of its tuning changed.
+    /// Returns when it is up. The config is then as it was, so it must not be started again.
+    pub fn rebuild_host(&self, host: &str, flash_bytes: u64, tuning: (&str, &str)) -> Result<()> {
+        self.stop(host)?;
+        self.wipe_flash(host)?;
+        let original = std::fs::read_to_string(self.config_path())?;
+        let mut config: toml::Table = original.parse()?;
+        config["hosts"][host]["flash_size"] = i64::try_from(flash_bytes)?.into();
+        let section = config.entry("tuning").or_insert(toml::Table::new().into()).as_table_mut();
+        section.context("`tuning` is not a section")?.insert(tuning.0.into(), tuning.1.into());
+        std::fs::write(self.config_path(), config.to_string())?;
+        self.start(host)?;
+        let is_up = |it: &serde_json::Value| it["name"] == host && it["up"] == true;
+        wait_until(&format!("{host} to be up"), || {
+            let status = self.status().unwrap_or_default();
+            status["hosts"].as_array().is_some_and(|all| all.iter().any(is_up))
+        })?;
+        Ok(std::fs::write(self.config_path(), original)?)
+    }
+
     /// Removes a dead host's flash.
     pub fn wipe_flash(&self, host: &str) -> Result<()> {
         Ok(std::fs::remove_file(self.dead_hosts_flash(host)?)?)
