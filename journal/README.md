@@ -51,6 +51,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 
 - [simulator.md](simulator.md): how the simulator judges, the bugs that it found, and the one that it missed.
 - [five-seeds.md](five-seeds.md): unreadable flash that passed for empty, a dead host that was listed again, and a checker that did not wait.
+- [eighty-eight-seeds.md](eighty-eight-seeds.md): what broke in two million seeds, sorted by cause, and why failed flash is silent and never lost.
 - [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
 - [separate-machines.md](separate-machines.md): power cuts, a slow network and 240 hosts, and the herd that they found.
 - [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
