@@ -52,7 +52,7 @@ which was made on a restored entry ends the running guest's attachment, as the o
 | evidence | noticed by | effect |
 | --- | --- | --- |
 | etcd lacks the cluster id that is on the flash | every new connection, read and swap | etcd counts as down, and running disks carry on |
-| etcd's revision is below one that the host has seen | every new connection | etcd is halted |
+| etcd's revision is below one that the host has seen | every new connection | etcd is halted, if no member is ahead ([halting.md](halting.md)) |
 | a fresh read does not descend from the ledger's entry | any host that has had the disk, a holder that is asked to be sealed included | the disk stops there, and etcd is halted |
 | the fence is above the newest claim or equal to it, or the superblock is ahead of the entry | the taker | the entry is marked as stopped |
 

@@ -28,6 +28,10 @@ const SILENT_MEMBER_GRACE: Duration = Duration::from_secs(10);
 /// How often a host looks at the member that it uses.
 const AUDIT_PERIOD: Duration = Duration::from_secs(2);
 
+/// How often it compares that member with the others, while it is open. Each time costs every
+/// member a TLS handshake.
+const COMPARISON_PERIOD: Duration = Duration::from_secs(15);
+
 /// What one member holds. The greater is the better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Standing {
@@ -133,25 +137,35 @@ impl Registry {
         answer.unwrap_or_else(|_| Err(Error::timed_out())).map_err(|it| NoMember::at(address, it))
     }
 
-    /// Looks after a host's choice of member, for as long as this is polled. It leaves one that is
-    /// halted as soon as another is open, and follows etcd's alarm for being over its quota.
+    /// Looks after a host's choice of member, for as long as this is polled. It leaves one that
+    /// another is ahead of, and follows etcd's alarm for being over its quota.
     pub async fn audit_member(&self) {
-        let audit = async |link: EtcdConnection| -> Result<()> {
-            loop {
-                let status = link.expect(TIMEOUT, link.client.clone().status()).await?;
-                self.set_full(status.errors().iter().any(|it| it.contains("NOSPACE")));
+        self.persist("audit", |link| Box::pin(self.audit(link))).await;
+    }
 
-                let standing = timeout(TIMEOUT, self.standing(link.client.clone())).await;
-                if standing.map_err(|_| Error::timed_out())??.is_open() {
-                    *self.none_open_since() = None;
-                } else if self.ask_members().await.0.iter().any(|it| it.standing.is_open()) {
-                    return Err(Error::Unavailable(
-                        "this member is halted, and another is not".into(),
-                    ));
-                }
-                sleep(AUDIT_PERIOD).await;
+    async fn audit(&self, link: EtcdConnection) -> Result<()> {
+        let mut next_comparison = Instant::now() + COMPARISON_PERIOD;
+        loop {
+            let status = link.expect(TIMEOUT, link.client.clone().status()).await?;
+            self.set_full(status.errors().iter().any(|it| it.contains("NOSPACE")));
+
+            let mut best = None;
+            if self.addresses().len() > 1 && Instant::now() >= next_comparison {
+                best = self.ask_members().await.0.iter().map(|it| it.standing).max();
             }
-        };
-        self.persist("audit", audit).await;
+            // This read comes last, so no member of the same quorum has shown a later revision.
+            let own = timeout(TIMEOUT, self.standing(link.client.clone())).await;
+            let own = own.map_err(|_| Error::timed_out())??;
+            if best > Some(own) {
+                return Err(Error::Unavailable("another member is ahead of this one".into()));
+            }
+            if !own.is_open() {
+                next_comparison = Instant::now();
+            } else if best.is_some() {
+                next_comparison = Instant::now() + COMPARISON_PERIOD;
+            }
+            self.none_open_since().take_if(|_| own.is_open());
+            sleep(AUDIT_PERIOD).await;
+        }
     }
 }

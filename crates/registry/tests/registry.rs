@@ -501,6 +501,22 @@ async fn a_host_waits_for_the_real_etcd_while_only_a_stray_member_answers() {
 }
 
 #[tokio::test]
+async fn a_host_that_could_not_tell_a_stray_member_leaves_it_when_the_real_etcd_is_back() {
+    let (mut real, _stray, client) = with_a_stray_member().await;
+    // The real one stays ahead although the host joins the other.
+    for weight in 2..20 {
+        amend(&real.registry(), 1, |entry| entry.spec.weight = weight).await;
+    }
+    real.kill(0);
+    let watches = Watches::default();
+    watches.watch(DiskId(1));
+    let (mut entries, _fleet) = follow(client(), watches);
+    see_watermark(&mut entries, 0).await;
+    real.revive(0);
+    see_watermark(&mut entries, 8).await;
+}
+
+#[tokio::test]
 async fn a_client_that_knows_no_revision_takes_a_member_that_is_open_over_a_halted_stray() {
     let (_real, stray, client) = with_a_stray_member().await;
     // Each of these raises its revision, as hosts do by joining it.
