@@ -98,7 +98,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-starts-with-dead-flash", THREE, |t| flash::owner_starts_without(t, Failing)),
     scenario("owner-starts-with-hung-flash", THREE, |t| flash::owner_starts_without(t, Hung)),
     scenario("power-cut-leaves-one-drive", THREE.hosts(2).on_devices(), power::cut_with_one_drive_left),
-    scenario("flash-syncs-fail", THREE.hosts(2).on_devices(), power::syncs_fail),
+    scenario("flash-syncs-fail", THREE.hosts(2).array_iops(SLOW_IOPS).on_devices(), power::syncs_fail),
     scenario("both-copies-gone", THREE, loss::both_copies_gone),
     scenario("retire", FOUR, loss::retire),
     scenario("migrate-around", THREE, migration::around),

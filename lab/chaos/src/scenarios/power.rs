@@ -1,7 +1,5 @@
 //! Drives that lose what is in their caches.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use tandem_cluster::harness::FileMode;
 
@@ -41,14 +39,15 @@ pub fn cut_with_one_drive_left(trial: &mut Trial) -> Result<()> {
 }
 
 /// A drive forgets its cache when a sync fails. Once it counts again, it must be enough by itself.
+/// The array is slow, so what it forgot is still needed then.
 pub fn syncs_fail(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
-    for (flaky, other) in [("h1", "h2"), ("h2", "h1")] {
+    for (flaky, other) in [("h1", "h2"), ("h2", "h1")].into_iter().cycle().take(ROUNDS) {
         trial.wait_for_disk(disk, "to be mirrored", |view| view.state == "write-back")?;
+        trial.dirty(disk)?;
         let before = trial.lost_sectors();
         trial.spoil_flash(flaky, FileMode::FlakySyncs)?;
         trial.wait_until("a failed sync to lose a write", || trial.lost_sectors() > before)?;
-        trial.dawdle(Duration::from_secs(2));
         trial.mend()?;
         trial.wait_for_flash(flaky, true)?;
         cut_power_and_wipe(trial, disk, other)?;

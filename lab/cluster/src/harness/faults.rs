@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
@@ -14,6 +15,9 @@ use tandem_tls::Role;
 use tempfile::TempPath;
 
 use super::{Cluster, FaultyFile, FileMode, FlashKind, run_tool, wait_for, wait_until};
+
+/// Long enough for a guest to hear of a write that was acknowledged before its sync.
+const LAST_SYNC_TIME: Duration = Duration::from_millis(20);
 
 /// A copy of a host's flash, deleted when dropped.
 #[derive(Debug)]
@@ -49,10 +53,13 @@ impl Cluster {
         self.cut_power(names, &[])
     }
 
-    /// Kills these processes, and cuts the power of these drives under them. No process sees its
-    /// drive fail.
+    /// Kills these processes, and cuts the power of these drives under them. The cut comes in
+    /// the middle of a slow sync, where it does most harm, and no process sees its drive fail.
     pub fn cut_power(&self, names: &[&str], drives: &[&FaultyFile]) -> Result<()> {
-        drives.iter().for_each(|drive| drive.set(FileMode::Hung));
+        if !drives.is_empty() {
+            drives.iter().for_each(|drive| drive.hold_syncs());
+            std::thread::sleep(LAST_SYNC_TIME);
+        }
         self.end(names, Signal::KILL, drives)
     }
 

@@ -24,7 +24,7 @@ use super::loop_device;
 use super::volatile_cache::VolatileCache;
 
 const THREADS: usize = 2;
-/// Long enough for a power cut to find writes that wait for a sync.
+/// Long enough for writes to overlap, and so to share syncs.
 const SYNC_TIME: Duration = Duration::from_micros(500);
 const SYNCS_PER_FAILURE: u32 = 50;
 /// As many as one shard ever has in flight.
@@ -39,6 +39,8 @@ pub enum FileMode {
     Failing,
     /// They get no answer until the mode changes, and are then treated by the new mode.
     Hung,
+    /// The same, but only for syncs.
+    SyncsHung,
     /// Reads that include this byte fail with `EIO`.
     BadSector(u64),
     /// Now and then a sync fails with `EIO`, and the cache is lost as in a power cut.
@@ -121,8 +123,16 @@ impl FaultyFile {
     pub fn set(&self, new: FileMode) {
         let Some(mode) = &mut *self.0.mode.write() else { return };
         *mode = new;
-        if new != FileMode::Hung {
+        if !matches!(new, FileMode::Hung | FileMode::SyncsHung) {
             self.0.held.lock().drain(..).for_each(|operation| operation(&self.0.medium, Some(new)));
+        }
+    }
+
+    /// Stops syncs from finishing, unless the file is failing or hung already.
+    pub fn hold_syncs(&self) {
+        let mode = *self.0.mode.read();
+        if !matches!(mode, Some(FileMode::Hung | FileMode::Failing)) {
+            self.set(FileMode::SyncsHung);
         }
     }
 
@@ -205,9 +215,15 @@ fn io_error() -> io::Error {
 struct Server(Arc<Device>);
 
 impl Server {
-    fn submit(&self, operation: impl FnOnce(&Medium, Option<FileMode>) + Send + 'static) {
+    fn submit(
+        &self,
+        is_sync: bool,
+        operation: impl FnOnce(&Medium, Option<FileMode>) + Send + 'static,
+    ) {
         match *self.0.mode.read() {
-            Some(FileMode::Hung) => self.0.held.lock().push(Box::new(operation)),
+            Some(mode) if mode == FileMode::Hung || (is_sync && mode == FileMode::SyncsHung) => {
+                self.0.held.lock().push(Box::new(operation))
+            }
             mode => operation(&self.0.medium, mode.or(Some(FileMode::Failing))),
         }
     }
@@ -279,7 +295,7 @@ impl Filesystem for Server {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.submit(move |Medium { file, .. }, mode| {
+        self.submit(false, move |Medium { file, .. }, mode| {
             let (mode, bytes) =
                 (mode.unwrap_or(FileMode::Failing), offset..offset + u64::from(size));
             let is_bad = matches!(mode, FileMode::BadSector(at) if bytes.contains(&at));
@@ -307,7 +323,7 @@ impl Filesystem for Server {
         reply: ReplyWrite,
     ) {
         let (data, syncs_itself) = (data.to_vec(), flags.0 & libc::O_DSYNC != 0);
-        self.submit(move |medium, mode| {
+        self.submit(syncs_itself, move |medium, mode| {
             if mode == Some(FileMode::Failing) {
                 return reply.error(Errno::EIO);
             }
@@ -326,7 +342,7 @@ impl Filesystem for Server {
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         let writes = self.0.medium.cache.lock().writes();
         std::thread::sleep(SYNC_TIME);
-        self.submit(move |medium, mode| match medium.sync(writes, mode) {
+        self.submit(true, move |medium, mode| match medium.sync(writes, mode) {
             Ok(()) => reply.ok(),
             Err(error) => reply.error(error.into()),
         });
