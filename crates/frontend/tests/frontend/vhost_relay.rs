@@ -3,7 +3,7 @@
 
 use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::net::UnixStream;
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::thread;
 
 use tandem_frontend::{Addresses, SocketStore};
@@ -171,6 +171,25 @@ fn a_device_can_be_set_up_and_started_without_a_daemon() {
     let host = MemoryHost::start(dir.path());
     assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
     assert_eq!(host.with(|state| state.arrivals), 1);
+}
+
+/// That is how the address looks under systemd.
+#[test]
+fn the_vmm_is_answered_while_the_relays_call_waits_for_a_daemon() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    let address = host.addresses("a").vhost_user;
+    std::fs::remove_file(&address).unwrap();
+    let listener = UnixListener::bind(address).unwrap();
+    drop(host);
+    let unanswered = listener.accept().unwrap();
+    let log = Guest::begin_migration(&vmm);
+    drop((listener, unanswered));
+
+    let _host = MemoryHost::start(dir.path());
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+    assert!(log.collect().contains(&DATA));
 }
 
 #[test]
