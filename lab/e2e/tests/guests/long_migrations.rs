@@ -18,7 +18,9 @@ const MIGRATIONS_EACH: usize = 10;
 const LENGTH_MS: u64 = 20_000;
 /// Half of the restarts begin this near to the end, where QEMU has most to say to its back end.
 const NEAR_THE_END_MS: u64 = 500;
-const SPEED: u64 = 8 << 20;
+/// The first pass must outlast [`LENGTH_MS`]. After it, a guest that waits for its disk dirties so
+/// little that QEMU switches over, however short a pause it is allowed.
+const SPEED: u64 = 4 << 20;
 const WAIT_LIMIT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
@@ -74,7 +76,9 @@ fn run(site: &Site, plans: &[Plan]) -> Result<Vec<Duration>> {
     let (mut vm, mut longest_waits) = (site.boot_churning()?, Vec::new());
     for plan in plans {
         let wait = migrate(site, &mut vm, plan).with_context(|| format!("{plan:?}"))?;
-        println!("waited {wait:?}: {plan:?}");
+        if wait > WAIT_LIMIT {
+            site.cluster.keep_logs();
+        }
         longest_waits.push(wait);
     }
     vm.expect_steps(STEPS_PER_SWEEP)?;
@@ -90,11 +94,12 @@ fn migrate(site: &Site, vm: &mut Vm, plan: &Plan) -> Result<Duration> {
     vm.set_migration_limits(SPEED, IMPOSSIBLE_PAUSE)?;
     vm.migrate(&destination)?;
     let start = Instant::now();
-    thread::scope(|scope| {
+    let outage = thread::scope(|scope| {
         let restart = scope.spawn(|| {
             thread::sleep(plan.restart_at);
+            let stopped = Instant::now();
             if plan.is_crash { cluster.kill(from) } else { cluster.stop(from) }?;
-            cluster.start(from)
+            cluster.start(from).map(|()| stopped.elapsed())
         });
         thread::sleep(Duration::from_millis(LENGTH_MS).saturating_sub(start.elapsed()));
         vm.wait_for_migration("active")?;
@@ -105,6 +110,7 @@ fn migrate(site: &Site, vm: &mut Vm, plan: &Plan) -> Result<Duration> {
     let has_moved = matches!(plan.ending, Ending::Completes);
     if has_moved { &destination } else { &*vm }.expect_work()?;
     let waits = [&vm.long_waits()[earlier_waits..], &destination.long_waits()].concat();
+    println!("{plan:?}: {from} restarted in {outage:.2?}, and requests waited {waits:?}");
     if has_moved {
         std::mem::swap(vm, &mut destination);
     }
