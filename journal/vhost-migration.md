@@ -58,7 +58,7 @@ has named its rings. QEMU 7.2 waits for none there unless the back end offers `V
 
 The price is that a guest whose daemon restarts in mid-migration has no disk for up to two passes over its memory: one for the log, and one
 for the clearing of the mark. The relay could instead replay the device's set-up to the new daemon, and QEMU would then never see a
-disconnection. That needs a way to prove to the new daemon which attachment a connection belongs to, and was not built.
+disconnection. That needs a way to prove to the new daemon which attachment a connection belongs to, and [was built later](relay-replay.md).
 
 ## A VMM that blocks the data thread
 

@@ -1,0 +1,61 @@
+# Hiding a daemon's restart from QEMU
+
+## The problem
+
+[The relay](vhost-migration.md) held a guest's vhost-user socket after its daemon had gone, and closed it at a moment that it judged
+harmless. That had three costs.
+
+- **QEMU aborted** if a migration was cancelled or failed in the meantime. It turns logging off with several messages, and the relay
+  took the first as leave to hang up. A test with a made-up VMM demanded exactly that, so the test recorded our guess about QEMU.
+- A migrating guest had no disk for up to two passes over its memory.
+- A paused guest stayed with the old relay, so the new daemon did not count it, and `disk detach` went ahead under it.
+
+All three come from there being a disconnection at all.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Hang up later: once every ring has been named again and QEMU has been quiet | Mends the abort alone, by one more guess about QEMU's sequences |
+| The old relay replays the set-up at the attachment's address, and stays | The new daemon puts its own relay in front, so each restart adds a process to a chain |
+| The same, but the new daemon serves a relay directly | It must then tell a relay from a VMM that claims to be one, because the relay checks descriptors. That takes a privileged socket |
+| One relay for the host, which each new daemon adopts | An upgrade never replaces it, and it must understand every later release's messages |
+| **Replay at the attachment's address, then send the VMM's socket to the new relay** | Chosen |
+
+The attachment's own address already stamps each connection with its generation, so it is the proof that a replayed connection needs, even
+for a guest that came by the fixed address. The state crosses between releases as ordinary vhost-user messages. One private message carries
+the socket, and needs no trust: a VMM that sends it only changes the socket on which it is itself served.
+
+A second private message lets the daemon say that it is closing a connection on purpose. Without it, the relay would take a refusal for a
+crash, and replay the connection.
+
+The watch on the dirty log is gone, with the phases that it needed, and so is the daemon's in-flight region. We expected the mark in the
+guest's rings to go too, but the relay can still be killed. The relay therefore still hands out a blank in-flight region: that QEMU asks for one is how a
+migration's destination is told from its source.
+
+## Measured
+
+`make restarts`, seed 1: five guests at once, ten migrations of 20 s each. The source's daemon is killed or stopped once in each, and half of those
+restarts begin in the last 500 ms. Half of the migrations complete, and the rest are cancelled or lose their destination. The guests are
+emulated and time their own requests. Their clock stops while QEMU has them stopped, so QEMU's own pause at the switch-over is not counted. The daemons are debug builds, on 22 cores that other work shared.
+
+| QEMU | speed, MiB/s | load average | migrations | median of each one's longest wait, s | longest wait, s | guests dead, or with a wrong byte |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7.2.22 | 8 | 45 to 80 | 50 | 0.59 | 1.10 | 0 |
+| 10.0.2 | 8 | 90 to 110 | 42 | 0.95 | **4.15** | 0 |
+| 10.0.2 | 4 | 45 to 80 | 50 | 0.69 | 1.36 | 0 |
+| 7.2.22 | 4 | 70 to 85 | 50 | 0.63 | 1.05 | 0 |
+
+The second run failed twice over. One migration completed before its 20 s, because a guest that waits for its disk dirties almost nothing. That
+was the test's fault, and the lower speed mends it. And one wait was over the limit of 3 s. That run did not record where the time went, so the test now
+prints each restart's length and every long wait, and keeps the logs.
+
+Those figures show two kinds of wait. A restart takes about 0.4 s, and after `SIGKILL` the takeover waits another 0.5 s for leases. Apart from that, an emulated guest
+stands still as its QEMU begins its first migration. With a plain file for a disk and no Tandem, that took 0.56 s on QEMU 10 and 0.30 s on 7.2, and a second
+migration had no such wait. The 4.15 s was in a first migration, with five runnable threads for each core, so that is the likely cause. It is not proven.
+
+## Detach
+
+The relay finds a new daemon within 20 ms of its listening, but a `detach` that was already waiting could come first. A lock that the relay
+holds would be exact, but the daemon would have to learn when it is released. So `detach` waits until 3 s after a restarted daemon has offered the
+attachment, which also covers busy NBD clients. An idle one is still missed: QEMU reconnects over NBD only when it has a request.
