@@ -60,8 +60,8 @@ pub enum Error {
     OtherCluster(ClusterId),
     #[error(
         "it does not hold cluster {0}, which this host's flash belongs to, but another; the host \
-         keeps its data. If the other hosts are well, this flash is foreign: take it back to its \
-         own cluster, or erase it. If they all say this, etcd has lost its data"
+         keeps its data. If no other host says this, this flash is foreign: take it back to its \
+         own cluster, or erase it. Otherwise bring back the real etcd, or run `tandem recover`"
     )]
     ForeignFlash(ClusterId),
     #[error(
