@@ -139,7 +139,7 @@ pub async fn serve(
         }
         HolderRequest::Excerpt(piece) => {
             let piece = Some(piece).filter(|it| it.is_sound() && !it.version.is_zero())?;
-            Reply::Bytes(disk.read_excerpts(&[piece], urgency).await.pop()??.encode())
+            Reply::Bytes(disk.read_excerpts(&[piece], urgency, |it| it.encode()).await.pop()??)
         }
         HolderRequest::Copy { lender, seqs, needed } => {
             disk.copy_from(lender, seqs, needed).await?

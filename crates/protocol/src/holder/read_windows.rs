@@ -41,13 +41,20 @@ fn cost<'a>(pieces: impl IntoIterator<Item = &'a Piece>) -> u64 {
 }
 
 impl Disk {
-    /// For each piece, its excerpt if this flash has that intact.
-    pub async fn read_excerpts(&self, pieces: &[Piece], urgency: Urgency) -> Vec<Option<Excerpt>> {
-        let mut excerpts = Vec::with_capacity(pieces.len());
+    /// For each piece, what `keep` makes of its excerpt, if this flash has that intact. An excerpt
+    /// keeps the flash's buffers in use, so none is held while the next turn is awaited.
+    pub async fn read_excerpts<T>(
+        &self,
+        pieces: &[Piece],
+        urgency: Urgency,
+        keep: impl Fn(Excerpt) -> T,
+    ) -> Vec<Option<T>> {
+        let mut kept = Vec::with_capacity(pieces.len());
         for pieces in pieces.chunks(PIECES_PER_TURN) {
             let room = self.read_windows.0[urgency as usize].take(cost(pieces)).await;
-            excerpts.extend(self.node.read_batch(self.id, pieces, urgency, room).await);
+            let excerpts = self.node.read_batch(self.id, pieces, urgency, room).await;
+            kept.extend(excerpts.into_iter().map(|excerpt| excerpt.map(&keep)));
         }
-        excerpts
+        kept
     }
 }

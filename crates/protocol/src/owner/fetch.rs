@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tandem_log::excerpt::Excerpt;
 use tandem_log::index::{Piece, Version};
-use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record, RecordMeta};
+use tandem_log::record::{BLOCK_BYTES, Header, MAX_RECORD_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span, buffer};
 
 use super::Owner;
@@ -68,6 +68,12 @@ pub fn join(parts: &[Part]) -> Bytes {
     }
 }
 
+/// Copies data of less than a block out of the buffer that it came in, which is many times larger.
+/// Its read may wait for a long time yet, and guests' memory is counted in the data that they ask for.
+fn unpinned(data: Bytes) -> Bytes {
+    if (data.len() as u64) < BLOCK_BYTES { Bytes::copy_from_slice(&data) } else { data }
+}
+
 /// The data of a range that is no longer than a slice of a read, and reads as zeros.
 pub fn zeros(range: &Range<Sector>) -> Bytes {
     static ZEROS: [u8; (SLICE_SECTORS * SECTOR_BYTES) as usize] = [0; _];
@@ -112,7 +118,8 @@ impl Owner {
     /// Gives data to every part that some flash, or the journal, has.
     pub(super) async fn gather(&self, parts: &mut [Part], urgency: Urgency) {
         let pieces: Vec<_> = parts.iter().filter_map(Part::piece).collect();
-        let mut here = self.disk.read_excerpts(&pieces, urgency).await.into_iter();
+        let keep = |excerpt| self.trusted_data(excerpt).map(unpinned);
+        let mut here = self.disk.read_excerpts(&pieces, urgency, keep).await.into_iter();
         let mut elsewhere = Vec::new();
         for part in parts {
             let Some(piece) = part.piece() else {
@@ -120,7 +127,7 @@ impl Owner {
                 continue;
             };
             match here.next().flatten() {
-                Some(excerpt) => part.data = self.trusted_data(excerpt),
+                Some(data) => part.data = data,
                 None => elsewhere.push((part, piece)),
             }
         }
@@ -169,7 +176,7 @@ impl Owner {
         let excerpt = Excerpt::decode(&bytes, &piece.range).ok()?;
         let Header { disk, meta, .. } = excerpt.header();
         let is_wanted = *disk == self.disk.id && meta.seqs.start == piece.version.seq();
-        self.trusted_data(is_wanted.then_some(excerpt)?)
+        self.trusted_data(is_wanted.then_some(excerpt)?).map(unpinned)
     }
 
     /// Log records within `seqs`, from the one at its start, from any holder that has that one.
