@@ -125,7 +125,8 @@ const _: () = {
 
 // Queues for flash and the array. Whoever finds one full waits, or gives up optional work.
 
-/// How much of one disk's reading, of each urgency, may be at the flash.
+/// How much may be at the flash of one disk's small reads, of its background reads, and of all the
+/// large reads of a shard.
 pub const FLASH_READ_WINDOW_BYTES: u64 = 1 << 20;
 /// What even the smallest piece counts for in that window, which so bounds operations too.
 pub const SMALLEST_READ_BYTES: u64 = 8 << 10;

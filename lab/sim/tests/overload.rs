@@ -54,10 +54,10 @@ fn most<T: Ord>(world: &mut World, ids: &[GuestId], gauge: impl Fn(&World) -> T)
 }
 
 /// Gives each of the first sectors a record of its own, too far from the next to be read with it.
-fn fragment(world: &mut World, sectors: u64) -> Verdict {
+fn fragment(world: &mut World, disk: DiskId, sectors: u64) -> Verdict {
     for sector in 0..sectors {
-        world.write(OWNER, DISK, sector..sector + 1)?;
-        world.write(OWNER, DISK, MIB..MIB + 16)?;
+        world.write(OWNER, disk, sector..sector + 1)?;
+        world.write(OWNER, disk, MIB..MIB + 16)?;
     }
     Ok(())
 }
@@ -81,7 +81,7 @@ fn a_cold_read_drops_the_fills_that_its_flash_cannot_keep_up_with() -> Verdict {
 fn deep_reads_of_fragments_leave_a_short_queue_for_a_neighbours_hit() -> Verdict {
     let mut world = attached(|it| it.speeds.flash_depth = 1)?;
     world.write(OWNER, NEIGHBOUR, 0..128)?;
-    fragment(&mut world, 256)?;
+    fragment(&mut world, DISK, 256)?;
     for sectors in [256, 32] {
         let reads = ask(&mut world, DISK, vec![Ask::Read(0..sectors); 400]);
         world.run_for(ms(50))?;
@@ -93,9 +93,29 @@ fn deep_reads_of_fragments_leave_a_short_queue_for_a_neighbours_hit() -> Verdict
 }
 
 #[test]
+fn disks_take_turns_at_large_reads_however_many_of_them_are_deep() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.speeds.flash_depth = 1;
+        layout.disks.extend((3..11).map(|number| DiskLayout::new(number, 2 << 20)));
+    })?;
+    world.write(OWNER, NEIGHBOUR, 0..128)?;
+    let deep = (3..11).map(DiskId);
+    for disk in deep.clone() {
+        world.attach(OWNER, disk)?;
+        fragment(&mut world, disk, 128)?;
+    }
+    deep.for_each(|disk| drop(ask(&mut world, disk, vec![Ask::Read(0..128); 100])));
+    world.run_for(ms(50))?;
+    // A window and a turn of each disk are 384 operations. A window for each would be 1,024.
+    let waited = latency(&mut world, NEIGHBOUR, Ask::Read(0..128))?;
+    assert!(waited < ms(14), "{waited:?}");
+    Ok(())
+}
+
+#[test]
 fn a_flash_whose_queue_takes_longer_than_an_operations_deadline_has_not_failed() -> Verdict {
     let mut world = attached(|it| (it.speeds.flash, it.speeds.flash_depth) = (ms(40), 1))?;
-    fragment(&mut world, 128)?;
+    fragment(&mut world, DISK, 128)?;
     let reads = ask(&mut world, DISK, vec![Ask::Read(0..128); 2]);
     while reads.iter().any(|id| world.answer(*id).is_none()) {
         assert!(world.report(OWNER)?.is_some_and(|report| !report.flash_failing));

@@ -97,7 +97,7 @@ impl Disk {
             entries: Default::default(),
             watched: Cell::default(),
             users: Cell::default(),
-            read_windows: ReadWindows::default(),
+            read_windows: ReadWindows::new(&node.batches.borrow().large_read_window),
             claim: RefCell::default(),
             claim_rate: RefCell::default(),
             outdated_claim: RefCell::default(),

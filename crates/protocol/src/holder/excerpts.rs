@@ -15,6 +15,7 @@ use tandem_log::index::Piece;
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES, Span};
 
 use super::flash::{FlashError, Waiter};
+use super::read_windows::LargeReadWindow;
 use super::store::SegmentId;
 use crate::node::Node;
 use crate::read::coalescer::Coalescer;
@@ -52,6 +53,7 @@ pub struct Batches {
     in_flight: Slab<(Batch, Reader)>,
     /// Empty batches, kept for their memory.
     spare: Vec<Batch>,
+    pub large_read_window: LargeReadWindow,
 }
 
 /// Why a batch did not give a piece.

@@ -1,4 +1,4 @@
-//! How much of one disk's reading may be at the flash.
+//! How much reading may be at the flash.
 //!
 //! One read of a fragmented range is hundreds of flash operations, and a guest may have hundreds of
 //! reads in flight. They wait here, so that the flash's queue holds only a window of them, and
@@ -13,26 +13,48 @@ use crate::disk::Disk;
 use crate::limits::{FLASH_READ_WINDOW_BYTES, SMALLEST_READ_BYTES};
 use crate::task::{Room, Window};
 
-/// A read of more pieces than this takes its room in several turns.
-const PIECES_PER_TURN: usize = (FLASH_READ_WINDOW_BYTES / SMALLEST_READ_BYTES / 2) as usize;
+/// A read of more pieces than this takes its room in several turns. It is 128 KiB of whole blocks.
+const PIECES_PER_TURN: usize = 32;
 
-/// A window for each urgency, so that a disk's small reads wait for neither its large ones nor destage.
-pub struct ReadWindows([Window; 3]);
+/// The window that all of a shard's disks share for their guests' large reads. If each had its own,
+/// a neighbour would wait behind all of them.
+pub struct LargeReadWindow(Window);
 
-impl Default for ReadWindows {
+impl Default for LargeReadWindow {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| Window::new(FLASH_READ_WINDOW_BYTES)))
+        Self(Window::new(FLASH_READ_WINDOW_BYTES))
     }
 }
 
+/// One disk's windows, so that its small reads wait for neither its large ones nor destage.
+pub struct ReadWindows {
+    small: Window,
+    background: Window,
+    large: Window,
+    /// Only one of the disk's reads at a time is in line for the shared window, so disks take turns.
+    place_in_line: Window,
+}
+
 impl ReadWindows {
-    /// Room for a read that cannot wait.
-    pub fn try_take<'a>(
-        &self,
-        pieces: impl IntoIterator<Item = &'a Piece>,
-        urgency: Urgency,
-    ) -> Option<Room> {
-        self.0[urgency as usize].try_take(cost(pieces))
+    pub fn new(shared: &LargeReadWindow) -> Self {
+        let [small, background] = [FLASH_READ_WINDOW_BYTES; 2].map(Window::new);
+        Self { small, background, large: shared.0.clone(), place_in_line: Window::new(1) }
+    }
+
+    /// Room for a small read that cannot wait.
+    pub fn try_take<'a>(&self, pieces: impl IntoIterator<Item = &'a Piece>) -> Option<Room> {
+        self.small.try_take(cost(pieces))
+    }
+
+    async fn take(&self, pieces: &[Piece], urgency: Urgency) -> Room {
+        match urgency {
+            Urgency::Guest => self.small.take(cost(pieces)).await,
+            Urgency::Background => self.background.take(cost(pieces)).await,
+            Urgency::GuestBulk => {
+                let _place = self.place_in_line.take(1).await;
+                self.large.take(cost(pieces)).await
+            }
+        }
     }
 }
 
@@ -51,7 +73,7 @@ impl Disk {
     ) -> Vec<Option<T>> {
         let mut kept = Vec::with_capacity(pieces.len());
         for pieces in pieces.chunks(PIECES_PER_TURN) {
-            let room = self.read_windows.0[urgency as usize].take(cost(pieces)).await;
+            let room = self.read_windows.take(pieces, urgency).await;
             let excerpts = self.node.read_batch(self.id, pieces, urgency, room).await;
             kept.extend(excerpts.into_iter().map(|excerpt| excerpt.map(&keep)));
         }

@@ -83,7 +83,7 @@ impl Owner {
             reached = end;
         }
         let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
-        let room = self.disk.read_windows.try_take(pieces, Urgency::Guest);
+        let room = self.disk.read_windows.try_take(pieces);
         let Some(room) = room.filter(|_| reached == range.end) else {
             self.node.recycle_batch(batch);
             return Err(request);
