@@ -116,7 +116,7 @@ fn disks_take_turns_at_large_reads_however_many_of_them_are_deep() -> Verdict {
 fn a_flash_whose_queue_takes_longer_than_an_operations_deadline_has_not_failed() -> Verdict {
     let mut world = attached(|it| (it.speeds.flash, it.speeds.flash_depth) = (ms(40), 1))?;
     fragment(&mut world, DISK, 128)?;
-    let reads = ask(&mut world, DISK, vec![Ask::Read(0..128); 2]);
+    let reads = ask(&mut world, DISK, vec![Ask::Read(0..128); 4]);
     while reads.iter().any(|id| world.answer(*id).is_none()) {
         assert!(world.report(OWNER)?.is_some_and(|report| !report.flash_failing));
         world.run_for(ms(100))?;

@@ -37,3 +37,45 @@ impl Backlog {
         if seq.is_fill() { &mut self.fill_bytes } else { &mut self.log_bytes }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use bytes::Bytes;
+    use tandem_log::record::{Header, Kind, Record, RecordMeta};
+    use tandem_log::{DiskId, Epoch, FlashId, Geometry, Sector};
+
+    use super::super::cache::Class;
+    use super::super::store::SegmentId;
+    use super::*;
+    use crate::holder::{Completion, Stream};
+    use crate::node::Node;
+    use crate::{Action, HostConfig, Identity, Incarnation, Shard, Tuning};
+
+    #[test]
+    fn a_flash_that_is_far_behind_refuses_log_records_until_it_has_written_some() {
+        let (host, disk) = ("a".parse().unwrap(), DiskId(1));
+        let config = HostConfig {
+            identity: Identity { host, incarnation: Incarnation(1), flash: FlashId(1) },
+            geometry: Geometry { sector_bytes: 512, segment_bytes: 4 << 20, segments: 32 },
+            flash_failure: None,
+            tuning: Tuning::default(),
+        };
+        let node = Rc::new(Node::new(config, Shard::only()));
+        (0..32).for_each(|id| node.store.borrow_mut().offer(SegmentId(id), Class::Spare));
+        let append = |seq| {
+            let meta = RecordMeta::new(seq, Kind::Data, Sector(0)..Sector(64), 512);
+            let header = Header { disk, epoch: Epoch(1), committed: Seq(0), meta };
+            let record = [Record::new(header, &[1; 32 << 10])];
+            let is_taken = node.append(disk, Stream::Live, &record, Completion::Nothing) > 0;
+            is_taken.then(|| record[0].seqs().end)
+        };
+        let end = std::iter::successors(Some(Seq(0)), |seq| append(*seq)).last().unwrap();
+        assert_eq!((Seq(0)..end).bytes() >> 20, LOG_BACKLOG_BYTES >> 20);
+        while let Some(Action::Flash { op, .. }) = { node.actions.borrow_mut().pop() } {
+            node.flash_done(op, Ok(Bytes::new()));
+        }
+        assert!(append(end).is_some());
+    }
+}

@@ -469,6 +469,17 @@ fn a_write_that_syncs_itself_fails_if_one_fails_on_another_ring_meanwhile() {
 }
 
 #[test]
+fn an_operation_is_reported_as_started_when_it_leaves_the_queue_and_not_before() {
+    let mut flash = Rig::on(&Drive::Missing).flash;
+    for op in (0..100).map(OpId) {
+        flash.enqueue(op, Urgency::GuestBulk, FlashOp::Read { offset: 0, len: 64 << 10 });
+    }
+    assert_eq!(flash.take_started().count(), 0);
+    flash.start_large_reads();
+    assert!(flash.take_started().eq([OpId(0)]));
+}
+
+#[test]
 fn without_io_uring_a_sync_that_fails_fails_the_writes_under_way_too() {
     let (poll, failed) = (Poll::new().unwrap(), FailedSyncs::default());
     let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
