@@ -123,7 +123,7 @@ const _: () = {
     assert!(PIECES_PER_STEP * 6 * 10 <= payload);
 };
 
-// Queues for flash and the array. Whoever finds one full waits, or gives up optional work.
+// Queues for flash, links and the array. Whoever finds one full waits, or gives up optional work.
 
 /// How much may be at the flash of one disk's small reads, of its background reads, and of all the
 /// large reads of a shard.
@@ -135,6 +135,11 @@ pub const FILL_BACKLOG_BYTES: u64 = 4 << 20;
 /// The same for log records, its own and other hosts'. Owners' windows keep them below this, unless
 /// the flash is so slow that their records commit without it.
 pub const LOG_BACKLOG_BYTES: u64 = 64 << 20;
+/// How much a shard's disks may have uncommitted between them. A link of 1 Gbit/s sends it before
+/// any record is late enough to be sent again, and it is a quarter of what a driver queues for a peer.
+pub const SEND_WINDOW_BYTES: u64 = 8 << 20;
+/// What a disk may have uncommitted whatever its neighbours have.
+pub const SEND_RESERVE_BYTES: u64 = 64 << 10;
 /// How many operations of 64 KiB one disk's misses may have at the array. At 4 ms, that is 1 GB a second.
 pub const MISS_WINDOW_OPERATIONS: u64 = 64;
 

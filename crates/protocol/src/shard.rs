@@ -24,6 +24,8 @@ pub struct Shard {
     index: usize,
     common: Arc<Common>,
     must_wake_others: Cell<bool>,
+    /// What its disks have sent to their mirrors and still wait for.
+    pub(crate) unanswered_bytes: Cell<u64>,
 }
 
 /// What a host's shards share. Each lock is held for a few instructions, and never with another.
@@ -73,7 +75,12 @@ impl Shard {
             copy_pace: Locked::default(),
             totals: Locked::new(vec![Totals::default(); count]),
         });
-        let shard = |index| Self { index, common: common.clone(), must_wake_others: false.into() };
+        let shard = |index| Self {
+            index,
+            common: common.clone(),
+            must_wake_others: false.into(),
+            unanswered_bytes: 0.into(),
+        };
         (0..count).map(shard).collect()
     }
 

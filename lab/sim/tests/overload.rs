@@ -158,6 +158,23 @@ fn deep_reads_of_data_on_a_peer_put_only_a_window_on_its_link() -> Verdict {
 }
 
 #[test]
+fn many_deep_writers_put_only_one_window_on_the_link() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.speeds.link_bytes_per_second = 125_000_000;
+        layout.disks.extend((3..43).map(|number| DiskLayout::new(number, 1 << 20)));
+        layout.disks.iter_mut().for_each(|disk| disk.spec.volume.journal_bytes = 8 << 20);
+    })?;
+    (3..43).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
+    world.run_for(secs(1))?;
+    let small_writes = (0..64).map(|number| Ask::Write(number * 32..number * 32 + 32));
+    let writes = (3..43).flat_map(|disk| ask(&mut world, DiskId(disk), small_writes.clone()));
+    let writes: Vec<_> = writes.collect();
+    let backlog = most(&mut world, &writes, |world| world.link_backlog(OWNER))?;
+    assert!((ms(50)..ms(100)).contains(&backlog), "{backlog:?}");
+    Ok(())
+}
+
+#[test]
 fn deep_misses_at_a_slow_array_do_not_time_out_in_their_own_queue() -> Verdict {
     let mut world = attached(|it| it.speeds.array_ops_per_second = 20)?;
     let reads = ask(&mut world, DISK, megabytes(32).map(Ask::Read));

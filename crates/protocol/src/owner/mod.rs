@@ -16,6 +16,7 @@ mod read;
 mod reopen;
 mod repair;
 mod report;
+mod send_window;
 mod superblock;
 mod sweep;
 mod through;
@@ -111,7 +112,7 @@ impl Owner {
             changed: Signal::default(),
             progress: Signal::default(),
             index: RefCell::default(),
-            writes: write::WriteState::new(&entry.spec, &disk.node.tuning).into(),
+            writes: write::WriteState::new(&entry.spec, &disk.node).into(),
             alarm: Alarm::new(&disk.node.clock),
             admissible: Signal::default(),
             replica_map: ReplicaMap::new(&entry, disk.node.me.host).into(),

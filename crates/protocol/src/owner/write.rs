@@ -19,6 +19,7 @@ use futures_channel::oneshot;
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span};
 
+use super::send_window::SendWindow;
 use super::through::Priority;
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
@@ -47,17 +48,19 @@ pub struct WriteState {
     pub throttle: Throttle,
     pub replicas: ReplicaSet,
     pub commits: CommitQueue<Waiter>,
+    send_window: SendWindow,
     /// Since when writes have found no way into the log.
     unmirrored_since: Option<Time>,
 }
 
 impl WriteState {
-    pub fn new(spec: &DiskSpec, tuning: &Tuning) -> Self {
+    pub fn new(spec: &DiskSpec, node: &Node) -> Self {
         Self {
             admission: Admission::default(),
             throttle: Throttle::default(),
-            replicas: ReplicaSet::new(spec.copies, tuning.hedge_after),
+            replicas: ReplicaSet::new(spec.copies, node.tuning.hedge_after),
             commits: CommitQueue::new(Seq(0)),
+            send_window: SendWindow::new(node.shard.clone()),
             unmirrored_since: None,
         }
     }
@@ -111,6 +114,13 @@ impl Owner {
     pub fn write_path(&self) -> WritePath<'_> {
         let (entry, state) = (self.entry.borrow(), self.writes.borrow_mut());
         WritePath { owner: self, node: &self.node, entry, state }
+    }
+}
+
+impl Drop for WritePath<'_> {
+    fn drop(&mut self) {
+        let bytes = self.state.commits.uncommitted_bytes();
+        self.state.send_window.set(bytes);
     }
 }
 
@@ -449,10 +459,12 @@ impl WritePath<'_> {
         self.node.tuning.large_write_window_bytes.max(1) + on_its_way
     }
 
-    /// The uncommitted records must fit, for a takeover, into the journal's reserve.
+    /// The uncommitted records must fit, for a takeover, into the journal's reserve, and with
+    /// those of the shard's other disks into the queue of a link.
     pub fn has_room_to_append(&self) -> bool {
         let reserve = self.entry.spec.volume.journal_bytes / 4;
-        self.state.commits.uncommitted_bytes() < reserve.min(COMMIT_WINDOW_BYTES)
+        let bytes = self.state.commits.uncommitted_bytes();
+        bytes < reserve.min(COMMIT_WINDOW_BYTES) && self.state.send_window.has_room(bytes)
     }
 
     pub fn check_write_back(&self) -> Result<(), NoWriteBack> {
