@@ -36,29 +36,23 @@ enum Role {
 }
 use Role::*;
 
-/// By rank.
-const ROLES: [Role; 16] = [
-    Neighbour,
-    ColdReader,
-    ColdReader,
-    ColdReader,
-    FragmentReader,
-    FragmentReader,
-    FragmentReader,
-    FragmentReader,
-    FailedOver,
-    FailedOver,
-    FailedOver,
-    FailedOver,
-    LargeWriter,
-    LargeWriter,
-    SmallWriter,
-    SmallWriter,
+/// How many disks have each role, in the order of their ranks.
+const ROLES: [(Role, usize); 6] = [
+    (Neighbour, 1),
+    (ColdReader, 3),
+    (FragmentReader, 4),
+    (FailedOver, 4),
+    (LargeWriter, 28),
+    (SmallWriter, 8),
 ];
+
+fn roles() -> impl Iterator<Item = Role> {
+    ROLES.into_iter().flat_map(|(role, disks)| std::iter::repeat_n(role, disks))
+}
 
 impl Role {
     fn of(seat: &Seat) -> Self {
-        ROLES[seat.rank]
+        roles().nth(seat.rank).expect("there is a disk for each role, and no other")
     }
 
     fn size_bytes(self, flash_bytes: u64) -> u64 {
@@ -67,7 +61,7 @@ impl Role {
             FragmentReader => (flash_bytes / 128).max(16 * MIB),
             FailedOver => (flash_bytes / 32).max(64 * MIB),
             ColdReader => flash_bytes,
-            LargeWriter | SmallWriter => flash_bytes / 4,
+            LargeWriter | SmallWriter => (flash_bytes / 32).max(32 * MIB),
         }
     }
 
@@ -82,7 +76,7 @@ impl Role {
             ColdReader => flat_out(SCAN.only_scattered_reads(), 32),
             FragmentReader => flat_out(FRAGMENTS.only_scattered_reads(), 64),
             FailedOver => flat_out(Shape { scattered_reads: 3.0, ..LARGEST }, 32),
-            LargeWriter => flat_out(LARGEST.only_writes(), 32),
+            LargeWriter => flat_out(LARGEST.only_writes(), 4),
             SmallWriter => flat_out(PLAIN, 64),
         }
     }
@@ -96,17 +90,17 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     let defaults = Defaults {
         hosts: 4,
         owners: Some(1),
-        disks: ROLES.len(),
+        disks: roles().count(),
         seconds: 600.0,
         flash_bytes: Some(4 << 30),
         ..DEFAULTS
     };
     let plan = Plan::new(&args, defaults)?;
-    let is_usual = (plan.owners, plan.disks) == (1, ROLES.len());
+    let is_usual = (plan.owners, plan.disks) == (1, defaults.disks);
     ensure!(is_usual && plan.hosts > 1, "this needs two hosts or more, and chooses its own disks");
     let seat = |seat: Seat| Seat {
         size_bytes: Role::of(&seat).size_bytes(plan.flash_bytes()) / MIB * MIB,
-        share: if Role::of(&seat) == Neighbour { ROLES.len() as f64 } else { 1.0 },
+        share: if Role::of(&seat) == Neighbour { plan.disks as f64 } else { 1.0 },
         // That leaves the neighbour a working set of about 1 MiB.
         cold_share: if Role::of(&seat) == Neighbour { 0.9 } else { 0.0 },
         ..seat
