@@ -135,7 +135,7 @@ impl ArrayAdmin {
                 let data = |answer| if let Answer::Data(it) = answer { Some(it) } else { None };
                 let bytes = self.call(&address, peek, data).await?;
                 let info = self.volume_call(&address, Call::Inspect { volume: name }).await?;
-                (info.fence_epoch, bytes)
+                (Token { epoch: info.fence_epoch, connection: 0 }, bytes)
             }
         };
         Ok(VolumeFacts { fence, superblock: JournalSuperblock::decode(&bytes) })

@@ -69,7 +69,7 @@ pub(crate) async fn read_spare(
 }
 
 /// The epoch of the LUN's fence, and the bytes of `extent`. A reservation stops only writes.
-pub(crate) async fn peek(lun: Lun, extent: Range<u64>) -> Result<(Epoch, Bytes), AdminError> {
+pub(crate) async fn peek(lun: Lun, extent: Range<u64>) -> Result<(Token, Bytes), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
         let bytes = session.retry(&Command::read(extent.start, extent.end - extent.start)).await?;
@@ -78,7 +78,7 @@ pub(crate) async fn peek(lun: Lun, extent: Range<u64>) -> Result<(Epoch, Bytes),
             keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);
         }
         let fence = keys.into_iter().max().map(Key::token).transpose()?.unwrap_or_default();
-        Ok((fence.epoch, bytes))
+        Ok((fence, bytes))
     })
     .await
 }
@@ -99,7 +99,8 @@ pub(crate) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> 
         if let Some(sector) = lun.mark_sector {
             keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);
         }
-        let tenure = Tenure::begin(lun, next_key(&keys, epoch)?).await?;
+        let key = next_key(&keys, epoch)?.max(Key::of(Token::giving_back(epoch))?);
+        let tenure = Tenure::begin(lun, key).await?;
         Registrar { session: &tenure.session, abort: false }.register(Key::NONE).await
     })
     .await

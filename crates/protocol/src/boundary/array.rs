@@ -25,7 +25,13 @@ impl Token {
     /// The token with which `tandem recover` shuts out every connection up to `epoch`. It begins no
     /// epoch, since a fence above every known epoch is the sign of a forgotten claim.
     pub fn ending(epoch: Epoch) -> Self {
-        Self { epoch, connection: 1 << 31 }
+        Self { epoch, connection: 2 << 30 }
+    }
+
+    /// The fence that `tandem disk remove` leaves on a LUN, in an epoch that no host will use. It tells
+    /// a recovery that the volume is no longer the disk's, even if no ledger has heard of the removal.
+    pub fn giving_back(epoch: Epoch) -> Self {
+        Self { epoch, connection: 3 << 30 }
     }
 }
 

@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, HostId};
+use tandem_log::{ClusterId, DiskId, FlashId, Geometry, HostId};
 
 use super::JournalSuperblock;
 use crate::ledger::Table;
-use crate::{Entry, Era, Identity, LedgerRecord, Revision};
+use crate::{Entry, Era, Identity, LedgerRecord, Revision, Token};
 
 /// What the operator gives up, or vouches for, in order to go on.
 #[derive(Clone, Debug, Default)]
@@ -65,8 +65,8 @@ pub struct RegistryFacts {
 /// What was read from a disk's volume.
 #[derive(Clone, Debug, Default)]
 pub struct VolumeFacts {
-    /// The epoch of its fence.
-    pub fence: Epoch,
+    /// Its fence.
+    pub fence: Token,
     /// The superblock of its journal.
     pub superblock: JournalSuperblock,
 }

@@ -7,7 +7,7 @@ use tandem_log::{DiskId, Epoch, FlashId, HostId};
 use super::VolumeFacts;
 use super::survey::Survey;
 use crate::{
-    Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord, Revision, Unproved,
+    Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord, Revision, Token, Unproved,
 };
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
@@ -71,21 +71,21 @@ fn newest<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<&'a Entry> {
     entries.max_by_key(|entry| (entry.log, entry.watermark, entry.attachment_order(), entry.epoch))
 }
 
-/// Whether the volume can be shown to be the disk's still. A volume that was given back may have been
-/// overwritten, or made into another disk, whose epochs then start at the fence that it found.
-fn is_own_volume(newest: &Entry, volume: &VolumeFacts) -> bool {
-    let last = volume.superblock.entries().max_by_key(|entry| entry.log.opened);
-    match last {
-        Some(last) if last.spec.id == newest.spec.id => true,
-        Some(other) if other.log.opened > newest.log.opened.max(first_epoch(newest)) => false,
-        // The first owner writes the superblock in the background, but it has fenced the volume.
-        _ => newest.log.opened == Epoch(0) || volume.fence > Epoch(0),
+/// Whether the volume can be shown to be the disk's still. One that was given back may have been
+/// overwritten since, or made into another disk, whose epochs then start at the fence that it found.
+fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock }: &VolumeFacts) -> bool {
+    if fence.epoch > newest.epoch && *fence >= Token::giving_back(fence.epoch) {
+        return false;
     }
-}
-
-/// A disk that has never been opened is younger than all that its volume shows, if it is still its own.
-fn first_epoch(entry: &Entry) -> Epoch {
-    if entry.log.opened == Epoch(0) { entry.epoch } else { Epoch(0) }
+    let was_opened = newest.log.opened > Epoch(0);
+    let last_use = if was_opened { newest.log.opened } else { newest.epoch };
+    match superblock.entries().max_by_key(|entry| entry.log.opened) {
+        Some(last) if last.spec.id == newest.spec.id => true,
+        Some(other) if other.log.opened > last_use => false,
+        // The first owner writes the superblock in the background, but it has fenced the volume. A disk
+        // that was never opened has left nothing, and comes back as no more than a name.
+        _ => !was_opened || fence.epoch > Epoch(0),
+    }
 }
 
 impl<'a> Survey<'a> {
@@ -110,7 +110,7 @@ impl<'a> Survey<'a> {
         let candidates = all.iter().filter(|entry| !is_namesake(entry));
         let mut newest = newest(candidates).expect("no entry is its own namesake").clone();
         all.iter().for_each(|entry| newest.keep_latest_attachment(entry));
-        let fence = volume.map(|it| it.fence).ok();
+        let fence = volume.map(|it| it.fence.epoch).ok();
 
         let in_ledgers = self.records(disk).filter_map(|(_, record)| record.doubt.as_deref());
         let earlier = in_ledgers.chain(self.in_registry(disk).and_then(|it| it.doubt.as_deref()));
@@ -175,8 +175,9 @@ impl<'a> Survey<'a> {
         }
         entry.log.changes = all.iter().map(|it| it.log.changes).fold(0, u64::max) + 1;
         (entry.taker, entry.rebuilt) = (None, true);
-        if all.iter().all(|it| it.epoch < fence) {
-            // A claim that is forgotten may also have forced this guest out.
+        // A claim that is forgotten may also have forced this guest out. And a host would go on to fence
+        // the volume, which must wait for the operator if nothing has ever shown it to be this disk's.
+        if all.iter().all(|it| it.epoch < fence) || fence == Epoch(0) {
             (entry.attachment, entry.migration) = (None, None);
         }
         let still_runs = |owner: &Identity| self.ledgers.iter().any(|it| it.identity == *owner);

@@ -150,7 +150,7 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
             if let (Remedy::Rebuild, Some(Ok(volume))) = (shown.remedy, facts.volumes.get(&disk))
                 && !is_idle(&entry)
             {
-                plan.fences.push((entry.spec.clone(), volume.fence.max(entry.log.opened)));
+                plan.fences.push((entry.spec.clone(), volume.fence.epoch.max(entry.log.opened)));
             }
             plan.doubts.extend(entry.doubt.as_deref().map(|doubt| (disk, doubt.clone())));
             let (replaces, old) = match survey.registry.entries.get(&disk) {

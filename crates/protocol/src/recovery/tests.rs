@@ -4,7 +4,8 @@ use tandem_log::{ClusterId, DiskId, Epoch, FlashId, HostId, Seq};
 
 use super::*;
 use crate::{
-    DiskSpec, Entry, Era, Identity, Incarnation, LedgerRecord, Policy, Revision, Unproved, Volume,
+    DiskSpec, Entry, Era, Identity, Incarnation, LedgerRecord, Policy, Revision, Token, Unproved,
+    Volume,
 };
 
 const DISK: DiskId = DiskId(1);
@@ -108,7 +109,7 @@ impl Scene {
         ledger.records.push(LedgerRecord { revision, entry: entry.clone(), owned, doubt: None });
         ledger.keep_newest_records();
         let volume = self.volume(entry.spec.id);
-        volume.fence = volume.fence.max(entry.log.opened);
+        volume.fence.epoch = volume.fence.epoch.max(entry.log.opened);
         self
     }
 
@@ -117,7 +118,7 @@ impl Scene {
     }
 
     fn fence(mut self, epoch: u64) -> Self {
-        self.volume(DISK).fence = Epoch(epoch);
+        self.volume(DISK).fence.epoch = Epoch(epoch);
         self
     }
 
@@ -538,6 +539,20 @@ mod removals {
         let scene = Scene::new(&[(1, &attached_entry())]).fence(0).accepting_loss();
         assert_eq!(scene.verdict(), stopped(Unproved::VolumeDisowned));
         assert_eq!(scene.plan().fences, []);
+    }
+
+    #[test]
+    fn a_volume_that_was_given_back_is_not_the_disks_although_it_has_its_superblock() {
+        let mut scene = Scene::new(&[(1, &attached_entry())]);
+        scene.volume(DISK).superblock = JournalSuperblock::holding(attached_entry());
+        scene.volume(DISK).fence = Token::giving_back(Epoch(3));
+        assert_eq!(scene.verdict(), stopped(Unproved::VolumeDisowned));
+    }
+
+    #[test]
+    fn a_disk_that_has_left_no_trace_on_its_volume_comes_back_detached() {
+        let scene = Scene::new(&[(1, &forced_to(&Entry::new(attached_entry().spec), 1))]);
+        assert_eq!((scene.written().attachment, scene.plan().fences), (None, Vec::new()));
     }
 
     #[test]

@@ -109,6 +109,15 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
     }
     world.check_drain()?;
     info!("AT REST");
+    serve_every_disk(world, rng)?;
+    if rng.one_in(8) {
+        recovery::after_a_removal(world, rng)?;
+        serve_every_disk(world, rng)?;
+    }
+    Ok(())
+}
+
+fn serve_every_disk(world: &mut World, rng: &mut Rng) -> Verdict {
     for disk in world.disks() {
         let survivors = survivors(world);
         let attached = world.entry(disk).attachment.map(|right| Node::of(right.host));

@@ -1,12 +1,14 @@
-//! An operator whose runs of `tandem recover` are killed, overlap, and meet foreign flash.
+//! An operator whose runs of `tandem recover` are killed, overlap, and meet foreign flash and removed disks.
+
+use std::time::Duration;
 
 use fastrand::Rng;
 use tandem_log::DiskId;
-use tandem_protocol::Unproved;
+use tandem_protocol::{Command, Unproved};
 
-use crate::dice::Dice;
+use crate::dice::{Dice, ms, secs, us};
 use crate::promises::ensure;
-use crate::{Fault, Promise, Verdict, World};
+use crate::{Afterlife, Fault, Node, Promise, Verdict, World};
 
 /// How the names of the faults start that can leave a ledger missing or behind.
 const LOSE_LEDGERS: [&str; 7] =
@@ -49,6 +51,24 @@ pub fn finish(world: &mut World, rng: &mut Rng) -> Verdict {
     }
     world.lift(Fault::ForeignFlash);
     Ok(())
+}
+
+/// Removes a disk that is served, behind the backs of some hosts. Then the registry is lost, perhaps
+/// with the flash of the disk's last owner, and is recovered.
+pub fn after_a_removal(world: &mut World, rng: &mut Rng) -> Verdict {
+    let disk = rng.pick(&world.disks());
+    let owner = Node::of(world.entry(disk).attachment.expect("the disk is served").host);
+    world.require(owner, Command::AbortMigration(disk))?;
+    world.require(owner, Command::Detach { disk, force: true })?;
+    let told: Vec<_> = world.layout.nodes().filter(|_| rng.one_in(4)).collect();
+    world.remove(disk, rng.pick(&[Afterlife::Kept, Afterlife::Erased, Afterlife::Gone]), &told);
+    world.run_for(rng.span(us(1)..secs(3)))?;
+    if rng.bool() && !world.layout.nodes().any(|node| world.has_lost_flash(node)) {
+        world.inject_for(Fault::Wiped(owner), ms(1));
+    }
+    world.inject_for(Fault::RegistryEmptied, Duration::ZERO);
+    finish(world, rng)?;
+    world.run_for(rng.span(ms(1)..secs(10)))
 }
 
 /// Starts one to three runs at once, and kills each at any step or none.

@@ -20,6 +20,8 @@ const CHARGE_BYTES: u64 = 64 << 10;
 
 pub(crate) struct Array {
     pub volumes: BTreeMap<DiskId, Volume>,
+    /// The volumes of removed disks, which can still be read.
+    pub given_back: BTreeMap<DiskId, Volume>,
     /// The operations charged to the budget for writes.
     pub write_ops: u64,
     /// A restored registry may give one epoch to two hosts, but only below the one that a recovery sets.
@@ -84,6 +86,7 @@ impl Array {
     pub fn new(disks: &[DiskLayout]) -> Self {
         Self {
             volumes: disks.iter().map(|disk| (disk.spec.id, Volume::new(disk))).collect(),
+            given_back: BTreeMap::new(),
             write_ops: 0,
             epochs_repeat_below: BTreeMap::new(),
             names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
@@ -104,8 +107,20 @@ impl Array {
         self.volumes.get_mut(&disk).expect("every disk has a volume")
     }
 
+    /// Drops the requests that are on their way to a volume which is given back. Its fence refuses them.
+    pub fn forget(&mut self, disk: DiskId) {
+        self.in_flight.retain(|_, request| request.disk != disk);
+    }
+
     pub fn submit(&mut self, mut request: Request, agenda: &mut Agenda) -> Verdict {
         let Request { by, disk, token, .. } = request;
+        ensure!(
+            self.volumes.contains_key(&disk),
+            Promise::OneOwner,
+            "{by:?} sent a {} to the volume of d{}, which was given back",
+            request.name(),
+            disk.0
+        );
         let (offset, len) = request.extent();
         let limit =
             if matches!(request.what, ArrayOp::Zero { .. }) { 1 << 30 } else { MAX_ARRAY_BYTES };

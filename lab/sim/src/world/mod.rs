@@ -13,6 +13,7 @@ mod network;
 mod operator;
 mod recovery;
 mod registry;
+mod removal;
 mod shards;
 mod twin;
 mod volume;
@@ -28,6 +29,7 @@ use flash::Flash;
 pub use guests::{Ask, Connection, Workload};
 pub(crate) use medium::Medium;
 pub(crate) use registry::describe;
+pub use removal::Afterlife;
 use tandem_log::DiskId;
 use tandem_protocol::{Entry, Event, Message, Time};
 

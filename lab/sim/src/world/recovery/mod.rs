@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::recovery::{self, Options, Plan, Refused, Remedy};
+use tandem_protocol::recovery::{self, DiskPlan, Options, Plan, Refused, Remedy};
 use tandem_protocol::{Doubt, Entry, Era, Floor, Generation, Unproved};
 use tracing::info;
 
@@ -120,7 +120,11 @@ impl World {
         if plan.foreign.keys().any(|host| self.layout.find(*host).is_some()) {
             options.clusters = vec![CLUSTER];
         }
-        if self.registry.is_damaged || !plan.waiting_for.is_empty() {
+        let was_removed =
+            |it: &&DiskPlan| it.remedy == Remedy::LeaveStopped && !self.disks().contains(&it.id);
+        let removed: Vec<_> = plan.disks.iter().filter(was_removed).map(|it| it.id).collect();
+        options.discard.extend(removed.iter().filter(|_| plan.waiting_for.is_empty()));
+        if self.registry.is_damaged || !plan.waiting_for.is_empty() || !removed.is_empty() {
             return true;
         }
         let mut missing = self.disks();

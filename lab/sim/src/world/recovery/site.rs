@@ -187,7 +187,7 @@ impl World {
     /// A machine with another cluster's flash. Its disk has the name of one of ours, and a late era.
     fn stranger(&self) -> HostFacts {
         let host = "stranger".parse().expect("it is a host name");
-        let mut entry = Entry { era: Era(9), ..self.entry(self.disks()[0]).clone() };
+        let mut entry = Entry { era: Era(9), ..Entry::new(self.layout.disks[0].spec.clone()) };
         (entry.spec.id, entry.spec.volume.uri) = (FOREIGN_DISK, "foreign".into());
         let record =
             LedgerRecord { revision: Revision(1 << 20), entry, owned: Epoch(0), doubt: None };
@@ -204,11 +204,16 @@ impl World {
     fn volume_facts(&self, spec: &DiskSpec) -> Result<VolumeFacts, String> {
         let outages = [Fault::ArrayDown, Fault::ArrayPowerLoss, Fault::VolumeOffline(spec.id)];
         let is_up = !outages.into_iter().any(|fault| self.suffers(fault));
-        let volume =
-            self.array.volumes.get(&spec.id).filter(|_| is_up).ok_or("it does not answer")?;
+        let volume = self
+            .array
+            .volumes
+            .get(&spec.id)
+            .or(self.array.given_back.get(&spec.id))
+            .filter(|_| is_up)
+            .ok_or("it does not answer")?;
         let first = JournalSuperblock::extent(spec).start / SECTOR_BYTES;
         let bytes = volume.visible.read(first, JournalSuperblock::BYTES / SECTOR_BYTES);
-        Ok(VolumeFacts { fence: volume.fence.epoch, superblock: JournalSuperblock::decode(&bytes) })
+        Ok(VolumeFacts { fence: volume.fence, superblock: JournalSuperblock::decode(&bytes) })
     }
 
     fn rewrite(&mut self, what: &Rewrite, only_if: Precondition) -> Verdict<bool> {

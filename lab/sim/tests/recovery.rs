@@ -1,0 +1,183 @@
+//! Runs of `tandem recover` that are killed, overlap, or are followed by another loss of the registry.
+
+use tandem_log::DiskId;
+use tandem_protocol::recovery::Options;
+use tandem_protocol::{Action, ArrayOp, Command, Unproved};
+use tandem_sim::{Afterlife, Fault, Layout, Node, Trap, Verdict, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+/// More than a recovery of one disk takes.
+const STEPS: usize = 20;
+
+/// The owner and its one mirror have a dirty block. Returns the mirror, and the third host.
+fn scene(seed: u64) -> Verdict<(World, Node, Node)> {
+    let mut layout = Layout::plain(3);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
+    }
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    let mirror = Node::of(world.entry(DISK).write_set[1].host);
+    Ok((world, mirror, Node(3 - mirror.0)))
+}
+
+fn restart_all(world: &mut World) -> Verdict {
+    (0..3).for_each(|node| world.inject_for(Fault::Down(Node(node)), ms(1)));
+    world.run_for(ms(100))
+}
+
+#[test]
+fn a_recovery_that_is_killed_at_any_step_is_finished_by_the_next() -> Verdict {
+    for steps in 1..STEPS {
+        let (mut world, mirror, _) = scene(1)?;
+        world.inject(Fault::Destroyed(OWNER));
+        world.inject(Fault::RegistryEmptied);
+        world.run_recoveries(&[(&world.recovery_options(), steps)])?;
+        assert_eq!(world.recover(false)?, [], "after {steps} steps");
+        world.attach(mirror, DISK)?;
+        world.read_back(mirror, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn of_recoveries_that_overlap_one_finishes() -> Verdict {
+    for seed in 0..50 {
+        let (mut world, ..) = scene(seed)?;
+        world.inject(Fault::RegistryEmptied);
+        world.run_recoveries(&[(&Options::default(), usize::MAX); 3])?;
+        world.run_for(secs(1))?;
+        assert!(!world.needs_recovery(), "seed {seed}");
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
+/// The owner lists the third host while the first mirror and the array are away, so only those two know.
+#[test]
+fn a_doubt_outlasts_new_flash_restarts_and_another_loss_of_the_registry() -> Verdict {
+    let (mut world, mirror, third) = scene(1)?;
+    world.inject(Fault::ArrayDown);
+    world.inject(Fault::Down(mirror));
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::Wiped(OWNER));
+    world.inject(Fault::Wiped(third));
+    world.inject(Fault::RegistryEmptied);
+    world.lift(Fault::ArrayDown);
+    world.lift(Fault::Down(mirror));
+    world.run_for(secs(1))?;
+    let gone = vec![OWNER.id(), third.id()];
+    world.run_recoveries(&[(&Options { gone: gone.clone(), ..Options::default() }, usize::MAX)])?;
+
+    world.heal();
+    for _ in 0..2 {
+        restart_all(&mut world)?;
+        assert_eq!(world.recover(false)?, [(DISK, Unproved::LedgersLost(gone.clone()))]);
+        world.inject_for(Fault::RegistryEmptied, ms(1));
+    }
+    Ok(())
+}
+
+/// Only the owner hears of the first recovery's entry, and its claim never reaches the array.
+#[test]
+fn no_epoch_is_used_again_when_a_recovery_is_lost_with_the_only_host_that_acted_on_it() -> Verdict {
+    let (mut world, mirror, _) = scene(1)?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+    restart_all(&mut world)?;
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    assert_eq!(world.recover(false)?, []);
+    let first = world.entry(DISK).clone();
+
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    restart_all(&mut world)?;
+    assert_eq!(world.recover(false)?, []);
+    let second = world.entry(DISK);
+    assert!(second.era > first.era && second.epoch.0 > first.epoch.0 + 100, "{second:?}");
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+#[test]
+fn a_host_that_cannot_read_its_ledger_is_waited_for() -> Verdict {
+    let (mut world, mirror, _) = scene(1)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::FlashAbsent(mirror));
+    world.inject(Fault::RegistryEmptied);
+    let outcome = world.run_recoveries(&[(&world.recovery_options(), usize::MAX)])?.remove(0);
+    let plan = outcome.expect("it ran to its end").expect("nothing overtook it");
+    assert!(!plan.applied && plan.waiting_for.contains_key(&mirror.id()), "{plan:?}");
+    world.heal();
+    assert_eq!(world.recover(false)?, []);
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+/// The write is of an epoch that only the owner's ledger shows as open.
+#[test]
+fn a_dead_owners_write_of_the_superblock_cannot_land_after_the_recovery_has_read_it() -> Verdict {
+    let (mut world, mirror, third) = scene(1)?;
+    world.inject(Fault::Down(mirror));
+    world.inject(Fault::Down(third));
+    world.run_for(secs(5))?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.inject_for(Fault::ShutDown(OWNER), secs(1));
+    world.run_for(ms(900))?;
+    let writes = |it: &Action| matches!(it, Action::Array { request: ArrayOp::Write { .. }, .. });
+    world.set_trap(Trap {
+        bait: writes,
+        before: true,
+        fault: Fault::ArrayStalls,
+        lasts: secs(3600),
+    });
+    world.run_for(secs(5))?;
+    assert!(world.suffers(Fault::ArrayStalls(OWNER)), "the write is on its way");
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::RegistryEmptied);
+    for node in [mirror, third] {
+        world.inject(Fault::ArrayCut(node));
+        world.lift(Fault::Down(node));
+    }
+    assert_eq!(world.recover(false)?, []);
+    world.lift(Fault::ArrayStalls(OWNER));
+    world.run_for(secs(1))?;
+    world.heal();
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+/// The mirror is down from before the disk is detached, so its ledger has the disk attached and dirty.
+#[test]
+fn a_volume_that_was_given_back_is_left_alone_although_no_ledger_has_heard_of_that() -> Verdict {
+    for afterlife in [Afterlife::Kept, Afterlife::Erased, Afterlife::Gone] {
+        let (mut world, mirror, third) = scene(1)?;
+        world.inject(Fault::Down(mirror));
+        world.inject(Fault::Down(third));
+        world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        world.remove(DISK, afterlife, &[]);
+        world.inject(Fault::Destroyed(OWNER));
+        world.inject(Fault::RegistryEmptied);
+        world.heal();
+        world.recover(true)?;
+        world.run_for(secs(30))?;
+        assert!(world.entry(DISK).removed, "{afterlife:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_host_that_is_not_told_of_a_removal_finds_the_tombstone_by_itself() -> Verdict {
+    let (mut world, ..) = scene(1)?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+    world.run_for(secs(1))?;
+    world.remove(DISK, Afterlife::Gone, &[]);
+    world.run_for(secs(10))?;
+    world.inject(Fault::RegistryEmptied);
+    let outcome = world.run_recoveries(&[(&Options::default(), usize::MAX)])?.remove(0);
+    let plan = outcome.expect("it ran to its end").expect("nothing overtook it");
+    assert!(plan.applied && plan.disks.is_empty(), "{plan:?}");
+    Ok(())
+}
