@@ -48,6 +48,7 @@ fn of_recoveries_that_overlap_one_finishes() -> Verdict {
     for seed in 0..50 {
         let (mut world, ..) = scene(seed)?;
         world.inject(Fault::RegistryEmptied);
+        restart_all(&mut world)?;
         world.run_recoveries(&[(&Options::default(), usize::MAX); 3])?;
         world.run_for(secs(1))?;
         assert!(!world.needs_recovery(), "seed {seed}");

@@ -111,6 +111,9 @@ pub async fn recover<D: Deployment>(deployment: &D, options: &Options) -> Result
         let mut facts = gather(deployment).await?;
         let survey = Survey::new(&facts, options)?;
         let (era, diagnosis) = (survey.era_to_write(), survey.diagnosis.clone());
+        // Whatever else changes before the second reading, it must be of the same clusters.
+        let clusters = survey.clusters.iter().copied().collect();
+        let options = &Options { clusters, ..options.clone() };
         let mut halt = None;
         if diagnosis.is_some() && survey.silent.is_empty() {
             // The halt names its era, so of two recoveries the one that halts last has the later era.

@@ -236,20 +236,24 @@ fn own_clusters(facts: &Facts, options: &Options) -> BTreeSet<ClusterId> {
     // A daemon joins only a registry that holds its cluster.
     let joined = answers().filter(|it| !it.fleet.is_empty()).filter_map(|it| it.ledger.cluster);
     let named = facts.registry.clusters.iter().chain(&options.clusters).copied();
-    let shown = with_kin(named.chain(joined).collect(), &ledgers);
+    // A recovery that was cut short has written entries, and has not let their cluster in yet.
+    let is_in_registry = |it: &LedgerRecord| facts.registry.entries.contains_key(&it.entry.spec.id);
+    let begun = ledgers.iter().filter(|it| it.records.iter().any(is_in_registry));
+    let begun = begun.filter_map(|it| it.cluster);
+    let shown = with_kin(named.chain(joined).chain(begun).collect(), &ledgers);
 
     // If the registry was lost and the hosts have restarted, nothing says which cluster it held. That
-    // is taken to be the only one with any disk, unless as many hosts have joined one without.
-    let is_in = |clusters: &BTreeSet<_>, id: Option<_>| id.is_some_and(|id| clusters.contains(&id));
-    let count = |clusters| ledgers.iter().filter(|it| is_in(clusters, it.cluster)).count();
+    // is taken to be the only one with any disk, unless as many hosts belong to one without.
     let bound: BTreeSet<_> = ledgers.iter().filter_map(|it| it.bound_to()).collect();
+    let members = || ledgers.iter().filter_map(|it| it.cluster);
     let candidate = match bound.first() {
         Some(first) => with_kin([*first].into(), &ledgers),
-        None => ledgers.iter().filter_map(|it| it.cluster).collect(),
+        None => members().collect(),
     };
-    let is_evident = facts.registry.entries.is_empty()
+    let is_in_use = !facts.registry.clusters.is_empty() && !facts.registry.entries.is_empty();
+    let is_evident = !is_in_use
         && bound.is_subset(&candidate)
-        && count(&candidate) > count(&shown);
+        && 2 * members().filter(|id| candidate.contains(id)).count() > members().count();
     if is_evident { &shown | &candidate } else { shown }
 }
 

@@ -490,6 +490,7 @@ mod hosts {
     fn foreign_flash_is_not_adopted_by_a_cluster_that_has_no_disks_yet() {
         let mut scene = Scene::default();
         scene.answer(1);
+        assert!(!with_stranger(scene.clone()).plan().has_work());
         scene.facts.registry.clusters.insert(CLUSTER);
         assert!(!with_stranger(scene).plan().has_work());
     }
@@ -504,6 +505,13 @@ mod hosts {
         for plan in [named.plan(), joined.plan()] {
             assert_eq!((plan.rewrites.len(), plan.clusters), (1, [CLUSTER].into()));
         }
+    }
+
+    #[test]
+    fn entries_that_an_unfinished_recovery_wrote_show_which_cluster_it_chose() {
+        let mut scene = with_stranger(Scene::new(&[(1, &attached_entry())]).recovered());
+        scene.facts.registry.clusters.clear();
+        assert_eq!(scene.plan().clusters, [CLUSTER].into());
     }
 
     #[test]

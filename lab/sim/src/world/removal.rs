@@ -37,6 +37,8 @@ impl World {
         }
         self.array.forget(disk);
         self.registry.put(entry.tombstone(), &mut self.agenda);
-        told.iter().for_each(|node| drop(self.command(*node, Command::NoteRemoval(disk))));
+        for node in told {
+            self.command(*node, Command::NoteRemoval(disk));
+        }
     }
 }

@@ -28,9 +28,12 @@ impl World {
         self.registry.take_snapshot();
     }
 
-    /// Whether the registry has lost data that has not been recovered, or a recovery has left a doubt.
+    /// Whether the registry has lost data that has not been recovered, or a recovery has left the
+    /// operator a doubt or a disk to add again.
     pub fn needs_recovery(&self) -> bool {
-        self.registry.is_damaged || self.registry.entries().any(|entry| entry.doubt.is_some())
+        let is_unsettled =
+            |disk: &DiskId| self.registry.stored(*disk).entry.is_none_or(|it| it.doubt.is_some());
+        self.registry.is_damaged || self.array.volumes.keys().any(is_unsettled)
     }
 
     /// Runs the command once for each of `runs`, all at the same time. Each has its options, and the
