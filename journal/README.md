@@ -45,6 +45,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [host-failover.md](host-failover.md): moving all of a dead host's disks, safely and more than once.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.
+- [recovery-doubts.md](recovery-doubts.md): one simulated procedure for `tandem recover`, doubts that outlast it, and eras that do not repeat.
 - [halting.md](halting.md): which evidence may halt the cluster: stray members, old and foreign flash, and other releases.
 - [modules.md](modules.md): cutting the owner into modules that own their state, and showing that nothing else changed.
 - [two-programs.md](two-programs.md): keeping the test tools out of the daemon, and why the simulator keeps its own stamps.

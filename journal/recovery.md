@@ -104,11 +104,7 @@ A restored etcd is believed until a host that knows better reaches it, which nor
 and acknowledge writes without touching the array. Closing that gap would take an array round trip in every change of mirror, and so would end write-back
 whenever the array and one mirror are down together. The runbook says to start etcd empty, which has no such gap.
 
-An era's number is kept in the entries, and in the memory of the hosts that were frozen for it. If etcd loses a recovery that no
-surviving ledger has recorded, and all those hosts have restarted, the next recovery uses the number again, and so may repeat an epoch that never
-fenced the volume. That does not give the volume two writers. The first claimant has stopped or was declared gone, and an array takes a token from
-only one connection. If the old fence arrives late, the disk stops until the next recovery. Having the recovery fence each volume would end the
-repeat. But a fence above every entry is also the sign of an unknown claim, so an interrupted recovery would cast doubt on each volume that has no journal.
+An era's number was kept only in the entries and in the hosts' memory, so it could be used twice. [recovery-doubts.md](recovery-doubts.md) ends that.
 
 ## A forced-out guest came back
 

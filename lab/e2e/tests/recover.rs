@@ -170,3 +170,52 @@ fn a_disk_whose_whole_write_set_may_be_gone_stays_stopped_until_the_risk_is_acce
     cluster.run(&[&attach[..], &["--accept-loss"]].concat())?;
     io(&cluster.force_attach("two", "h3")?.nbd, "read -P 1 0 1M")
 }
+
+/// The volume is deleted, so a recovery that still knew the disk would leave it stopped.
+#[test]
+fn a_removal_reaches_the_ledgers_before_the_command_returns() -> Result<()> {
+    let cluster = cluster(3)?;
+    for name in ["old", "vm"] {
+        cluster.create_disk(name, "8M")?;
+        io(&cluster.attach(name, "h1")?.nbd, "write -P 1 0 4K")?;
+    }
+    wait_for("the client to go", || cluster.detach("old"))?;
+    cluster.run(&["disk", "remove", "old"])?;
+    restart_etcd(&cluster, None)?;
+    std::fs::remove_file(cluster.array_path("old"))?;
+    cluster.run(&["recover", "--yes"])?;
+    ensure!(disk_names(&cluster)? == ["vm"]);
+    Ok(())
+}
+
+#[test]
+fn an_array_that_does_not_answer_stops_only_its_disks_and_only_until_it_does() -> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.create_disk("vm", "8M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    io(&uri, "write -P 1 0 4K")?;
+    cluster.kill("array")?;
+    restart_etcd(&cluster, None)?;
+    ensure!(cluster.refusal(&["recover", "--yes"])?.contains("1 disk(s) stay stopped"));
+    cluster.start("array")?;
+    cluster.run(&["recover", "--yes"])?;
+    io(&uri, "read -P 1 0 4K")
+}
+
+#[test]
+fn two_recoveries_at_once_both_succeed() -> Result<()> {
+    let cluster = cluster(3)?;
+    cluster.create_disk("vm", "8M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    io(&uri, "write -P 1 0 4K")?;
+    for _ in 0..3 {
+        restart_etcd(&cluster, None)?;
+        let runs = [(); 2].map(|()| cluster.command(&["recover", "--yes"]).spawn());
+        for run in runs {
+            ensure!(run?.wait()?.success());
+        }
+        ensure!(cluster.run(&["recover"])?.contains("etcd agrees with every host"));
+        io(&uri, "read -P 1 0 4K")?;
+    }
+    Ok(())
+}

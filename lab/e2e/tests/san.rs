@@ -269,3 +269,27 @@ fn a_recovery_reads_the_fence_and_the_superblock_of_a_lun() -> Result<()> {
     assert!(reads_as(&mut guest, 2)?);
     Ok(())
 }
+
+/// h1 last saw the disk attached and dirty, and the only ledger that knew better is lost with etcd.
+#[test]
+fn a_recovery_leaves_a_lun_alone_that_was_given_back() -> Result<()> {
+    let san = San::tgt(LUN_BYTES)?;
+    let cluster = cluster()?;
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    write_image(&mut Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?, 1)?;
+    cluster.kill_together(&["h1", "h3"])?;
+    cluster.run(&["disk", "detach", "vm", "--force"])?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&image(2), 0)?;
+    let given_back = fs::read(san.lun_path())?;
+
+    cluster.kill_together(&["h2", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h1", "h3"].iter().try_for_each(|name| cluster.start(name))?;
+    let recover = ["recover", "--yes", "--gone", "h2", "--accept-loss", "vm"];
+    wait_until("the hosts to be heard", || {
+        cluster.refusal(&recover).is_ok_and(|it| it.contains("stay stopped"))
+    })?;
+    assert!(fs::read(san.lun_path())? == given_back);
+    Ok(())
+}
