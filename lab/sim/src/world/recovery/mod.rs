@@ -120,7 +120,7 @@ impl World {
     fn follow_advice(&mut self, plan: &Plan, options: &mut Options) -> bool {
         let is_lost = |host: &&HostId| self.has_lost_flash(Node::of(**host));
         options.gone.extend(plan.waiting_for.keys().filter(is_lost));
-        if plan.foreign.keys().any(|host| self.layout.find(*host).is_some()) {
+        if !plan.foreign.is_empty() && !plan.clusters.contains(&CLUSTER) {
             options.clusters = vec![CLUSTER];
         }
         let was_removed =
