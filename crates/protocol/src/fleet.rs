@@ -22,7 +22,7 @@ use crate::{HostInfo, Identity, Lane, Time};
 
 const PROBE_POLL: Duration = Duration::from_millis(1);
 /// How long a peer that is said to be dead has to answer a ping.
-const LAST_CALL: Duration = Duration::from_millis(100);
+const LAST_CALL: Duration = Duration::from_millis(250);
 
 pub struct Fleet {
     me: HostId,

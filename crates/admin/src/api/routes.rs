@@ -277,7 +277,7 @@ async fn command(
     path = "/v1/witness/{host}",
     params(("host" = String, Path, description = "The host that is said to be dead.")),
     responses(
-        (status = OK, description = "It waits 100 ms at most for the other host.", body = Witness),
+        (status = OK, description = "It waits 250 ms at most for the other host.", body = Witness),
         (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
     ),
 )]

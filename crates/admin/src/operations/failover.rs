@@ -23,9 +23,9 @@ use crate::view::State;
 
 /// How long the host has to show that it runs. A machine that is off says nothing, so every
 /// fail-over from one waits this long.
-const LAST_CALL: Duration = Duration::from_millis(100);
+const LAST_CALL: Duration = Duration::from_millis(250);
 /// How long survivors have to answer at first. It doubles for as long as none does.
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(750);
 /// A disk that cannot be served for this long is reported, so that it does not hold up the others.
 const PATIENCE: Duration = Duration::from_secs(5);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
