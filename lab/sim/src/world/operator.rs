@@ -271,7 +271,9 @@ impl World {
             self.promises.check_image(disk, &self.array.volumes[&disk].durable, pending.began)?;
         }
         match pending.command {
-            Command::Attach { disk, .. } | Command::FinishMigration(disk) => {
+            Command::Attach { disk, .. }
+            | Command::TakeFrom { disk, .. }
+            | Command::FinishMigration(disk) => {
                 if let Some(connection) = self.connect(node, disk) {
                     self.promises.serves(disk, connection.generation);
                 }

@@ -1,0 +1,41 @@
+//! The hosts' part of `tandem host failover`.
+
+use tandem_protocol::{Command, Outcome, Refusal};
+use tandem_sim::{Fault, Layout, Node, Verdict, World};
+
+const DEAD: Node = Node(0);
+const FIRST: Node = Node(1);
+const SECOND: Node = Node(2);
+
+#[test]
+fn of_two_hosts_that_are_told_to_take_a_dead_hosts_disk_the_first_keeps_it() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    let disk = world.disks()[0];
+    let take = Command::TakeFrom { disk, from: DEAD.id() };
+    assert_eq!(world.order(FIRST, take.clone())?, Err(Refusal::NotAttached));
+    world.attach(DEAD, disk)?;
+    world.write(DEAD, disk, 0..8)?;
+    world.inject(Fault::Down(DEAD));
+
+    let taken = world.order(FIRST, take.clone())?;
+    assert!(matches!(taken, Ok(Outcome::Exported(_))));
+    assert_eq!(world.order(SECOND, take.clone())?, Err(Refusal::AttachedElsewhere(FIRST.id())));
+    assert_eq!(world.order(FIRST, take)?, taken);
+    world.read_back(FIRST, disk)
+}
+
+#[test]
+fn a_witness_does_not_vouch_for_a_peer_that_fell_silent_a_moment_ago() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    let disk = world.disks()[0];
+    world.attach(DEAD, disk)?;
+    world.write(DEAD, disk, 0..8)?;
+    let hears = |world: &mut World| {
+        let answer = world.order(FIRST, Command::Witness(DEAD.id()))?;
+        Verdict::Ok(matches!(answer, Ok(Outcome::Witness(witness)) if witness.hears_host))
+    };
+    assert!(hears(&mut world)?);
+    world.inject(Fault::Paused(DEAD));
+    assert!(!hears(&mut world)?);
+    Ok(())
+}
