@@ -43,3 +43,24 @@ fn a_guest_that_was_forced_out_stays_out_after_a_recovery() -> Verdict {
     assert!(!world.succeeds(again, secs(5))?);
     world.read_back(HEIR, DISK)
 }
+
+#[test]
+fn a_forced_out_guest_whose_host_restarted_on_an_empty_registry_gets_errors_after_the_recovery()
+-> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.attach(OWNER, DISK)?;
+    let guest = world.connect(OWNER, DISK).expect("the disk is attached");
+    world.attach(HEIR, DISK)?;
+    world.inject(Fault::Down(OWNER));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    world.run_for(secs(2))?;
+    assert_eq!(world.reconnect(guest), None, "nothing shows yet that its attachment has ended");
+
+    assert_eq!(world.recover(false)?, []);
+    world.run_for(secs(5))?;
+    let guest = world.reconnect(guest).expect("the host answers at the old address");
+    let write = world.ask(guest, Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some());
+    Ok(())
+}

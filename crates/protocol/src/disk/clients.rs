@@ -7,7 +7,7 @@ use tandem_log::DiskId;
 use super::Disk;
 use crate::limits::CLIENTS_RETURN_WITHIN;
 use crate::node::{Node, Stage};
-use crate::{Action, Clients, Generation};
+use crate::{Action, Clients, Entry, Generation};
 
 impl Disk {
     pub fn count_clients(&self, clients: Clients) {
@@ -41,15 +41,20 @@ impl Disk {
 ///
 /// Only an entry that has reached the export's generation proves that. If the entry is missing or
 /// older, or gives that generation to another host, the registry may have gone back in time, and
-/// the guests go on waiting.
+/// the guests go on waiting until it is recovered.
 pub async fn settle_former_export(node: Rc<Node>, id: DiskId, generation: Generation) {
     node.reached(Stage::Running).await;
     let disk = Disk::follow(&node, id);
     let _watched = disk.in_use();
-    let Ok(entry) = disk.refresh().await else { return };
-    let mut rights = entry.attachment.iter().chain(&entry.migration);
-    let is_reissued = rights.any(|it| it.generation == generation && it.host != node.me.host);
-    if entry.generation >= generation && !is_reissued && disk.export.borrow().is_none() {
+    let _ = disk.refresh().await;
+    let has_reached = |entry: Rc<Entry>| {
+        let mut rights = entry.attachment.iter().chain(&entry.migration);
+        let is_reissued = rights.any(|it| it.generation == generation && it.host != node.me.host);
+        entry.generation >= generation && !is_reissued
+    };
+    let is_removed = || disk.known().is_some_and(|record| record.entry.removed);
+    disk.changed.until(|| disk.usable_entry().is_ok_and(has_reached) || is_removed()).await;
+    if disk.export.borrow().is_none() {
         node.act(Action::Withdraw(id));
     }
 }
