@@ -7,7 +7,7 @@ use tandem_log::{ClusterId, DiskId, Epoch, HostId};
 
 use super::finding::Finding;
 use super::survey::Survey;
-use super::{Facts, FlashHistory, Options, Refused};
+use super::{Facts, FlashHistory, Options, Refused, VolumeFacts};
 use crate::{DiskSpec, Doubt, Entry, Era, Revision, Unproved};
 
 /// What a recovery would do, or has done.
@@ -148,7 +148,7 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
                 Remedy::Remove => finding.rebuilt.tombstone(),
             };
             if let (Remedy::Rebuild, Some(Ok(volume))) = (shown.remedy, facts.volumes.get(&disk))
-                && !is_idle(&entry)
+                && (!is_idle(&entry) || has_forgotten_claim(&finding.newest, volume))
             {
                 plan.fences.push((entry.spec.clone(), volume.fence.epoch.max(entry.log.opened)));
             }
@@ -202,6 +202,11 @@ fn decide_about(finding: &Finding, claims: &Claims<'_>, options: &Options) -> (D
         note,
     };
     (plan, is_listed)
+}
+
+/// Whether some host has fenced a volume that is the disk's beyond doubt, since its newest entry.
+fn has_forgotten_claim(newest: &Entry, volume: &VolumeFacts) -> bool {
+    volume.fence.epoch > newest.epoch && volume.superblock.entry(&newest.spec).is_some()
 }
 
 fn is_idle(entry: &Entry) -> bool {

@@ -52,9 +52,13 @@ impl<'a> Survey<'a> {
         Ok(survey)
     }
 
+    /// Nothing can be decided until the operator has said which cluster to recover.
+    fn must_choose_cluster(&self) -> bool {
+        self.clusters.is_empty() && !self.foreign.is_empty()
+    }
+
     fn diagnose(&self, options: &Options) -> Option<String> {
-        if self.clusters.is_empty() && !self.foreign.is_empty() {
-            // The operator must first say which cluster to recover.
+        if self.must_choose_cluster() {
             return None;
         }
         let lacks = |id: ClusterId| !self.registry.clusters.contains(&id);
@@ -198,6 +202,9 @@ impl<'a> Survey<'a> {
     /// The disks to decide about. A sound registry is left alone, but for the entries that are
     /// stopped, and those that only flash from an earlier era has.
     pub fn disks(&self) -> BTreeSet<DiskId> {
+        if self.must_choose_cluster() {
+            return BTreeSet::new();
+        }
         let is_damaged = self.diagnosis.is_some();
         let in_ledgers = self.all_records().map(|record| &record.entry).filter(|entry| {
             is_damaged || (!entry.removed && self.in_registry(entry.spec.id).is_none())

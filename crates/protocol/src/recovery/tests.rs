@@ -275,6 +275,13 @@ mod entries {
     }
 
     #[test]
+    fn the_volume_of_a_detached_disk_is_fenced_only_if_a_forgotten_claim_may_write_to_it() {
+        let mut scene = Scene::new(&[(2, &detached(&attached_entry()))]).gone(&[1]);
+        scene.volume(DISK).superblock = JournalSuperblock::holding(attached_entry());
+        assert_eq!([1, 2].map(|fence| scene.clone().fence(fence).plan().fences.len()), [0, 1]);
+    }
+
+    #[test]
     fn no_log_position_is_used_again() {
         let old = attached_entry();
         let rebuilt = Scene::new(&[(1, &old)]).written();
@@ -512,6 +519,16 @@ mod hosts {
         let mut scene = with_stranger(Scene::new(&[(1, &attached_entry())]).recovered());
         scene.facts.registry.clusters.clear();
         assert_eq!(scene.plan().clusters, [CLUSTER].into());
+    }
+
+    #[test]
+    fn what_a_host_without_a_ledger_remembers_waits_for_the_choice_of_a_cluster() {
+        let mut scene =
+            with_stranger(Scene::new(&[(1, &attached_entry()), (2, &attached_entry())]));
+        let ledger = &mut scene.answer(2).ledger;
+        (ledger.health, ledger.cluster) = (LedgerHealth::Unreadable, None);
+        scene.options.gone.push(host(2));
+        assert!(!scene.plan().has_work());
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Waker};
 
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::{self, DiskPlan, Options, Plan, Refused, Remedy};
-use tandem_protocol::{Doubt, Entry, Era, Floor, Generation, Unproved};
+use tandem_protocol::{Doubt, Entry, Era, Floor, Generation, Token, Unproved};
 use tracing::info;
 
 use self::site::{Site, Stop};
@@ -137,9 +137,12 @@ impl World {
     }
 
     /// The operator adds a disk again if no ledger has it. A real one would get a new id, which no old
-    /// guest or claim has. This one keeps its id, so it is detached and above the old counters instead.
+    /// guest or claim has. This one keeps its id, so it is detached and above the old counters instead,
+    /// and no old write may land in its superblock.
     fn add_again(&mut self, disk: DiskId) {
         info!("operator: adds d{} again", disk.0);
+        let (now, volume) = (self.now(), self.array.volume(disk));
+        volume.raise_fence(Token::ending(volume.fence.epoch), now);
         let Entry { spec, epoch, generation, .. } = self.entry(disk).clone();
         let (floor, found_in) = (Floor { era: Era(0), epoch, generation }, Era(0));
         let doubt = Doubt { reasons: Vec::new(), unheard: Vec::new(), found_in, floor };
