@@ -49,7 +49,7 @@ fn storm(world: &mut World, rng: &mut Rng) -> Verdict {
         world.command(node, Command::Attach { disk, force: false, accept_loss: false });
     }
     let mut nemesis = Nemesis::draw(rng.fork());
-    for _ in 0..rng.u32(4..40) {
+    for _ in 0..rng.u32(4..=40) {
         nemesis.strike(world)?;
     }
     world.run_for(rng.span(ms(1)..secs(4)))?;
