@@ -71,6 +71,9 @@ The first 30,000 seeds had 20 failures. Of the ten that were traced, six were th
   and a run keeps to the clusters of its first reading.
 - One foreign flash was adopted when the cluster's own hosts had no disks yet.
 
+A larger run of the same code found one more. With no cluster chosen, the entries that a host without a ledger remembered were taken for disks that a sound
+etcd lacked, and every run failed as if it had been overtaken. After these fixes, seeds 300,000 to 309,999 passed.
+
 ## What is left
 
 A disk that no surviving ledger has is in no plan, and `disk add` does not replay its array journal. With two copies that takes the loss of etcd and of the
