@@ -42,6 +42,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
 - [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.
 - [volume-identity.md](volume-identity.md): knowing a volume by what it is, and what `disk add` may overwrite.
+- [volume-rollback.md](volume-rollback.md): noticing a volume that has gone back in time, with no false alarm and for few writes.
 - [host-failover.md](host-failover.md): moving all of a dead host's disks, safely and more than once.
 - [registry-and-admin.md](registry-and-admin.md): how hosts use etcd, and how the operator's commands work.
 - [recovery.md](recovery.md): noticing that etcd has lost data, and rebuilding it from the hosts and the array.

@@ -33,7 +33,7 @@ groups:
         expr: max by (disk) (tandem_disk_state{state="stopped"})
         labels: { severity: critical }
         annotations:
-          summary: "Disk {{ $labels.disk }} waits for `tandem recover`, because etcd has lost data"
+          summary: "Disk {{ $labels.disk }} is stopped, because etcd or its volume has gone back in time"
 
       - alert: TandemHostDown
         expr: max by (peer) (tandem_peer_absent)

@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 use crate::Doubt;
 use crate::limits::{JOURNAL_SUPERBLOCK_BYTES, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
+use crate::stamp::Stamp;
 
 /// The fields of a stored value that this release does not know.
 pub type UnknownFields = serde_json::Map<String, serde_json::Value>;
@@ -233,7 +234,10 @@ pub struct Entry {
     pub voids: Vec<Range<Seq>>,
     /// Where the oldest frame still needed starts in the array journal.
     pub journal_head: u64,
-    /// The version of the fields from `owner` to `journal_head`.
+    /// A stamp that both slots of the volume's superblock are known to have reached.
+    #[serde(default)]
+    pub stamp: Stamp,
+    /// The version of the fields from `owner` to `stamp`.
     #[serde(default)]
     pub log: LogVersion,
     /// The registry's era when the entry was made or rebuilt. It can be swapped only in that era.
@@ -275,6 +279,7 @@ impl Entry {
             committed: Seq(0),
             voids: Vec::new(),
             journal_head: 0,
+            stamp: Stamp::default(),
             log: LogVersion::default(),
             era: Era::default(),
             rebuilt: false,

@@ -41,6 +41,7 @@ mod routing;
 pub mod rules;
 mod shard;
 mod share;
+mod stamp;
 mod sweeps;
 mod takeover;
 mod task;
@@ -56,4 +57,5 @@ pub use limits::{JOURNAL_BYTES, MAX_ARRAY_BYTES, MAX_MESSAGE_BYTES, MAX_REQUEST_
 pub use message::{BadMessage, Lane, Message, WIRE_VERSION};
 pub use routing::{MAX_SHARDS, shard_of};
 pub use shard::Shard;
+pub use stamp::Stamp;
 pub use tuning::*;

@@ -82,6 +82,8 @@ pub enum Rule {
     SuperblockBeforeWriteThrough,
     /// A takeover stops if the journal's superblock is ahead of its entry.
     CheckSuperblock,
+    /// A volume whose stamp is lower than the entry's is neither read nor written.
+    CheckStamp,
     /// A claim that the array refuses, while it is the newest, is not followed by a higher one.
     NeverClimbFence,
 }

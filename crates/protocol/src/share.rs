@@ -5,7 +5,7 @@
 //! them queued at the array. The array's throughput divides in proportion to those numbers, so a
 //! fuller host keeps more queued. Within a host, disks share the window by weighted fair queueing.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
@@ -45,6 +45,7 @@ struct State {
     waiting: RefCell<BTreeMap<(u64, u64), oneshot::Sender<Permit>>>,
     virtual_now: Cell<u64>,
     arrivals: Cell<u64>,
+    background_reads: OnceCell<Rc<State>>,
 }
 
 /// A moving average of latency, so that one slow request is not taken for a queue.
@@ -100,6 +101,12 @@ impl ArrayShare {
         Self(Rc::new(State { shards, ..State::default() }))
     }
 
+    /// A queue of its own, whose window stays at one, for reads that no guest waits for. They then
+    /// neither crowd out a takeover's reads, nor keep a permit from a write.
+    pub fn background_reads(&self) -> Self {
+        Self(self.0.background_reads.get_or_init(Rc::default).clone())
+    }
+
     pub async fn permit(&self, turn: &Turn, weight: u64) -> Permit {
         let state = &self.0;
         turn.0.set(turn.0.get().max(state.virtual_now.get()) + (1 << 20) / weight.max(1));
@@ -141,9 +148,16 @@ impl ArrayShare {
     /// Whether writes queue at the array and reads do not. Destage then reads the gap between two
     /// dirty ranges, so that it can write both in one request.
     pub fn reads_are_cheaper(&self, now: Time) -> bool {
-        let congested =
-            self.0.unqueued_latency().is_some_and(|it| self.0.write_latency.0.get() > it);
-        congested && now >= self.0.reads_reserved_until.get()
+        self.is_congested() && now >= self.0.reads_reserved_until.get()
+    }
+
+    fn is_congested(&self) -> bool {
+        self.0.unqueued_latency().is_some_and(|it| self.0.write_latency.0.get() > it)
+    }
+
+    /// Whether writes queue, at the array or for permits.
+    pub fn is_busy(&self) -> bool {
+        self.is_congested() || !self.0.waiting.borrow().is_empty()
     }
 
     /// Sets how badly this host needs the array: the fuller it is, the more requests it keeps

@@ -36,6 +36,10 @@ pub struct Tuning {
     /// each time that it is missed, so an array that is slower than this still makes progress.
     #[serde(with = "humantime_serde")]
     pub array_deadline: Duration,
+    /// How long data on a volume may wait for the stamp that would show a roll-back past it. A stamp
+    /// costs two writes and two reads.
+    #[serde(with = "humantime_serde")]
+    pub stamp_interval: Duration,
 }
 
 impl Default for Tuning {
@@ -53,6 +57,7 @@ impl Default for Tuning {
             bridge_from_array: true,
             shards: 0,
             array_deadline: Duration::from_secs(15),
+            stamp_interval: Duration::from_secs(10),
         }
     }
 }

@@ -12,6 +12,7 @@ const LAYERS: [&[&str]; 4] = [
         "entry",
         "fullness",
         "journal",
+        "stamp",
         "limits",
         "message",
         "outbox",

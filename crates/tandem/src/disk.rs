@@ -52,6 +52,9 @@ pub enum Command {
         /// Open it although acknowledged writes are lost for good
         #[arg(long)]
         accept_loss: bool,
+        /// Its volume was put back to a snapshot on purpose: give up every write since, dirty data included
+        #[arg(long, conflicts_with = "accept_loss")]
+        accept_restore: bool,
     },
     /// Move a disk to another host while its VM runs
     Migrate {
@@ -151,8 +154,8 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             print_spec(global, &spec)
         }
-        Command::Attach { name, host, force, accept_loss } => {
-            let how = Overrides { force, accept_loss };
+        Command::Attach { name, host, force, accept_loss, accept_restore } => {
+            let how = Overrides { force, accept_loss, accept_restore };
             let sockets = act(global, CHANGE_LIMIT, async |it| it.attach(&name, host, how).await)?;
             global.print(&sockets, describe_sockets)
         }

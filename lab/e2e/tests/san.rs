@@ -293,3 +293,30 @@ fn a_recovery_leaves_a_lun_alone_that_was_given_back() -> Result<()> {
     assert!(fs::read(san.lun_path())? == given_back);
     Ok(())
 }
+
+/// The snapshot has an older copy of the fence too.
+#[test]
+fn a_lun_that_is_put_back_to_a_snapshot_stops_its_disk_until_that_is_accepted() -> Result<()> {
+    let (mut san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    write_image(&mut guest, 1)?;
+    cluster.drain("vm")?;
+    let snapshot = fs::read(san.lun_path())?;
+    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
+    write_image(&mut guest, 2)?;
+    cluster.drain("vm")?;
+
+    OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&snapshot, 0)?;
+    san.restart()?;
+    guest.write(0, &[7; 4096])?;
+    let view = cluster.wait_for_disk("vm", "to stop", |view| view.state == "stopped")?;
+    assert!(view.detail.is_some_and(|it| it.contains("its volume has gone back in time")));
+    assert!(lun_holds(&san, 1)?);
+
+    cluster.run(&["disk", "attach", "vm", "--host", "h2", "--accept-restore"])?;
+    assert!(guest.write(0, &[8; 4096]).is_err());
+    let mut guest = Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?;
+    assert!(reads_as(&mut guest, 1)?);
+    Ok(())
+}

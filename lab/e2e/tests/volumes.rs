@@ -124,3 +124,45 @@ fn an_existing_disk_without_a_journal_is_refused_untouched_and_the_advice_works(
     assert_eq!(guest.read((8 << 20) - 512, 512)?, [7; 512]);
     Ok(())
 }
+
+#[test]
+fn a_volume_that_goes_back_in_time_stops_its_disk_until_it_is_put_right_or_accepted() -> Result<()>
+{
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8M")?;
+    let path = cluster.array_path("vm");
+    let put_on_the_array = |image: &[u8]| {
+        cluster.kill("array")?;
+        fs::write(&path, image)?;
+        cluster.start("array")
+    };
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    let [old, new] = [1, 2].map(|byte| -> Result<_> {
+        guest.write(0, &[byte; 4096])?;
+        cluster.drain("vm")?;
+        Ok(fs::read(&path)?)
+    });
+    let (old, new) = (old?, new?);
+    guest.write(4096, &[3; 4096])?;
+
+    put_on_the_array(&old)?;
+    let refusal = cluster.refusal(&["disk", "drain", "vm"])?;
+    assert!(refusal.contains("gone back in time") && refusal.contains("--accept-restore"));
+    cluster.wait_for_disk("vm", "to stop", |view| view.state == "stopped")?;
+    assert!(cluster.run(&["status"])?.contains("its volume has gone back in time"));
+    assert!(fs::read(&path)? == old);
+
+    put_on_the_array(&new)?;
+    assert!(guest.read(0, 8192)? == [[2; 4096], [3; 4096]].concat());
+
+    put_on_the_array(&old)?;
+    cluster.kill("h1")?;
+    let attach = ["disk", "attach", "vm", "--host", "h2", "--force"];
+    assert!(cluster.refusal(&attach)?.contains("gone back in time"));
+    for _ in 0..2 {
+        cluster.run(&[&attach[..], &["--accept-restore"]].concat())?;
+    }
+    let mut guest = Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?;
+    assert!(guest.read(0, 8192)? == [[1; 4096], [0; 4096]].concat());
+    Ok(())
+}

@@ -90,11 +90,13 @@ impl HostClient {
         &self,
         disk: &str,
         verb: Verb,
-        Overrides { force, accept_loss }: Overrides,
+        Overrides { force, accept_loss, accept_restore }: Overrides,
     ) -> Result<T, CallError> {
         let verb = serde_json::json!(verb);
         let verb = verb.as_str().unwrap_or_default();
-        let path = format!("/v1/disks/{disk}/{verb}?force={force}&accept_loss={accept_loss}");
+        let path = format!(
+            "/v1/disks/{disk}/{verb}?force={force}&accept_loss={accept_loss}&accept_restore={accept_restore}"
+        );
         self.call(Method::POST, &path).await
     }
 

@@ -84,11 +84,15 @@ pub struct Overrides {
     pub force: bool,
     /// Open it with whatever records can be found.
     pub accept_loss: bool,
+    /// If its volume has gone back in time, open it as the volume has it, and give up every later write.
+    pub accept_restore: bool,
 }
 
 impl Verb {
-    fn command(self, disk: DiskId, Overrides { force, accept_loss }: Overrides) -> Command {
+    fn command(self, disk: DiskId, overrides: Overrides) -> Command {
+        let Overrides { force, accept_loss, accept_restore } = overrides;
         match self {
+            Self::Attach if accept_restore => Command::AttachRestored { disk, force },
             Self::Attach => Command::Attach { disk, force, accept_loss },
             Self::PrepareMigration => Command::PrepareMigration(disk),
             Self::FinishMigration => Command::FinishMigration(disk),

@@ -264,8 +264,8 @@ async fn command(
     Query(overrides): Query<Overrides>,
 ) -> Answer<Response> {
     let disk = daemon.disk_to_command(caller, &name).await?;
-    let Overrides { force, accept_loss } = overrides;
-    tracing::info!(disk = name, ?verb, force, accept_loss, "an operator asks");
+    let Overrides { force, accept_loss, accept_restore } = overrides;
+    tracing::info!(disk = name, ?verb, force, accept_loss, accept_restore, "an operator asks");
     daemon.carry_out(verb.command(disk, overrides), &name, disk).await
 }
 

@@ -5,7 +5,7 @@ use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
 use crate::recovery::HostLedger;
-use crate::{Doubt, Era, FlashState, Generation, Policy};
+use crate::{Doubt, Era, FlashState, Generation, Policy, Stamp};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,6 +18,9 @@ pub enum Command {
     /// Attach a disk to this host. Done when it is exported and served. `force` takes it from
     /// another host. `accept_loss` opens it with whatever records can be found.
     Attach { disk: DiskId, force: bool, accept_loss: bool },
+    /// The same, but if the volume has gone back in time, first give up all that it lacks, and end
+    /// the present attachment.
+    AttachRestored { disk: DiskId, force: bool },
     /// Attach a disk to this host if it is attached to `from`. Done when it is exported and served.
     TakeFrom { disk: DiskId, from: HostId },
     /// Record the intent to move a disk to this host. Done when it is exported and this host has
@@ -54,6 +57,7 @@ impl Command {
     pub fn disk(&self) -> Option<DiskId> {
         match self {
             Self::Attach { disk, .. }
+            | Self::AttachRestored { disk, .. }
             | Self::TakeFrom { disk, .. }
             | Self::PrepareMigration(disk)
             | Self::FinishMigration(disk)
@@ -132,6 +136,12 @@ pub enum Refusal {
     /// The registry's entry cannot be trusted.
     #[error("the disk is stopped, because {0}: run `tandem recover`")]
     Stopped(String),
+    /// The volume is an older copy of itself.
+    #[error(
+        "the disk is stopped, because its volume has gone back in time: it has stamp {found}, and has had {known}. The dirty data is kept, and the disk goes on when the volume is put right. If it was restored on purpose, stop the guest, and run `tandem disk attach` with --accept-restore, which gives up every write since"
+    )]
+    #[allow(missing_docs)]
+    VolumeRolledBack { found: Stamp, known: Stamp },
     /// Version 0.2 added it on a volume with no room past the disk.
     #[error(
         "the disk has no journal, which every disk now needs, and it has not been touched: detach it with the version that added it, run `tandem disk remove`, grow its volume by 64M, and add it again with --size {0}"
@@ -296,7 +306,7 @@ pub enum DiskState {
     WriteThrough,
     /// Held for a host that is silent.
     Caretaker,
-    /// The registry has gone back in time. Guests wait until `tandem recover` has run.
+    /// The registry or the volume has gone back in time. Guests wait for the operator.
     Stopped,
 }
 

@@ -31,6 +31,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         }
         Command::Shutdown => return Ok(shut_down(node).await),
         Command::Attach { disk, .. }
+        | Command::AttachRestored { disk, .. }
         | Command::TakeFrom { disk, .. }
         | Command::PrepareMigration(disk)
         | Command::FinishMigration(disk)
@@ -48,6 +49,10 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
     match command {
         Command::Attach { force, accept_loss, .. } => {
             attach(&disk, force, accept_loss).await?;
+            return exported(&disk);
+        }
+        Command::AttachRestored { force, .. } => {
+            attach_restored(&disk, force).await?;
             return exported(&disk);
         }
         Command::TakeFrom { from, .. } => {
@@ -80,7 +85,7 @@ fn exported(disk: &Disk) -> Result<Outcome, Refusal> {
 }
 
 /// Waits until this host serves the disk. Fails if it has neither the attachment nor a claim, or if
-/// its takeover finds data lost.
+/// its takeover finds data lost or the volume rolled back.
 async fn owner(disk: &Disk) -> Result<Rc<Owner>, Refusal> {
     loop {
         let changed = disk.changed.next();
@@ -91,6 +96,8 @@ async fn owner(disk: &Disk) -> Result<Rc<Owner>, Refusal> {
             return Err(Refusal::Stopped(reason));
         } else if claim.is_none() && disk.attached().is_none() {
             return Err(Refusal::NotOwner);
+        } else if let Some(refusal) = claim.as_ref().and_then(|it| it.stopped_by_rollback()) {
+            return Err(refusal);
         } else if let Some(loss) = claim.and_then(|owner| owner.loss())
             && disk.loss_accepted.get() == 0
         {
@@ -146,13 +153,25 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
     })
     .await?;
 
-    // Start a new takeover in two cases. A holder may have returned since data was found lost. And
-    // only a takeover can void missing records, so an owner that serves cannot accept a loss.
-    let reopen = |owner: &Rc<Owner>| owner.loss().is_some() || (accept_loss && owner.has_holes());
+    // Start a new takeover in two cases. A holder or the volume may have returned since the last one
+    // stopped. And only a takeover can void missing records, so an owner that serves cannot accept a
+    // loss.
+    let has_stopped = |it: &Owner| it.loss().is_some() || it.stopped_by_rollback().is_some();
+    let reopen = |owner: &Rc<Owner>| has_stopped(owner) || (accept_loss && owner.has_holes());
     if let Some(owner) = disk.claim().filter(reopen) {
         owner.end("the operator asked for a new takeover");
     }
     served_here(disk).await
+}
+
+async fn attach_restored(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
+    loop {
+        let attached = attach(disk, force, false).await;
+        let (Err(Refusal::VolumeRolledBack { .. }), Some(owner)) = (&attached, disk.claim()) else {
+            return attached;
+        };
+        unless(owner.ended(), takeover::give_up_log(&owner)).await;
+    }
 }
 
 async fn prepare_migration(disk: &Rc<Disk>) -> Result<(), Refusal> {

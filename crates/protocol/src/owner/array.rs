@@ -19,7 +19,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 pub(super) use self::backoff::Backoff;
 use self::deadline::Deadline;
 use self::errors::RecentErrors;
-use super::Owner;
+use super::{Owner, Phase};
 use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
@@ -80,7 +80,10 @@ pub(super) struct MediumError;
 pub struct Connection {
     volume: Arc<Volume>,
     number: Cell<u64>,
+    /// The fence is in place, and the superblock has shown that the volume can be used.
     fenced: Cell<bool>,
+    /// The fence is in place, and the superblock is being read.
+    checking: Cell<bool>,
     changed: Signal,
     deadline: RefCell<Deadline>,
     /// Why the last fence failed, until one succeeds.
@@ -92,10 +95,10 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(volume: &Volume, deadline: Duration) -> Self {
-        let (number, fenced, changed, fence_error, errors) = Default::default();
+        let (number, fenced, checking, changed, fence_error, errors) = Default::default();
         let (volume, deadline) = (Arc::new(volume.clone()), Deadline::new(deadline).into());
         let misses = Window::new(MISS_WINDOW_OPERATIONS);
-        Self { volume, number, fenced, changed, deadline, fence_error, errors, misses }
+        Self { volume, number, fenced, checking, changed, deadline, fence_error, errors, misses }
     }
 
     /// What the operator should know about the volume now.
@@ -107,12 +110,13 @@ impl Connection {
 }
 
 impl Owner {
-    fn token(&self) -> Token {
+    pub(super) fn token(&self) -> Token {
         Token { epoch: self.epoch, connection: self.array.number.get() }
     }
 
     /// Fences every earlier owner and, after each failure, this owner's own old connection: a
-    /// request that failed may still land.
+    /// request that failed may still land. Nothing is written over a connection, and no answer is
+    /// believed, until the superblock has been checked over it.
     pub(super) async fn keep_fenced(self: Rc<Self>) {
         let array = &self.array;
         let mut backoff = Backoff::default();
@@ -120,10 +124,9 @@ impl Owner {
             self.node.counters.borrow_mut().array_logins += 1;
             match self.send_with_deadline(self.token(), ArrayOp::Fence).await {
                 Ok(_) => {
-                    let since = self.node.now();
                     array.fence_error.take();
-                    array.fenced.set(true);
-                    array.changed.notify();
+                    self.prepare_connection().await;
+                    let since = self.node.now();
                     array.changed.until(|| !array.fenced.get()).await;
                     // A login that works proves little: the next command may break it again.
                     if self.node.now() - since >= backoff::LONGEST {
@@ -160,6 +163,22 @@ impl Owner {
         }
     }
 
+    /// Opens a connection that has just been fenced to other commands, if the volume can be used.
+    async fn prepare_connection(&self) {
+        let (array, token) = (&self.array, self.token());
+        // A takeover relies on what it reads, so that must not be something that the array can forget.
+        if self.phase() == Phase::Opening
+            && self.attempt_under(token, ArrayOp::Flush).await.is_err()
+        {
+            return;
+        }
+        array.checking.set(true);
+        array.changed.notify();
+        array.fenced.set(self.check_volume(token).await);
+        array.checking.set(false);
+        array.changed.notify();
+    }
+
     pub(super) fn release_volume(&self) {
         self.node
             .act(Action::ReleaseVolume { volume: self.array.volume.clone(), token: self.token() });
@@ -169,12 +188,18 @@ impl Owner {
         self.array.changed.until(|| self.array.fenced.get()).await;
     }
 
-    /// A flush vouches for a write that failed or was abandoned only once that has been fenced.
+    /// A flush vouches for a write that failed or was abandoned only once that has been fenced. A
+    /// takeover's login does both.
     pub async fn flush_all_that_landed(&self) {
         self.fenced().await;
+        self.log_in_again();
+        self.fenced().await;
+    }
+
+    /// Has the connection replaced, under a new fence.
+    pub(super) fn log_in_again(&self) {
         self.array.fenced.set(false);
         self.array.changed.notify();
-        self.retry(ArrayOp::Flush).await;
     }
 
     /// Runs `work` on a permit, which is given back early if the connection breaks. Otherwise one
@@ -209,9 +234,33 @@ impl Owner {
 
     /// Tries once. Returns the result, and the connection that it came over.
     pub(super) async fn attempt(&self, request: ArrayOp) -> Result<(Bytes, Token), Failure> {
-        self.fenced().await;
-        let token = self.token();
-        let (charged, expected_bytes) = match &request {
+        let array = &self.array;
+        // A read goes beside the login's own, so that a takeover does not wait in a queue twice.
+        let may_go_early = matches!(request, ArrayOp::Read { .. });
+        array.changed.until(|| array.fenced.get() || (may_go_early && array.checking.get())).await;
+        let (token, is_early) = (self.token(), !array.fenced.get());
+        let result = self.exchange(token, &request).await;
+        if is_early {
+            array.changed.until(|| !array.checking.get() || token != self.token()).await;
+            if !array.fenced.get() || token != self.token() {
+                return Err(Failure::Disconnected);
+            }
+        }
+        result.map(|bytes| (bytes, token)).map_err(|it| self.handle_failure(token, &request, &it))
+    }
+
+    /// Tries once, over a connection that need not have been checked yet.
+    pub(super) async fn attempt_under(
+        &self,
+        token: Token,
+        request: ArrayOp,
+    ) -> Result<Bytes, Failure> {
+        let result = self.exchange(token, &request).await;
+        result.map_err(|error| self.handle_failure(token, &request, &error))
+    }
+
+    async fn exchange(&self, token: Token, request: &ArrayOp) -> Result<Bytes, ArrayError> {
+        let (charged, expected_bytes) = match request {
             ArrayOp::Write { offset, .. } if self.is_in_superblock(*offset) => (0, 0),
             ArrayOp::Write { data, .. } => {
                 ((data.len() as u64).div_ceil(OPERATION_SECTORS * SECTOR_BYTES), 0)
@@ -223,12 +272,11 @@ impl Owner {
         self.figures.borrow_mut().array_writes += charged.min(1);
         self.figures.borrow_mut().array_write_ops += charged;
 
-        let error = match self.send_with_deadline(token, request.clone()).await {
-            Ok(bytes) if bytes.len() as u64 == expected_bytes => return Ok((bytes, token)),
-            Ok(bytes) => ArrayError::Broken(format!("its answer has {} bytes", bytes.len())),
-            Err(error) => error,
-        };
-        Err(self.handle_failure(token, &request, &error))
+        let bytes = self.send_with_deadline(token, request.clone()).await?;
+        match bytes.len() as u64 == expected_bytes {
+            true => Ok(bytes),
+            false => Err(ArrayError::Broken(format!("its answer has {} bytes", bytes.len()))),
+        }
     }
 
     /// Counts and reports a failed command, and has its connection replaced if need be.
@@ -248,7 +296,9 @@ impl Owner {
             | ArrayError::Broken(_) => Failure::Disconnected,
         };
         let is_current = token == self.token() && self.array.fenced.get();
-        if *error != ArrayError::Fenced && (is_current || failure != Failure::Disconnected) {
+        // Nothing else would say why a takeover's logins fail after their fence.
+        let is_news = is_current || (token == self.token() && self.phase() == Phase::Opening);
+        if *error != ArrayError::Fenced && (is_news || failure != Failure::Disconnected) {
             let what = format!("the array failed {}: {error}", request.describe());
             if let Some(unlogged) =
                 self.array.errors.borrow_mut().record(self.node.now(), what.clone())
@@ -263,8 +313,7 @@ impl Owner {
         }
         // If a newer owner is the cause, the next fence will say so.
         if is_current {
-            self.array.fenced.set(false);
-            self.array.changed.notify();
+            self.log_in_again();
         }
         Failure::Disconnected
     }

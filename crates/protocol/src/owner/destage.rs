@@ -292,6 +292,7 @@ impl Owner {
             true => self.attempt(ArrayOp::Flush).await.ok()?.1,
             false => last.token,
         };
+        self.note_durable_write();
         let mut steps = Steps::default();
         for written in written.iter().filter(|it| it.token == flushed) {
             // Settling a block in the index takes about as long as copying it does.

@@ -73,6 +73,7 @@ impl Owner {
             self.retry(ArrayOp::Write { offset: at.start, data, durable: true })
         });
         join_all(writes).await;
+        self.note_durable_write();
         self.journal.borrow_mut().push(records);
     }
 
@@ -110,13 +111,11 @@ impl Owner {
         true
     }
 
-    /// Reads the journal, after the fence. Returns its records' metadata, and the highest commit
+    /// Reads the journal, after the login's fence and flush. Returns its records' metadata, and the highest commit
     /// point in them.
     pub async fn load_journal(&self) -> (Vec<RecordMeta>, Seq) {
         let (start, size) = (self.journal.borrow().tail(), self.journal.borrow().size_bytes());
         let (mut metas, mut committed) = (Vec::new(), Seq(0));
-        // What is read here will be relied on, so it must not be something that the array can forget.
-        self.retry(ArrayOp::Flush).await;
         let mut buffer = self.read_journal_prefix(start..start + frame::HEADER_BYTES).await;
         loop {
             let position = self.journal.borrow().tail();

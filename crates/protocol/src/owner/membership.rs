@@ -104,7 +104,7 @@ impl Owner {
 
     fn next_entry(&self, write_set: Vec<Identity>) -> Entry {
         let mut entry = Entry::clone(&self.entry());
-        entry.raise_watermark(self.sweeps.borrow().swept());
+        self.record_stamp_and_watermark(&mut entry);
         entry.journal_head = self.journal.borrow().head_at(entry.watermark);
 
         // As with members, the owner stops relying on a holder before the registry drops it.

@@ -119,7 +119,11 @@ impl Owner {
             journal: Journal::new(entry.spec.journal_ring(), entry.journal_head).into(),
             journal_damage: Cell::default(),
             array: array::Connection::new(&entry.spec.volume, disk.node.tuning.array_deadline),
-            superblock: Default::default(),
+            superblock: superblock::Progress::new(
+                epoch,
+                disk.node.now(),
+                disk.node.tuning.stamp_interval,
+            ),
             locks: RefCell::default(),
             lease: Default::default(),
             sweeps: RefCell::default(),

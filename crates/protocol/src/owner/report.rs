@@ -50,6 +50,11 @@ impl Owner {
 
     fn state(&self, reason: Option<&BlockedReason>) -> (DiskState, Option<String>) {
         let detail = self.array.detail(self.node.now());
+        // A takeover gets no further than its login, unless the operator has accepted the restore.
+        let is_accepted = self.phase() == Phase::Opening && reason.is_some();
+        if let Some(refusal) = self.rollback().filter(|_| !is_accepted) {
+            return (DiskState::Stopped, Some(refusal.to_string()));
+        }
         if let Some(reason) = reason {
             let lost = reason.waiting_for.is_empty();
             return (

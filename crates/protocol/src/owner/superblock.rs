@@ -5,24 +5,29 @@
 //! nothing is acknowledged on the array's word until the entry is here too. It also shows a
 //! takeover that its entry is out of date, even when every host that knows better is away.
 //!
-//! It is written in the background when an epoch opens or the write set changes, and otherwise only
-//! when a write-through or the journal needs it. Write-back and takeovers never wait for that.
+//! It is written in the background when an epoch opens, a member is lost or a stamp is due, and
+//! otherwise only when a write-through or the journal needs it. Write-back and takeovers never wait
+//! for that. It is read at each login and before each write, since its stamp shows whether the volume
+//! has gone back in time: see `crate::stamp`.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
-use tandem_log::{SECTOR_BYTES, checksum};
+use futures_util::future::join;
+use serde::{Deserialize, Serialize};
+use tandem_log::{Epoch, SECTOR_BYTES, checksum};
 
-use super::Owner;
-use super::array::{Backoff, MediumError};
+use super::array::{Backoff, Failure};
+use super::{Owner, Phase};
 use crate::limits::JOURNAL_SUPERBLOCK_BYTES;
 use crate::rules::{Rule, holds};
-use crate::share::{Permit, Turn};
+use crate::share::{ArrayShare, Turn};
+use crate::stamp::Stamps;
 use crate::task::{Signal, either, unless};
-use crate::{ArrayOp, DiskSpec, Entry, LogVersion};
+use crate::{ArrayOp, DiskSpec, Entry, Identity, LogVersion, Refusal, Stamp, Time, Token};
 
 const MAGIC: [u8; 4] = *b"TDE1";
 /// The magic, the checksum of the entry and its length.
@@ -33,7 +38,44 @@ const SLOT_BYTES: u64 = JOURNAL_SUPERBLOCK_BYTES / 2;
 /// are written in turn, so that a torn write leaves the entry before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JournalSuperblock {
-    slots: [Option<Entry>; 2],
+    slots: [Slot; 2],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+enum Slot {
+    /// It cannot be read, or its write was torn.
+    #[default]
+    Damaged,
+    /// It has never been written.
+    Blank,
+    Intact(Box<Contents>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Contents {
+    /// The stamp of this write. The entry's own is older, since both slots had that one already.
+    #[serde(default)]
+    volume_stamp: Stamp,
+    #[serde(flatten)]
+    entry: Entry,
+}
+
+impl Slot {
+    fn decode(bytes: &[u8]) -> Self {
+        let intact = || {
+            let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
+            let [magic, sum, len] = header.as_chunks().0 else { return None };
+            let json = rest.get(..u32::from_le_bytes(*len) as usize)?;
+            let intact = *magic == MAGIC && u32::from_le_bytes(*sum) == checksum(json);
+            serde_json::from_slice(intact.then_some(json)?).ok()
+        };
+        let is_blank = bytes.starts_with(&[0; SECTOR_BYTES as usize]);
+        if is_blank { Self::Blank } else { intact().map_or(Self::Damaged, Self::Intact) }
+    }
+
+    fn contents(&self) -> Option<&Contents> {
+        if let Self::Intact(contents) = self { Some(contents) } else { None }
+    }
 }
 
 impl JournalSuperblock {
@@ -51,51 +93,59 @@ impl JournalSuperblock {
         sector.starts_with(&MAGIC)
     }
 
-    /// Reads both slots. One that is damaged or was never written counts as empty.
+    /// Reads both slots.
     pub fn decode(bytes: &[u8]) -> Self {
-        let slot = |index: usize| {
-            let bytes = bytes.get(index * SLOT_BYTES as usize..)?;
-            let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
-            let [magic, sum, len] = header.as_chunks().0 else { return None };
-            let json = rest.get(..u32::from_le_bytes(*len) as usize)?;
-            let intact = *magic == MAGIC && u32::from_le_bytes(*sum) == checksum(json);
-            serde_json::from_slice(intact.then_some(json)?).ok()
-        };
-        Self { slots: [slot(0), slot(1)] }
+        let slot = |start: u64| Slot::decode(bytes.get(start as usize..).unwrap_or_default());
+        Self { slots: [0, SLOT_BYTES].map(slot) }
     }
 
-    /// The newest entry of this disk, and its slot. An earlier disk on the volume may have left others.
-    fn newest_slot(&self, spec: &DiskSpec) -> Option<(u64, &Entry)> {
-        let entries = (0..).zip(&self.slots).filter_map(|(slot, it)| Some((slot, it.as_ref()?)));
-        entries.filter(|(_, it)| it.spec.id == spec.id).max_by_key(|(_, it)| it.log)
+    /// What each slot has of this disk. An earlier disk on the volume may have left other entries.
+    fn own(&self, spec: &DiskSpec) -> [Option<&Contents>; 2] {
+        self.slots.each_ref().map(|slot| slot.contents().filter(|it| it.entry.spec.id == spec.id))
+    }
+
+    /// The volume's stamp, or `None` if damage hides it. Either slot is evidence by itself.
+    pub fn stamp(&self, spec: &DiskSpec) -> Option<Stamp> {
+        let stamped = self.own(spec).into_iter().flatten().map(|it| it.volume_stamp).max();
+        stamped.or((!self.slots.contains(&Slot::Damaged)).then(Stamp::default))
+    }
+
+    /// Where the slots start, in the order in which to write them: the one that matters less first.
+    fn write_order(&self, spec: &DiskSpec) -> [u64; 2] {
+        let [first, second] = self.own(spec).map(|it| it.map(|it| it.volume_stamp));
+        let starts = if first <= second { [0, SLOT_BYTES] } else { [SLOT_BYTES, 0] };
+        starts.map(|start| Self::extent(spec).start + start)
     }
 
     #[cfg(test)]
     pub(crate) fn holding(entry: Entry) -> Self {
-        Self { slots: [Some(entry), None] }
+        let contents = Contents { volume_stamp: entry.stamp, entry };
+        Self { slots: [Slot::Intact(contents.into()), Slot::Blank] }
     }
 
     /// The entries in both slots, whichever disks they are of.
     pub(crate) fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.slots.iter().flatten()
+        self.slots.iter().filter_map(Slot::contents).map(|it| &it.entry)
     }
 
     /// The newest entry of this disk.
     pub fn entry(&self, spec: &DiskSpec) -> Option<Entry> {
-        let mut entry = self.newest_slot(spec)?.1.clone();
+        let entries = self.own(spec).into_iter().flatten().map(|it| &it.entry);
+        let mut entry = entries.max_by_key(|it| it.log)?.clone();
         entry.spec.volume.uri.clone_from(&spec.volume.uri);
         Some(entry)
     }
 
-    fn encode(entry: &Entry) -> Bytes {
-        let mut entry = entry.clone();
+    fn encode(entry: &Entry, volume_stamp: Stamp) -> Bytes {
+        let mut contents = Contents { volume_stamp, entry: entry.clone() };
         // It may hold a password.
-        entry.spec.volume.uri.clear();
+        contents.entry.spec.volume.uri.clear();
         let json = loop {
-            let json = serde_json::to_vec(&entry).expect("an entry has no maps");
+            let json = serde_json::to_vec(&contents).expect("an entry has no maps");
             if HEADER_BYTES + json.len() <= SLOT_BYTES as usize {
                 break json;
             }
+            let entry = &mut contents.entry;
             if !entry.unknown.is_empty() || !entry.spec.unknown.is_empty() {
                 (entry.unknown, entry.spec.unknown) = Default::default();
                 continue;
@@ -117,11 +167,33 @@ impl JournalSuperblock {
 /// How far one claim has got with the superblock.
 #[derive(Default)]
 pub struct Progress {
-    checked: Cell<bool>,
     written: Cell<Option<LogVersion>>,
     wanted: Cell<Option<LogVersion>>,
+    stamps: RefCell<Stamps>,
+    /// Some login has found the superblock in order.
+    has_passed: Cell<bool>,
+    /// What the last login found, if that was a volume that has gone back in time.
+    rollback: RefCell<Option<Refusal>>,
     changed: Signal,
-    turn: Turn,
+}
+
+impl Progress {
+    pub fn new(epoch: Epoch, now: Time, stamp_interval: Duration) -> Self {
+        Self { stamps: Stamps::new(epoch, now, stamp_interval).into(), ..Self::default() }
+    }
+
+    /// Whether a guest waits for the entry to be written.
+    fn is_wanted(&self) -> bool {
+        self.wanted.get() > self.written.get()
+    }
+}
+
+/// How a superblock compares with what this claim knows.
+enum Finding {
+    InOrder(JournalSuperblock),
+    /// It has a later entry, of this epoch.
+    Ahead(Epoch),
+    RolledBack(Refusal),
 }
 
 impl Owner {
@@ -136,77 +208,218 @@ impl Owner {
         JournalSuperblock::extent(&self.entry.borrow().spec).contains(&offset)
     }
 
-    /// Checks the entry against the superblock once the volume is fenced, and then keeps that current.
-    pub(super) async fn keep_superblock(self: Rc<Self>) {
-        let (progress, spec) = (&self.superblock, self.entry().spec.clone());
-        let extent = JournalSuperblock::extent(&spec);
-        let found = self.read_superblock(extent.start).await;
-        let newest = found.newest_slot(&spec);
-        if let Some((_, ahead)) = newest.filter(|(_, it)| !self.entry().log.descends_from(it.log))
-            && holds(Rule::CheckSuperblock)
-        {
-            return self.end_as_outdated(format!(
-                "etcd has gone back in time: the volume has a later entry, of epoch {}",
-                ahead.log.opened
-            ));
+    /// A bad sector must not keep the disk closed. Its slot is no evidence until it is written again.
+    async fn read_superblock(&self, token: Token) -> Result<JournalSuperblock, Failure> {
+        let start = JournalSuperblock::extent(&self.entry().spec).start;
+        let read = |offset, len| self.attempt_under(token, ArrayOp::Read { offset, len });
+        match read(start, JournalSuperblock::BYTES).await {
+            Err(Failure::Medium) if token != self.token() => return Err(Failure::Disconnected),
+            Err(Failure::Medium) => {}
+            both => return both.map(|bytes| JournalSuperblock::decode(&bytes)),
         }
-        progress.checked.set(true);
-        progress.changed.notify();
+        let slot = async |offset| match read(offset, SLOT_BYTES).await {
+            Err(Failure::Medium) => Ok(Slot::Damaged),
+            one => one.map(|bytes| Slot::decode(&bytes)),
+        };
+        let (first, second) = join(slot(start), slot(start + SLOT_BYTES)).await;
+        Ok(JournalSuperblock { slots: [first?, second?] })
+    }
 
-        let (mut slot, mut write_set) = (newest.map_or(1, |(slot, _)| slot), Vec::new());
-        let mut backoff = Backoff::default();
+    /// Reads the superblock, and compares it with what was known before the read.
+    async fn examine_superblock(&self, token: Token) -> Result<Finding, Failure> {
+        let entry = self.entry();
+        let known = entry.stamp.max(self.superblock.stamps.borrow().held());
+        let superblock = self.read_superblock(token).await?;
+        let is_ahead = |log: &LogVersion| !self.entry().log.descends_from(*log);
+        let ahead = superblock.entry(&entry.spec).map(|it| it.log).filter(is_ahead);
+        Ok(match (ahead, superblock.stamp(&entry.spec)) {
+            (Some(log), _) if holds(Rule::CheckSuperblock) => Finding::Ahead(log.opened),
+            (_, Some(found)) if found < known && holds(Rule::CheckStamp) => {
+                Finding::RolledBack(Refusal::VolumeRolledBack { found, known })
+            }
+            _ => Finding::InOrder(superblock),
+        })
+    }
+
+    /// Whether a connection that has just been fenced may be used.
+    pub(super) async fn check_volume(&self, token: Token) -> bool {
+        match self.examine_superblock(token).await {
+            Ok(Finding::InOrder(_)) => {
+                self.superblock.has_passed.set(true);
+                self.superblock.rollback.take();
+                return true;
+            }
+            Ok(Finding::Ahead(epoch)) => self.end_as_outdated(format!(
+                "etcd has gone back in time: the volume has a later entry, of epoch {epoch}"
+            )),
+            Ok(Finding::RolledBack(refusal)) => self.stop_for_rollback(refusal).await,
+            Err(_) => {}
+        }
+        false
+    }
+
+    /// A takeover that has yet to use the volume goes on logging in until the right one is back. Any
+    /// other claim ends, so that nothing is served from the cache either, and such a takeover follows.
+    async fn stop_for_rollback(&self, refusal: Refusal) {
+        let progress = &self.superblock;
+        if progress.rollback.replace(Some(refusal.clone())).is_none() {
+            tracing::error!(disk = self.entry().spec.name, "{refusal}");
+            self.disk.changed.notify();
+        }
+        if self.phase() > Phase::Opening {
+            // The next claim knows only the entry's stamp.
+            self.enter(Phase::Closing);
+            self.stamp_recorded().await;
+        } else if !progress.has_passed.get() {
+            return;
+        }
+        self.end("its volume has gone back in time");
+    }
+
+    /// Why the volume is not used, if it has gone back in time.
+    pub(super) fn rollback(&self) -> Option<Refusal> {
+        self.superblock.rollback.borrow().clone()
+    }
+
+    /// The same, once it is a takeover that waits for the operator.
+    pub fn stopped_by_rollback(&self) -> Option<Refusal> {
+        self.rollback().filter(|_| self.phase() == Phase::Opening)
+    }
+
+    /// Keeps the superblock's entry current, and stamps the volume.
+    pub(super) async fn keep_superblock(self: Rc<Self>) {
+        let progress = &self.superblock;
+        let (mut write_set, mut backoff, mut retry_at) = (Vec::new(), Backoff::default(), Time(0));
         loop {
-            let entry = self.entry();
-            let has_new_members = entry.log.opened == self.epoch && entry.write_set != write_set;
-            let is_wanted = || progress.wanted.get() > progress.written.get();
-            if !has_new_members && !is_wanted() {
-                either(self.changed.next(), progress.changed.next()).await;
-                continue;
+            let is_stamp_due = self.is_stamp_due();
+            if !is_stamp_due {
+                let changed = either(self.changed.next(), progress.changed.next());
+                if !self.is_news(&write_set) && !progress.is_wanted() {
+                    changed.await;
+                    continue;
+                } else if self.node.now() < retry_at {
+                    either(changed, self.node.clock.sleep_until(retry_at)).await;
+                    continue;
+                }
             }
-            // Unless a guest waits for it, it takes its turn at the array like destage.
-            let permit = unless(progress.changed.until(is_wanted), self.superblock_turn()).await;
-            let entry = self.entry();
-            slot = 1 - slot;
-            let (offset, data) =
-                (extent.start + slot * SLOT_BYTES, JournalSuperblock::encode(&entry));
-            let write = ArrayOp::Write { offset, data, durable: true };
-            let write = self.retry_unless_medium_error(write);
-            let written = match permit {
-                Some(permit) => self.on_permit(permit, write).await,
-                None => write.await,
-            };
-            if let Err(MediumError) = written {
-                // The other slot is next. With one slot left, a torn write leaves none.
-                self.back_off(&mut backoff).await;
-                continue;
+            let swept = self.sweeps.borrow().swept();
+            let coverage = is_stamp_due.then(|| progress.stamps.borrow().begin(swept));
+            let result = self.update_superblock(is_stamp_due).await;
+            match &result {
+                Ok((entry, _)) => {
+                    write_set.clone_from(&entry.write_set);
+                    backoff = Backoff::default();
+                }
+                Err(Failure::Disconnected) => continue,
+                Err(Failure::Medium | Failure::Rejected) => {
+                    retry_at = self.node.now() + backoff.next(&mut self.node.rng.borrow_mut());
+                }
             }
-            backoff = Backoff::default();
-            write_set.clone_from(&entry.write_set);
+            if let Some(coverage) = coverage {
+                let stamp = result.ok().map(|(_, stamp)| stamp);
+                progress.stamps.borrow_mut().finish(self.node.now(), coverage, stamp);
+                self.changed.notify();
+            }
+        }
+    }
+
+    /// Whether the entry is worth writing for its own sake, when the superblock has `write_set` from
+    /// this claim. It is once the epoch is open, and when a member was dropped that may not know it.
+    /// A member that is merely rotated out has the change in its own ledger.
+    fn is_news(&self, write_set: &[Identity]) -> bool {
+        let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
+        let is_unaware = |it: &Identity| {
+            !entry.write_set.contains(it) && fleet.up(it.host).is_none_or(|(now, _)| now != *it)
+        };
+        // A member that joined since the last write may be gone again, so sizes are compared too.
+        let is_resized = write_set.len() != entry.write_set.len();
+        entry.log.opened == self.epoch && (is_resized || write_set.iter().any(is_unaware))
+    }
+
+    fn is_stamp_due(&self) -> bool {
+        let (node, swept) = (&self.node, self.sweeps.borrow().swept());
+        self.phase() > Phase::Opening
+            && self.superblock.stamps.borrow().is_due(node.now(), swept, node.share.is_busy())
+    }
+
+    /// Does `work` in its turn at `queue`, or at once if a guest waits for the superblock.
+    async fn in_turn<T>(&self, queue: &ArrayShare, work: impl Future<Output = T>) -> T {
+        let progress = &self.superblock;
+        self.fenced().await;
+        let turn = Turn::default();
+        let permit = queue.permit(&turn, self.weight());
+        match unless(progress.changed.until(|| progress.is_wanted()), permit).await {
+            Some(permit) => self.on_permit(permit, work).await,
+            None => work.await,
+        }
+    }
+
+    /// Writes the entry and a new stamp to one slot, or to both in turn. Returns what it wrote.
+    async fn update_superblock(&self, both_slots: bool) -> Result<(Rc<Entry>, Stamp), Failure> {
+        let examine = async {
+            self.fenced().await;
+            self.examine_superblock(self.token()).await
+        };
+        let share = &self.node.share;
+        let Finding::InOrder(found) = self.in_turn(&share.background_reads(), examine).await?
+        else {
+            // The login finds the same, and stops the disk.
+            self.log_in_again();
+            return Err(Failure::Disconnected);
+        };
+        self.in_turn(share, self.overwrite_slots(&found, both_slots)).await
+    }
+
+    async fn overwrite_slots(
+        &self,
+        found: &JournalSuperblock,
+        both_slots: bool,
+    ) -> Result<(Rc<Entry>, Stamp), Failure> {
+        let (progress, entry) = (&self.superblock, self.entry());
+        let stamp = progress.stamps.borrow_mut().issue(found.stamp(&entry.spec));
+        let data = JournalSuperblock::encode(&entry, stamp);
+        let write = async |offset| {
+            self.attempt(ArrayOp::Write { offset, data: data.clone(), durable: true }).await?;
             progress.written.set(Some(entry.log));
             progress.changed.notify();
+            Ok(())
+        };
+        let [first, second] = found.write_order(&entry.spec);
+        match write(first).await {
+            Ok(()) if both_slots => write(second).await?,
+            // With one slot left, a torn write leaves none.
+            Err(Failure::Medium) if !both_slots => write(second).await?,
+            written => written?,
         }
+        Ok((entry, stamp))
     }
 
-    async fn superblock_turn(&self) -> Permit {
-        self.fenced().await;
-        self.node.share.permit(&self.superblock.turn, self.weight()).await
+    /// Data has become durable on the volume, and the next stamp must vouch for it.
+    pub(super) fn note_durable_write(&self) {
+        self.superblock.stamps.borrow_mut().note_write();
     }
 
-    /// A bad sector must not keep the disk closed. Its slot counts as empty until it is written again.
-    async fn read_superblock(&self, offset: u64) -> JournalSuperblock {
-        let read = |offset, len| self.retry_unless_medium_error(ArrayOp::Read { offset, len });
-        if let Ok(bytes) = read(offset, JournalSuperblock::BYTES).await {
-            return JournalSuperblock::decode(&bytes);
-        }
-        let slots = join_all([offset, offset + SLOT_BYTES].map(|at| read(at, SLOT_BYTES))).await;
-        let slots =
-            slots.into_iter().map(|it| it.unwrap_or_else(|_| vec![0; SLOT_BYTES as usize].into()));
-        JournalSuperblock::decode(&slots.collect::<Vec<_>>().concat())
+    /// Waits until the registry has a stamp that vouches for all that is durable on the volume now,
+    /// unless the array refuses to take one.
+    pub(super) async fn stamp_volume(&self) {
+        let stamps = &self.superblock.stamps;
+        let writes = stamps.borrow_mut().hurry();
+        self.changed.notify();
+        self.changed.until(|| stamps.borrow().covers(writes)).await;
+        self.stamp_recorded().await;
     }
 
-    /// Waits until the entry is known not to be behind the superblock.
-    pub async fn superblock_checked(&self) {
-        self.superblock.changed.until(|| self.superblock.checked.get()).await;
+    async fn stamp_recorded(&self) {
+        let held = self.superblock.stamps.borrow().held();
+        self.changed.until(|| self.entry().stamp >= held).await;
+    }
+
+    /// Gives the next entry the volume's newest stamp, and its watermark. That waits for a stamp
+    /// which is due, so that one compare-and-swap takes both.
+    pub(super) fn record_stamp_and_watermark(&self, entry: &mut Entry) {
+        let (stamps, sweeps) = (self.superblock.stamps.borrow(), self.sweeps.borrow());
+        entry.stamp = entry.stamp.max(stamps.held());
+        entry.raise_watermark(if self.is_stamp_due() { stamps.swept() } else { sweeps.swept() });
     }
 
     /// Waits until the superblock has the entry as it is now.
@@ -234,9 +447,9 @@ mod tests {
     use crate::recovery::tests::{after, attached_entry};
 
     fn slots(first: &Entry, second: &Entry) -> Vec<u8> {
-        let mut bytes = JournalSuperblock::encode(first).to_vec();
+        let mut bytes = JournalSuperblock::encode(first, first.stamp).to_vec();
         bytes.resize(SLOT_BYTES as usize, 0);
-        [bytes, JournalSuperblock::encode(second).to_vec()].concat()
+        [bytes, JournalSuperblock::encode(second, second.stamp).to_vec()].concat()
     }
 
     #[test]
@@ -249,6 +462,20 @@ mod tests {
         assert_eq!(JournalSuperblock::decode(&bytes).entry(&old.spec).as_ref(), Some(&old));
         let other = DiskSpec { id: DiskId(99), ..old.spec };
         assert_eq!(JournalSuperblock::decode(&bytes).entry(&other), None);
+    }
+
+    #[test]
+    fn a_damaged_slot_is_no_evidence_of_a_stamp_but_a_blank_superblock_is() {
+        let mut entry = attached_entry();
+        entry.stamp = Stamps::new(Epoch(1), Time(0), Duration::ZERO).issue(None);
+        let stamp = |bytes: &[u8]| JournalSuperblock::decode(bytes).stamp(&entry.spec);
+        let mut bytes = slots(&entry, &entry);
+        bytes[100] ^= 1;
+        assert_eq!(stamp(&bytes), Some(entry.stamp));
+        bytes[SLOT_BYTES as usize..].fill(0);
+        assert_eq!(stamp(&bytes), None);
+        bytes.fill(0);
+        assert_eq!(stamp(&bytes), Some(Stamp::default()));
     }
 
     #[test]

@@ -29,6 +29,7 @@ impl Owner {
         self.changed
             .until(|| self.sweeps.borrow().is_drained(request) && self.watermark() >= target)
             .await;
+        self.stamp_volume().await;
     }
 
     /// Before the epoch is open, destages the whole of a log that ends at `end`. Returns whether the

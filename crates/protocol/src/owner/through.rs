@@ -127,6 +127,7 @@ impl Owner {
             }
             self.back_off(&mut backoff).await;
         }
+        self.note_durable_write();
         Stored::InPlace
     }
 

@@ -8,6 +8,7 @@
 
 mod claim_rate;
 mod no_space;
+mod restore;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use tandem_log::{HostId, Seq};
 
 pub use self::claim_rate::ClaimRate;
 use self::no_space::destage_instead;
+pub use self::restore::give_up_log;
 pub use self::verdict::BlockedReason;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
@@ -69,10 +71,8 @@ async fn take_over(owner: Rc<Owner>) {
     let (node, began) = (&owner.node, owner.node.now());
     let previous = owner.entry().owner.map(|tenure| tenure.host);
 
-    // Step 2, at the array: fence it, and only then read its journal.
-    owner.fenced().await;
+    // Step 2, at the array: read its journal. No command goes there before the fence.
     let (journaled, journal_committed) = owner.load_journal().await;
-    owner.superblock_checked().await;
 
     let mut no_space = false;
     loop {
@@ -130,7 +130,7 @@ async fn attempt(
     let journal = journaled.iter().map(|meta| meta.seqs.clone()).collect();
     let mut evidence =
         Evidence { answers: BTreeMap::new(), journal, journal_committed, no_space: *no_space };
-    let adoption = seal(owner, &mut evidence).await?;
+    let adoption = seal(owner, &mut evidence, &|| owner.disk.loss_accepted.get() > 0).await?;
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
     // would make `disk attach` refuse.
     owner.blocked.borrow_mut().take_if(|reason| reason.waiting_for.is_empty());
@@ -184,7 +184,11 @@ async fn attempt(
 }
 
 /// Seals every holder that answers, until the evidence allows a verdict.
-async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, BlockedReason> {
+async fn seal(
+    owner: &Owner,
+    evidence: &mut Evidence,
+    accepts_loss: &dyn Fn() -> bool,
+) -> Result<Adoption, BlockedReason> {
     let (node, entry) = (&owner.node, owner.entry());
     let others =
         entry.holders.iter().map(|holder| holder.host).filter(|host| *host != node.me.host);
@@ -205,7 +209,7 @@ async fn seal(owner: &Owner, evidence: &mut Evidence) -> Result<Adoption, Blocke
             deadline = Some(node.now() + STRAGGLER_GRACE);
         }
     }
-    evidence.judge(&entry, &node.fleet.borrow(), owner.disk.loss_accepted.get() > 0)
+    evidence.judge(&entry, &node.fleet.borrow(), accepts_loss())
 }
 
 /// Chooses the new write set, with this host first. It waits briefly for enough partners to answer.

@@ -12,6 +12,7 @@ use crate::rules::{Rule, holds};
 use crate::{Entry, Identity};
 
 /// All that a takeover has learnt about the old epoch's log.
+#[derive(Default)]
 pub struct Evidence {
     /// What each sealed holder says that it has.
     pub answers: BTreeMap<HostId, SealReply>,

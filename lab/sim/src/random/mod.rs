@@ -10,12 +10,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fastrand::Rng;
 use nemesis::Nemesis;
+use tandem_log::DiskId;
 use tandem_protocol::{Command, DiskState, Entry};
 use tracing::info;
 use traffic::Traffic;
 
 use crate::dice::{Dice, ms, secs};
-use crate::{Fault, Node, Promise, Totals, Verdict, World};
+use crate::{Ask, Fault, Node, Promise, Totals, Verdict, World};
 
 /// Far more than any sound run takes.
 const STEP_LIMIT: u64 = 5_000_000;
@@ -136,10 +137,26 @@ fn serve_every_disk(world: &mut World, rng: &mut Rng) -> Verdict {
         if rng.one_in(4) {
             world.check_fallback(disk)?;
         }
+        world.snapshot_volume(disk);
         world.write(node, disk, 0..8)?;
         world.require(node, Command::Drain(disk))?;
+        // The end of a roll-back from the storm may still be on the agenda, and would end this one.
+        if rng.one_in(16) && !world.array.volumes[&disk].was_rolled_back {
+            restore_volume(world, node, rng.pick(&survivors), disk)?;
+        }
     }
     Ok(())
+}
+
+/// The volume goes back to before the last drain, under a guest that still writes, and stays there.
+fn restore_volume(world: &mut World, owner: Node, heir: Node, disk: DiskId) -> Verdict {
+    world.inject(Fault::VolumeRolledBack(disk));
+    let connection = world.connect(owner, disk).expect("the owner has just served the disk");
+    world.ask(connection, Ask::Write(8..16));
+    world.run_for(ms(100))?;
+    world.command(owner, Command::Drain(disk));
+    world.wait_for_rollback_alarm(disk)?;
+    world.accept_restore(heir, disk)
 }
 
 fn survivors(world: &World) -> Vec<Node> {

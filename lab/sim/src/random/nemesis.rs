@@ -113,6 +113,8 @@ pub struct Nemesis {
     longest_fault: Duration,
     /// Whether journals are often unwritable in this run, on top of its moves.
     spoils_journals: bool,
+    /// The same, for volumes that go back in time.
+    rolls_volumes_back: bool,
     pub harms: Harms,
     commands: Vec<CommandId>,
 }
@@ -126,6 +128,7 @@ impl Nemesis {
         let longest_fault = rng.pick(&[ms(500), secs(4), secs(16)]);
         Self {
             spoils_journals: rng.one_in(8),
+            rolls_volumes_back: rng.one_in(8),
             rng,
             moves,
             longest_gap,
@@ -158,6 +161,10 @@ impl Nemesis {
         let lasts = self.rng.span(self.longest_fault / 128..self.longest_fault);
         if self.spoils_journals && self.rng.bool() {
             world.inject_for(Fault::UnwritableJournal(disk), 2 * lasts);
+        }
+        world.check_stamp(disk)?;
+        if self.rolls_volumes_back {
+            self.roll_volume_back(world, disk, lasts);
         }
         match self.rng.pick(&self.moves) {
             Move::Hinder(fault) => world.inject_for(fault(node), lasts),
@@ -192,7 +199,10 @@ impl Nemesis {
             Move::Reweigh => world.set_weight(disk, self.rng.u32(1..8)),
             Move::Evacuate => world.set_evacuating(node, self.rng.bool()),
             Move::Retire => super::retire_the_destroyed(world),
-            Move::LoseRegistry(fault) => world.inject_for(fault, Duration::ZERO),
+            Move::LoseRegistry(fault) => {
+                world.disks().into_iter().for_each(|it| world.lift(Fault::VolumeRolledBack(it)));
+                world.inject_for(fault, Duration::ZERO);
+            }
         }
         Ok(())
     }
@@ -211,6 +221,15 @@ impl Nemesis {
         }
         if let Some(&command) = self.commands.last().filter(|_| self.rng.one_in(6)) {
             world.abandon(command);
+        }
+    }
+
+    /// Only a roll-back past the entry's stamp must be noticed, and a damaged registry may have lost that.
+    fn roll_volume_back(&mut self, world: &mut World, disk: DiskId, lasts: Duration) {
+        if self.rng.bool() && world.is_snapshot_outdated(disk) && !world.needs_recovery() {
+            world.inject_for(Fault::VolumeRolledBack(disk), lasts);
+        } else if self.rng.bool() {
+            world.snapshot_volume(disk);
         }
     }
 

@@ -33,7 +33,7 @@ const FILL_TAKES: Duration = secs(6);
 pub struct Scale {
     /// Flash, disks, dirty data, and the log between changes of mirror.
     pub shrink: u64,
-    /// Guests' rates, the array's budget, links, repair, the scrub, and so the array journals.
+    /// Guests' rates, the array's budget, links, repair, the scrub, stamps, and so the array journals.
     pub slow: u64,
 }
 
@@ -71,6 +71,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     tuning.rotate_bytes = (tuning.rotate_bytes / shrink).max(2 * SEGMENT_BYTES);
     tuning.repair_bytes_per_second /= slow;
     tuning.scrub_bytes_per_second /= slow;
+    tuning.stamp_interval *= slow as u32;
     let segments = (FLASH_BYTES as u64 / shrink / SEGMENT_BYTES) as u32;
     let host = |index| HostLayout {
         domain: (index % RACKS) as u16,

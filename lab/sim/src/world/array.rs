@@ -249,12 +249,22 @@ impl Array {
             Some(_) => Durability::AfterFlush(completes),
             None => Durability::AfterFence,
         };
+        let reaches_snapshot =
+            request.op.is_some() && agenda.suffers(Fault::VolumeRolledBack(request.disk));
         match &request.what {
             ArrayOp::Fence => volume.raise_fence(request.token, completes),
             _ if request.token > volume.fence => {
                 return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
             }
             ArrayOp::Probe => {}
+            ArrayOp::Read { .. } if reaches_snapshot => {
+                return Ok(Ok(volume.snapshot.read(first, len / SECTOR_BYTES)));
+            }
+            ArrayOp::Write { .. } | ArrayOp::Zero { .. } if reaches_snapshot => {
+                let (by, disk) = (request.by, request.disk.0);
+                let what = format!("{by:?} writes to the volume of d{disk}, which is rolled back");
+                return Err(Promise::LatestRead.broken(what));
+            }
             ArrayOp::Read { .. } => {
                 let bad = volume.bad.unreadable(sectors);
                 if bad.is_empty() {
@@ -320,6 +330,12 @@ impl Array {
 
     pub fn release(&mut self, disk: DiskId, token: Token, agenda: &mut Agenda) {
         self.disconnect(agenda, |key, _| key == (disk, token));
+    }
+
+    /// A volume and its snapshot change places, which breaks every connection to either.
+    pub fn switch_volume(&mut self, disk: DiskId, agenda: &mut Agenda) {
+        self.volume(disk).was_rolled_back = true;
+        self.disconnect(agenda, |key, _| key.0 == disk);
     }
 
     pub fn cut_off(&mut self, host: Node, agenda: &mut Agenda) {

@@ -76,6 +76,9 @@ pub enum Fault {
     UnwritableJournal(DiskId),
     /// The array has no space for any write to this disk's volume.
     VolumeFull(DiskId),
+    /// Hosts lose their connections to this disk's volume, and then find it as it was at
+    /// [`World::snapshot_volume`]. It is put right when this is lifted.
+    VolumeRolledBack(DiskId),
     /// The array is restarting.
     ArrayDown,
     /// The array is restarting, and forgets writes that were not flushed.
@@ -163,6 +166,7 @@ impl World {
                 self.array.epochs_repeat_below = self.disks().into_iter().map(unbounded).collect();
                 self.registry.restore(&mut self.agenda);
             }
+            Fault::VolumeRolledBack(disk) => self.array.switch_volume(disk, &mut self.agenda),
             Fault::ArrayDown => self.array.stop(false, &mut self.agenda),
             Fault::ArrayPowerLoss => self.array.stop(true, &mut self.agenda),
             _ => {}
@@ -191,6 +195,7 @@ impl World {
             Fault::UnreadableSectors(disk)
             | Fault::UnreadableJournal(disk)
             | Fault::UnwritableSectors(disk) => self.array.volume(disk).bad.lift(fault),
+            Fault::VolumeRolledBack(disk) => self.array.switch_volume(disk, &mut self.agenda),
             Fault::Twin(node) | Fault::UnguardedTwin(node) => self.stop_displaced(node),
             Fault::ShutDown(node) | Fault::FlashAbsent(node) => self.reboot(node),
             _ => fault.stops().into_iter().for_each(|node| self.restart(node)),

@@ -14,6 +14,7 @@ mod operator;
 mod recovery;
 mod registry;
 mod removal;
+mod rollback;
 mod shards;
 mod twin;
 mod volume;

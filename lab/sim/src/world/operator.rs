@@ -115,6 +115,7 @@ impl World {
         let Some(Ok(Outcome::Report(report))) = self.operator.results.remove(&id) else {
             return Ok(None);
         };
+        report.disks.iter().try_for_each(|disk| self.check_alarm(disk))?;
         // A bad sector in a journal looks like a loss until it can be read again.
         let disks = report.disks.iter().filter(|it| !self.promises.journal_was_unreadable(it.disk));
         for lost in disks.filter(|disk| disk.state == DiskState::Lost) {
@@ -272,6 +273,7 @@ impl World {
         }
         match pending.command {
             Command::Attach { disk, .. }
+            | Command::AttachRestored { disk, .. }
             | Command::TakeFrom { disk, .. }
             | Command::FinishMigration(disk) => {
                 if let Some(connection) = self.connect(node, disk) {

@@ -24,6 +24,9 @@ pub(crate) struct Volume {
     pub visible: Medium,
     pub durable: Medium,
     pub bad: BadSectors,
+    /// An older copy, which is at first the volume as it was made.
+    pub snapshot: Medium,
+    pub was_rolled_back: bool,
     /// For each sector, what was written since its durable contents, oldest first.
     unflushed: BTreeMap<u64, Vec<Unflushed>>,
 }
@@ -58,6 +61,8 @@ impl Volume {
             sectors: disk_sectors + spec.volume.journal_bytes / SECTOR_BYTES,
             fence: Token::default(),
             visible: durable.clone(),
+            snapshot: durable.clone(),
+            was_rolled_back: false,
             durable,
             bad: BadSectors::default(),
             unflushed: BTreeMap::new(),
@@ -123,6 +128,13 @@ impl Volume {
                 self.unflushed.insert(sector, later);
             }
         }
+    }
+
+    /// Makes the snapshot the volume for good, and returns it.
+    pub fn keep_snapshot(&mut self) -> Medium {
+        self.unflushed.clear();
+        (self.visible, self.durable) = (self.snapshot.clone(), self.snapshot.clone());
+        self.snapshot.clone()
     }
 
     /// Each sector keeps any one of its unflushed writes, or none.

@@ -92,5 +92,6 @@ needed! {
         SuperblockBeforeWriteThrough, only_the_owner_hears_of_the_watermark => OneOwner;
     a_takeover_from_a_restored_entry_replays_an_old_log:
         CheckSuperblock, a_mirror_that_was_away_takes_a_restored_entry => OneOwner;
+    a_volume_that_goes_back_in_time_is_believed: CheckStamp, random_run => LatestRead;
     claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;
 }

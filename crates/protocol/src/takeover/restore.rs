@@ -1,0 +1,45 @@
+//! Accepting a volume that the operator has put back to a snapshot on purpose.
+//!
+//! The log was written over another state of the volume, and replaying it would make an image that
+//! never existed. So all of it is given up, and the attachment ends, because its guest has cached
+//! that other state too. This takes the first steps of a takeover, so that no old owner is left
+//! serving.
+
+use std::rc::Rc;
+
+use super::verdict::Evidence;
+use super::{RETRY, seal};
+use crate::limits::{LEASE_WAIT, SKIP_AFTER_LOSS_SECTORS};
+use crate::owner::Owner;
+use crate::{Refusal, Stamp};
+
+/// Leaves the disk detached and at rest, unless the claim is superseded or the volume that the entry
+/// knows comes back first.
+pub async fn give_up_log(owner: &Rc<Owner>) {
+    let mut evidence = Evidence::default();
+    let adoption = loop {
+        match seal(owner, &mut evidence, &|| true).await {
+            Ok(adoption) => break adoption,
+            Err(reason) => super::report(owner, reason),
+        }
+        owner.node.clock.sleep(RETRY).await;
+    };
+    if !evidence.owner_has_stopped(&owner.entry()) {
+        owner.node.clock.sleep(LEASE_WAIT).await;
+    }
+    let given_up = owner.disk.update(|entry| {
+        if entry.epoch != owner.epoch || owner.stopped_by_rollback().is_none() {
+            return Err(Refusal::NotOwner);
+        }
+        tracing::warn!(disk = entry.spec.name, "giving up the log for a volume that was restored");
+        entry.close_epoch(adoption.end);
+        // The journal has not been read, so the log may have reached further.
+        entry.skip(SKIP_AFTER_LOSS_SECTORS);
+        entry.raise_watermark(entry.committed);
+        entry.stamp = Stamp::default();
+        entry.claim(owner.node.me.host);
+        (entry.attachment, entry.migration) = (None, None);
+        Ok(())
+    });
+    let _ = given_up.await;
+}

@@ -1,0 +1,56 @@
+# Noticing a volume that has gone back in time
+
+## The problem
+
+An array can put a volume back to a snapshot, or fail over to a replica that lags. At 67d9429 the next owner then read old data without an
+error, destaged dirty blocks onto the old image, and overwrote the superblock that was the only evidence. The superblock was checked only for
+being *ahead* of the entry.
+
+## The stamp
+
+Each write of the superblock carries a stamp, which is the epoch and a count. After data has become durable, the owner writes a new stamp to one
+slot and then to the other, and only then puts it in the entry. Either slot is therefore evidence by itself, and a torn or unreadable one is none.
+
+| choice | instead of | why |
+| --- | --- | --- |
+| A stamp of its own | the entry's log version, which the slots already had | The version need not change during a sweep, so a snapshot from before the sweep would pass. |
+| The epoch is part of it | a plain counter | Accepting a restore clears the entry's stamp. A counter would then be used again, and a later snapshot of the abandoned history would pass. |
+| It is part of the log's state | a field that recovery must merge | The newest entry carries it, whichever ledger or slot that comes from. |
+| A login that finds a lower stamp fails, and is tried again | a flag in the entry | The evidence stays on the volume, because nothing may be written there. So there is no state to set or clear, and the disk goes on by itself when the right volume is back. |
+| Accepting gives up the whole log and ends the attachment | replaying the dirty data | The log over an older volume is an image that never existed, and the guest has cached the newer one. |
+| One try, and then the watermark goes on | trying until both slots are written | One unwritable sector would keep a disk's flash from ever being freed. Such a volume gets no new stamps, and `status` shows the array's errors. |
+
+## What it costs
+
+A stamp is one read and two writes. The burst storm (`tandem-lab sim --storm burst --hosts 12`) has a tenth of the real array's budget, so it
+magnifies the cost of anything that is done once a sweep. Its goals are at most 1.25 and at least 90%.
+
+| when a stamp is written | array operations to drain, over the fewest | array busy, % | seeds |
+| --- | --- | --- | --- |
+| never, at 67d9429 | 1.17 to 1.20 | 94.4 to 94.6 | 3 |
+| after every sweep | 1.36 | 89.9 | 1 |
+| as below, but reading the superblock while holding a permit to write | 1.19 to 1.25 | 86.2 to 88.7 | 3 |
+| **after a drain; after a sweep if the array has no queue; otherwise every `stamp_interval`** | 1.18 to 1.21 | 93.4 to 93.9 | 3 |
+| the same, with an interval so long that it never ends | 1.17 to 1.19 | 93.5 to 93.9 | 3 |
+
+With the default of 10 s, 5,000 disks that all write cost a busy array at most 1,000 writes a second, which is 0.7% of 150,000. An idle disk costs nothing.
+A login reads the superblock, as a takeover always did. Other reads go beside that one, and their answers are held back until it has passed. When they
+went after it, the rack storm's takeovers waited twice in the array's queue, missed their deadline and never finished.
+
+Two guesses were wrong. A stamp with every sweep looked cheap, but hosts that are short of space sweep several times a second. And a first stamp
+as soon as an epoch opens put two writes for every disk in the way of repair after a rack's death. The interval now runs from the claim.
+
+The read before each write needed a queue of its own. On a permit to write it left the array idle (see the table). Unpaced, it kept the repair
+after a host's death from ending, in a storm whose array takes 17 reads a second. A shard now has one such read in flight. And a
+mirror's rotation no longer has the superblock written: the old mirror's ledger knows of it, and the next stamp carries it to the volume.
+
+## What it cannot see
+
+A roll-back to a moment after the last stamp loses the writes since then, unnoticed. A roll-back that breaks no connection is noticed only at the
+next write of the superblock, and reads until then may be wrong.
+
+## How it is tested
+
+`lab/sim/tests/rolled_back_volume.rs` has the stories. One random run in eight rolls volumes back and puts them right again, and any write to the
+old copy fails the run. One disk in 16 ends with a restore that is accepted, and must then read exactly as the snapshot. Between faults, every run
+checks that neither slot alone, as it is or as a power loss would leave it, is below the entry's stamp.

@@ -1,0 +1,90 @@
+//! A volume that goes back in time: to a snapshot, or to a replica that lags.
+//!
+//! While [`Fault::VolumeRolledBack`] is in force, hosts reach the old copy. The real volume waits
+//! aside, and takes whatever was on its way there.
+
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::{Command, DiskReport, DiskState, Stamp};
+use tracing::info;
+
+use super::{Fault, Medium, World};
+use crate::promises::{Promise, Verdict, ensure};
+use crate::{Node, TIMEOUT};
+
+fn is_stopped_for_rollback(report: &DiskReport) -> bool {
+    let says_so = report.detail.as_ref().is_some_and(|it| it.contains("volume has gone back"));
+    report.state == DiskState::Stopped && says_so
+}
+
+impl World {
+    /// Copies what is durable on a volume, for [`Fault::VolumeRolledBack`].
+    pub fn snapshot_volume(&mut self, disk: DiskId) {
+        if !self.suffers(Fault::VolumeRolledBack(disk)) {
+            info!("d{}'s volume is copied", disk.0);
+            let volume = self.array.volume(disk);
+            volume.snapshot = volume.durable.clone();
+        }
+    }
+
+    /// The stamp that a host would find on a copy of the volume, if it could read only some slots.
+    fn stamp_on(&self, disk: DiskId, copy: &Medium, readable: [bool; 2]) -> Option<Stamp> {
+        let spec = &self.entry(disk).spec;
+        let first = JournalSuperblock::extent(spec).start / SECTOR_BYTES;
+        let mut bytes = copy.read(first, JournalSuperblock::BYTES / SECTOR_BYTES).to_vec();
+        let slots = bytes.chunks_mut(JournalSuperblock::BYTES as usize / 2).zip(readable);
+        slots.filter(|(_, is_readable)| !is_readable).for_each(|(slot, _)| slot[0] = 0xff);
+        JournalSuperblock::decode(&bytes).stamp(spec)
+    }
+
+    /// Whether the snapshot is from before the entry's stamp, so that a roll-back must be noticed.
+    pub(crate) fn is_snapshot_outdated(&self, disk: DiskId) -> bool {
+        let stamp = self.stamp_on(disk, &self.array.volumes[&disk].snapshot, [true; 2]);
+        stamp.is_some_and(|it| it < self.entry(disk).stamp)
+    }
+
+    /// Checks that no power loss and no bad sector could make a sound volume look rolled back now.
+    pub(crate) fn check_stamp(&self, disk: DiskId) -> Verdict {
+        let (volume, known) = (&self.array.volumes[&disk], self.entry(disk).stamp);
+        for copy in [&volume.visible, &volume.durable] {
+            for readable in [[true, false], [false, true], [true, true]] {
+                if let Some(found) = self.stamp_on(disk, copy, readable) {
+                    let what = format_args!("stamp {found}, and its entry has {known}");
+                    ensure!(found >= known, Promise::Drain, "a slot of d{} has {what}", disk.0);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that a disk is not stopped for a roll-back that never happened.
+    pub(super) fn check_alarm(&self, report: &DiskReport) -> Verdict {
+        let is_false =
+            is_stopped_for_rollback(report) && !self.array.volumes[&report.disk].was_rolled_back;
+        ensure!(!is_false, Promise::Drain, "a false alarm: {report:?}");
+        Ok(())
+    }
+
+    /// Waits until a disk is stopped because its volume has gone back in time, and says so.
+    pub fn wait_for_rollback_alarm(&mut self, disk: DiskId) -> Verdict {
+        let has_stopped =
+            |world: &mut Self| Ok(world.disk_report(disk)?.iter().any(is_stopped_for_rollback));
+        match self.run_until(TIMEOUT, has_stopped)? {
+            true => Ok(()),
+            false => Err(self.stuck(Promise::LatestRead, "the volume's roll-back is not noticed")),
+        }
+    }
+
+    /// The roll-back that is in force was meant. Checks that the disk then is exactly the snapshot.
+    pub fn accept_restore(&mut self, node: Node, disk: DiskId) -> Verdict {
+        info!("operator: keeps the restored volume of d{}", disk.0);
+        let snapshot = self.array.volume(disk).keep_snapshot();
+        self.lift(Fault::VolumeRolledBack(disk));
+        let now = self.promises.tick();
+        self.promises.history(disk).forgive(now);
+        self.require(node, Command::AttachRestored { disk, force: true })?;
+        self.read_back(node, disk)?;
+        let now = self.promises.tick();
+        self.promises.check_image(disk, &snapshot, now)
+    }
+}

@@ -1,0 +1,206 @@
+//! A volume that goes back in time, and one that only seems to.
+
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::{Command, DiskState, Policy, Refusal};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+const HEIR: Node = Node(1);
+const ROLLED_BACK: Fault = Fault::VolumeRolledBack(DISK);
+
+/// The snapshot has one drained write, and nothing is destaged unasked.
+fn with_snapshot(policy: Policy) -> Verdict<World> {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.policy = policy;
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..16)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.snapshot_volume(DISK);
+    Ok(world)
+}
+
+/// The volume has one more write than the snapshot, and a third is dirty.
+fn ahead_of_snapshot() -> Verdict<World> {
+    let mut world = with_snapshot(Policy::WriteBack)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.write(OWNER, DISK, 8..16)?;
+    Ok(world)
+}
+
+/// A read that misses the cache makes the owner find its connection broken.
+fn roll_back(world: &mut World) -> Verdict {
+    world.inject(ROLLED_BACK);
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(64..72));
+    world.wait_for_rollback_alarm(DISK)
+}
+
+fn is_refused(world: &mut World, node: Node, command: Command) -> Verdict<bool> {
+    Ok(matches!(world.order(node, command)?, Err(Refusal::VolumeRolledBack { .. })))
+}
+
+fn slot_sectors(world: &World) -> [u64; 2] {
+    let start = JournalSuperblock::extent(&world.entry(DISK).spec).start;
+    [start, start + JournalSuperblock::BYTES / 2].map(|offset| offset / SECTOR_BYTES)
+}
+
+#[test]
+fn the_disk_stops_keeps_its_dirty_data_and_goes_on_when_the_volume_is_put_right() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    roll_back(&mut world)?;
+    let connection = world.connect(OWNER, DISK).unwrap();
+    let held = [Ask::Read(8..16), Ask::Write(16..24)].map(|ask| world.ask(connection, ask));
+    world.run_for(secs(60))?;
+    assert!(held.iter().all(|id| world.answer(*id).is_none()));
+    assert!(is_refused(&mut world, OWNER, Command::Drain(DISK))?);
+
+    world.lift(ROLLED_BACK);
+    assert!(world.succeeds(held[0], TIMEOUT)? && world.succeeds(held[1], TIMEOUT)?);
+    world.read_back(OWNER, DISK)?;
+    world.require(OWNER, Command::Drain(DISK))
+}
+
+#[test]
+fn no_takeover_and_no_accepted_loss_gets_past_it() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    world.inject(Fault::Down(OWNER));
+    world.inject(ROLLED_BACK);
+    let attach = Command::Attach { disk: DISK, force: true, accept_loss: true };
+    assert!(is_refused(&mut world, HEIR, attach)?);
+    world.lift(ROLLED_BACK);
+    world.attach(HEIR, DISK)?;
+    world.read_back(HEIR, DISK)
+}
+
+#[test]
+fn an_accepted_restore_gives_exactly_the_snapshot_and_ends_the_old_attachment() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    roll_back(&mut world)?;
+    let old = world.ask(world.connect(OWNER, DISK).unwrap(), Ask::Write(0..8));
+    world.accept_restore(OWNER, DISK)?;
+    assert!(world.answer(old).is_some_and(|(result, _)| result.is_err()));
+    world.check_drain()?;
+
+    // After a write, the same snapshot is out of date again.
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.attach(HEIR, DISK)?;
+    world.attach(OWNER, DISK)?;
+    roll_back(&mut world)
+}
+
+#[test]
+fn an_owner_that_is_cut_off_serves_nothing_after_a_restore_is_accepted_elsewhere() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    world.read(OWNER, DISK, 8..16)?;
+    let stale = world.connect(OWNER, DISK).unwrap();
+    for fault in [Fault::Isolated, Fault::RegistryCut, Fault::WatchStalls, Fault::ArrayCut] {
+        world.inject(fault(OWNER));
+    }
+    world.inject(ROLLED_BACK);
+    world.accept_restore(HEIR, DISK)?;
+    let read = world.ask(stale, Ask::Read(8..16));
+    assert!(!world.succeeds(read, secs(5))?);
+    Ok(())
+}
+
+#[test]
+fn accepting_a_restore_that_never_happened_gives_up_nothing() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    roll_back(&mut world)?;
+    world.lift(ROLLED_BACK);
+    world.require(OWNER, Command::AttachRestored { disk: DISK, force: false })?;
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn a_detached_disk_notices_at_its_next_attach() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+    world.inject(ROLLED_BACK);
+    let attach = Command::Attach { disk: DISK, force: false, accept_loss: false };
+    assert!(is_refused(&mut world, HEIR, attach)?);
+    world.accept_restore(HEIR, DISK)
+}
+
+#[test]
+fn a_migrations_destination_notices() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    world.require(HEIR, Command::PrepareMigration(DISK))?;
+    world.inject(ROLLED_BACK);
+    world.command(HEIR, Command::FinishMigration(DISK));
+    world.wait_for_rollback_alarm(DISK)
+}
+
+#[test]
+fn writes_through_are_stamped_within_seconds_and_at_little_cost() -> Verdict {
+    let mut world = with_snapshot(Policy::WriteThrough)?;
+    let before = world.totals().array_write_ops;
+    for _ in 0..600 {
+        world.write(OWNER, DISK, 0..8)?;
+        world.run_for(ms(95))?;
+    }
+    let extra = world.totals().array_write_ops - before - 600;
+    assert!(extra <= 20, "{extra} writes of the superblock in a minute");
+    world.snapshot_volume(DISK);
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(secs(11))?;
+    let idle = world.totals().array_write_ops;
+    world.run_for(secs(600))?;
+    assert_eq!(world.totals().array_write_ops, idle);
+    roll_back(&mut world)
+}
+
+#[test]
+fn a_stamp_that_the_registry_has_yet_to_take_is_not_forgotten() -> Verdict {
+    let mut world = with_snapshot(Policy::WriteThrough)?;
+    world.inject(Fault::RegistryDown);
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(secs(11))?;
+    roll_back(&mut world)?;
+    world.lift(Fault::RegistryDown);
+    world.run_for(secs(30))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Stopped));
+    Ok(())
+}
+
+#[test]
+fn a_recovery_of_the_registry_carries_the_stamp_over() -> Verdict {
+    let mut world = ahead_of_snapshot()?;
+    world.inject(Fault::RegistryEmptied);
+    assert_eq!(world.recover(false)?, []);
+    world.inject(ROLLED_BACK);
+    world.wait_for_rollback_alarm(DISK)
+}
+
+#[test]
+fn slots_that_cannot_be_read_raise_no_alarm() -> Verdict {
+    for bad in [&[0][..], &[1], &[0, 1]] {
+        let mut world = ahead_of_snapshot()?;
+        world.inject(Fault::Down(OWNER));
+        world.inject_for(Fault::ArrayPowerLoss, ms(10));
+        for slot in bad {
+            world.spoil_sector(DISK, slot_sectors(&world)[*slot], Fault::UnreadableJournal(DISK));
+        }
+        world.attach(HEIR, DISK)?;
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_slot_that_cannot_be_written_holds_no_drain_back_and_raises_no_alarm() -> Verdict {
+    for [stuck, other] in [[0, 1], [1, 0]] {
+        let mut world = ahead_of_snapshot()?;
+        world.spoil_sector(DISK, slot_sectors(&world)[stuck], Fault::UnwritableSectors(DISK));
+        world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        world.spoil_sector(DISK, slot_sectors(&world)[other], Fault::UnreadableJournal(DISK));
+        world.attach(HEIR, DISK)?;
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
+}
