@@ -33,6 +33,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [array-journal.md](array-journal.md): why the array journal carries invalidation records ("notes") and not data.
 - [repair.md](repair.md): who copies after a death, and among how many partners.
 - [failed-flash.md](failed-flash.md): a device that fails or hangs while its host lives, and why that is never final.
+- [damaged-flash.md](damaged-flash.md): whose a damaged segment is, when scattered damage counts against a device, and testing bad segments.
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
 
 ## Around it
@@ -59,6 +60,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [eighty-eight-seeds.md](eighty-eight-seeds.md): what broke in two million seeds, sorted by cause, and why failed flash is silent and never lost.
 - [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
 - [separate-machines.md](separate-machines.md): power cuts, a slow network and 240 hosts, and the herd that they found.
+- [power-cuts.md](power-cuts.md): fault tests through io_uring on drives that lose unsynced writes, and the broken builds that they catch.
 - [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
 - [load-generator.md](load-generator.md): a generator that can see a 100 µs tail.
 - [test-array.md](test-array.md): an array that holds its latency and budget, and is as unkind as a real one.
