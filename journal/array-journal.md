@@ -61,3 +61,20 @@ takeover that has been short of room now fences its own connection and flushes b
 but costs a compare-and-swap and one of the host's limited claims for each try.
 
 Few seeds get there, so a scratch build sent every takeover with a tail that way. [docs/evidence.md](../docs/evidence.md#what-has-been-run) has the result.
+
+## Every disk has a journal
+
+A volume with no room past the disk could at first be added without a journal. That mode had its own limit on uncommitted records, its own proof that a
+write-through could be recovered, a doubt in `tandem recover`, a warning about forgotten reservations, and four exceptions to the promises. Fewer than a
+fifth of simulated disks had it, and at least 35 of the 88 seeds that failed at 67d9429 did.
+
+| option | against it |
+| --- | --- |
+| Mend the mode | Without a superblock, only one host's ledger can prove a watermark, and nothing can show that the volume has gone back in time. |
+| Take the journal from the end of the volume | That end is the guest's, and often holds a backup of its partition table. |
+| Give an existing disk its journal in place | It would write past the disk on a guess that the space is free. |
+| **Require `--size` and room past it, and refuse an existing disk untouched** | The operator must grow the LUN, and add such a disk again. |
+
+A journal can still be full or unwritable, so the code for that stays, and the mode's fault tests now use a ring too small for any frame. One simulated disk in
+five has a full or tiny journal, if its cluster has enough hosts, and one run in eight has journals that cannot be written. Three rules had been shown to be needed only on volumes
+with no superblock. Their stories now put the superblock on bad sectors.

@@ -44,6 +44,14 @@ The read before each write needed a queue of its own. On a permit to write it le
 after a host's death from ending, in a storm whose array takes 17 reads a second. A shard now has one such read in flight. And a
 mirror's rotation no longer has the superblock written: the old mirror's ledger knows of it, and the next stamp carries it to the volume.
 
+The table's last two rows were measured before those changes. Afterwards the burst storm gave 1.19 and 93.1%. Some cost remains in the two storms whose guests read
+more than the array can give, where every extra read lengthens a takeover's wait. These are single runs:
+
+| storm | until every disk has an owner, s | repair of 600 GB, s (goal: 120) |
+| --- | --- | --- |
+| a host dies, before and after | 8.8, 12.6 | 96, 107 |
+| a rack dies, before and after | 12.2, 18.8 | |
+
 ## What it cannot see
 
 A roll-back to a moment after the last stamp loses the writes since then, unnoticed. A roll-back that breaks no connection is noticed only at the
