@@ -81,8 +81,10 @@ impl ReplicaMap {
         }
     }
 
-    /// The holder has now said all that it has.
-    pub fn complete(&mut self, from: Identity, health: Health) {
+    /// The holder has now said all that it has. `have` is all of it, and not just the last page: a
+    /// late answer from an earlier run may have made this map forget the pages before.
+    pub fn complete(&mut self, from: Identity, health: Health, have: &[Range<Seq>]) {
+        have.iter().for_each(|seqs| self.add(from, health, seqs.clone()));
         if let Some(holding) = self.current(from, health) {
             holding.complete = true;
             holding.until = holding.until.min(holding.have.last().map_or(Seq(0), |last| last.end));
@@ -193,7 +195,7 @@ mod tests {
         let mut map = ReplicaMap(BTreeMap::new());
         map.list(run("a", 1).host);
         map.add(run("a", 1), damaged(1), Seq(0)..Seq(10));
-        map.complete(run("a", 1), damaged(1));
+        map.complete(run("a", 1), damaged(1), &[]);
         map
     }
 
@@ -213,6 +215,18 @@ mod tests {
         map.add(run("a", 1), damaged(0), Seq(10)..Seq(20));
         assert!(map.holders_of(Seq(15)).is_empty());
         assert!(map.may_have_above(run("a", 1).host, Seq(15)));
+    }
+
+    #[test]
+    fn a_late_answer_from_an_earlier_run_takes_no_page_out_of_an_inventory() {
+        let (mut map, health) = (map_with_ten_sectors(), damaged(0));
+        let pages = [Seq(0)..Seq(10), Seq(10)..Seq(20)];
+        map.add(run("a", 2), health, pages[0].clone());
+        map.add(run("a", 1), damaged(1), Seq(10)..Seq(20));
+        map.add(run("a", 2), health, pages[1].clone());
+        map.complete(run("a", 2), health, &pages);
+        let survey = map.survey(|_| Some((run("a", 2), health)));
+        assert!(matches!(survey[0].1, ReplicaState::Complete(have) if *have == set(0..20)));
     }
 
     #[test]

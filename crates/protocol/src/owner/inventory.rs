@@ -40,7 +40,7 @@ impl Owner {
             have.extend(inventory.have);
             sealed.inventory = Inventory { have, ..inventory };
         }
-        self.replica_map.borrow_mut().complete(sealed.from, sealed.health);
+        self.replica_map.borrow_mut().complete(sealed.from, sealed.health, &sealed.inventory.have);
         Some(sealed)
     }
 
