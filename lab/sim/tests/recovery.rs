@@ -182,3 +182,19 @@ fn a_host_that_is_not_told_of_a_removal_finds_the_tombstone_by_itself() -> Verdi
     assert!(plan.applied && plan.disks.is_empty(), "{plan:?}");
     Ok(())
 }
+
+#[test]
+fn the_slower_of_two_recoveries_does_not_fence_the_owner_that_the_other_has_let_in() -> Verdict {
+    for seed in 0..100 {
+        let (mut world, ..) = scene(seed)?;
+        world.inject(Fault::RegistryEmptied);
+        world.inject(Fault::VolumeOffline(DISK));
+        world.run_recoveries(&[(&world.recovery_options(), usize::MAX)])?;
+        world.heal();
+        let options = world.recovery_options();
+        world.run_recoveries(&[(&options, usize::MAX); 6])?;
+        world.write(OWNER, DISK, 8..16)?;
+        world.require(OWNER, Command::Drain(DISK))?;
+    }
+    Ok(())
+}

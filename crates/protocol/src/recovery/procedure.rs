@@ -132,6 +132,13 @@ pub async fn recover<D: Deployment>(deployment: &D, options: &Options) -> Result
             if fences.is_empty() {
                 break;
             }
+            // If another recovery has opened a disk meanwhile, the fence that was read may be its new
+            // owner's. Otherwise every later owner's epoch is above these fences.
+            let (before, now) = (&facts.registry, deployment.read_registry().await?);
+            let revision = |of: &RegistryFacts, disk| of.entries.get(&disk).map(|it| it.0);
+            let is_unchanged = |disk| revision(&now, disk) == revision(before, disk);
+            go_on_if(now.admission_revision == before.admission_revision)?;
+            go_on_if(fences.iter().all(|(spec, _)| is_unchanged(spec.id)))?;
             facts.volumes.extend(deployment.fence_volumes(&fences).await);
             plan = decide(&facts, options, era)?;
         }
