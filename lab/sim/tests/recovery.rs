@@ -1,7 +1,7 @@
 //! Runs of `tandem recover` that are killed, overlap, or are followed by another loss of the registry.
 
 use tandem_log::DiskId;
-use tandem_protocol::recovery::Options;
+use tandem_protocol::recovery::{JournalSuperblock, Options};
 use tandem_protocol::{Action, ArrayOp, Command, Unproved};
 use tandem_sim::{Afterlife, Fault, Layout, Node, Trap, Verdict, World, ms, secs};
 
@@ -197,4 +197,28 @@ fn the_slower_of_two_recoveries_does_not_fence_the_owner_that_the_other_has_let_
         world.require(OWNER, Command::Drain(DISK))?;
     }
     Ok(())
+}
+
+/// Only the host's sockets are left to show that its attachment's generation was ever given out.
+#[test]
+fn a_host_serves_an_attach_although_its_last_attachment_is_forgotten_by_all() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.run_for(secs(1))?;
+    world.snapshot_registry();
+    world.inject(Fault::RegistryEmptied);
+    world.recover(false)?;
+    for offset in JournalSuperblock::extent(&world.entry(DISK).spec).step_by(512) {
+        world.spoil_sector(DISK, offset / 512, Fault::UnwritableSectors(DISK));
+    }
+    for node in [OWNER, Node(1), OWNER, Node(1), OWNER] {
+        world.command(node, Command::Attach { disk: DISK, force: true, accept_loss: false });
+        world.run_for(ms(100))?;
+    }
+    (0..3).for_each(|node| world.inject(Fault::Wiped(Node(node))));
+    world.inject(Fault::RegistryRestored);
+    world.heal();
+    world.run_for(secs(1))?;
+    world.recover(true)?;
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)
 }

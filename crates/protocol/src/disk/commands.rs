@@ -145,8 +145,16 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
 
     disk.update(|entry| {
         match entry.attachment {
+            Some(other) if other.host != me && !force => {
+                return Err(Refusal::AttachedElsewhere(other.host));
+            }
+            // A recovery without any ledger has forgotten an attachment that still has sockets
+            // here. This host offers no older one.
+            _ if entry.generation < disk.former_export.get() => {
+                (entry.generation, entry.migration) = (disk.former_export.get(), None);
+                attach_to(entry, me);
+            }
             Some(attachment) if attachment.host == me => {}
-            Some(other) if !force => return Err(Refusal::AttachedElsewhere(other.host)),
             _ => attach_to(entry, me),
         }
         Ok(())
