@@ -112,6 +112,18 @@ first answer after the miss. Ignoring logins alone would not have been enough, s
 - **32020763.** The run was found at rest, and then a dead daemon's swap opened an epoch on hung flash. The takeover rightly waited for
   `host retire`, and the simulated operator had left. The operator now stays until no such swap can land.
 
+## What the next seeds found
+
+550,000 new seeds were then run at ebaf133. Nearly all of their failures came from the new simulation of killed and overlapping recoveries, and are told of with
+[the recovery's own rules](recovery.md). These three were single seeds:
+
+- **40071102.** A read failed although a holder had its record. The holder had restarted, and an acknowledgement from its earlier run most likely arrived between two
+  pages of its inventory: the owner had only the last page, and counted that as complete. An inventory is now entered whole when it ends. The seed passes with that alone.
+- **40010531.** Of two recoveries of a stopped disk, the slower read the fence of the owner that the other had let in, and fenced that epoch. A recovery now
+  reads etcd again between reading a fence and raising it.
+- **40444682.** With its only ledger gone, a disk came back with a generation below one that its host had exported, and the host never offered it. An attach
+  now starts above the host's last export.
+
 ## How the causes were checked
 
 Each cause was read from the seed's trace. The fixes of the first and the last section, but for the unflushed destage, were also applied to 67d9429, where their 28 seeds
