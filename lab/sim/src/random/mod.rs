@@ -96,8 +96,27 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
         })?;
     }
     // One host's failure never needs an operator. More may, and the disk must then say so.
+    if !single_failure {
+        attend(world)?;
+    }
+    world.check_drain()?;
+    info!("AT REST");
+    serve_every_disk(world, rng)?;
+    if rng.one_in(8) {
+        recovery::after_a_removal(world, rng)?;
+        // A disk whose doubt was accepted may list flash that is gone, and its takeover asks again.
+        if !world.promises.loss_possible.is_empty() {
+            attend(world)?;
+        }
+        serve_every_disk(world, rng)?;
+    }
+    Ok(())
+}
+
+/// Does what the disks that do not come to rest ask of the operator.
+fn attend(world: &mut World) -> Verdict {
     for _ in 0..3 {
-        if single_failure || world.wait_for_rest(secs(30))?.is_none() {
+        if world.wait_for_rest(secs(30))?.is_none() {
             break;
         }
         for disk in world.disks() {
@@ -107,13 +126,6 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
                 _ => {}
             }
         }
-    }
-    world.check_drain()?;
-    info!("AT REST");
-    serve_every_disk(world, rng)?;
-    if rng.one_in(8) {
-        recovery::after_a_removal(world, rng)?;
-        serve_every_disk(world, rng)?;
     }
     Ok(())
 }
