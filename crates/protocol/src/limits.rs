@@ -135,8 +135,8 @@ pub const FILL_BACKLOG_BYTES: u64 = 4 << 20;
 /// The same for log records, its own and other hosts'. Owners' windows keep them below this, unless
 /// the flash is so slow that their records commit without it.
 pub const LOG_BACKLOG_BYTES: u64 = 64 << 20;
-/// How much a shard's disks may have uncommitted between them. A link of 1 Gbit/s sends it before
-/// any record is late enough to be sent again, and it is a quarter of what a driver queues for a peer.
+/// How much a shard's disks may have uncommitted between them. It is a quarter of what a driver
+/// queues for a peer, which leaves room for the reserves and for records that are sent again.
 pub const SEND_WINDOW_BYTES: u64 = 8 << 20;
 /// What a disk may have uncommitted whatever its neighbours have.
 pub const SEND_RESERVE_BYTES: u64 = 64 << 10;

@@ -159,8 +159,22 @@ fn deep_reads_of_data_on_a_peer_put_only_a_window_on_its_link() -> Verdict {
 
 #[test]
 fn many_deep_writers_put_only_one_window_on_the_link() -> Verdict {
+    let backlog = link_backlog_of_deep_writers(125_000_000)?;
+    assert!((ms(50)..ms(100)).contains(&backlog), "{backlog:?}");
+    Ok(())
+}
+
+#[test]
+fn records_that_wait_behind_the_window_do_not_multiply_on_a_slower_link() -> Verdict {
+    let backlog = link_backlog_of_deep_writers(40_000_000)?;
+    // The window and the reserves take 290 ms. Sending every late record again made it 1,470.
+    assert!((ms(150)..ms(400)).contains(&backlog), "{backlog:?}");
+    Ok(())
+}
+
+fn link_backlog_of_deep_writers(link_bytes_per_second: u64) -> Verdict<Duration> {
     let mut world = attached(|layout| {
-        layout.speeds.link_bytes_per_second = 125_000_000;
+        layout.speeds.link_bytes_per_second = link_bytes_per_second;
         layout.disks.extend((3..43).map(|number| DiskLayout::new(number, 1 << 20)));
         layout.disks.iter_mut().for_each(|disk| disk.spec.volume.journal_bytes = 8 << 20);
     })?;
@@ -169,9 +183,7 @@ fn many_deep_writers_put_only_one_window_on_the_link() -> Verdict {
     let small_writes = (0..64).map(|number| Ask::Write(number * 32..number * 32 + 32));
     let writes = (3..43).flat_map(|disk| ask(&mut world, DiskId(disk), small_writes.clone()));
     let writes: Vec<_> = writes.collect();
-    let backlog = most(&mut world, &writes, |world| world.link_backlog(OWNER))?;
-    assert!((ms(50)..ms(100)).contains(&backlog), "{backlog:?}");
-    Ok(())
+    most(&mut world, &writes, |world| world.link_backlog(OWNER))
 }
 
 #[test]

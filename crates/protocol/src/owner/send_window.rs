@@ -3,9 +3,13 @@
 //! Each disk has a window of its own too, but dozens of those are more than a slow link can queue.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use crate::Shard;
 use crate::limits::{SEND_RESERVE_BYTES, SEND_WINDOW_BYTES};
+
+/// The time for a byte on a link of 1 Gbit/s that also carries hedges and destage.
+const NANOSECONDS_PER_BYTE: u64 = 40;
 
 /// One disk's part in the shard's window. Dropping it frees that part.
 pub struct SendWindow {
@@ -23,6 +27,12 @@ impl SendWindow {
     pub fn has_room(&self, own_bytes: u64) -> bool {
         let others_bytes = self.shard.unanswered_bytes.get() - self.counted_bytes;
         own_bytes < SEND_RESERVE_BYTES || others_bytes + own_bytes < SEND_WINDOW_BYTES
+    }
+
+    /// How long a record may just be waiting behind the shard's others. Sending it again sooner, or
+    /// to the array journal, would only add to the queue that made it late.
+    pub fn queueing_time(&self) -> Duration {
+        Duration::from_nanos(self.shard.unanswered_bytes.get() * NANOSECONDS_PER_BYTE)
     }
 
     /// Tells the other disks how much this one has on its way now.

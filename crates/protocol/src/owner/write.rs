@@ -376,16 +376,20 @@ impl WritePath<'_> {
         let refused =
             oldest.local == LocalCopy::Missing && replicas.quorum(self.node).own_flash_counts;
         let hopeless = refused || !replicas.is_mirrored(self.node);
-        Some(oldest.appended_at + if hopeless { Duration::ZERO } else { replicas.resend_delay() })
+        Some(oldest.appended_at + if hopeless { Duration::ZERO } else { self.resend_delay() })
+    }
+
+    fn resend_delay(&self) -> Duration {
+        self.state.replicas.resend_delay().max(self.state.send_window.queueing_time())
     }
 
     /// Deals with a late record in steps: a standby first, then the journal and sending it again.
     pub fn chase_oldest(&mut self) {
         let Some(journal_due) = self.journal_due() else { return };
-        let (owner, now) = (self.owner, self.node.now());
+        let (owner, now, resend_delay) = (self.owner, self.node.now(), self.resend_delay());
         let WriteState { commits, replicas, .. } = &mut *self.state;
         let resend_due = |commits: &CommitQueue<_>| {
-            commits.last_sent_at().expect("a record is waiting") + replicas.resend_delay()
+            commits.last_sent_at().expect("a record is waiting") + resend_delay
         };
         if now >= resend_due(commits) {
             commits.mark_unsent(now);
