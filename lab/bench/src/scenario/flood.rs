@@ -129,7 +129,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
         std::thread::scope(|scope| {
             let fail_overs = scope.spawn(|| fail_over(control, &cluster, &plan, &movers, end));
             let most_bytes = watch_memory(control, &cluster, end);
-            Ok((fail_overs.join().expect("failing over does not panic")?, most_bytes?))
+            Ok((fail_overs.join().expect("failing over does not panic"), most_bytes?))
         })
     };
     let (record, (fail_overs, most_bytes)) = trial.run(|seat| Role::of(seat).job(), script)?;
@@ -151,10 +151,12 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     figures.set("neighbour_read_longest_us", hits.max);
     figures.set("neighbour_read_misses", neighbour["read_misses"].as_u64());
     figures.set("neighbour_write_p99_us", writes.p99);
-    figures.set("fail_overs", fail_overs);
+    figures.set("fail_overs", fail_overs.as_ref().ok().copied());
     add_throughputs(figures, &record);
     trial.report.add_latency("neighbour_reads", hits);
     trial.report.add_latency("neighbour_writes", writes);
+    // The figures of so long a run are worth having even if it fails.
+    fail_overs.with_context(|| format!("{}\na disk could not be failed over", trial.report))?;
     trial.finish("neighbour_read_longest_us")
 }
 
