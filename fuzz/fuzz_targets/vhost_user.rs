@@ -156,7 +156,7 @@ impl Host {
         let _ = self.poll.poll(&mut events, Some(Duration::ZERO));
         events.iter().for_each(|event| self.frontends.ready(event));
         self.frontends.poll(&mut self.waiting);
-        self.frontends.step(&mut self.waiting);
+        self.frontends.take_jobs().for_each(tandem_frontend::CopyJob::run);
         self.frontends.flush();
         self.frontends.prepare_to_sleep();
     }

@@ -10,11 +10,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tandem_protocol::Time;
+use tandem_protocol::{SMALL_REQUEST_BYTES, Time};
 
-/// The most data in a small request. Every request counts as at least this, so that bytes bound the
-/// number of requests too.
-pub const SMALL_BYTES: u64 = 16 << 10;
 /// In each class, a disk may always hold this much, or one request of any size, whatever its
 /// neighbours hold.
 const DISK_RESERVE_BYTES: u64 = 4 << 20;
@@ -22,9 +19,9 @@ const DISK_RESERVE_BYTES: u64 = 4 << 20;
 /// buffers. It is still 25 ms of the fastest drive.
 const HOST_LIMIT_BYTES: u64 = 128 << 20;
 /// At a round trip of 300 µs, this many are 100,000 writes a second.
-const SMALL_WINDOW_BYTES: u64 = 32 * SMALL_BYTES;
-/// As much as a disk's log may have uncommitted.
-const LARGE_WINDOW_BYTES: u64 = 2 << 20;
+const SMALL_WINDOW_BYTES: u64 = 32 * SMALL_REQUEST_BYTES;
+/// Enough that some writes are being copied while others are being staged, and others committed.
+const LARGE_WINDOW_BYTES: u64 = 4 << 20;
 
 /// What a request competes with. One without a range counts as a small read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +37,11 @@ impl Class {
         [Self::SmallWrite, Self::SmallRead, Self::LargeWrite, Self::LargeRead];
 
     pub fn of_read(len: u64) -> Self {
-        if len <= SMALL_BYTES { Self::SmallRead } else { Self::LargeRead }
+        if len <= SMALL_REQUEST_BYTES { Self::SmallRead } else { Self::LargeRead }
     }
 
     pub fn of_write(len: u64) -> Self {
-        if len <= SMALL_BYTES { Self::SmallWrite } else { Self::LargeWrite }
+        if len <= SMALL_REQUEST_BYTES { Self::SmallWrite } else { Self::LargeWrite }
     }
 
     fn writes(self) -> bool {
@@ -174,9 +171,10 @@ impl Account {
 pub struct Budget(Rc<Account>);
 
 impl Budget {
-    /// Gives memory to a request that holds `data_bytes`, or says that it must wait.
+    /// Gives memory to a request that holds `data_bytes`, or says that it must wait. Every request
+    /// counts as at least a small one, so that bytes bound the number of requests too.
     pub fn admit(&self, class: Class, data_bytes: u64) -> Option<Permit> {
-        let (account, bytes) = (&self.0, data_bytes.max(SMALL_BYTES));
+        let (account, bytes) = (&self.0, data_bytes.max(SMALL_REQUEST_BYTES));
         if account.held.get(class) + bytes > class.connection_limit_bytes()
             || !account.disk.has_room_for(class, bytes)
         {
@@ -241,10 +239,11 @@ impl Permit {
         self.account.closed.get()
     }
 
-    /// Its request goes to the host.
+    /// Its request is on its way to the host.
     pub fn enter_window(&mut self) {
-        assert!(!std::mem::replace(&mut self.in_window, true), "a request is submitted once");
-        self.account.disk.window.add(self.class, self.bytes);
+        if !std::mem::replace(&mut self.in_window, true) {
+            self.account.disk.window.add(self.class, self.bytes);
+        }
     }
 
     /// The host has answered. A client that is slow to hear so must not hold up the disk.
@@ -299,7 +298,7 @@ mod tests {
         let budget = host.open_disk().open_connection();
         assert!(budget.admit(Class::LargeWrite, MAX_REQUEST_BYTES).is_some());
         let small: Vec<_> = std::iter::from_fn(|| budget.admit(Class::SmallRead, 4096)).collect();
-        assert_eq!(small.len() as u64, DISK_RESERVE_BYTES / SMALL_BYTES);
+        assert_eq!(small.len() as u64, DISK_RESERVE_BYTES / SMALL_REQUEST_BYTES);
     }
 
     #[test]

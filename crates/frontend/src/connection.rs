@@ -5,6 +5,7 @@ use std::io;
 use slab::Slab;
 use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest, ReadData};
 
+use crate::CopyJob;
 use crate::budget::{Budget, Permit};
 
 /// About the most data of small requests that one connection moves at a time.
@@ -64,7 +65,9 @@ pub trait Connection {
     /// Delivers one turn's worth of small answers.
     fn flush(&mut self) -> Result<bool, Hangup>;
     /// Moves at most [`STEP_BYTES`] of a large request.
-    fn step(&mut self, session: &Session, intake: &mut Intake) -> Result<(), Hangup>;
+    fn step(&mut self, _: &Session, _: &mut Intake) -> Result<(), Hangup> {
+        unreachable!("a connection that needs steps takes them")
+    }
     /// Which calls it needs, until its next event or answer, or a call that gets somewhere.
     fn needs(&self) -> Needs;
     /// Whether it has got through its handshake.
@@ -98,6 +101,7 @@ pub struct Unanswered {
 pub struct Intake<'a> {
     pub unanswered: &'a mut Slab<Unanswered>,
     pub requests: &'a mut Vec<GuestRequest>,
+    pub jobs: &'a mut Vec<CopyJob>,
 }
 
 impl Intake<'_> {

@@ -23,4 +23,5 @@ pub use directory::SocketDirectory;
 pub use frontends::Frontends;
 pub use process::until_next_tick;
 pub use store::SocketStore;
+pub use vhost_user::CopyJob;
 pub use vhost_user::Relay;

@@ -105,12 +105,12 @@ mod tests {
         let record = sample(10, 21);
         for part in (3..24).flat_map(|from| (from + 1..=24).map(move |to| Sector(from)..Sector(to)))
         {
-            let here = excerpt(record.bytes(), &part).unwrap();
+            let here = excerpt(&record.bytes(), &part).unwrap();
             let there = Excerpt::decode(&here.encode(), &part).unwrap();
             assert_eq!(Some(here.into_data()), record.data(&part));
             assert_eq!(Some(there.into_data()), record.data(&part));
         }
-        let beyond = excerpt(record.bytes(), &(Sector(23)..Sector(25)));
+        let beyond = excerpt(&record.bytes(), &(Sector(23)..Sector(25)));
         assert_eq!(beyond.unwrap_err(), BadExcerpt::OtherSectors);
     }
 

@@ -3,6 +3,7 @@
 //! This crate holds the formats of that log and the index over it. It does no I/O.
 
 pub mod buffer;
+pub mod draft;
 pub mod excerpt;
 pub mod frame;
 mod ids;
@@ -13,6 +14,7 @@ pub mod segment;
 pub use ids::{
     BadHostName, ClusterId, DiskId, Epoch, FlashId, HostId, SECTOR_BYTES, Sector, Seq, Span,
 };
+pub use record::cut;
 pub use segment::Geometry;
 
 /// The checksum of every format: CRC-32C.

@@ -14,12 +14,12 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::{DiskId, Epoch, SECTOR_BYTES, Sector, Seq, Span, checksum};
+use crate::{DiskId, Epoch, SECTOR_BYTES, Sector, Seq, Span, buffer, checksum};
 
 /// The most data in one record.
 pub const MAX_DATA_SECTORS: u64 = 64;
@@ -37,6 +37,18 @@ const CHECKED_FROM: usize = 8;
 pub const BLOCK_BYTES: u64 = 4096;
 const BLOCK: usize = BLOCK_BYTES as usize;
 const MAX_BLOCKS: usize = ((MAX_RECORD_SECTORS as usize - 1) * SECTOR).div_ceil(BLOCK);
+
+/// Cuts a range into parts of at most `limit` sectors. Every cut falls between two blocks.
+pub fn cut(range: Range<Sector>, limit: u64) -> impl Iterator<Item = Range<Sector>> {
+    const BLOCK_SECTORS: u64 = BLOCK_BYTES / SECTOR_BYTES;
+    let mut rest = range;
+    std::iter::from_fn(move || {
+        let whole = rest.end - rest.start <= limit;
+        let boundary = || Sector((rest.start.0 + limit) / BLOCK_SECTORS * BLOCK_SECTORS);
+        let end = if whole { rest.end } else { boundary() };
+        Some(std::mem::replace(&mut rest.start, end)..end).filter(|part| !part.is_empty())
+    })
+}
 
 /// What a record says about its range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,15 +137,41 @@ struct RawHeader {
 /// Computes the checksums of the record that fills `bytes`, and stores them in its header.
 pub fn write_checksums(bytes: &mut [u8]) {
     let (sector, blocks) = bytes.split_at_mut(SECTOR);
+    finish_header(sector, blocks.chunks(BLOCK).map(checksum));
+}
+
+fn finish_header(sector: &mut [u8], block_checksums: impl Iterator<Item = u32>) {
     let (raw, _) = RawHeader::mut_from_prefix(sector).expect("a header fits in a sector");
-    for (slot, block) in raw.block_checksums.iter_mut().zip(blocks.chunks(BLOCK)) {
-        slot.set(checksum(block));
-    }
+    raw.block_checksums.iter_mut().zip(block_checksums).for_each(|(slot, sum)| slot.set(sum));
     let sum = checksum(&sector[CHECKED_FROM..]);
     sector[MAGIC.len()..CHECKED_FROM].copy_from_slice(&sum.to_le_bytes());
 }
 
 impl Header {
+    /// A buffer of `capacity` bytes that holds the sector of this header, without its checksums.
+    fn begin(&self, data: &[u8], capacity: usize) -> BytesMut {
+        let RecordMeta { seqs, kind, range } = &self.meta;
+        assert!(self.meta.is_sound());
+        assert_eq!(data.len() as u64, if *kind == Kind::Data { range.bytes() } else { 0 });
+        let raw = RawHeader {
+            magic: MAGIC,
+            checksum: 0.into(),
+            disk: self.disk.0.into(),
+            epoch: self.epoch.0.into(),
+            seq: seqs.start.0.into(),
+            committed: self.committed.0.into(),
+            start: range.start.0.into(),
+            range_sectors: (range.sectors() as u32).into(),
+            record_sectors: (seqs.sectors() as u16).into(),
+            kind: (*kind as u16).into(),
+            block_checksums: Default::default(),
+        };
+        let mut bytes = buffer::take(capacity);
+        bytes.extend_from_slice(raw.as_bytes());
+        bytes.resize(SECTOR, 0);
+        bytes
+    }
+
     /// Reads a header without verifying it.
     pub fn peek(bytes: &[u8]) -> Result<Self, BadRecord> {
         let (raw, _) = RawHeader::ref_from_prefix(bytes).map_err(|_| BadRecord::Short)?;
@@ -218,35 +256,35 @@ impl VerifiedHeader {
 #[derive(Clone, Debug)]
 pub struct Record {
     header: Header,
-    bytes: Bytes,
+    /// All of the record, or only its header's sector if the data is `apart`.
+    front: Bytes,
+    /// The data of a record that was made from a draft, which is not copied. Padding is implied.
+    apart: Bytes,
 }
+
+/// The most padding that a record can have.
+static ZEROS: [u8; MAX_RECORD_SECTORS as usize * SECTOR] = [0; _];
 
 impl Record {
     /// Builds a record. `data` covers the header's range, or is empty for kinds without data.
     pub fn new(header: Header, data: &[u8]) -> Self {
-        let RecordMeta { seqs, kind, range } = &header.meta;
-        assert!(header.meta.is_sound());
-        assert_eq!(data.len() as u64, if *kind == Kind::Data { range.bytes() } else { 0 });
-        let raw = RawHeader {
-            magic: MAGIC,
-            checksum: 0.into(),
-            disk: header.disk.0.into(),
-            epoch: header.epoch.0.into(),
-            seq: seqs.start.0.into(),
-            committed: header.committed.0.into(),
-            start: range.start.0.into(),
-            range_sectors: (range.sectors() as u32).into(),
-            record_sectors: (seqs.sectors() as u16).into(),
-            kind: (*kind as u16).into(),
-            block_checksums: Default::default(),
-        };
-        let mut bytes = crate::buffer::take(seqs.bytes() as usize);
-        bytes.extend_from_slice(raw.as_bytes());
-        bytes.resize(SECTOR, 0);
+        let len = header.meta.seqs.bytes() as usize;
+        let mut bytes = header.begin(data, len);
         bytes.extend_from_slice(data);
-        bytes.resize(seqs.bytes() as usize, 0);
+        bytes.resize(len, 0);
         write_checksums(&mut bytes);
-        Self { header, bytes: bytes.freeze() }
+        Self { header, front: bytes.freeze(), apart: Bytes::new() }
+    }
+
+    /// Builds a record without touching its data, given the checksums of that data's whole blocks.
+    pub(crate) fn around(header: Header, data: Bytes, whole_blocks: &[u32]) -> Self {
+        let (mut sector, checked) = (header.begin(&data, SECTOR), whole_blocks.len() * BLOCK);
+        let rest_bytes = header.meta.seqs.bytes() as usize - SECTOR - checked;
+        let mut rest = data[checked..].to_vec();
+        rest.resize(rest_bytes, 0);
+        let checksums = whole_blocks.iter().copied().chain(rest.chunks(BLOCK).map(checksum));
+        finish_header(&mut sector, checksums);
+        Self { header, front: sector.freeze(), apart: data }
     }
 
     /// Verifies the record at the start of `bytes`.
@@ -255,7 +293,7 @@ impl Record {
         let len = verified.header.meta.seqs.bytes() as usize;
         let whole = bytes.get(..len).ok_or(BadRecord::Short)?;
         verified.verify(SECTOR_BYTES, &whole[SECTOR..])?;
-        Ok(Self { header: verified.header, bytes: bytes.slice(..whole.len()) })
+        Ok(Self { header: verified.header, front: bytes.slice(..len), apart: Bytes::new() })
     }
 
     /// The records of `disk` that follow one another from the start of `bytes`, up to the first
@@ -268,7 +306,7 @@ impl Record {
             if record.header.disk != disk || !follows {
                 break;
             }
-            at += record.bytes.len();
+            at += record.front.len();
             run.push(record);
         }
         run
@@ -277,8 +315,13 @@ impl Record {
     /// The bytes of `records`, one after another.
     pub fn join(records: &[Self]) -> Bytes {
         match records {
-            [only] => only.bytes.clone(),
-            _ => records.iter().map(|record| &record.bytes[..]).collect::<Vec<_>>().concat().into(),
+            [only] if only.apart.is_empty() => only.front.clone(),
+            _ => {
+                let len: u64 = records.iter().map(|record| record.seqs().bytes()).sum();
+                let mut joined = buffer::take(len as usize);
+                records.iter().flat_map(Self::buffers).for_each(|it| joined.extend_from_slice(&it));
+                joined.freeze()
+            }
         }
     }
 
@@ -297,15 +340,29 @@ impl Record {
         self.header.meta.seqs.clone()
     }
 
-    /// All of it, as stored.
-    pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+    /// All of it, as stored, in one buffer. For a record that was made from a draft, that is a copy.
+    pub fn bytes(&self) -> Bytes {
+        Self::join(std::slice::from_ref(self))
+    }
+
+    /// All of it, as stored, in the buffers that it is in.
+    pub fn buffers(&self) -> impl Iterator<Item = Bytes> {
+        let padding = self.seqs().bytes() as usize - self.front.len() - self.apart.len();
+        let buffers = [self.front.clone(), self.apart.clone(), ZEROS[..padding].into()];
+        buffers.into_iter().filter(|buffer| !buffer.is_empty())
+    }
+
+    /// The checksum of its header, which covers the checksums of all its blocks.
+    pub fn checksum(&self) -> u32 {
+        RawHeader::ref_from_prefix(&self.front).expect("a record has a header").0.checksum.get()
     }
 
     /// Its data for `part` of the disk, if it has all of that.
     pub fn data(&self, part: &Range<Sector>) -> Option<Bytes> {
         let at = self.meta().data_at(part)?;
-        Some(self.bytes.slice(at.start as usize..at.end as usize))
+        let (buffer, from) =
+            if self.apart.is_empty() { (&self.front, 0) } else { (&self.apart, SECTOR) };
+        Some(buffer.slice(at.start as usize - from..at.end as usize - from))
     }
 }
 
@@ -322,7 +379,7 @@ pub(crate) mod tests {
     #[test]
     fn a_record_reads_back_as_it_was_written() {
         let written = sample(10, 8);
-        let read = Record::parse(written.bytes()).unwrap();
+        let read = Record::parse(&written.bytes()).unwrap();
         assert_eq!(read.header(), written.header());
         assert_eq!(read.data(&(Sector(5)..Sector(6))).unwrap(), vec![2; 512]);
         assert_eq!(read.data(&(Sector(10)..Sector(12))), None);

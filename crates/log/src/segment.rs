@@ -253,7 +253,7 @@ impl Summary {
             match Record::parse(&window.slice(at..)) {
                 Ok(record) if record.header().disk == self.disk => {
                     self.push(record.header(), offset + at as u64);
-                    at += record.bytes().len();
+                    at += record.seqs().bytes() as usize;
                 }
                 _ => at += SECTOR_BYTES as usize,
             }
@@ -298,7 +298,7 @@ mod tests {
     fn a_guests_imitation_of_a_record_is_not_found_behind_a_damaged_header() {
         let guessed = Header { disk: DiskId(8), ..sample(100, 7).header().clone() };
         let imitation = Record::new(guessed, &[0; 7 * 512]);
-        let carrier = Record::new(sample(0, 8).header().clone(), imitation.bytes());
+        let carrier = Record::new(sample(0, 8).header().clone(), &imitation.bytes());
         let mut bytes = Record::join(&[carrier, sample(9, 8)]).to_vec();
         bytes[0] ^= 1;
         let found = scanned(bytes).metas(&GEOMETRY);

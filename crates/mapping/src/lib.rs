@@ -90,6 +90,11 @@ impl Mapping {
         &self.shared.region
     }
 
+    /// The same, for other threads to guard.
+    pub fn shared(&self) -> &SharedMapping {
+        &self.shared
+    }
+
     /// The fuse that it was made with.
     pub fn fuse(&self) -> &Fuse {
         &self.shared.fuse

@@ -128,10 +128,10 @@ impl Wreck {
             if number < clean {
                 entry.watermark = entry.committed;
             }
-            let head = head.iter().flat_map(|it| &it.bytes()[..SECTOR_BYTES as usize]);
+            let head = head.iter().flat_map(|it| it.bytes().slice(..SECTOR_BYTES as usize));
             let summary = summary.encode(&geometry);
             let tail = [&[0; TAIL_BYTES][summary.len()..], &summary].concat();
-            (head.copied().collect(), tail.into())
+            (head.collect(), tail.into())
         };
         let segments = (0..geometry.segments.into()).map(segment).collect();
         Self { geometry, segments, entries }

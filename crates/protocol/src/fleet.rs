@@ -363,6 +363,7 @@ pub async fn heartbeat(node: Rc<Node>) {
             all[node.shard.index()] = totals;
             all.iter().copied().sum()
         });
+        node.disks.borrow().values().for_each(|it| it.drafts.borrow_mut().expire(node.now()));
         node.recheck_segment_pool();
         node.share.set_need(need);
         node.held_trend.sample(node.now(), node.store.borrow().held_bytes());

@@ -9,6 +9,7 @@ use tandem_log::{DiskId, Geometry};
 
 use crate::calls::Answer;
 use crate::disk::{self, Disk};
+use crate::holder::Delivery;
 use crate::message::{Body, Reply, Request};
 use crate::node::{Node, Op, Stage};
 use crate::task::unless;
@@ -76,6 +77,11 @@ impl Host {
                     drop(sender.send(result));
                 }
             }
+            Event::Computed { op } => {
+                if let Some(Op::Compute(sender)) = waiter(op) {
+                    sender.send(()).unwrap_or_default();
+                }
+            }
             Event::RegistryDone { op, reply } => {
                 if let Some(Op::Registry(sender)) = waiter(op) {
                     drop(sender.send(reply));
@@ -137,8 +143,8 @@ impl Host {
         self.node.tasks.run_only(Urgency::Guest)
     }
 
-    /// Takes one step of a guest's large read. Returns whether there was any.
-    pub fn work_for_large_reads(&mut self, now: Time) -> bool {
+    /// Takes one step of a guest's large read or write. Returns whether there was any.
+    pub fn work_for_large_requests(&mut self, now: Time) -> bool {
         self.node.clock.set(now);
         self.node.tasks.run_only(Urgency::GuestBulk)
     }
@@ -199,6 +205,7 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
         return;
     }
     node.heard_from(from);
+    let append = |asked, delivery| holder::append(node, from.host, asked, delivery);
     match body {
         Body::Ping(ping) => node.pong(from.host, Some(ping)),
         Body::Pong { pinged, health } => {
@@ -209,8 +216,15 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
         }
         Body::Remind(disk) if node.stage.get() == Stage::Running => drop(Disk::follow(node, disk)),
         Body::Remind(_) => {}
-        Body::Append { asked, record } => holder::append(node, from.host, asked, Some(record)),
-        Body::Renew { asked } => holder::append(node, from.host, asked, None),
+        Body::Append { asked, record } => append(asked, Delivery::Record(record)),
+        Body::AppendStaged { asked, record } => append(asked, Delivery::StagedRecord(record)),
+        Body::Stage { asked, id, draft } => append(asked, Delivery::Draft(id, draft)),
+        Body::Renew { asked } => append(asked, Delivery::Nothing),
+        Body::Staged { asked, id } => {
+            if let Some(owner) = node.known_disk(asked.disk).and_then(|disk| disk.claim()) {
+                owner.write_path().draft_confirmed(from, asked, id);
+            }
+        }
         Body::Ack { asked, seqs, health, took_nanos } => {
             node.answered_by(from, health);
             if let Some(owner) = node.known_disk(asked.disk).and_then(|disk| disk.claim()) {

@@ -74,6 +74,24 @@ const _: () = {
     );
 };
 
+// Drafts of large writes. A draft that is dropped too soon costs a resend, and never data.
+
+/// An owner has at most this much in drafts, and more in proportion to a long round trip.
+pub const STAGING_WINDOW_BYTES: u64 = 1 << 20;
+/// All of a shard's disks together have this much in drafts on their way, and each one draft more.
+pub const SHARD_STAGING_WINDOW_BYTES: u64 = STAGING_WINDOW_BYTES;
+/// A mirror keeps at most this much of one disk's drafts.
+pub const MAX_DRAFT_BYTES_KEPT: u64 = 4 << 20;
+/// An owner sends a draft's records whole if they are numbered later than this.
+pub const DRAFT_TRUSTED_FOR: Duration = Duration::from_secs(1);
+/// A mirror drops a draft that has not been numbered after this long.
+pub const DRAFT_KEPT_FOR: Duration = Duration::from_secs(2);
+
+const _: () = {
+    assert!(MAX_DRAFT_BYTES_KEPT >= 2 * STAGING_WINDOW_BYTES + COMMIT_WINDOW_BYTES);
+    assert!(ms(DRAFT_KEPT_FOR) >= 2 * ms(DRAFT_TRUSTED_FOR), "a numbering takes time to arrive");
+};
+
 // The sizes of requests and messages.
 
 /// The most data in one of a guest's reads or writes.
@@ -87,8 +105,8 @@ pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 pub const CALL_WINDOW_BYTES: u64 = 1 << 20;
 /// The most that a holder reads from its flash for one request.
 pub const MAX_FETCH_BYTES: u64 = 256 << 10;
-/// How much repair asks for at a time. Verifying this much does not hold up a guest.
-pub const COPY_CHUNK_SECTORS: u64 = 2 * MAX_RECORD_SECTORS;
+/// How much repair asks for at a time.
+pub const COPY_CHUNK_SECTORS: u64 = MAX_FETCH_BYTES / SECTOR_BYTES;
 /// How much of its tail a takeover fetches, and sends on, at a time.
 pub const TAIL_CHUNK_SECTORS: u64 = 4 * MAX_RECORD_SECTORS;
 /// A migration's destination cuts the reads that it forwards into parts of this size.

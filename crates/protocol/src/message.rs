@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tandem_log::draft::Draft;
 use tandem_log::index::Piece;
 use tandem_log::record::RecordMeta;
 use tandem_log::{DiskId, Epoch, HostId, Sector, Seq};
@@ -20,9 +21,9 @@ pub const WIRE_VERSION: u16 = 4;
 /// Each lane has its own connection, so that bulk traffic never queues ahead of a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
-    /// Whatever a guest may be waiting for.
+    /// Whatever a guest's small request may be waiting for. It stays on the disk's own thread.
     Fast,
-    /// Repair, destage and summaries.
+    /// Drafts, large reads, repair and summaries. Any thread may carry them, in any order.
     Bulk,
 }
 
@@ -71,14 +72,23 @@ impl Message {
             | Body::Reply {
                 reply: Reply::Bytes(bytes) | Reply::Lent { records: bytes, .. }, ..
             } => Some(bytes),
+            Body::Stage { draft, .. } => Some(draft.data_mut()),
             _ => None,
+        }
+    }
+
+    /// Does on this thread the work on its data that the disk's shard would otherwise have to do.
+    /// A driver may call it before sending and after receiving. It changes no outcome.
+    pub fn precompute(&self) {
+        if let Body::Stage { draft, .. } = &self.0 {
+            draft.precompute();
         }
     }
 
     /// The disk whose log it extends. A mirror stores a log most compactly if it comes in order.
     pub fn appends_to(&self) -> Option<DiskId> {
         match &self.0 {
-            Body::Append { asked, .. } => Some(asked.disk),
+            Body::Append { asked, .. } | Body::AppendStaged { asked, .. } => Some(asked.disk),
             _ => None,
         }
     }
@@ -89,16 +99,23 @@ impl Message {
             Body::Ping(_) | Body::Pong { pinged: None, .. } => None,
             Body::Pong { pinged: Some(ping), .. } => Some(usize::from(ping.shard) % count),
             Body::Remind(disk) | Body::Request { disk, .. } => Some(shard_of(*disk, count)),
-            Body::Append { asked, .. } | Body::Renew { asked } | Body::Ack { asked, .. } => {
-                Some(shard_of(asked.disk, count))
-            }
+            Body::Append { asked, .. }
+            | Body::Renew { asked }
+            | Body::Ack { asked, .. }
+            | Body::Stage { asked, .. }
+            | Body::Staged { asked, .. }
+            | Body::AppendStaged { asked, .. } => Some(shard_of(asked.disk, count)),
             Body::Reply { call, .. } => Some(shard_of_tag(*call, count)),
         }
     }
 
-    /// Whether it is part of a guest's I/O, if it comes on the fast lane. More is likely to follow.
-    pub fn is_for_a_guest(&self) -> bool {
-        matches!(self.0, Body::Append { .. } | Body::Ack { .. }) || self.size_hint() >= 1024
+    /// Whether it is part of a guest's I/O, so that more is likely to follow at once.
+    pub fn is_for_a_guest(&self, lane: Lane) -> bool {
+        match self.0 {
+            Body::Append { .. } | Body::Ack { .. } => true,
+            Body::Stage { .. } | Body::Staged { .. } | Body::AppendStaged { .. } => true,
+            _ => lane == Lane::Fast && self.size_hint() >= 1024,
+        }
     }
 
     /// About how long it is when encoded.
@@ -109,6 +126,7 @@ impl Message {
             | Body::Reply {
                 reply: Reply::Bytes(bytes) | Reply::Lent { records: bytes, .. }, ..
             } => bytes.len(),
+            Body::Stage { draft, .. } => draft.data().len(),
             Body::Reply { reply: Reply::Inventory(inventory), .. } => inventory.have.len() * 10,
             Body::Reply { reply: Reply::RecordMetas(metas), .. } => metas.len() * 20,
             Body::Reply { reply: Reply::Changes(changes), .. } => {
@@ -123,8 +141,8 @@ impl Message {
 impl From<Urgency> for Lane {
     fn from(urgency: Urgency) -> Self {
         match urgency {
-            Urgency::Guest | Urgency::GuestBulk => Self::Fast,
-            Urgency::Background => Self::Bulk,
+            Urgency::Guest => Self::Fast,
+            Urgency::GuestBulk | Urgency::Background => Self::Bulk,
         }
     }
 }
@@ -167,6 +185,36 @@ pub(crate) enum Body {
         reply: Reply,
         health: Health,
     },
+    /// From an owner to a mirror: keep this in memory, since its records will follow.
+    Stage {
+        asked: AppendContext,
+        id: DraftId,
+        draft: Draft,
+    },
+    /// The draft has arrived. That is neither a copy nor a lease.
+    Staged {
+        asked: AppendContext,
+        id: DraftId,
+    },
+    /// The same as `Append`, for a record whose data the mirror has in a draft.
+    AppendStaged {
+        asked: AppendContext,
+        record: StagedRecord,
+    },
+}
+
+/// Counts an epoch's drafts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct DraftId(pub u64);
+
+/// What a mirror needs to make the same record of a draft as its owner has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StagedRecord {
+    pub draft: DraftId,
+    pub meta: RecordMeta,
+    pub committed: Seq,
+    /// Of the record's header, which has the checksums of its blocks.
+    pub checksum: u32,
 }
 
 /// Echoed in the answer, so that the shard that asked knows how recently its peer was alive.

@@ -88,6 +88,7 @@ impl std::iter::Sum for Totals {
 /// Who waits for an operation that the driver has.
 pub enum Op {
     Array(oneshot::Sender<Result<Bytes, ArrayError>>),
+    Compute(oneshot::Sender<()>),
     Registry(oneshot::Sender<RegistryReply>),
 }
 
@@ -188,6 +189,27 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         self.act(Action::Array { op: self.expect(Op::Array(sender)), volume, token, request });
         completion(receiver).await
+    }
+
+    /// Has another thread work through some bytes, unless they are few.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= SMALL_REQUEST_BYTES {
+            return work();
+        }
+        let ((sender, mut result), (done, finished)) = (oneshot::channel(), oneshot::channel());
+        let work = Computation(Box::new(move || drop(sender.send(work()))));
+        self.act(Action::Compute { op: self.expect(Op::Compute(done)), work });
+        // Waiting for the result itself would have the other thread wake this shard's task.
+        completion(finished).await;
+        result
+            .try_recv()
+            .ok()
+            .flatten()
+            .expect("a driver runs a computation before it completes it")
     }
 
     pub async fn registry(&self, request: RegistryOp) -> RegistryReply {

@@ -25,6 +25,8 @@ pub enum Rule {
     CommitWithCopies,
     /// Only committed records are shown to reads or destaged.
     ShowOnlyCommitted,
+    /// A mirror makes a record of a draft only if it comes out with the owner's checksums.
+    DraftMatchesRecord,
     /// Flash that holds a record still needed is never rewritten.
     KeepNeededRecords,
     /// Writes to a segment count as durable in order, because recovery identifies a segment by its

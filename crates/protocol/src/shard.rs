@@ -25,7 +25,7 @@ pub struct Shard {
     common: Arc<Common>,
     must_wake_others: Cell<bool>,
     /// What its disks have sent to their mirrors and still wait for.
-    pub(crate) unanswered_bytes: Cell<u64>,
+    pub(crate) unanswered_bytes: [Cell<u64>; 2],
 }
 
 /// What a host's shards share. Each lock is held for a few instructions, and never with another.
@@ -79,7 +79,7 @@ impl Shard {
             index,
             common: common.clone(),
             must_wake_others: false.into(),
-            unanswered_bytes: 0.into(),
+            unanswered_bytes: Default::default(),
         };
         (0..count).map(shard).collect()
     }

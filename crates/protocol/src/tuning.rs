@@ -24,7 +24,7 @@ pub struct Tuning {
     pub repair_bytes_per_second: u64,
     /// How much of its flash this host verifies each second.
     pub scrub_bytes_per_second: u64,
-    /// How much of a disk's large writes may be uncommitted, and so ahead of a small write.
+    /// How much of a disk's large writes may be on its way to flash, and so ahead of a small write.
     pub large_write_window_bytes: u64,
     /// The RAM that indexes may use before writers are slowed.
     pub index_budget_bytes: u64,
@@ -52,7 +52,7 @@ impl Default for Tuning {
             hold: Duration::from_secs(1),
             repair_bytes_per_second: 500_000_000,
             scrub_bytes_per_second: 16 << 20,
-            large_write_window_bytes: 32 << 10,
+            large_write_window_bytes: 256 << 10,
             index_budget_bytes: 12 << 30,
             bridge_from_array: true,
             shards: 0,

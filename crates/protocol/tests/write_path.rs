@@ -150,6 +150,10 @@ impl Pair {
             Action::Registry { op, request } => {
                 Event::RegistryDone { op, reply: self.registry(request) }
             }
+            Action::Compute { op, work } => {
+                work.run();
+                Event::Computed { op }
+            }
             Action::Watch(_) => Event::Entry(self.stored.clone()),
             _ => return,
         };
@@ -253,24 +257,46 @@ fn a_small_write_is_logged_ahead_of_a_large_one_that_came_in_the_same_turn() {
     pair.write(&data(BLOCK));
     pair.take_events(OWNER);
     pair.take_actions(OWNER);
-    assert!(matches!(pair.inboxes[MIRROR].make_contiguous(), [Event::Message { message, .. }]
-        if message.size_hint() < 2 * BLOCK));
+    let records = pair.inboxes[MIRROR].iter().filter_map(|event| match event {
+        Event::Message { message, .. } => message.appends_to().map(|_| message.size_hint()),
+        _ => None,
+    });
+    assert!(
+        matches!(records.collect::<Vec<_>>()[..], [bytes] if (BLOCK..2 * BLOCK).contains(&bytes))
+    );
 }
 
 #[test]
-fn a_commit_copies_nothing_and_each_step_after_it_admits_one_record() {
+fn a_small_write_commits_while_a_large_ones_data_is_still_on_its_way() {
     let mut pair = Pair::new();
+    pair.write(&data(1 << 20));
+    while pair.turn(OWNER) {}
+    let drafts = std::mem::take(&mut pair.inboxes[MIRROR]);
+    assert_eq!((drafts.len(), pair.tallies[OWNER].flash_writes), (8, 0));
     pair.write(&data(BLOCK));
+    pair.settle();
+    assert_eq!(pair.tallies[OWNER].answers, 1);
+    pair.inboxes[MIRROR] = drafts;
+    pair.settle();
+    assert_eq!(pair.tallies[OWNER].answers, 2);
+}
+
+#[test]
+fn each_step_numbers_one_draft_which_is_one_write_to_flash_and_is_not_sent_again() {
+    let mut pair = Pair::new();
     pair.write(&data(256 << 10));
     while pair.turn(OWNER) {}
     while pair.turn(MIRROR) {}
-    let sent = pair.tallies[OWNER].messages;
     pair.take_events(OWNER);
-    pair.take_actions(OWNER);
-    assert_eq!((pair.tallies[OWNER].answers, pair.tallies[OWNER].messages), (1, sent));
-    assert!(pair.hosts[OWNER].work_for_guests(pair.now));
-    pair.take_actions(OWNER);
-    assert_eq!(pair.tallies[OWNER].messages, sent + 1);
+    for steps in 1..=2 {
+        assert!(pair.hosts[OWNER].work_for_large_requests(pair.now));
+        pair.take_actions(OWNER);
+        let sent = pair.inboxes[MIRROR].len();
+        assert_eq!((sent, pair.tallies[OWNER].flash_writes), (4 * steps, steps as u64));
+    }
+    let is_short =
+        |it: &Event| matches!(it, Event::Message { message, .. } if message.size_hint() < 512);
+    assert!(pair.inboxes[MIRROR].iter().all(is_short));
 }
 
 #[test]

@@ -29,7 +29,7 @@ impl From<RegistryCall> for DeferredCall {
 pub struct Services {
     pub array: Arc<ArrayClient>,
     pub registry: Arc<dyn Fn(RegistryCall) + Send + Sync>,
-    pub shards: Handle,
+    pub shards: Arc<Handle>,
 }
 
 pub struct ControlChannel {
@@ -46,6 +46,14 @@ impl ControlChannel {
     pub fn new(shard: usize, inbox: mpsc::Receiver<ControlMessage>, services: Services) -> Self {
         let (commands, deferred) = Default::default();
         Self { shard, inbox, services, commands, deferred, stopped: false }
+    }
+
+    pub fn shard(&self) -> usize {
+        self.shard
+    }
+
+    pub fn shards(&self) -> Arc<Handle> {
+        self.services.shards.clone()
     }
 
     pub fn is_for_this_shard(&self, message: &Message) -> bool {

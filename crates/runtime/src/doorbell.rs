@@ -39,7 +39,8 @@ impl Doorbell {
         self.state.swap(AWAKE, Ordering::AcqRel);
     }
 
-    fn ring(&self) {
+    /// Makes the loop take another turn.
+    pub fn ring(&self) {
         if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
             self.waker.wake().expect("an eventfd that we own can be written");
         }

@@ -13,6 +13,7 @@ use mio::{Events, Poll, Token};
 use tandem_protocol::{Action, Event, Host, Lane, Message, Time, Urgency};
 
 use crate::Polling;
+use crate::bulk::{BulkQueue, Job};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, DeferredCall};
 use crate::doorbell::Doorbell;
@@ -32,27 +33,29 @@ pub const FIRST_PEER: Token = Token(1 << 30);
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// How many steps of guests' reads are taken at a time.
 const GUEST_STEPS: usize = 8;
+/// How many messages from other threads are taken at a time.
+const MESSAGES_PER_TURN: usize = 8;
 const EVENTS_PER_TURN: usize = 256;
 
 /// Returns whether it did anything.
 type Step = fn(&mut EventLoop) -> bool;
 
 /// The stages of large requests, which take it in turns.
-const LARGE: [Step; 3] = [
+const LARGE: [Step; 6] = [
+    |this| this.control.make_deferred_calls(),
     |this| this.guests.step(tell_of_guests(&mut this.host, &mut this.poller, &mut this.work_left)),
-    |this| this.work_left && this.host.work_for_large_reads(clock::now()),
+    |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
+    |this| {
+        let received = this.peers.receive_once(Lane::Bulk);
+        this.guests.tracer.tried(Work::PeersBulk, received);
+        received
+    },
+    EventLoop::help_with_bulk,
 ];
 
 /// The kinds of background work, which take it in turns.
-const BACKGROUND: [(Work, Step); 6] = [
-    (Work::Background, |this| this.work_left && this.work()),
-    (Work::Background, |this| this.control.make_deferred_calls()),
-    (Work::Background, EventLoop::take_control_message),
-    (Work::Background, |this| this.flash.step()),
-    (Work::PeersBulk, |this| this.peers.send_once(Lane::Bulk)),
-    (Work::PeersBulk, |this| this.peers.receive_once(Lane::Bulk)),
-];
+const BACKGROUND: [Step; 2] = [|this| this.work_left && this.work(), |this| this.flash.step()];
 
 /// Which queues of urgent output `send_output` flushes even if the host has added nothing to them.
 ///
@@ -76,6 +79,7 @@ pub struct Wiring {
     pub bell: Arc<Doorbell>,
     pub flash: Flash,
     pub peers: Peers<Message>,
+    pub bulk: Arc<BulkQueue>,
     pub guests: Guests,
     pub control: ControlChannel,
 }
@@ -88,6 +92,7 @@ pub struct EventLoop {
     bell: Arc<Doorbell>,
     flash: Flash,
     peers: Peers<Message>,
+    bulk: Arc<BulkQueue>,
     guests: Guests,
     control: ControlChannel,
     poller: Poller,
@@ -102,7 +107,7 @@ pub struct EventLoop {
 
 impl EventLoop {
     pub fn new(host: Host, wiring: Wiring, polling: Polling) -> Self {
-        let Wiring { poll, alarm, bell, flash, peers, guests, control } = wiring;
+        let Wiring { poll, alarm, bell, flash, peers, bulk, guests, control } = wiring;
         Self {
             host,
             poll,
@@ -111,6 +116,7 @@ impl EventLoop {
             bell,
             flash,
             peers,
+            bulk,
             guests,
             control,
             poller: Poller::new(polling),
@@ -164,7 +170,8 @@ impl EventLoop {
     /// Arranges to be woken by anything that matters. Returns false if something already does.
     fn prepare_to_sleep(&mut self, now: Time) -> io::Result<bool> {
         let deadlines = [self.host.deadline(), self.flash.deadline(), self.guests.deadline()];
-        match deadlines.into_iter().flatten().min() {
+        match deadlines.into_iter().flatten().chain(self.bulk.help_due(self.control.shard())).min()
+        {
             Some(deadline) if deadline <= now + SHORTEST_SLEEP => return Ok(false),
             Some(deadline) => self.alarm.ring_by(deadline)?,
             None => {}
@@ -177,7 +184,7 @@ impl EventLoop {
         self.peers.take_reports();
         self.peers.receive_fast();
         let any = self.take_completions();
-        self.take_control_message();
+        let has_more = (0..MESSAGES_PER_TURN).all(|_| self.take_control_message());
         // Answers that are ready leave before new requests are read, which takes far longer.
         self.serve_reads();
         self.send_output(Outlets::NONE);
@@ -186,8 +193,11 @@ impl EventLoop {
             self.guests.poll(tell_of_guests(&mut self.host, &mut self.poller, &mut self.work_left));
         self.serve_reads();
         self.send_output(Outlets::ALL);
+        for copy in self.guests.frontends.take_jobs() {
+            self.bulk.push(Job::Run(Box::new(|| copy.run())), self.control.shard(), clock::now());
+        }
         self.guests.tracer.tried(Work::SmallRequests, busy);
-        busy
+        busy || has_more
     }
 
     fn serve_reads(&mut self) {
@@ -213,6 +223,17 @@ impl EventLoop {
         stepped
     }
 
+    fn help_with_bulk(&mut self) -> bool {
+        let is_due =
+            self.bulk.help_due(self.control.shard()).is_some_and(|due| due <= clock::now());
+        let helped = self.bulk.step(&mut self.peers, is_due);
+        self.guests.tracer.tried(Work::PeersBulk, helped);
+        if helped {
+            self.poller.guest_is_active(clock::now());
+        }
+        helped
+    }
+
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
     fn take_completions(&mut self) -> bool {
         let mut any = false;
@@ -225,7 +246,8 @@ impl EventLoop {
             match event {
                 PeerEvent::Message { from, lane, message } => {
                     self.guests.tracer.received(&message);
-                    if lane == Lane::Fast && message.is_for_a_guest() {
+                    message.precompute();
+                    if message.is_for_a_guest(lane) {
                         self.poller.guest_is_active(clock::now());
                     }
                     // A peer with another number of shards cannot know which of ours has a disk.
@@ -271,12 +293,23 @@ impl EventLoop {
     fn route(&mut self, action: Action) {
         match action {
             Action::Answer { id, result } => self.guests.answer(id, result),
+            Action::Send { to, lane: Lane::Bulk, message } => {
+                self.bulk.push(Job::Send { to, message }, self.control.shard(), clock::now());
+            }
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
                 if urgency != Urgency::Background {
                     self.poller.guest_is_active(clock::now());
                 }
                 self.flash.enqueue(op, urgency, request);
+            }
+            Action::Compute { op, work } => {
+                let shards = self.control.shards();
+                let job = Job::Run(Box::new(move || {
+                    work.run();
+                    shards.deliver(Event::Computed { op });
+                }));
+                self.bulk.push(job, self.control.shard(), clock::now());
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
@@ -313,12 +346,11 @@ impl EventLoop {
         let mut any = false;
         while idle_kinds < BACKGROUND.len() {
             self.next_background = (self.next_background + 1) % BACKGROUND.len();
-            let (work, step) = BACKGROUND[self.next_background];
-            if !step(self) {
+            if !BACKGROUND[self.next_background](self) {
                 idle_kinds += 1;
                 continue;
             }
-            self.guests.tracer.did(work);
+            self.guests.tracer.did(Work::Background);
             (any, idle_kinds) = (true, 0);
             if self.take_completions() {
                 self.send_output(Outlets::NONE);
@@ -342,8 +374,11 @@ impl EventLoop {
     fn take_control_message(&mut self) -> bool {
         let Some(message) = self.control.next_message() else { return false };
         if let Some(event) = self.control.open(message, &mut self.guests) {
+            if matches!(&event, Event::Message { message, .. } if message.is_for_a_guest(Lane::Bulk))
+            {
+                self.poller.guest_is_active(clock::now());
+            }
             self.tell(event);
-            self.send_output(Outlets::NONE);
         }
         self.host.set_probing(self.guests.tracer.is_on());
         true

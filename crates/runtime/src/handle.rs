@@ -54,6 +54,7 @@ pub(crate) enum ControlMessage {
 #[derive(Clone)]
 pub struct Handle {
     shards: Arc<[doorbell::Sender<ControlMessage>]>,
+    bulk_thread: Option<doorbell::Sender<ControlMessage>>,
     addresses: watch::Sender<Addresses>,
     commands: Arc<AtomicU64>,
     traces: Arc<Semaphore>,
@@ -62,10 +63,15 @@ pub struct Handle {
 impl Handle {
     pub(crate) fn new(
         shards: Vec<doorbell::Sender<ControlMessage>>,
+        bulk_thread: Option<doorbell::Sender<ControlMessage>>,
         addresses: watch::Sender<Addresses>,
     ) -> Self {
         let traces = Arc::new(Semaphore::new(MOST_TRACES));
-        Self { shards: shards.into(), addresses, commands: Arc::default(), traces }
+        Self { shards: shards.into(), bulk_thread, addresses, commands: Arc::default(), traces }
+    }
+
+    fn threads(&self) -> impl Iterator<Item = &doorbell::Sender<ControlMessage>> {
+        self.shards.iter().chain(&self.bulk_thread)
     }
 
     pub(crate) fn count(&self) -> usize {
@@ -119,11 +125,7 @@ impl Handle {
         &self,
         question: impl Fn(oneshot::Sender<T>) -> ControlMessage,
     ) -> impl Iterator<Item = oneshot::Receiver<T>> {
-        self.shards.iter().map(move |shard| {
-            let (reply, answer) = oneshot::channel();
-            shard.send(question(reply));
-            answer
-        })
+        self.shards.iter().map(move |shard| ask(shard, &question))
     }
 
     /// Says where every host's peer port is, replacing what was said before.
@@ -149,13 +151,13 @@ impl Handle {
     /// Returns when every data thread has taken a turn, or has ended. No data thread ever waits for
     /// flash, etcd or the array, so this stays pending only if one of them is stuck.
     pub async fn probe(&self) {
-        join_all(self.ask_all(ControlMessage::Probe)).await;
+        join_all(self.threads().map(|thread| ask(thread, ControlMessage::Probe))).await;
     }
 
     /// Makes [`Runtime::run`](crate::Runtime::run) return. For a clean exit, run
     /// [`Command::Shutdown`] first.
     pub fn stop(&self) {
-        self.shards.iter().for_each(|shard| shard.send(ControlMessage::Stop));
+        self.threads().for_each(|thread| thread.send(ControlMessage::Stop));
     }
 }
 
@@ -185,6 +187,15 @@ impl Drop for Trace<'_> {
     }
 }
 
+fn ask<T>(
+    thread: &doorbell::Sender<ControlMessage>,
+    question: impl Fn(oneshot::Sender<T>) -> ControlMessage,
+) -> oneshot::Receiver<T> {
+    let (reply, answer) = oneshot::channel();
+    thread.send(question(reply));
+    answer
+}
+
 /// Abandons its command if it is dropped while it has one.
 struct Waiting<'a> {
     shard: &'a doorbell::Sender<ControlMessage>,
@@ -210,7 +221,7 @@ mod tests {
     fn only_a_command_that_is_dropped_unfinished_is_abandoned() {
         let poll = mio::Poll::new().unwrap();
         let (mail, inbox) = Doorbell::new(poll.registry(), mio::Token(0)).unwrap().channel();
-        let handle = Handle::new(vec![mail], watch::Sender::default());
+        let handle = Handle::new(vec![mail], None, watch::Sender::default());
         let mut context = Context::from_waker(Waker::noop());
         for finish in [true, false] {
             let mut future = Box::pin(handle.command(Command::Report));

@@ -253,7 +253,7 @@ mod tests {
             if i < 10 {
                 summary.push(record.header(), offset);
             }
-            scratch.overwrite(start(if i < 10 { 3 } else { 1 }) + offset, record.bytes());
+            scratch.overwrite(start(if i < 10 { 3 } else { 1 }) + offset, &record.bytes());
         }
         let summary = summary.encode(&geometry);
         scratch.overwrite(start(4) - summary.len() as u64, &summary);

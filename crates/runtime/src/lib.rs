@@ -7,6 +7,7 @@
 //!
 //! Start with `event_loop.rs`. [`Runtime`] sets it up, and a [`Handle`] talks to it.
 
+mod bulk;
 mod clock;
 mod control_channel;
 mod doorbell;

@@ -18,6 +18,7 @@ use tandem_protocol::{
 use tokio::sync::watch;
 
 use crate::Settings;
+use crate::bulk::{BulkQueue, BulkThread, Job};
 use crate::clock::{self, Alarm};
 use crate::control_channel::{ControlChannel, Services};
 use crate::doorbell::{self, Doorbell};
@@ -29,8 +30,8 @@ use crate::handle::{ControlMessage, Handle, RegistryCall};
 use crate::pacing::scheduler;
 use crate::peers::{self, Addresses, Endpoint, Local, Peers};
 
-/// The buffers that a shard's first burst of small and large writes needs, as lengths and counts.
-const PREFAULTED: [(usize, usize); 2] = [(4 << 10, 256), (32 << 10, 64)];
+/// The buffers that a thread's first burst of requests needs, as lengths and counts.
+const PREFAULTED: [(usize, usize); 3] = [(4 << 10, 256), (32 << 10, 32), (128 << 10, 8)];
 
 /// Room for a whole fleet that calls at once.
 const LISTEN_BACKLOG: i32 = 1024;
@@ -58,6 +59,7 @@ pub struct Runtime {
     config: HostConfig,
     ledger: HostLedger,
     inboxes: Vec<Inbox>,
+    bulk_inbox: Option<Inbox>,
     drive: Drive,
     listener: TcpListener,
     kept_sockets: SocketStore,
@@ -91,6 +93,8 @@ impl Runtime {
         let address = settings.listen;
         let channels = settings.shard_cores.iter().map(|_| Inbox::new());
         let (senders, inboxes) = channels.collect::<io::Result<(Vec<_>, Vec<_>)>>()?;
+        let (bulk_sender, bulk_inbox) =
+            settings.has_bulk_thread.then(Inbox::new).transpose()?.unzip();
         let (publish, addresses) = watch::channel(Addresses::new());
         Ok(Self {
             ledger: HostLedger::from_flash(identity, geometry, &ledger),
@@ -101,11 +105,12 @@ impl Runtime {
                 tuning: settings.tuning.clone(),
             },
             inboxes,
+            bulk_inbox,
             drive,
             listener: listen(address).map_err(|error| Error::Listen { address, error })?,
             kept_sockets,
             relay: None,
-            handle: Handle::new(senders, publish),
+            handle: Handle::new(senders, bulk_sender, publish),
             addresses,
             settings,
         })
@@ -139,7 +144,7 @@ impl Runtime {
     /// Runs the first shard on this thread and the others on their own, until [`Handle::stop`].
     /// `registry` must not block.
     pub fn run(self, registry: impl Fn(RegistryCall) + Send + Sync + 'static) -> Result<(), Error> {
-        let Self { settings, config, inboxes, drive, handle, .. } = self;
+        let Self { settings, config, inboxes, bulk_inbox, drive, handle, .. } = self;
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
 
         let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
@@ -148,12 +153,20 @@ impl Runtime {
         let array = ArrayClient::start(options, move |op, result| {
             shards.deliver(Event::ArrayDone { op, result });
         })?;
-        let services =
-            Services { array: Arc::new(array), registry: Arc::new(registry), shards: handle };
+        let services = Services {
+            array: Arc::new(array),
+            registry: Arc::new(registry),
+            shards: handle.into(),
+        };
 
         let sector_bytes = config.geometry.sector_bytes;
         let local = Local { identity: config.identity, source, sector_bytes, credentials };
-        let endpoints = peers::listen(local, self.listener, self.addresses, count)?;
+        let threads = peers::Threads { shards: count, has_bulk_thread: bulk_inbox.is_some() };
+        let mut endpoints = peers::listen(local, self.listener, self.addresses, threads)?;
+        let bell = |inbox: &Inbox| inbox.bell.clone();
+        let bulk =
+            BulkQueue::new(bulk_inbox.as_ref().map(bell), inboxes.iter().map(bell).collect());
+        let bulk_thread = bulk_inbox.zip(endpoints.split_off(count).pop());
         let path = settings.socket_dir.clone();
         let directory = SocketDirectory::open(path.clone(), self.kept_sockets, count)
             .map_err(|error| Error::SocketDir { path, error })?;
@@ -164,7 +177,7 @@ impl Runtime {
             directory.set_relay(relay);
         }
 
-        let common = &Common { settings, config, drive, directory, services };
+        let common = &Common { settings, config, drive, directory, services, bulk: bulk.into() };
         let mut shards = Shard::split(count).into_iter().zip(inboxes).zip(endpoints);
         let ((first, inbox), endpoint) = shards.next().expect("there is a shard");
         std::thread::scope(|scope| {
@@ -172,7 +185,12 @@ impl Runtime {
                 let thread = std::thread::Builder::new().name(format!("shard-{}", shard.index()));
                 thread.spawn_scoped(scope, move || common.run_shard(shard, inbox, endpoint))
             };
-            let others = shards.map(spawn).collect::<io::Result<Vec<_>>>();
+            let spawn_bulk = |(inbox, endpoint)| {
+                let thread = std::thread::Builder::new().name("bulk".into());
+                thread.spawn_scoped(scope, move || common.run_bulk_thread(inbox, endpoint))
+            };
+            let others = shards.map(spawn).chain(bulk_thread.map(spawn_bulk));
+            let others = others.collect::<io::Result<Vec<_>>>();
             let others = others.inspect_err(|_| common.services.shards.stop())?;
             let result = common.run_shard(first, inbox, endpoint);
             let joined =
@@ -205,6 +223,7 @@ struct Common {
     drive: Drive,
     directory: SocketDirectory,
     services: Services,
+    bulk: Arc<BulkQueue>,
 }
 
 impl Common {
@@ -215,14 +234,28 @@ impl Common {
         result
     }
 
+    fn run_bulk_thread(&self, inbox: Inbox, endpoint: Endpoint) -> io::Result<()> {
+        let Inbox { poll, bell, messages: inbox } = inbox;
+        let result = poll.registry().try_clone().and_then(|tokens| {
+            prefault_buffers();
+            let peers = Peers::new(endpoint, (tokens, FIRST_PEER), &bell);
+            let (queue, shards) = (self.bulk.clone(), self.services.shards.clone());
+            BulkThread { poll, bell, inbox, peers, queue, shards }.run(self.settings.polling)
+        });
+        self.services.shards.stop();
+        result
+    }
+
     fn start_shard(&self, shard: Shard, inbox: Inbox, endpoint: Endpoint) -> io::Result<EventLoop> {
         let (Inbox { poll, bell, messages }, index, count) = (inbox, shard.index(), shard.count());
         let tokens = || poll.registry().try_clone();
-        let device = self.drive.device(poll.registry(), WAKE, &bell)?;
+        let bulk = self.bulk.clone();
+        let hand_out = Box::new(move |work| bulk.push(Job::Run(work), index, clock::now()));
+        let device = self.drive.device(poll.registry(), WAKE, &bell, hand_out)?;
         // Only now, because threads that the device has started would inherit these.
         self.settings.shard_cores[index].map_or(Ok(()), scheduler::pin_to)?;
         scheduler::ask_for_short_slices();
-        PREFAULTED.into_iter().for_each(|(len, count)| tandem_log::buffer::prefault(len, count));
+        prefault_buffers();
 
         let serves = move |disk| shard_of(disk, count) == index;
         let frontends = Frontends::new(tokens()?, FIRST_GUEST, self.directory.clone(), serves)?;
@@ -236,11 +269,16 @@ impl Common {
             peers: Peers::new(endpoint, (tokens()?, FIRST_PEER), &bell),
             guests: Guests::new(frontends),
             control: ControlChannel::new(index, messages, self.services.clone()),
+            bulk: self.bulk.clone(),
             poll,
             bell,
         };
         Ok(EventLoop::new(host, wiring, self.settings.polling))
     }
+}
+
+fn prefault_buffers() {
+    PREFAULTED.into_iter().for_each(|(len, count)| tandem_log::buffer::prefault(len, count));
 }
 
 /// Its superblock, the bytes of its ledger, and the drive.

@@ -30,6 +30,8 @@ pub struct Settings {
     pub polling: Polling,
     /// Its data threads: for each, the core that it is pinned to, if any. There is at least one.
     pub shard_cores: Vec<Option<usize>>,
+    /// Whether there is a core to spare for a thread that only moves bulk bytes between hosts.
+    pub has_bulk_thread: bool,
 }
 
 /// A host's flash.

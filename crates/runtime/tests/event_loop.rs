@@ -38,6 +38,7 @@ impl Daemon {
             credentials: None,
             tuning: Tuning::default(),
             polling,
+            has_bulk_thread: true,
             shard_cores: vec![None; 3],
         };
         let runtime = Runtime::open(settings).expect("a runtime");

@@ -60,7 +60,7 @@ fn a_guests_imitation_of_a_record_does_not_hide_the_segment_that_it_lies_in() ->
     let header = Header { disk: OTHER_DISK, epoch: Epoch(1), committed: Seq(0), meta };
     let imitation = Record::new(header, &[]);
     only_the_first_record_is_lost(|world, first| {
-        world.alter_flash(MIRROR, first + 512, |data| data.copy_from_slice(imitation.bytes()));
+        world.alter_flash(MIRROR, first + 512, |data| data.copy_from_slice(&imitation.bytes()));
         world.alter_flash(MIRROR, first, |header| header[0] ^= 1);
     })
 }

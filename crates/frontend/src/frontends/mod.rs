@@ -20,6 +20,7 @@ use slab::Slab;
 use tandem_log::DiskId;
 use tandem_protocol::{Clients, Generation, GuestError, GuestId, GuestRequest, ReadData, Time};
 
+use crate::CopyJob;
 use crate::budget::HostBudget;
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
@@ -51,6 +52,7 @@ pub struct Frontends {
     to_flush: RunQueue,
     to_step: RunQueue,
     unanswered: Slab<Unanswered>,
+    jobs: Vec<CopyJob>,
     /// Something has happened since the last `poll` began, so the next may have work.
     stirred: bool,
 }
@@ -102,6 +104,7 @@ impl Frontends {
             to_flush: RunQueue::default(),
             to_step: RunQueue::default(),
             unanswered: Slab::new(),
+            jobs: Vec::new(),
             stirred: false,
         })
     }
@@ -163,12 +166,18 @@ impl Frontends {
             self.stirred |= self.accept(key);
             return;
         };
-        let mut intake = Intake { unanswered: &mut self.unanswered, requests };
+        let mut intake =
+            Intake { unanswered: &mut self.unanswered, requests, jobs: &mut self.jobs };
         match client.connection.poll(&client.session, &mut intake) {
             // This is nearly every turn of a busy loop, so it takes the short way.
             Ok(false) if client.protocol == Protocol::VhostUser => self.to_poll.push(key),
             outcome => self.conclude(key, outcome),
         }
+    }
+
+    /// The copies that [`Self::poll`] has left for any thread to do. Every one must be run.
+    pub fn take_jobs(&mut self) -> impl Iterator<Item = CopyJob> {
+        self.jobs.drain(..)
     }
 
     /// Whether [`Self::step`] has anything to do.
@@ -183,7 +192,8 @@ impl Frontends {
         let Role::Client(client) = &mut self.endpoints[key] else {
             unreachable!("a listener has no requests");
         };
-        let mut intake = Intake { unanswered: &mut self.unanswered, requests };
+        let mut intake =
+            Intake { unanswered: &mut self.unanswered, requests, jobs: &mut self.jobs };
         let outcome = client.connection.step(&client.session, &mut intake);
         self.conclude(key, outcome.map(|()| true));
         true

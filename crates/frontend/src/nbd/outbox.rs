@@ -14,9 +14,9 @@ use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tandem_nbd::REPLY_HEADER_BYTES;
-use tandem_protocol::ReadData;
+use tandem_protocol::{ReadData, SMALL_REQUEST_BYTES};
 
-use crate::budget::{Permit, SMALL_BYTES};
+use crate::budget::Permit;
 use crate::connection::{Hangup, STEP_BYTES, TURN_BYTES};
 
 const MAX_SLICES: usize = 128;
@@ -91,8 +91,11 @@ impl Outbox {
     }
 
     pub fn push_reply(&mut self, header: [u8; REPLY_HEADER_BYTES], data: ReadData, permit: Permit) {
-        let queue =
-            if data.len() as u64 > SMALL_BYTES { &mut self.large } else { &mut self.replies };
+        let queue = if data.len() as u64 > SMALL_REQUEST_BYTES {
+            &mut self.large
+        } else {
+            &mut self.replies
+        };
         queue.push_back(Reply { header: header.into(), data, _permit: Some(permit) });
     }
 

@@ -16,7 +16,7 @@ pub const MAX_DESCRIPTORS: usize = 1024;
 const DESCRIPTOR_BYTES: u32 = size_of::<Descriptor>() as u32;
 
 /// Scattered guest memory, used as one stream of bytes. A guest may cut a request up anywhere.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Buffers {
     /// None is empty.
     pieces: VecDeque<(GuestAddress, usize)>,
@@ -55,6 +55,21 @@ impl Buffers {
     /// Fills the front with `data`.
     pub fn scatter(&mut self, memory: &Memory, data: &[u8]) -> Result<(), Fault> {
         self.take(data.len(), |address, at, len| memory.write(&data[at..][..len], address))
+    }
+
+    /// Has a migration send all of it again, and empties it.
+    pub fn mark_dirty(&mut self, memory: &Memory) -> Result<(), Fault> {
+        self.take(self.len, |address, _, len| memory.mark_dirty(address, len as u64))
+    }
+
+    /// Takes up to `len` bytes from the front.
+    pub fn split_to(&mut self, len: usize) -> Self {
+        let mut front = Self::default();
+        let moved = self.take(len.min(self.len), |address, _, len| {
+            front.push(address, len);
+            Ok(())
+        });
+        moved.map(|()| front).expect("it has that many bytes")
     }
 
     pub fn split_off_last_byte(&mut self) -> Result<GuestAddress, Fault> {

@@ -59,10 +59,6 @@ impl Control {
         relay::dismiss(&self.socket);
     }
 
-    pub fn is_closed(&self) -> bool {
-        self.closed
-    }
-
     /// Whether the VMM is waiting for the requests in flight to finish.
     pub fn is_stopping(&self) -> bool {
         self.front == Front::Stop

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU8, AtomicU16, Ordering};
 use std::{io, ptr};
 
 use bytes::BytesMut;
-use tandem_mapping::{Fuse, Mapping};
+use tandem_mapping::{Fuse, Mapping, SharedMapping};
 use vhost::vhost_user::message::VhostUserMemoryRegion;
 use vm_memory::{
     Bytes, GuestAddress, GuestMemoryBackend, GuestMemoryMmap, GuestRegionMmap, VolatileMemory,
@@ -29,9 +29,9 @@ struct Region {
     guest_address: u64,
     vmm_address: u64,
     len: u64,
-    /// The first of the `len` bytes that `_mapping` keeps mapped.
+    /// The first of the `len` bytes that `mapping` keeps mapped.
     start: *mut u8,
-    _mapping: Mapping,
+    mapping: Mapping,
 }
 
 /// Requests hold guest addresses and never pointers, so regions may come and go under them.
@@ -45,7 +45,32 @@ pub struct Memory {
     log: Option<Mapping>,
 }
 
+/// The guest's memory as it was laid out at one moment, for any thread. It keeps that mapped.
+pub struct SharedMemory {
+    guest: GuestMemoryMmap,
+    /// Each region, and its address for the guest.
+    regions: Vec<(u64, SharedMapping)>,
+}
+
+impl SharedMemory {
+    /// What is written through it is not logged for a migration.
+    pub fn on_this_thread(&self) -> Memory {
+        let region = |(guest_address, shared): &(u64, SharedMapping)| {
+            let (len, start) = (shared.region().size() as u64, shared.region().as_ptr());
+            let (guest_address, mapping) = (*guest_address, shared.guard());
+            Region { guest_address, vmm_address: 0, len, start, mapping }
+        };
+        let regions = self.regions.iter().map(region).collect();
+        Memory { guest: self.guest.clone(), regions, ..Memory::default() }
+    }
+}
+
 impl Memory {
+    pub fn share(&self) -> SharedMemory {
+        let regions = self.regions.iter().map(|it| (it.guest_address, it.mapping.shared().clone()));
+        SharedMemory { guest: self.guest.clone(), regions: regions.collect() }
+    }
+
     pub fn clear(&mut self) {
         self.guest = GuestMemoryMmap::default();
         self.regions.clear();
@@ -66,7 +91,7 @@ impl Memory {
                 .ok_or_else(|| io::Error::other("a region runs past the last address"))?;
         self.guest = self.guest.insert_region(Arc::new(placed)).map_err(io::Error::other)?;
         let (vmm_address, start) = (region.user_addr, mapping.region().as_ptr());
-        self.regions.push(Region { guest_address, vmm_address, len, start, _mapping: mapping });
+        self.regions.push(Region { guest_address, vmm_address, len, start, mapping });
         Ok(())
     }
 

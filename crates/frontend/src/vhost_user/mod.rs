@@ -16,11 +16,13 @@ mod relay;
 mod ring;
 mod server;
 mod traffic;
+mod transfer;
 
 pub(crate) use relay::Attachment;
 pub use relay::Relay;
 pub use ring::Kicks;
 pub use server::Server;
+pub use transfer::CopyJob;
 
 /// The VMM's mistake.
 #[derive(Debug, thiserror::Error)]

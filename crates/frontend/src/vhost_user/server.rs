@@ -16,9 +16,10 @@ use crate::connection::{Connection, Hangup, Intake, Needs, Session};
 const ARRIVAL: u64 = u64::MAX;
 
 pub struct Server {
+    /// It is dropped first, so that no copy is under way when the VMM sees the socket close.
+    traffic: Traffic,
     control: Control,
     device: Device,
-    traffic: Traffic,
     /// Requests may have completed since the guest was last considered for an interrupt.
     unannounced: bool,
 }
@@ -66,6 +67,11 @@ impl Connection for Server {
             // An invalid request is completed without the host.
             device.announce();
         }
+        if traffic.has_transfers() {
+            let tended = traffic.tend_transfers(device, session, intake);
+            progressed |= device.contain(tended).unwrap_or(true);
+            device.announce();
+        }
         self.check_memory().map(|()| progressed)
     }
 
@@ -80,19 +86,9 @@ impl Connection for Server {
         Ok(std::mem::take(&mut self.unannounced))
     }
 
-    fn step(&mut self, session: &Session, intake: &mut Intake) -> Result<(), Hangup> {
-        if self.control.is_closed() {
-            return Err(Hangup::Left);
-        }
-        let copied = self.traffic.step(&mut self.device, session, intake);
-        self.device.contain(copied);
-        self.device.announce();
-        self.check_memory()
-    }
-
     /// Rings have no events of their own, so they are always polled.
     fn needs(&self) -> Needs {
-        Needs { poll: true, flush: self.unannounced, step: self.traffic.has_bulk() }
+        Needs { poll: true, flush: self.unannounced, step: false }
     }
 
     fn is_established(&self) -> bool {

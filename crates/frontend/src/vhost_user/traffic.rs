@@ -2,11 +2,10 @@
 //!
 //! A request's descriptors are read as soon as it is offered, so that it can overtake requests of
 //! another [`Class`] that wait ahead of it in the ring. A write's data stays in the guest's memory
-//! until its disk has room for it. Large requests are copied only by [`Traffic::step`].
+//! until its disk has room for it. Large requests are copied by [`Transfers`].
 
 use std::collections::VecDeque;
 
-use bytes::BytesMut;
 use slab::Slab;
 use tandem_log::buffer;
 use tandem_protocol::{GuestError, GuestOp, ReadData, Time};
@@ -14,39 +13,22 @@ use tandem_protocol::{GuestError, GuestOp, ReadData, Time};
 use super::Fault;
 use super::block::{Command, Request, Status};
 use super::device::Device;
+use super::transfer::{Copied, Transfers};
 use crate::budget::{Class, Permit};
-use crate::connection::{Intake, STEP_BYTES, Session, TURN_BYTES, TURN_REQUESTS};
+use crate::connection::{Intake, Session, TURN_BYTES, TURN_REQUESTS};
 
 /// Long chains of tiny buffers take time too, though they carry little data.
 const TURN_DESCRIPTORS: usize = 256;
 /// Bounds the memory of waiting requests. QEMU's default ring fits, full of the longest chains.
 const MAX_WAITING_DESCRIPTORS: usize = 128 * 129;
 
-/// A large write whose data is being copied from the guest.
-struct Incoming {
-    request: Request,
-    offset: u64,
-    data: BytesMut,
-    permit: Permit,
-}
-
-/// A large read whose data is being copied to the guest.
-struct Outgoing {
-    request: Request,
-    data: ReadData,
-    _permit: Permit,
-}
-
 #[derive(Default)]
 pub struct Traffic {
     /// Requests that have left their ring and have no permit yet, by class, and since when.
     waiting: [VecDeque<(Request, Time)>; Class::ALL.len()],
     waiting_descriptors: usize,
-    incoming: Option<Incoming>,
+    transfers: Transfers,
     submitted: Slab<Request>,
-    outgoing: VecDeque<Outgoing>,
-    /// Steps go in and out by turns.
-    last_step_was_in: bool,
 }
 
 /// A request's class, and how much data it holds.
@@ -62,7 +44,7 @@ fn classify(command: Command) -> (Class, u64) {
 impl Traffic {
     /// Whether every request that was begun has finished. Waiting ones have not been begun.
     pub fn is_drained(&self) -> bool {
-        self.submitted.is_empty() && !self.has_bulk()
+        self.submitted.is_empty() && self.transfers.is_empty()
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -72,10 +54,6 @@ impl Traffic {
     /// Whether nothing more can leave the rings until something is answered.
     pub fn is_full(&self) -> bool {
         self.waiting_descriptors >= MAX_WAITING_DESCRIPTORS
-    }
-
-    pub fn has_bulk(&self) -> bool {
-        self.incoming.is_some() || !self.outgoing.is_empty()
     }
 
     /// One turn of reading the rings and submitting what fits. Returns whether it got anywhere.
@@ -121,11 +99,11 @@ impl Traffic {
     fn admit(&mut self, class: Class, session: &Session) -> Option<(Request, Permit)> {
         let queue = &mut self.waiting[class as usize];
         let (_, data_bytes) = classify(queue.front()?.0.command);
-        let is_copying = class == Class::LargeWrite && self.incoming.is_some();
-        if is_copying || !session.budget.is_window_open(class) {
+        if !session.budget.is_window_open(class) {
             return None;
         }
         let mut permit = session.budget.admit(class, data_bytes)?;
+        permit.enter_window();
         let (request, seen) = queue.pop_front()?;
         permit.seen = seen;
         self.waiting_descriptors -= request.descriptors;
@@ -147,11 +125,11 @@ impl Traffic {
             Command::Flush => (GuestOp::Flush, 0),
             Command::Finish(status) => return device.complete(request, status).map(|()| 0),
             Command::Write { offset, len } => {
-                let (len, mut data) = (len as usize, buffer::take(len as usize));
                 if permit.class() == Class::LargeWrite {
-                    self.incoming = Some(Incoming { request, offset, data, permit });
+                    self.transfers.begin_write(request, permit, offset, &device.memory);
                     return Ok(0);
                 }
+                let (len, mut data) = (len as usize, buffer::take(len as usize));
                 request.data.gather(&device.memory, &mut data, len)?;
                 (GuestOp::Write { offset, data: data.freeze() }, len)
             }
@@ -186,7 +164,7 @@ impl Traffic {
         let Some(mut request) = self.submitted.try_remove(tag as usize) else { return Ok(()) };
         match result {
             Ok(data) if permit.class() == Class::LargeRead => {
-                self.outgoing.push_back(Outgoing { request, data, _permit: permit });
+                self.transfers.begin_read(request, permit, data, &device.memory);
                 Ok(())
             }
             Ok(data) => {
@@ -197,42 +175,30 @@ impl Traffic {
         }
     }
 
-    /// Copies one piece of one large request.
-    pub fn step(
+    /// Passes on the large requests that have been copied, and hands out more copying. Returns
+    /// whether it got anywhere.
+    pub fn tend_transfers(
         &mut self,
         device: &mut Device,
         session: &Session,
         intake: &mut Intake,
-    ) -> Result<(), Fault> {
-        let goes_in = self.outgoing.is_empty() || !self.last_step_was_in;
-        let write = self.incoming.take_if(|_| goes_in);
-        self.last_step_was_in = write.is_some();
-        if let Some(mut write) = write {
-            let source = &mut write.request.data;
-            source.gather(&device.memory, &mut write.data, source.len().min(STEP_BYTES))?;
-            if source.len() > 0 {
-                self.incoming = Some(write);
-            } else {
-                let op = GuestOp::Write { offset: write.offset, data: write.data.freeze() };
-                self.submit(write.request, write.permit, op, device, session, intake);
-            }
-        } else if let Some(mut read) = self.outgoing.pop_front() {
-            let mut room_bytes = STEP_BYTES;
-            for part in read.data.buffers() {
-                let part = &part[..part.len().min(room_bytes)];
-                read.request.fill(&device.memory, part)?;
-                room_bytes -= part.len();
-                if room_bytes == 0 {
-                    break;
+    ) -> Result<bool, Fault> {
+        let mut progressed = false;
+        while let Some(copied) = self.transfers.next_copied(&device.memory)? {
+            progressed = true;
+            match copied {
+                Copied::Write { request, permit, offset, data } => {
+                    let op = GuestOp::Write { offset, data };
+                    self.submit(request, permit, op, device, session, intake);
                 }
-            }
-            read.data.advance(STEP_BYTES - room_bytes);
-            match read.data.is_empty() {
-                true => device.complete(read.request, Status::Ok)?,
-                false => self.outgoing.push_front(read),
+                Copied::Read { request } => device.complete(request, Status::Ok)?,
             }
         }
-        Ok(())
+        Ok(self.transfers.hand_out(intake.jobs) || progressed)
+    }
+
+    pub fn has_transfers(&self) -> bool {
+        !self.transfers.is_empty()
     }
 
     /// Returns the waiting requests to their rings, so that a VM that stops need not wait for them.

@@ -5,6 +5,7 @@ use std::cell::Cell;
 use std::thread;
 
 use bytes::Bytes;
+use tandem_frontend::CopyJob;
 use tandem_protocol::{GuestOp, GuestRequest};
 use tempfile::{TempDir, tempdir};
 use vhost::VhostBackend;
@@ -80,11 +81,13 @@ fn shapes(requests: &[GuestRequest]) -> Vec<(u32, u32)> {
 
 /// Takes all that the front ends will give without an answer.
 fn take_all(state: &mut State) {
-    while state.frontends.poll(&mut state.waiting) | state.frontends.step(&mut state.waiting) {}
+    while state.frontends.poll(&mut state.waiting) | state.frontends.step(&mut state.waiting) {
+        state.frontends.take_jobs().for_each(CopyJob::run);
+    }
 }
 
 #[test]
-fn a_small_write_overtakes_a_large_one_which_is_copied_in_steps() {
+fn a_small_write_overtakes_a_large_one_which_other_threads_copy_in_any_order() {
     let (_dir, host) = start();
     let (guest, _vmm) = boot(&host, "a");
     host.with(move |State { frontends, waiting, .. }| {
@@ -92,18 +95,48 @@ fn a_small_write_overtakes_a_large_one_which_is_copied_in_steps() {
         offer(&guest, 0, 1, OUT, 4096);
         (0..100).for_each(|_| _ = frontends.poll(waiting));
         assert_eq!(shapes(waiting), [(OUT, 4096)]);
-        assert_eq!((0..).take_while(|_| frontends.step(waiting)).count(), 32);
+        let mut jobs: Vec<_> = frontends.take_jobs().collect();
+        assert_eq!(jobs.len(), 16);
+        while let Some(job) = jobs.pop() {
+            frontends.poll(waiting);
+            assert_eq!(shapes(waiting), [(OUT, 4096)]);
+            std::thread::spawn(|| job.run()).join().unwrap();
+        }
+        frontends.poll(waiting);
         assert_eq!(shapes(waiting), [(OUT, 4096), (OUT, MIB)]);
     });
 }
 
+/// By then the guest may have had the read answered by another connection, and reused the memory.
 #[test]
-fn a_small_read_overtakes_a_large_one_and_connections_step_in_turn() {
+fn a_copy_that_outlives_its_connection_leaves_the_guests_memory_alone() {
+    let (_dir, host) = start();
+    let (guest, vmm) = boot(&host, "a");
+    let (guest, jobs) = host.with(move |state| {
+        offer(&guest, 0, 0, IN, 64 << 10);
+        take_all(state);
+        let read = state.waiting.pop().unwrap();
+        state.frontends.answer(read.id, Ok(vec![1; 64 << 10].into()));
+        state.frontends.poll(&mut state.waiting);
+        (guest, state.frontends.take_jobs().collect::<Vec<_>>())
+    });
+    while host.with(|state| state.frontends.next_client_count()).is_some() {}
+    drop(vmm);
+    wait_until("it hangs up", || host.with(|state| state.frontends.next_client_count()).is_some());
+    assert_eq!(jobs.len(), 1);
+    jobs.into_iter().for_each(CopyJob::run);
+    assert_eq!(guest.peek_u16(DATA), 0);
+}
+
+#[test]
+fn a_small_read_overtakes_a_large_one_and_a_connection_has_only_so_many_copies_out() {
     let (_dir, host) = start();
     host.export("b", 1);
     let [(one, _vmm), (other, _other_vmm)] = ["a", "b"].map(|name| boot(&host, name));
     host.with(move |state| {
-        for (guest, slot, len) in [(&one, 0, MIB), (&one, 1, 4096), (&other, 0, 64 << 10)] {
+        for (guest, slot, len) in
+            [(&one, 0, MIB), (&one, 2, MIB), (&one, 1, 4096), (&other, 0, 64 << 10)]
+        {
             offer(guest, 0, slot, IN, len);
             take_all(state);
         }
@@ -112,8 +145,10 @@ fn a_small_read_overtakes_a_large_one_and_connections_step_in_turn() {
         }
         state.frontends.flush();
         assert_eq!((one.completed(0), one.peek_u16(used(0) + 4)), (1, 3));
-        (0..4).for_each(|_| assert!(state.frontends.step(&mut state.waiting)));
-        assert_eq!((one.completed(0), other.completed(0)), (1, 1));
+        state.frontends.poll(&mut state.waiting);
+        assert_eq!(state.frontends.take_jobs().map(CopyJob::run).count(), 16 + 1);
+        state.frontends.poll(&mut state.waiting);
+        assert_eq!((one.completed(0), other.completed(0)), (2, 1));
     });
 }
 
@@ -128,7 +163,7 @@ fn writes_beyond_a_disks_window_wait_and_reads_pass_them() {
         offer(&guest, 1, 20, IN, 512);
         take_all(state);
         let count = |shape| shapes(&state.waiting).iter().filter(|it| **it == shape).count();
-        assert_eq!([(OUT, 512), (OUT, MIB), (IN, 512)].map(count), [32, 2, 1]);
+        assert_eq!([(OUT, 512), (OUT, MIB), (IN, 512)].map(count), [32, 4, 1]);
         guest
     });
     wait_until("all complete", || (guest.completed(0), guest.completed(1)) == (21, 22));
@@ -171,14 +206,14 @@ fn a_ring_stops_without_the_requests_that_wait_and_they_are_done_when_it_starts_
     host.stall(Some("a"));
     (0..10).for_each(|slot| offer(&guest, 0, slot, OUT, MIB));
     offer(&guest, 0, 10, OUT, 512);
-    wait_until("the window is full", || host.waiting() == 3);
+    wait_until("the window is full", || host.waiting() == 5);
     let base = thread::scope(|scope| {
         let stop = scope.spawn(|| vmm.get_vring_base(0).unwrap());
         thread::sleep(std::time::Duration::from_millis(200));
         host.stall(None);
         stop.join().unwrap()
     });
-    // It is 3, unless the machine was so slow that the stop came after the answers.
+    // It is 5, unless the machine was so slow that the stop came after the answers.
     assert_eq!(base, u32::from(guest.completed(0)));
 
     vmm.get_vring_base(1).unwrap();
@@ -191,7 +226,7 @@ fn a_ring_stops_without_the_requests_that_wait_and_they_are_done_when_it_starts_
 }
 
 #[test]
-fn a_request_allocates_nothing() {
+fn a_small_request_allocates_nothing_and_a_large_one_only_its_jobs() {
     let (_dir, host) = start();
     let (guest, _vmm) = boot(&host, "a");
     let allocations = host.with(move |state| {
@@ -209,7 +244,10 @@ fn a_request_allocates_nothing() {
         };
         [(); 5].map(|()| [(OUT, 4096), (IN, 4096), (OUT, MIB), (IN, MIB)].map(&mut round))
     });
-    assert_eq!(allocations[2..], [[0; 4]; 3]);
+    for [small_write, small_read, large_write, large_read] in &allocations[2..] {
+        assert_eq!([*small_write, *small_read], [0, 0]);
+        assert!(*large_write.max(large_read) <= 5 * 16, "{allocations:?} for 16 jobs");
+    }
 }
 
 #[test]
@@ -222,7 +260,7 @@ fn over_nbd_a_read_passes_writes_that_wait_for_the_window() {
     client.send(&header(READ, 0, 512));
     wait_until("the read is in", || host.with(|state| shapes(&state.waiting).contains(&(IN, 512))));
     host.with(take_all);
-    assert_eq!(host.waiting(), 2 + 32 + 1);
+    assert_eq!(host.waiting(), 4 + 32 + 1);
     host.stall(None);
     wait_until("all is answered", || host.waiting() == 0);
     client.receive(47 * 16 + 512);

@@ -17,7 +17,7 @@ pub enum FlashOp {
     Read { offset: u64, len: u64 },
     /// Completes, with no bytes, when the data is durable.
     Write { offset: u64, data: Bytes },
-    /// One write of these buffers, one after another. Each is a multiple of the sector size.
+    /// One write of these buffers, one after another. Each is a multiple of 512 bytes.
     WriteVectored { offset: u64, buffers: Vec<Bytes> },
 }
 

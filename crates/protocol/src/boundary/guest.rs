@@ -6,6 +6,10 @@ use tandem_log::DiskId;
 use crate::Generation;
 use crate::rules::{Rule, holds};
 
+/// A read or a write of at most this much is *small*, and any other is *large*. A small request
+/// goes from the guest to the flash and the mirror, and back, on one thread and ahead of large ones.
+pub const SMALL_REQUEST_BYTES: u64 = 16 << 10;
+
 /// Chosen by the front end, and unique among its unanswered requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GuestId(pub u64);

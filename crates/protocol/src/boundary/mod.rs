@@ -60,6 +60,22 @@ pub enum Urgency {
     GuestBulk,
 }
 
+/// Work on bytes that are in memory, such as verifying them. It touches no state of the host's.
+pub struct Computation(pub(crate) Box<dyn FnOnce() + Send>);
+
+impl Computation {
+    /// Does it, on any thread.
+    pub fn run(self) {
+        (self.0)();
+    }
+}
+
+impl std::fmt::Debug for Computation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Computation")
+    }
+}
+
 /// Something that happened.
 #[derive(Clone, Debug)]
 #[allow(missing_docs)]
@@ -80,6 +96,8 @@ pub enum Event {
     FlashDone { op: OpId, result: Result<Bytes, FlashFailed> },
     /// Completes [`Action::Array`]. Only a read returns bytes.
     ArrayDone { op: OpId, result: Result<Bytes, ArrayError> },
+    /// Completes [`Action::Compute`].
+    Computed { op: OpId },
     /// Completes [`Action::Registry`].
     RegistryDone { op: OpId, reply: RegistryReply },
     /// A watched entry, at the start of the watch and after changes. It may be late or repeated,
@@ -123,6 +141,7 @@ impl Event {
             }
             Self::FlashDone { op, .. }
             | Self::ArrayDone { op, .. }
+            | Self::Computed { op }
             | Self::RegistryDone { op, .. } => Recipient::Shard(shard_of_tag(op.0, count)),
             Self::Command { command, .. } => command.disk().map_or(Recipient::All, with),
             Self::Unreachable(_)
@@ -149,6 +168,8 @@ pub enum Action {
     /// Nothing more will be sent under this token: its connection can be closed. What is still in
     /// flight must complete soon, if only as broken.
     ReleaseVolume { volume: Arc<Volume>, token: Token },
+    /// Run this on whichever of the host's threads has time.
+    Compute { op: OpId, work: Computation },
     /// Use the registry.
     Registry { op: OpId, request: RegistryOp },
     /// Report this disk's entry from now on, through any outage of the registry.

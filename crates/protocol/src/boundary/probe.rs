@@ -45,6 +45,8 @@ pub enum Hold {
     FullCache,
     /// Too few mirrors answer.
     NoMirror,
+    /// The data of its next large write is on its way to the mirrors. Small writes do not wait.
+    Draft,
     /// As much of the disk's log is uncommitted as may be.
     Window,
 }

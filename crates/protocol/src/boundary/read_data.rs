@@ -51,6 +51,18 @@ impl ReadData {
         bytes::Buf::advance(&mut self.first, count);
     }
 
+    /// Takes bytes from the start. It must have that many.
+    pub fn split_to(&mut self, count: usize) -> Self {
+        let mut front = Self::default();
+        while front.len < count {
+            let part = self.first.slice(..self.first.len().min(count - front.len));
+            assert!(!part.is_empty(), "it has that many bytes");
+            self.advance(part.len());
+            front.push(part);
+        }
+        front
+    }
+
     /// Its bytes in one buffer, which takes a copy if they are in several.
     pub fn into_bytes(self) -> Bytes {
         if self.rest.is_empty() {

@@ -20,7 +20,7 @@ pub use self::clients::settle_former_export;
 pub use self::commands::execute;
 pub use self::removals::find_removals;
 pub use self::roles::{find_roles, find_roles_after_recovery};
-use crate::holder::ReadWindows;
+use crate::holder::{Drafts, ReadWindows};
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
 use crate::takeover::ClaimRate;
@@ -47,6 +47,8 @@ pub struct Disk {
     pub claim_rate: RefCell<ClaimRate>,
     /// A claim of this host that the array has shown to be behind, and how.
     pub outdated_claim: RefCell<Option<(Epoch, String)>>,
+    /// What its owner has sent here ahead of the records.
+    pub drafts: RefCell<Drafts>,
 
     /// Since when it has needed a caretaker, and in which epoch.
     orphan_since: Cell<Option<(Option<Epoch>, Time)>>,
@@ -101,6 +103,7 @@ impl Disk {
             claim: RefCell::default(),
             claim_rate: RefCell::default(),
             outdated_claim: RefCell::default(),
+            drafts: RefCell::default(),
             orphan_since: Cell::default(),
             export: RefCell::default(),
             former_export: Cell::default(),

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use futures_channel::oneshot;
-use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
+use tandem_log::record::{Header, Kind, MAX_RECORD_SECTORS, Record};
 use tandem_log::segment::{Run, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, HostId, SECTOR_BYTES, Seq, Span};
 
@@ -19,10 +19,12 @@ use crate::message::AppendContext;
 use crate::node::Node;
 use crate::outbox::{ActionId, Outbox};
 use crate::rules::{Rule, holds};
-use crate::{Action, FlashFailed, FlashOp, Time, Urgency};
+use crate::{Action, FlashFailed, FlashOp, SMALL_REQUEST_BYTES, Time, Urgency};
 
 /// A batch's first record waits for its last, and a driver copies or submits it in one step.
 const MAX_BATCH_BYTES: u64 = 2 * MAX_RECORD_SECTORS * SECTOR_BYTES;
+/// A batch of large records may have all of one draft's.
+const MAX_LARGE_BATCH_BYTES: u64 = 2 * MAX_BATCH_BYTES;
 
 /// Each of a disk's streams fills its own segments, so that its records stay in long runs and
 /// are freed together.
@@ -91,9 +93,15 @@ struct Write {
     seqs: Range<Seq>,
     /// The segment's label has none.
     records: usize,
+    /// Its first record is. Otherwise it takes no large one, which the small would have to wait for.
+    is_large: bool,
     then: Completion,
     action: ActionId,
     succeeded: Option<bool>,
+}
+
+fn is_large(record: &Record) -> bool {
+    record.meta().kind == Kind::Data && record.meta().range.bytes() > SMALL_REQUEST_BYTES
 }
 
 impl Writer {
@@ -121,13 +129,15 @@ impl Writer {
         let Some(Action::Flash { request, .. }) = outbox.get_mut(batch.action) else {
             return false;
         };
+        let most_bytes = if batch.is_large { MAX_LARGE_BATCH_BYTES } else { MAX_BATCH_BYTES };
         let joins = batch.succeeded.is_none()
             && batch.records > 0
             && batch.seqs.end == record.seqs().start
-            && self.offset - batch.offset <= MAX_BATCH_BYTES
+            && (batch.is_large || !is_large(record))
+            && self.offset - batch.offset <= most_bytes
             && batch.then.absorb(then);
         if joins {
-            request.extend(record.bytes().clone());
+            record.buffers().for_each(|buffer| request.extend(buffer));
             (batch.seqs.end, batch.records) = (record.seqs().end, batch.records + 1);
         }
         joins
@@ -212,15 +222,17 @@ impl Node {
         let writer = store.writer(id);
         let (mut seqs, mut count) = (first.seqs(), 1);
         if !(rest.is_empty() && writer.join_batch(first, &then, &mut outbox)) {
-            let data = first.bytes().clone();
+            let mut buffers = first.buffers();
+            let data = buffers.next().expect("a record has a header");
             let mut request = FlashOp::Write { offset: self.flash_offset(id, offset), data };
+            buffers.for_each(|buffer| request.extend(buffer));
             for record in rest {
                 if record.seqs().start != seqs.end
                     || writer.reserve(record, &self.geometry).is_none()
                 {
                     break;
                 }
-                request.extend(record.bytes().clone());
+                record.buffers().for_each(|buffer| request.extend(buffer));
                 (seqs.end, count) = (record.seqs().end, count + 1);
             }
             let urgency = if stream == Stream::Live { Urgency::Guest } else { Urgency::Background };
@@ -231,6 +243,7 @@ impl Node {
                 offset,
                 seqs,
                 records,
+                is_large: is_large(first),
                 then,
                 action,
                 succeeded: None,
@@ -281,6 +294,7 @@ impl Node {
             offset,
             seqs: Range::default(),
             records: 0,
+            is_large: false,
             then: Completion::Nothing,
             action: self.actions.borrow_mut().push(action),
             succeeded: None,

@@ -12,14 +12,14 @@ use futures_util::future::join_all;
 use slab::Slab;
 use tandem_log::excerpt::{BadExcerpt, Excerpt};
 use tandem_log::index::Piece;
-use tandem_log::{DiskId, Epoch, SECTOR_BYTES, Span};
+use tandem_log::{DiskId, Epoch, SECTOR_BYTES, Sector, Span};
 
 use super::flash::{FlashError, Waiter};
 use super::read_windows::LargeReadWindow;
 use super::store::SegmentId;
 use crate::node::Node;
 use crate::read::coalescer::Coalescer;
-use crate::task::{Room, Steps};
+use crate::task::Room;
 use crate::{Action, FlashOp, GuestError, GuestRequest, Urgency};
 
 /// Pieces of one disk that are read from flash together.
@@ -63,6 +63,11 @@ pub enum NoExcerpt {
     Absent,
     /// These bytes of its record were not read: the device failed, or they were not expected there.
     Unread(Range<u64>),
+}
+
+/// Verifies a part of the record that is at this offset on the flash.
+fn find(reads: &Coalescer, record: u64, part: &Range<Sector>) -> Result<Excerpt, BadExcerpt> {
+    Excerpt::assemble(part, |at| reads.get(record + at.start..record + at.end))
 }
 
 impl Batch {
@@ -154,14 +159,26 @@ impl Node {
 
     /// Verifies one piece of a batch whose reads have finished.
     pub fn excerpt(self: &Rc<Self>, batch: &Batch, wanted: &Wanted) -> Result<Excerpt, NoExcerpt> {
-        let record = self.flash_offset(wanted.segment, wanted.within.start);
-        self.assemble(wanted, |at| batch.reads.get(record + at.start..record + at.end))
+        self.accept(wanted, find(&batch.reads, self.record_offset(wanted), &wanted.piece.range))
+    }
+
+    fn record_offset(&self, wanted: &Wanted) -> u64 {
+        self.flash_offset(wanted.segment, wanted.within.start)
     }
 
     fn assemble(
         self: &Rc<Self>,
         wanted: &Wanted,
         bytes_at: impl Fn(Range<u64>) -> Option<Bytes>,
+    ) -> Result<Excerpt, NoExcerpt> {
+        self.accept(wanted, Excerpt::assemble(&wanted.piece.range, bytes_at))
+    }
+
+    /// Checks that what was read and verified is the record that was wanted.
+    fn accept(
+        self: &Rc<Self>,
+        wanted: &Wanted,
+        found: Result<Excerpt, BadExcerpt>,
     ) -> Result<Excerpt, NoExcerpt> {
         if !self.is_in_place(wanted) {
             return Err(NoExcerpt::Absent);
@@ -170,7 +187,7 @@ impl Node {
             let header = excerpt.header();
             header.disk == wanted.disk && header.meta.seqs.start == wanted.piece.version.seq()
         };
-        match Excerpt::assemble(&wanted.piece.range, bytes_at) {
+        match found {
             Ok(excerpt) if is_wanted(&excerpt) => Ok(excerpt),
             Err(BadExcerpt::Missing(at)) if wanted.within.start + at.end <= wanted.within.end => {
                 Err(NoExcerpt::Unread(at))
@@ -206,10 +223,16 @@ impl Node {
             self.start_batch(batch, urgency, room, Reader::Task(sender));
             batch = finished.await.unwrap_or_default();
         }
-        let (mut steps, mut unread) = (Steps::default(), Vec::new());
-        for (wanted, place) in batch.wanted.iter().zip(places) {
-            steps.make_room_for(wanted.piece.range.bytes()).await;
-            match self.excerpt(&batch, wanted) {
+        let bytes = batch.wanted.iter().map(|wanted| wanted.piece.range.bytes()).sum();
+        let parts = batch.wanted.iter().map(|it| (self.record_offset(it), it.piece.range.clone()));
+        let (parts, reads): (Vec<_>, _) = (parts.collect(), std::mem::take(&mut batch.reads));
+        let verify =
+            move || parts.iter().map(|(record, part)| find(&reads, *record, part)).collect();
+        let verified: Vec<_> = self.compute(bytes, verify).await;
+
+        let mut unread = Vec::new();
+        for ((wanted, place), found) in batch.wanted.iter().zip(places).zip(verified) {
+            match self.accept(wanted, found) {
                 Ok(excerpt) => excerpts[place] = Some(excerpt),
                 Err(NoExcerpt::Unread(_)) => unread.push((wanted, place)),
                 Err(NoExcerpt::Absent) => {}
@@ -258,7 +281,7 @@ mod tests {
     use futures_util::FutureExt;
     use tandem_log::index::Index;
     use tandem_log::record::{Header, Kind, Record, RecordMeta};
-    use tandem_log::{FlashId, Geometry, Sector, Seq};
+    use tandem_log::{FlashId, Geometry, Seq};
 
     use super::*;
     use crate::holder::{Completion, Stream};

@@ -9,6 +9,7 @@ mod backlog;
 mod cache;
 mod copy;
 mod device;
+mod drafts;
 mod excerpts;
 mod flash;
 mod held;
@@ -27,12 +28,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::record::Record;
-use tandem_log::{DiskId, Epoch, HostId, Seq};
+use tandem_log::draft::Draft;
+use tandem_log::record::{Header, Record};
+use tandem_log::{DiskId, Epoch, HostId, Seq, Span};
 
 pub use self::append::{Completion, Stream};
 pub use self::copy::{CopyPace, MAX_PAUSE};
 pub use self::device::Device;
+pub use self::drafts::Drafts;
+use self::drafts::NoRecord;
 pub use self::excerpts::{Batch, Batches, Reader};
 pub use self::flash::{Examinations, FlashError, Waiter, monitor_flash};
 pub use self::pool::SegmentPool;
@@ -44,7 +48,7 @@ pub use self::store::Store;
 use crate::calls::Answer;
 use crate::disk::Disk;
 use crate::limits::CLAIM_TIMEOUT;
-use crate::message::{AppendContext, Body, HolderRequest, Reply};
+use crate::message::{AppendContext, Body, DraftId, HolderRequest, Reply, StagedRecord};
 use crate::node::{Node, Stage};
 use crate::rules::{Rule, holds};
 use crate::{Lane, Time, Urgency};
@@ -74,43 +78,69 @@ impl Disk {
     }
 }
 
-/// The mirror's half of the write path. Without a record, it only renews the owner's lease.
-pub fn append(node: &Rc<Node>, from: HostId, asked: AppendContext, record: Option<Bytes>) {
+/// What an owner has sent to its mirror.
+pub enum Delivery {
+    /// It only wants its lease renewed.
+    Nothing,
+    Record(Bytes),
+    Draft(DraftId, Draft),
+    StagedRecord(StagedRecord),
+}
+
+/// The mirror's half of the write path.
+pub fn append(node: &Rc<Node>, from: HostId, asked: AppendContext, delivery: Delivery) {
     if node.stage.get() == Stage::Recovering {
         return;
     }
     let (disk, arrived) = (Disk::follow(node, asked.disk), node.now());
     // A lease needs no more than the claim. A record counts only if a recovery could place it.
-    let is_lease = record.is_none();
+    let is_lease = matches!(delivery, Delivery::Nothing);
     let is_ready = move |disk: &Disk| {
         disk.has_seen(asked.epoch) && (is_lease || disk.has_recorded_opening(asked.epoch))
     };
     if is_ready(&disk) {
-        return accept(&disk, from, asked, arrived, record);
+        return accept(&disk, from, asked, arrived, delivery);
     }
     let watched = disk.in_use();
     node.spawn(Urgency::Guest, async move {
         let _watched = watched;
         let ready = disk.changed.until(|| is_ready(&disk));
         if disk.node.clock.within(CLAIM_TIMEOUT, ready).await.is_some() {
-            accept(&disk, from, asked, arrived, record);
+            accept(&disk, from, asked, arrived, delivery);
         }
     });
 }
 
-fn accept(disk: &Disk, from: HostId, asked: AppendContext, arrived: Time, record: Option<Bytes>) {
-    let Some(bytes) = record else { return disk.acknowledge(from, asked, arrived, Seq(0)..Seq(0)) };
+fn accept(disk: &Disk, from: HostId, asked: AppendContext, arrived: Time, delivery: Delivery) {
     let node = &disk.node;
-    let record = match Record::parse(&bytes) {
-        Ok(record) if disk.fits(&record) => record,
-        Ok(_) => return node.reject_record(from, &"it does not belong in this disk's log"),
-        Err(why) => return node.reject_record(from, &why),
-    };
     if !disk.is_current_epoch(from, asked.epoch) {
         return;
     }
+    let record = match delivery {
+        Delivery::Nothing => return disk.acknowledge(from, asked, arrived, Seq(0)..Seq(0)),
+        Delivery::Draft(id, draft) if draft.is_sound() => {
+            disk.drafts.borrow_mut().keep(asked.epoch, id, draft, node.now());
+            return node.send(from, Lane::Fast, Body::Staged { asked, id });
+        }
+        Delivery::Draft(..) => return node.reject_record(from, &"a draft is out of bounds"),
+        Delivery::Record(bytes) => match Record::parse(&bytes) {
+            Ok(record) => record,
+            Err(why) => return node.reject_record(from, &why),
+        },
+        Delivery::StagedRecord(StagedRecord { draft, meta, committed, checksum }) => {
+            let header = Header { disk: disk.id, epoch: asked.epoch, committed, meta };
+            match disk.drafts.borrow_mut().record(draft, header, checksum) {
+                Ok(record) => record,
+                Err(NoRecord::Differs) => return node.reject_record(from, &"its draft differs"),
+                // The owner sends the whole record once it is late.
+                Err(NoRecord::Unknown) => return,
+            }
+        }
+    };
     let then = Completion::Acknowledge(from, asked, arrived);
-    if node.has_copy(disk.id, &record.seqs()) {
+    if !disk.fits(&record) {
+        node.reject_record(from, &"it does not belong in this disk's log");
+    } else if node.has_copy(disk.id, &record.seqs()) {
         disk.acknowledge(from, asked, arrived, record.seqs());
     } else if node.append(disk.id, Stream::Live, &[record], then) == 0 {
         node.pong(from, None);
@@ -146,8 +176,9 @@ pub async fn serve(
         }
         HolderRequest::Put(bytes) => {
             let records = Record::parse_run(disk.id, &bytes);
-            let size: usize = records.iter().map(|record| record.bytes().len()).sum();
-            let sound = size == bytes.len() && records.iter().all(|record| disk.fits(record));
+            let size: u64 = records.iter().map(|record| record.seqs().bytes()).sum();
+            let sound =
+                size == bytes.len() as u64 && records.iter().all(|record| disk.fits(record));
             if !sound {
                 node.reject_record(from, &"a run of records is damaged or out of place");
             }

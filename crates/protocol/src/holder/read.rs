@@ -76,13 +76,26 @@ impl Node {
         if self.store.borrow_mut().segment(at.segment).life != life {
             return Vec::new();
         }
-        let records = Record::parse_run(disk, &bytes);
+        let records = self.parse_run(disk, bytes).await;
         if records.first().is_some_and(|first| first.seqs().start == seqs.start) {
             return records;
         }
         // Bad sectors can be slow to fail, so the reader goes on to another holder meanwhile.
-        self.start_verifying(at.segment);
+        if self.store.borrow_mut().segment(at.segment).life == life {
+            self.start_verifying(at.segment);
+        }
         Vec::new()
+    }
+
+    /// Verifies records as [`Record::parse_run`] does, on whichever thread has time.
+    pub async fn parse_run(&self, disk: DiskId, bytes: Bytes) -> Vec<Record> {
+        self.compute(bytes.len() as u64, move || Record::parse_run(disk, &bytes)).await
+    }
+
+    /// Puts records in one buffer, on whichever thread has time.
+    pub async fn join(&self, records: Vec<Record>) -> Bytes {
+        let bytes = records.iter().map(|record| record.seqs().bytes()).sum();
+        self.compute(bytes, move || Record::join(&records)).await
     }
 
     /// Enough for a segment of 4 KiB writes.

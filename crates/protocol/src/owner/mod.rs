@@ -159,7 +159,7 @@ impl Owner {
         self.blocked.take();
         self.enter(Phase::Serving);
 
-        self.spawn(Urgency::Guest, Self::admit_in_steps);
+        self.spawn(Urgency::GuestBulk, Self::admit_in_steps);
         self.spawn(Urgency::Guest, Self::chase_late_records);
         self.spawn(Urgency::Guest, Self::keep_journal);
         self.spawn(Urgency::Guest, Self::keep_lease);
@@ -268,6 +268,7 @@ impl Owner {
         if self.phase() > Phase::Opening {
             self.sweeps.borrow_mut().sample(self.node.now());
             self.write_path().rotate_mirrors();
+            self.write_path().expire_drafts();
             // How many mirrors a lease takes changes with the state of this host's flash.
             self.lease.wanted.notify();
             self.lease.renewed.notify();

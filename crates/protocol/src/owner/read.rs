@@ -11,7 +11,6 @@ use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_util::{StreamExt, future::join_all, stream};
 use tandem_log::index::BLOCK_SECTORS;
-use tandem_log::record::MAX_DATA_SECTORS;
 use tandem_log::{Sector, Span, buffer};
 
 use super::Owner;
@@ -22,10 +21,8 @@ use crate::holder::{Batch, Reader, Stream};
 use crate::rules::{Rule, holds};
 use crate::task::{unless, yield_now};
 use crate::write::cut;
-use crate::{Action, ArrayOp, GuestError, GuestRequest, ReadData, Urgency};
+use crate::{Action, ArrayOp, GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
 
-/// Reading this much takes a few microseconds, so it is done in one step and ahead of bulk work.
-const SMALL_READ_SECTORS: u64 = MAX_DATA_SECTORS;
 /// A large read is done in slices, each by a task of its own, so that a poll advances only one.
 pub(super) const SLICE_SECTORS: u64 = 256;
 const SLICES_AT_ONCE: usize = 8;
@@ -35,7 +32,7 @@ const RETRY: Duration = Duration::from_millis(10);
 type Slice = (Vec<Part>, bool);
 
 pub fn read_urgency(range: &Range<Sector>) -> Urgency {
-    if range.sectors() <= SMALL_READ_SECTORS { Urgency::Guest } else { Urgency::GuestBulk }
+    if range.bytes() <= SMALL_REQUEST_BYTES { Urgency::Guest } else { Urgency::GuestBulk }
 }
 
 /// Joins a slice's parts if they are tiny, because each keeps a buffer of a block or more in use

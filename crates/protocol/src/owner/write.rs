@@ -6,7 +6,8 @@
 //! 4. `commit` puts it in the index and answers the guest.
 //!
 //! A small write is admitted as it arrives. Large writes, and any that had to wait, are admitted by
-//! [`WritePath::admit_step`], so that the driver can send answers between any two steps.
+//! [`WritePath::admit_step`], so that the driver can send answers between any two steps. Before a
+//! large write is admitted, `stage` sends its data to the mirrors: see [`crate::write::staging`].
 //!
 //! If it is late, [`WritePath::chase_oldest`] sends it to a standby, and then to the array journal.
 
@@ -16,28 +17,30 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use tandem_log::draft::MAX_DRAFT_SECTORS;
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span};
 
-use super::send_window::SendWindow;
+use super::send_window::{SendWindow, Traffic};
 use super::through::Priority;
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
-use crate::limits::{COMMIT_WINDOW_BYTES, MIRROR_GRACE};
-use crate::message::{AppendContext, Body, Health};
+use crate::limits::{COMMIT_WINDOW_BYTES, MIRROR_GRACE, STAGING_WINDOW_BYTES};
+use crate::message::{AppendContext, Body, DraftId, Health, StagedRecord};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::write::admission::{Admission, InDoubt, Size, WriteKey, WritePart};
 use crate::write::commit_queue::{CommitQueue, LocalCopy, Pending};
-use crate::write::replica_set::{Choice, ReplicaSet};
+use crate::write::replica_set::{Choice, MemberSet, ReplicaSet};
+use crate::write::staging::Staging;
 use crate::write::throttle::{Throttle, Usage};
 use crate::*;
 
-/// One step of admission copies and checksums about this much: one record of a large write.
-const STEP_BYTES: u64 = MAX_DATA_SECTORS * SECTOR_BYTES;
-/// What even the smallest write counts for in a step.
-const WRITE_COST_BYTES: u64 = 4 << 10;
+/// One step of admission numbers the records of one draft, or as many small writes as take as long.
+const STEP_BYTES: u64 = MAX_DRAFT_SECTORS * SECTOR_BYTES;
+/// How much of a disk's large writes may be uncommitted when their records have to be sent whole.
+const UNSTAGED_WINDOW_BYTES: u64 = MAX_DATA_SECTORS * SECTOR_BYTES;
 /// The rate of large writes that a disk is sure of, for round trips up to the longest.
 const LARGE_BYTES_PER_MICROSECOND: u64 = 100;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
@@ -45,10 +48,12 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// All that a claim's writes change, apart from the index and the replica map.
 pub struct WriteState {
     pub admission: Admission,
+    staging: Staging,
     pub throttle: Throttle,
     pub replicas: ReplicaSet,
     pub commits: CommitQueue<Waiter>,
     send_window: SendWindow,
+    draft_window: SendWindow,
     /// Since when writes have found no way into the log.
     unmirrored_since: Option<Time>,
 }
@@ -57,10 +62,12 @@ impl WriteState {
     pub fn new(spec: &DiskSpec, node: &Node) -> Self {
         Self {
             admission: Admission::default(),
+            staging: Staging::default(),
             throttle: Throttle::default(),
             replicas: ReplicaSet::new(spec.copies, node.tuning.hedge_after),
             commits: CommitQueue::new(Seq(0)),
-            send_window: SendWindow::new(node.shard.clone()),
+            send_window: SendWindow::new(node.shard.clone(), Traffic::Records),
+            draft_window: SendWindow::new(node.shard.clone(), Traffic::Drafts),
             unmirrored_since: None,
         }
     }
@@ -121,6 +128,8 @@ impl Drop for WritePath<'_> {
     fn drop(&mut self) {
         let bytes = self.state.commits.uncommitted_bytes();
         self.state.send_window.set(bytes);
+        let bytes = self.state.staging.unconfirmed_bytes();
+        self.state.draft_window.set(bytes);
     }
 }
 
@@ -129,6 +138,8 @@ impl WritePath<'_> {
     pub fn write(&mut self, request: GuestRequest, range: Range<Sector>, doubt: Option<InDoubt>) {
         if self.state.admission.push(request, range, doubt) == Size::Small {
             self.admit_next();
+        } else {
+            self.stage();
         }
         self.admit_soon();
     }
@@ -142,17 +153,21 @@ impl WritePath<'_> {
 
     /// Admits waiting writes for a few microseconds. Returns whether more may be able to go.
     pub fn admit_step(&mut self) -> bool {
-        let mut spent_bytes = 0;
-        while spent_bytes < STEP_BYTES {
-            let Some(log_bytes) = self.admit_next() else { return false };
-            spent_bytes += log_bytes.max(WRITE_COST_BYTES);
+        let (mut spent_bytes, mut has_more) = (0, true);
+        while has_more && spent_bytes < STEP_BYTES {
+            self.stage();
+            match self.admit_next() {
+                Some(log_bytes) => spent_bytes += log_bytes.max(SMALL_REQUEST_BYTES),
+                None => has_more = false,
+            }
         }
-        self.state.admission.next(self.large_window_bytes()).is_some()
+        self.stage();
+        has_more && self.state.admission.next(self.large_may_go()).is_some()
     }
 
     /// Admits one write, or one part of it, unless all must wait. Returns the bytes that it logged.
     fn admit_next(&mut self) -> Option<u64> {
-        let key = self.state.admission.next(self.large_window_bytes());
+        let key = self.state.admission.next(self.large_may_go());
         let key = key.filter(|_| self.owner.phase() == Phase::Serving)?;
         match self.route() {
             Route::Log => Some(self.admit_to_log(key)),
@@ -222,8 +237,17 @@ impl WritePath<'_> {
         self.probe(|| Probe::Appended { write: admission.id(key), seq: commits.next(), copies });
         let (part, data) = self.state.admission.take_record(key, &self.owner.index.borrow());
         let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
-        let log_bytes =
-            self.append(kind, part.range.clone(), &data.unwrap_or_default(), Waiter::Guest(part));
+        let header = self.next_header(kind, part.range.clone());
+        let log_bytes = header.meta.seqs.bytes();
+        let (record, staged) = match self.state.staging.next_of(key) {
+            Some(staged) => {
+                let record = staged.draft.record(header).expect("drafts are cut as records are");
+                (record, Some((staged.id, staged.holders(self.node.now()))))
+            }
+            None => (Record::new(header, &data.unwrap_or_default()), None),
+        };
+        self.state.staging.admitted(key, part.range.end);
+        self.push(record, staged, Waiter::Guest(part));
         self.charge(1, log_bytes);
         log_bytes
     }
@@ -231,6 +255,7 @@ impl WritePath<'_> {
     fn admit_to_array(&mut self, key: WriteKey, priority: Priority) {
         self.probe(|| Probe::WritingThrough(self.state.admission.id(key)));
         let (part, data) = self.state.admission.take_rest(key);
+        self.state.staging.admitted(key, part.range.end);
         self.charge(
             data.as_ref().map_or(1, |_| part.range.sectors().div_ceil(MAX_DATA_SECTORS)),
             0,
@@ -249,21 +274,29 @@ impl WritePath<'_> {
         }
     }
 
-    /// Numbers a record, and sends it to the mirrors and to flash at once. Returns its size.
-    pub fn append(&mut self, kind: Kind, range: Range<Sector>, data: &[u8], waiter: Waiter) -> u64 {
-        let (owner, WriteState { commits, replicas, .. }) = (self.owner, &mut *self.state);
+    /// Appends a record that is not a guest's write.
+    pub fn append(&mut self, kind: Kind, range: Range<Sector>, data: &[u8], waiter: Waiter) {
+        self.push(Record::new(self.next_header(kind, range), data), None, waiter);
+    }
+
+    fn next_header(&self, kind: Kind, range: Range<Sector>) -> Header {
+        let commits = &self.state.commits;
         let meta = RecordMeta::new(commits.next(), kind, range, self.node.geometry.sector_bytes);
-        let log_bytes = meta.seqs.bytes();
+        let (disk, epoch) = (self.owner.disk.id, self.owner.epoch);
+        Header { disk, epoch, committed: commits.committed(), meta }
+    }
+
+    /// Sends the log's next record to the mirrors and to flash at once. `staged` is the draft that
+    /// it was made of, and the members that have that.
+    fn push(&mut self, record: Record, staged: Option<(DraftId, MemberSet)>, waiter: Waiter) {
+        let (owner, WriteState { commits, replicas, .. }) = (self.owner, &mut *self.state);
         if !holds(Rule::ShowOnlyCommitted) {
-            owner.index.borrow_mut().apply(&meta);
+            owner.index.borrow_mut().apply(record.meta());
         }
-        let (disk, epoch, committed) = (owner.disk.id, owner.epoch, commits.committed());
-        let record = Record::new(Header { disk, epoch, committed, meta }, data);
         let pending = commits.push(record, waiter, self.node.now());
-        send_to_mirrors(owner, replicas, pending);
+        send_to_mirrors(owner, replicas, pending, staged);
         store_locally(owner, pending);
         self.watch_oldest();
-        log_bytes
     }
 
     /// This host's flash has finished writing some records.
@@ -342,11 +375,24 @@ impl WritePath<'_> {
     }
 }
 
-fn send_to_mirrors(owner: &Owner, replicas: &ReplicaSet, pending: &mut Pending<Waiter>) {
-    for host in replicas.recipients(&mut pending.sent) {
-        let (asked, record) = (owner.asking(), pending.record.bytes().clone());
-        owner.node.probe(asked.disk, || Probe::Sent { seq: pending.record.seqs().start, to: host });
-        owner.node.send(host, Lane::Fast, Body::Append { asked, record });
+fn send_to_mirrors(
+    owner: &Owner,
+    replicas: &ReplicaSet,
+    Pending { record, sent, .. }: &mut Pending<Waiter>,
+    staged: Option<(DraftId, MemberSet)>,
+) {
+    for (host, member) in replicas.recipients(sent) {
+        let asked = owner.asking();
+        let body = match staged.filter(|(_, holders)| holders.has(member)) {
+            Some((draft, _)) => {
+                let Header { meta, committed, .. } = record.header().clone();
+                let record = StagedRecord { draft, meta, committed, checksum: record.checksum() };
+                Body::AppendStaged { asked, record }
+            }
+            None => Body::Append { asked, record: record.bytes() },
+        };
+        owner.node.probe(asked.disk, || Probe::Sent { seq: record.seqs().start, to: host });
+        owner.node.send(host, Lane::Fast, body);
     }
 }
 
@@ -354,6 +400,76 @@ fn store_locally(owner: &Owner, pending: &mut Pending<Waiter>) {
     let (record, then) = (std::slice::from_ref(&pending.record), Completion::Commit(owner.epoch));
     if owner.node.append(owner.disk.id, Stream::Live, record, then) > 0 {
         pending.local = LocalCopy::Writing;
+    }
+}
+
+/// Large writes, before they have a place in the log.
+impl WritePath<'_> {
+    fn can_stage(&self) -> bool {
+        self.state.admission.has_large()
+            && self.owner.phase() == Phase::Serving
+            && self.entry.spec.policy == Policy::WriteBack
+            && self.check_write_back().is_ok()
+    }
+
+    /// Sends the next drafts to the mirrors, and the earlier ones to any mirror that is new.
+    fn stage(&mut self) {
+        if !self.can_stage() {
+            return;
+        }
+        let window_bytes = STAGING_WINDOW_BYTES + self.bytes_on_their_way();
+        let WriteState { admission, staging, replicas, draft_window, .. } = &mut *self.state;
+        while staging.bytes() < window_bytes
+            && draft_window.has_room(staging.unconfirmed_bytes())
+            && let Some((write, draft)) = admission.next_draft()
+        {
+            staging.push(write, draft, self.node.now());
+        }
+        for staged in staging.iter_mut() {
+            for (host, _) in replicas.recipients(&mut staged.sent) {
+                let (asked, draft) = (self.owner.asking(), staged.draft.clone());
+                self.node.send(host, Lane::Bulk, Body::Stage { asked, id: staged.id, draft });
+            }
+        }
+    }
+
+    /// Call it at each heartbeat.
+    pub fn expire_drafts(&mut self) {
+        self.state.staging.expire(self.node.now());
+    }
+
+    /// A mirror has a draft in its memory.
+    pub fn draft_confirmed(&mut self, from: Identity, asked: AppendContext, id: DraftId) {
+        let member = self.state.replicas.member(from).filter(|_| asked.epoch == self.owner.epoch);
+        if let Some(member) = member {
+            self.state.staging.confirm(id, member, asked.at, self.node.now());
+            self.admit_soon();
+        }
+    }
+
+    /// Whether the next record of a large write may be admitted. While its draft is on its way, this
+    /// sets the alarm for when that will be late.
+    fn large_may_go(&self) -> bool {
+        let (WriteState { admission, staging, replicas, .. }, now) =
+            (&*self.state, self.node.now());
+        let mut window_bytes = UNSTAGED_WINDOW_BYTES;
+        if let Some(next) = staging.oldest().filter(|_| self.can_stage()) {
+            if replicas.is_enough(self.node, next.holders(now)) {
+                window_bytes = self.node.tuning.large_write_window_bytes.max(1);
+            } else if now < staging.late_at(next) {
+                self.probe(|| Probe::Held(Hold::Draft));
+                self.owner.alarm.set(staging.late_at(next));
+                return false;
+            }
+        }
+        admission.large_uncommitted_bytes() < window_bytes + self.bytes_on_their_way()
+    }
+
+    /// What is merely on its way to a distant mirror is in nobody's way, so windows grow with the
+    /// round trip.
+    fn bytes_on_their_way(&self) -> u64 {
+        let round_trip = self.state.replicas.round_trip().min(LONGEST_ROUND_TRIP);
+        round_trip.as_micros() as u64 * LARGE_BYTES_PER_MICROSECOND
     }
 }
 
@@ -413,7 +529,8 @@ impl WritePath<'_> {
     /// Sends the uncommitted records to the active members that lack them.
     fn send_pending(&mut self) {
         let WriteState { commits, replicas, .. } = &mut *self.state;
-        commits.iter_mut().for_each(|pending| send_to_mirrors(self.owner, replicas, pending));
+        commits.iter_mut().for_each(|it| send_to_mirrors(self.owner, replicas, it, None));
+        self.admit_soon();
     }
 
     /// Starts to count members that the entry lists.
@@ -429,6 +546,7 @@ impl WritePath<'_> {
     pub fn remove_member(&mut self, host: HostId) {
         if let Some(member) = self.state.replicas.remove(host) {
             self.state.commits.forget(member);
+            self.state.staging.forget(member);
             // A read may be about to rely on its lease.
             self.owner.lease.wanted.notify();
         }
@@ -455,14 +573,6 @@ impl WritePath<'_> {
 
 /// Room and space.
 impl WritePath<'_> {
-    /// What is merely on its way to a distant mirror is in nobody's way, so the window grows with
-    /// the round trip.
-    fn large_window_bytes(&self) -> u64 {
-        let round_trip = self.state.replicas.round_trip().min(LONGEST_ROUND_TRIP);
-        let on_its_way = round_trip.as_micros() as u64 * LARGE_BYTES_PER_MICROSECOND;
-        self.node.tuning.large_write_window_bytes.max(1) + on_its_way
-    }
-
     /// The uncommitted records must fit, for a takeover, into the journal's reserve, and with
     /// those of the shard's other disks into the queue of a link.
     pub fn has_room_to_append(&self) -> bool {

@@ -8,16 +8,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use slab::Slab;
+use tandem_log::draft::{Draft, MAX_DRAFT_SECTORS};
 use tandem_log::index::Index;
 use tandem_log::record::MAX_DATA_SECTORS;
 use tandem_log::{Sector, Span};
 
 use super::cut;
 use crate::rules::{Rule, holds};
-use crate::{GuestId, GuestOp, GuestRequest};
-
-/// A write of more than this is large.
-const SMALL_WRITE_SECTORS: u64 = 32;
+use crate::{GuestId, GuestOp, GuestRequest, SMALL_REQUEST_BYTES};
 
 /// Which queue a write is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,6 +68,8 @@ struct Write {
     request: GuestRequest,
     arrival: u64,
     range: Range<Sector>,
+    /// Where the part that has been given drafts ends.
+    drafted: Sector,
     /// Where the part that has not been admitted starts.
     admitted: Sector,
     /// Where the part that is not yet safe starts. Parts finish in order.
@@ -84,7 +84,7 @@ impl Write {
     }
 
     fn is_large(&self) -> bool {
-        self.has_data() && self.range.sectors() > SMALL_WRITE_SECTORS
+        self.has_data() && self.range.bytes() > SMALL_REQUEST_BYTES
     }
 
     /// Its data for a part of its range, or `None` for zeros.
@@ -110,7 +110,8 @@ impl Admission {
         if finished < tried {
             self.resumed.push(self.writes.vacant_key());
         }
-        let write = Write { request, arrival, range, admitted: finished, finished, tried };
+        let (drafted, admitted) = (finished, finished);
+        let write = Write { request, arrival, range, drafted, admitted, finished, tried };
         let (size, queue) = match write.is_large() {
             true => (Size::Large, &mut self.large),
             false => (Size::Small, &mut self.small),
@@ -119,14 +120,33 @@ impl Admission {
         size
     }
 
-    /// The write to admit next. Small writes go first, and large ones only while their window has
-    /// room. Where writes are held back that would starve the large, so then the oldest goes first,
+    /// The write to admit next. Small writes go first, and large ones only if the caller says that
+    /// one may. Where writes are held back that would starve the large, so then the oldest goes first,
     /// and a small write still goes after each part of a large one.
-    pub fn next(&self, large_window_bytes: u64) -> Option<WriteKey> {
-        let gives_way = self.large_uncommitted_bytes >= large_window_bytes
+    pub fn next(&self, large_may_go: bool) -> Option<WriteKey> {
+        let gives_way = !large_may_go
             || (!self.small.is_empty() && (self.last_was_large || !self.is_contended));
         let heads = self.large.front().filter(|_| !gives_way).into_iter().chain(self.small.front());
         heads.min_by_key(|key| self.writes[**key].arrival).map(|key| WriteKey(*key))
+    }
+
+    pub fn has_large(&self) -> bool {
+        !self.large.is_empty()
+    }
+
+    /// How much of the large writes is in the log, and has yet to commit.
+    pub fn large_uncommitted_bytes(&self) -> u64 {
+        self.large_uncommitted_bytes
+    }
+
+    /// Makes a draft of the first part of the large writes that has none and has not been admitted.
+    pub fn next_draft(&mut self) -> Option<(WriteKey, Draft)> {
+        let rest = |write: &Write| write.drafted.max(write.admitted)..write.range.end;
+        let key = *self.large.iter().find(|key| !rest(&self.writes[**key]).is_empty())?;
+        let write = &mut self.writes[key];
+        let range = cut(rest(write), MAX_DRAFT_SECTORS).next()?;
+        write.drafted = range.end;
+        Some((WriteKey(key), Draft::new(range.start, write.data(&range)?)))
     }
 
     /// Notes that the write which [`Self::next`] gave was not allowed to go.
@@ -239,7 +259,8 @@ mod tests {
     }
 
     fn admit(admission: &mut Admission) -> Option<WritePart> {
-        admission.next(WINDOW_BYTES).map(|key| admission.take_record(key, &Index::default()).0)
+        let large_may_go = admission.large_uncommitted_bytes() < WINDOW_BYTES;
+        admission.next(large_may_go).map(|key| admission.take_record(key, &Index::default()).0)
     }
 
     #[test]

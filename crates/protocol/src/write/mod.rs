@@ -6,25 +6,13 @@
 //! | `admission` | which waiting write goes next, and when a write is complete |
 //! | `throttle` | whether it must wait, for the operator's limit or for space |
 //! | `replica_set` | which mirrors get its records, and whose acknowledgements count |
+//! | `staging` | which parts of large writes go to the mirrors ahead of their records, and when they are there |
 //! | `commit_queue` | when a record commits, and what to do about one that is late |
 
 pub mod admission;
 pub mod commit_queue;
 pub mod replica_set;
+pub mod staging;
 pub mod throttle;
 
-use std::ops::Range;
-
-use tandem_log::Sector;
-use tandem_log::index::BLOCK_SECTORS;
-
-/// Cuts a range into parts of at most `limit` sectors. Every cut falls between two blocks.
-pub fn cut(range: Range<Sector>, limit: u64) -> impl Iterator<Item = Range<Sector>> {
-    let mut rest = range;
-    std::iter::from_fn(move || {
-        let whole = rest.end - rest.start <= limit;
-        let boundary = || Sector((rest.start.0 + limit) / BLOCK_SECTORS * BLOCK_SECTORS);
-        let end = if whole { rest.end } else { boundary() };
-        Some(std::mem::replace(&mut rest.start, end)..end).filter(|part| !part.is_empty())
-    })
-}
+pub use tandem_log::cut;

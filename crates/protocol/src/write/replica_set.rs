@@ -52,7 +52,7 @@ impl MemberSet {
         Self(self.0 & !other.0)
     }
 
-    fn has(self, other: Self) -> bool {
+    pub fn has(self, other: Self) -> bool {
         self.0 & other.0 == other.0
     }
 }
@@ -179,9 +179,22 @@ impl ReplicaSet {
     }
 
     /// The active members that are not in `sent`, which it adds them to.
-    pub fn recipients(&self, sent: &mut MemberSet) -> impl Iterator<Item = HostId> {
+    pub fn recipients<'a>(
+        &'a self,
+        sent: &mut MemberSet,
+    ) -> impl Iterator<Item = (HostId, MemberSet)> + use<'a> {
         let before = std::mem::replace(sent, sent.with(self.active));
-        self.side(true).filter(move |it| !before.has(it.bit)).map(|member| member.identity.host)
+        self.side(true).filter(move |it| !before.has(it.bit)).map(|it| (it.identity.host, it.bit))
+    }
+
+    /// Whether enough active members are in a set for a record to commit with those alone.
+    pub fn is_enough(&self, hosts: &impl Hosts, members: MemberSet) -> bool {
+        MemberSet(self.active.0 & members.0).len() >= self.mirrors_needed(hosts)
+    }
+
+    /// The member that is this run of a host, if there is one.
+    pub fn member(&self, identity: Identity) -> Option<MemberSet> {
+        self.members.iter().find(|member| identity.is(&member.identity)).map(|member| member.bit)
     }
 
     /// Renews a member's lease from `asked_at`, and returns its bit. An answer from any run but the
@@ -357,7 +370,7 @@ mod tests {
     }
 
     fn recipients(replicas: &ReplicaSet, sent: &mut MemberSet) -> Vec<String> {
-        replicas.recipients(sent).map(|host| host.to_string()).collect()
+        replicas.recipients(sent).map(|(host, _)| host.to_string()).collect()
     }
 
     fn active(replicas: &ReplicaSet) -> Vec<String> {

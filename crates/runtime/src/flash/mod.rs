@@ -28,6 +28,8 @@ const GUEST_WINDOW_BYTES: u64 = 2 << 20;
 const OPERATION_BYTES: u64 = 8 << 10;
 /// Guests' reads start this much at a time, so that they hold up no write for long.
 const READ_BATCH_BYTES: u64 = 64 << 10;
+/// Their large reads start a slice at a time.
+const LARGE_READ_BATCH_BYTES: u64 = 128 << 10;
 /// Their writes start this much at a time, which in memory is about ten microseconds of copying.
 const WRITE_BATCH_BYTES: u64 = 192 << 10;
 
@@ -106,7 +108,7 @@ impl Flash {
 
     /// Starts a few microseconds' worth of guests' large reads. Returns whether any could start.
     pub fn start_large_reads(&mut self) -> bool {
-        let started = self.start(Class::LargeRead, READ_BATCH_BYTES);
+        let started = self.start(Class::LargeRead, LARGE_READ_BATCH_BYTES);
         if started {
             self.device.submit();
             self.reap();
@@ -119,7 +121,7 @@ impl Flash {
     pub fn step(&mut self) -> bool {
         let started = self.start(Class::Background, OPERATION_BYTES);
         self.device.submit();
-        started | self.device.step() | self.reap()
+        started | self.reap()
     }
 
     /// The operations that have left their queues for the device since this was last called.

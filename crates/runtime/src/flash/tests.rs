@@ -91,7 +91,7 @@ fn a_file_that_loses_both_superblocks_keeps_its_segments_under_a_new_identity() 
     let meta = RecordMeta::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
     let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
     let second_segment = SEGMENTS_OFFSET + before.geometry.segment_bytes;
-    scratch.overwrite(second_segment, Record::new(header, &[]).bytes());
+    scratch.overwrite(second_segment, &Record::new(header, &[]).bytes());
     if !labelled {
         // This file system takes no labels, so the file could be anybody's.
         return assert!(matches!(scratch.open(), Err(FlashError::Foreign)));
@@ -237,7 +237,7 @@ fn a_4kn_device_with_a_format_of_small_sectors_is_formatted_again_unless_it_hold
         if holds_a_record {
             let meta = RecordMeta::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
             let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
-            scratch.overwrite(SEGMENTS_OFFSET, Record::new(header, &[]).bytes());
+            scratch.overwrite(SEGMENTS_OFFSET, &Record::new(header, &[]).bytes());
         }
         let Some(device) = LoopDevice::over(&mut scratch) else { return };
         scratch.settings.sector_bytes = 4096;
@@ -316,7 +316,10 @@ impl Rig {
                 bypass_cache(&file, 512).ok();
             }
             let device: Box<dyn Device> = match kind {
-                "inline" => Box::new(Inline::new(MemoryFile::new(file, SIZE).unwrap().view())),
+                "inline" => Box::new(Inline::new(
+                    MemoryFile::new(file, SIZE).unwrap(),
+                    Box::new(|work| work()),
+                )),
                 "threads" => {
                     Box::new(Threads::new(file.into(), &FailedSyncs::default(), &bell).unwrap())
                 }
@@ -333,10 +336,17 @@ impl Rig {
         })
     }
 
+    /// Flash in memory on a host where no thread has time for bulk.
+    fn never_helped() -> Flash {
+        let file = MemoryFile::new(Scratch::new().open().unwrap().file, SIZE).unwrap();
+        Flash::new(Box::new(Inline::new(file, Box::new(drop))), Duration::ZERO)
+    }
+
     fn on(drive: &Drive) -> Self {
         let poll = Poll::new().unwrap();
         let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
-        let device = drive.device(poll.registry(), Token(0), &bell).unwrap();
+        let device =
+            drive.device(poll.registry(), Token(0), &bell, Box::new(|work| work())).unwrap();
         Self { flash: Flash::new(device, Duration::ZERO), poll, bell, scratch: Scratch::new() }
     }
 
@@ -476,7 +486,7 @@ fn an_operation_is_reported_as_started_when_it_leaves_the_queue_and_not_before()
     }
     assert_eq!(flash.take_started().count(), 0);
     flash.start_large_reads();
-    assert!(flash.take_started().eq([OpId(0)]));
+    assert!(flash.take_started().eq([OpId(0), OpId(1)]));
 }
 
 #[test]
@@ -528,11 +538,11 @@ fn injected_latency_delays_every_operation_and_blocks_none() {
 
 #[test]
 fn a_guest_does_not_wait_for_background_operations() {
-    let mut flash = Rig::each(Duration::ZERO).next().unwrap().flash;
+    let mut flash = Rig::never_helped();
     for op in 1..=100 {
         flash.enqueue(OpId(op), Urgency::Background, FlashOp::Read { offset: 0, len: 1 << 20 });
     }
-    assert!(flash.step() && flash.step());
+    assert!(flash.step() && !flash.step());
     assert_eq!(flash.queues[Class::Background as usize].waiting.len(), 99);
     flash.enqueue(OpId(0), Urgency::Guest, FlashOp::Read { offset: 0, len: 512 });
     flash.start_urgent();
@@ -541,7 +551,7 @@ fn a_guest_does_not_wait_for_background_operations() {
 
 #[test]
 fn neither_a_write_nor_a_small_read_waits_for_large_reads() {
-    let mut flash = Rig::each(Duration::ZERO).next().unwrap().flash;
+    let mut flash = Rig::never_helped();
     for op in 2..=100 {
         flash.enqueue(OpId(op), Urgency::GuestBulk, FlashOp::Read { offset: 0, len: 128 << 10 });
     }

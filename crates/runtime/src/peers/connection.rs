@@ -5,32 +5,79 @@ use std::io::{self, ErrorKind, Read, Write};
 use mio::event::Event;
 use mio::net::TcpStream;
 use tandem_protocol::{Identity, Lane};
-use tandem_tls::{MAX_RECORD_BYTES, Session};
+use tandem_tls::{MAX_RECORD_BYTES, RecordError, Session};
 
-use super::frame::{self, Payload};
+use super::frame::{self, Output, Payload};
 use super::handshake::ShardIndex;
 use super::queue::{Queue, Sizes};
 
 /// The most that one send takes from a queue. The kernel handles up to 64 KiB as one packet.
 pub const SEND_BYTES: usize = 60 << 10;
-/// The most if large messages are among them: the largest record, which takes about 12 µs.
-const LARGE_SEND_BYTES: usize = 37 << 10;
-/// The most that one receive takes: a whole send, with its TLS records' overhead.
-const RECEIVE_BYTES: usize = SEND_BYTES + 1024;
+/// A receive takes this much more than a send does, for the TLS records' headers and tags.
+const OVERHEAD_BYTES: usize = 1024;
+/// Data of this size is encrypted from where it is, which makes it a TLS record of its own.
+const UNCOPIED_BYTES: usize = 8 << 10;
 
 /// Working space that all of a thread's connections share, so that it stays in the cache.
 pub struct Scratch {
     plaintext: Vec<u8>,
     ciphertext: Vec<u8>,
     input: Box<[u8]>,
+    /// The most that one send moves of large messages, and one receive on the bulk lane.
+    bulk_step_bytes: usize,
 }
 
-impl Default for Scratch {
-    fn default() -> Self {
+impl Scratch {
+    pub fn new(bulk_step_bytes: usize) -> Self {
+        let most_bytes = SEND_BYTES.max(bulk_step_bytes) + OVERHEAD_BYTES;
         Self {
             plaintext: Vec::with_capacity(SEND_BYTES),
-            ciphertext: Vec::with_capacity(RECEIVE_BYTES),
-            input: vec![0; MAX_RECORD_BYTES + RECEIVE_BYTES].into(),
+            ciphertext: Vec::with_capacity(most_bytes),
+            input: vec![0; MAX_RECORD_BYTES + most_bytes].into(),
+            bulk_step_bytes,
+        }
+    }
+}
+
+/// Makes the bytes of one send.
+struct Sealer<'a> {
+    tls: Option<&'a mut Session>,
+    scratch: &'a mut Scratch,
+    result: Result<(), RecordError>,
+}
+
+impl<'a> Sealer<'a> {
+    fn new(tls: Option<&'a mut Session>, scratch: &'a mut Scratch) -> Self {
+        scratch.plaintext.clear();
+        scratch.ciphertext.clear();
+        Self { tls, scratch, result: Ok(()) }
+    }
+
+    /// Encrypts what has been gathered, and then `more`. Returns false if there is no TLS.
+    fn seal(&mut self, more: &[u8]) -> bool {
+        let (Some(tls), Scratch { plaintext, ciphertext, .. }) =
+            (&mut self.tls, &mut *self.scratch)
+        else {
+            return false;
+        };
+        if self.result.is_ok() {
+            self.result = tls.seal(plaintext, ciphertext).and_then(|()| tls.seal(more, ciphertext));
+        }
+        plaintext.clear();
+        true
+    }
+
+    fn finish(mut self) -> Result<&'a [u8], RecordError> {
+        let is_sealed = self.seal(&[]);
+        let Scratch { plaintext, ciphertext, .. } = self.scratch;
+        self.result.map(|()| if is_sealed { &ciphertext[..] } else { &plaintext[..] })
+    }
+}
+
+impl Output for Sealer<'_> {
+    fn put(&mut self, bytes: &[u8]) {
+        if bytes.len() < UNCOPIED_BYTES || !self.seal(bytes) {
+            self.scratch.plaintext.extend_from_slice(bytes);
         }
     }
 }
@@ -98,7 +145,9 @@ impl Connection {
         mut deliver: impl FnMut(M),
     ) -> io::Result<bool> {
         let start = self.partial_record.len();
-        let len = match self.socket.read(&mut scratch.input[start..start + RECEIVE_BYTES]) {
+        let limit = OVERHEAD_BYTES
+            + if self.lane == Lane::Bulk { scratch.bulk_step_bytes } else { SEND_BYTES };
+        let len = match self.socket.read(&mut scratch.input[start..start + limit]) {
             Ok(0) => return Err(io::Error::other("the peer closed the connection")),
             Ok(len) => len,
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -117,7 +166,7 @@ impl Connection {
             self.reader.feed(input, &mut deliver)?;
         }
         // A short read has emptied the socket, so no second call is needed to learn that.
-        Ok(len == RECEIVE_BYTES || self.closing)
+        Ok(len == limit || self.closing)
     }
 
     /// Makes one system call: for what the last left over, or else for the next part of `queue`.
@@ -133,17 +182,10 @@ impl Connection {
             self.unsent.drain(..len);
             return Ok(());
         }
-        scratch.plaintext.clear();
-        let limit = if sizes == Sizes::Small { SEND_BYTES } else { LARGE_SEND_BYTES };
-        queue.write(sizes, limit, &mut scratch.plaintext);
-        let bytes = match &mut self.tls {
-            Some(tls) => {
-                scratch.ciphertext.clear();
-                tls.seal(&scratch.plaintext, &mut scratch.ciphertext)?;
-                &scratch.ciphertext
-            }
-            None => &scratch.plaintext,
-        };
+        let limit = if sizes == Sizes::Small { SEND_BYTES } else { scratch.bulk_step_bytes };
+        let mut sealer = Sealer::new(self.tls.as_mut(), scratch);
+        queue.write(sizes, limit, &mut sealer);
+        let bytes = sealer.finish()?;
         let len = write(&mut self.socket, bytes)?;
         self.writable = len > 0;
         self.unsent.extend_from_slice(&bytes[len..]);

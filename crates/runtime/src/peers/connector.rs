@@ -48,10 +48,37 @@ pub enum Report {
     },
 }
 
+/// What the bulk thread calls itself in place of a shard's number.
+const BULK_THREAD: ShardIndex = ShardIndex::MAX;
+
+/// The threads of a daemon that have links.
+#[derive(Clone, Copy)]
+pub struct Threads {
+    pub shards: usize,
+    /// It comes after the shards.
+    pub has_bulk_thread: bool,
+}
+
+impl Threads {
+    fn names(self) -> impl Iterator<Item = ShardIndex> {
+        let shards = ShardIndex::try_from(self.shards).expect("a daemon has under 256 shards");
+        (0..shards).chain(self.has_bulk_thread.then_some(BULK_THREAD))
+    }
+
+    /// Which of them has this name, or stands in for a peer's thread that has.
+    fn place_of(self, name: ShardIndex) -> usize {
+        match name {
+            BULK_THREAD if self.has_bulk_thread => self.shards,
+            _ => usize::from(name) % self.shards,
+        }
+    }
+}
+
 struct Connector {
     local: Local,
     addresses: watch::Receiver<Addresses>,
-    /// One for each shard.
+    threads: Threads,
+    /// One for each thread.
     reports: Vec<doorbell::Sender<Report>>,
 }
 
@@ -64,6 +91,10 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    pub(super) fn is_bulk_thread(&self) -> bool {
+        self.dialler.shard == BULK_THREAD
+    }
+
     /// Has the shard's connections sent to `reports`.
     pub(super) fn attach(self, reports: doorbell::Sender<Report>) -> Dialler {
         // If the thread has ended, another shard failed to start, and the daemon is ending too.
@@ -85,16 +116,14 @@ impl Dialler {
     }
 }
 
-/// Starts the thread, and returns an endpoint for each of `shards`. The thread begins to connect
+/// Starts the thread, and returns an endpoint for each of `threads`. The thread begins to connect
 /// once every endpoint has become a `Peers`, and ends when all of those have been dropped.
 pub fn listen(
     local: Local,
     listener: std::net::TcpListener,
     addresses: watch::Receiver<Addresses>,
-    shards: usize,
+    threads: Threads,
 ) -> io::Result<Vec<Endpoint>> {
-    let last_shard = shards.checked_sub(1).and_then(|last| ShardIndex::try_from(last).ok());
-    let last_shard = last_shard.expect("a daemon has from 1 to 256 shards");
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     listener.set_nonblocking(true)?;
     let listener = {
@@ -102,7 +131,8 @@ pub fn listen(
         TcpListener::from_std(listener)?
     };
     let (dials, mut requests) = mpsc::unbounded_channel();
-    let (endpoints, attachments): (Vec<_>, Vec<_>) = (0..=last_shard)
+    let (endpoints, attachments): (Vec<_>, Vec<_>) = threads
+        .names()
         .map(|shard| {
             let (attach, attachment) = oneshot::channel();
             let dialler = Dialler { shard, dials: dials.clone() };
@@ -116,7 +146,7 @@ pub fn listen(
                 let Ok(shard) = attachment.await else { return };
                 reports.push(shard);
             }
-            let connector = Arc::new(Connector { local, addresses, reports });
+            let connector = Arc::new(Connector { local, addresses, threads, reports });
             tokio::spawn(connector.clone().accept(listener));
             while let Some(dial) = requests.recv().await {
                 tokio::spawn(connector.clone().dial(dial));
@@ -136,14 +166,15 @@ impl Connector {
             Some(address) => self.local.dial(shard, to, lane, address).await.map(Box::new),
             None => Err(HandshakeError::NoAddress),
         };
+        let place = self.threads.place_of(shard);
         if let Ok(connection) = &result {
-            self.tell_other_shards(shard.into(), connection.peer);
+            self.tell_other_shards(place, connection.peer);
         }
-        self.reports[usize::from(shard)].send(Report::Dialled { to, lane, result });
+        self.reports[place].send(Report::Dialled { to, lane, result });
     }
 
     fn hand_over(&self, connection: Connection) {
-        let shard = usize::from(connection.caller) % self.reports.len();
+        let shard = self.threads.place_of(connection.caller);
         self.tell_other_shards(shard, connection.peer);
         self.reports[shard].send(Report::Accepted(Box::new(connection)));
     }

@@ -48,6 +48,17 @@ impl Payload for Message {
     }
 }
 
+/// Where chunks are written.
+pub trait Output {
+    fn put(&mut self, bytes: &[u8]);
+}
+
+impl Output for Vec<u8> {
+    fn put(&mut self, bytes: &[u8]) {
+        self.extend_from_slice(bytes);
+    }
+}
+
 /// Messages of one class arrive in the order in which they were queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
@@ -96,16 +107,16 @@ impl Writer {
     }
 
     /// Appends a chunk with up to `limit` bytes of the current message. Returns how many.
-    pub fn write_chunk(&mut self, class: Class, limit: usize, out: &mut Vec<u8>) -> usize {
+    pub fn write_chunk(&mut self, class: Class, limit: usize, out: &mut impl Output) -> usize {
         let head = self.head.get(self.written..).unwrap_or_default();
         let data = &self.data[self.written.saturating_sub(self.head.len())..];
         let left = head.len() + data.len();
         let len = left.min(limit).min(u16::MAX.into());
         let head = &head[..len.min(head.len())];
         let [low, high] = (len as u16).to_le_bytes();
-        out.extend_from_slice(&[class as u8, low, high]);
-        out.extend_from_slice(head);
-        out.extend_from_slice(&data[..len - head.len()]);
+        out.put(&[class as u8, low, high]);
+        out.put(head);
+        out.put(&data[..len - head.len()]);
         self.written += len;
         if len == left {
             self.head.clear();

@@ -3,11 +3,12 @@
 //! A link promises nothing but to try. When it may have lost messages it says so, and the
 //! protocol sends again what still matters.
 //!
-//! No call that sends or receives "once" takes much more than 15 µs, however long the messages.
+//! On a shard, no call that sends or receives "once" takes much more than 15 µs, however long the
+//! messages.
 //!
 //! Each shard of a daemon has links of its own, behind one port ([`listen`]). A call from shard `i`
 //! reaches the peer's shard `i % count`, so hosts with equally many shards pair them off. Otherwise
-//! a message may arrive at any shard of its host.
+//! a message may arrive at any shard of its host. Bulk threads are paired in the same way.
 
 mod connection;
 mod connector;
@@ -22,7 +23,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::sync::{Arc, mpsc};
 
-pub use connector::{Addresses, Endpoint, listen};
+pub use connector::{Addresses, Endpoint, Threads, listen};
 use foldhash::HashMap;
 pub use handshake::Local;
 use mio::{Interest, Registry, Token};
@@ -34,11 +35,17 @@ use self::connection::{Connection, Scratch};
 use self::connector::{Dialler, Report};
 use self::frame::Payload;
 use self::link::{Link, LinkKey, Origin};
+pub use self::queue::SMALL_MESSAGE_BYTES;
 use self::queue::{Queue, Sizes};
 use crate::doorbell::Doorbell;
 
 /// A peer that is further behind than this has stopped reading, and its link is dropped.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
+
+/// The most of large messages that a shard sends or receives at a time: the largest record.
+const SHARD_STEP_BYTES: usize = 37 << 10;
+/// No small request waits for the bulk thread, so it takes a whole draft.
+const BULK_THREAD_STEP_BYTES: usize = 130 << 10;
 
 /// What the host must be told.
 #[derive(Debug, PartialEq)]
@@ -82,6 +89,8 @@ impl<M: Payload> Peers<M> {
         bell: &Arc<Doorbell>,
     ) -> Self {
         let (report, reports) = bell.channel();
+        let bulk_step_bytes =
+            if endpoint.is_bulk_thread() { BULK_THREAD_STEP_BYTES } else { SHARD_STEP_BYTES };
         Self {
             local: endpoint.host,
             registry,
@@ -92,7 +101,7 @@ impl<M: Payload> Peers<M> {
             dialler: endpoint.attach(report),
             reports,
             events: VecDeque::new(),
-            scratch: Scratch::default(),
+            scratch: Scratch::new(bulk_step_bytes),
         }
     }
 

@@ -8,11 +8,12 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use tandem_log::DiskId;
+use tandem_protocol::SMALL_REQUEST_BYTES;
 
-use super::frame::{CHUNK_HEADER_BYTES, CLASSES, Class, Payload, Writer};
+use super::frame::{CHUNK_HEADER_BYTES, CLASSES, Class, Output, Payload, Writer};
 
-/// The record of a 16 KiB write is small, whatever the flash's sector size.
-const SMALL_BYTES: usize = 21 << 10;
+/// A message with the record of a small write is no longer, whatever the flash's sector size.
+pub const SMALL_MESSAGE_BYTES: usize = SMALL_REQUEST_BYTES as usize + (5 << 10);
 /// After this many bytes have overtaken them, large messages wait only for older small ones.
 const MAX_OVERTAKING_BYTES: usize = 256 << 10;
 /// About what a queued message costs beyond its contents.
@@ -121,11 +122,11 @@ impl<M: Payload> Queue<M> {
     pub fn push(&mut self, message: M) {
         let (size, disk) = (message.size_hint(), message.appends_to());
         let class = match disk {
-            Some(disk) if size > SMALL_BYTES || self.records.contains_key(&disk) => {
+            Some(disk) if size > SMALL_MESSAGE_BYTES || self.records.contains_key(&disk) => {
                 *self.records.entry(disk).or_default() += 1;
                 Class::Records
             }
-            _ if size > SMALL_BYTES => Class::Long,
+            _ if size > SMALL_MESSAGE_BYTES => Class::Long,
             _ => Class::Small,
         };
         let (arrival, bytes) = (self.arrivals, size + MESSAGE_OVERHEAD_BYTES);
@@ -135,9 +136,10 @@ impl<M: Payload> Queue<M> {
         self.bytes += bytes;
     }
 
-    /// Writes what should go next to `out`, until that holds `limit` bytes.
-    pub fn write(&mut self, sizes: Sizes, limit: usize, out: &mut Vec<u8>) {
-        while let room @ 1.. = limit.saturating_sub(out.len() + CHUNK_HEADER_BYTES)
+    /// Writes what should go next to `out`, up to `limit` bytes.
+    pub fn write(&mut self, sizes: Sizes, limit: usize, out: &mut impl Output) {
+        let mut written = 0;
+        while let room @ 1.. = limit.saturating_sub(written + CHUNK_HEADER_BYTES)
             && let Some(class) = self.next_class(sizes)
         {
             let writer = &mut self.writers[class as usize];
@@ -145,6 +147,7 @@ impl<M: Payload> Queue<M> {
                 writer.start(message);
             }
             let len = writer.write_chunk(class, room, out);
+            written += CHUNK_HEADER_BYTES + len;
             if writer.is_finished() {
                 self.remove_oldest(class);
             }

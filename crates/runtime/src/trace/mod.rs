@@ -22,11 +22,7 @@ pub use self::summary::{Distribution, Mean, Summary, TracedWrite, Unanswered};
 use self::timeline::Timeline;
 use self::writes::Writes;
 use crate::clock;
-
-/// A write of up to this much is small.
-const SMALL_WRITE_BYTES: u64 = 16 << 10;
-/// A message of more than this carries part of a large request.
-const SMALL_MESSAGE_BYTES: usize = 24 << 10;
+use crate::peers::SMALL_MESSAGE_BYTES;
 
 /// Names one of the traces that run at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -38,6 +38,7 @@ categories! {
         WriteLimit => "the write limit",
         FullCache => "space in the cache",
         NoMirror => "a mirror to be found",
+        Draft => "a large write's data to reach the mirror",
         Window => "the disk's window",
         OwnFlash => "this host's flash",
         LateMirror => "a mirror that did not answer",
@@ -77,6 +78,7 @@ impl From<Hold> for Stage {
             Hold::WriteLimit => Self::WriteLimit,
             Hold::FullCache => Self::FullCache,
             Hold::NoMirror => Self::NoMirror,
+            Hold::Draft => Self::Draft,
             Hold::Window => Self::Window,
         }
     }

@@ -8,7 +8,9 @@ use std::ops::AddAssign;
 
 use tandem_log::{DiskId, HostId};
 
-use super::{SMALL_WRITE_BYTES, Stage, Work};
+use tandem_protocol::SMALL_REQUEST_BYTES;
+
+use super::{Stage, Work};
 
 /// A bucket is at most 1/32 of its lower bound wide.
 const PRECISION_BITS: u32 = 5;
@@ -83,7 +85,8 @@ struct Sums {
 
 impl Summary {
     pub(super) fn add(&mut self, write: &TracedWrite) {
-        if write.bytes <= SMALL_WRITE_BYTES { &mut self.small } else { &mut self.large }.add(write);
+        if write.bytes <= SMALL_REQUEST_BYTES { &mut self.small } else { &mut self.large }
+            .add(write);
     }
 
     /// Adds another shard's, whose disks are others.

@@ -11,19 +11,45 @@ pub struct Placement {
     pub shards: Vec<Option<usize>>,
     /// The cores of all other threads. With none, they may use any.
     pub others: Vec<usize>,
+    /// Whether the shards leave a core for the bulk thread, which is one of those others.
+    pub has_bulk_thread: bool,
+}
+
+/// A host that has been given no cores has up to this many shards. They sleep while they are idle.
+const DEFAULT_SHARDS: usize = 3;
+/// It has one for this many of the machine's cores, so that guests keep most of them.
+const MACHINE_CORES_PER_SHARD: usize = 4;
+/// It has one for this much flash, because a small host may be one of hundreds on its machine.
+const FLASH_BYTES_PER_SHARD: u64 = 1 << 30;
+
+/// What decides the threads of a host that has been given no cores.
+#[derive(Clone, Copy)]
+pub struct Machine {
+    pub cores: usize,
+    /// `None` is a whole device.
+    pub flash_bytes: Option<u64>,
 }
 
 impl Placement {
-    /// The array client and etcd wake thousands of times a second, and each time would hold up a
-    /// shard that shared their core. So they keep one, and with too few cores nothing is pinned.
-    pub fn new(cores: &[usize], wanted_shards: usize) -> Self {
-        let count = if wanted_shards == 0 { cores.len().saturating_sub(1) } else { wanted_shards };
+    /// The bulk thread, the array client and etcd would each hold up a shard that shared their core.
+    /// So they keep one, and with too few cores nothing is pinned.
+    pub fn new(cores: &[usize], wanted_shards: usize, machine: Machine) -> Self {
+        let count = match (wanted_shards, cores.len()) {
+            (0, 0) => {
+                let by_flash = machine.flash_bytes.unwrap_or(u64::MAX) / FLASH_BYTES_PER_SHARD;
+                DEFAULT_SHARDS.min(machine.cores / MACHINE_CORES_PER_SHARD).min(by_flash as usize)
+            }
+            (0, cores) => cores - 1,
+            (wanted, _) => wanted,
+        };
         let count = count.clamp(1, MAX_SHARDS);
         if count >= cores.len() {
-            return Self { shards: vec![None; count], others: cores.to_vec() };
+            let has_bulk_thread = cores.is_empty() && machine.cores > 1;
+            return Self { shards: vec![None; count], others: cores.to_vec(), has_bulk_thread };
         }
         let (others, shards) = cores.split_at(cores.len() - count);
-        Self { shards: shards.iter().copied().map(Some).collect(), others: others.to_vec() }
+        let shards = shards.iter().copied().map(Some).collect();
+        Self { shards, others: others.to_vec(), has_bulk_thread: true }
     }
 }
 
@@ -53,7 +79,8 @@ mod tests {
     #[test]
     fn shards_get_every_core_but_one_and_share_what_there_is_if_that_is_too_little() {
         let place = |cores: &[usize], wanted| {
-            let Placement { shards, others } = Placement::new(cores, wanted);
+            let machine = Machine { cores: 2, flash_bytes: None };
+            let Placement { shards, others, .. } = Placement::new(cores, wanted, machine);
             (shards, others)
         };
         assert_eq!(place(&[4, 5, 6, 7], 0), (vec![Some(5), Some(6), Some(7)], vec![4]));
@@ -61,5 +88,19 @@ mod tests {
         assert_eq!(place(&[4], 0), (vec![None], vec![4]));
         assert_eq!(place(&[], 0), (vec![None], vec![]));
         assert_eq!(place(&[4, 5], 3), (vec![None; 3], vec![4, 5]));
+    }
+
+    #[test]
+    fn a_host_with_no_cores_setting_gets_threads_by_the_size_of_its_machine_and_its_flash() {
+        let threads = |given: &[usize], cores, flash_bytes| {
+            let placement = Placement::new(given, 0, Machine { cores, flash_bytes });
+            (placement.shards.len(), placement.has_bulk_thread)
+        };
+        assert_eq!(threads(&[], 64, None), (3, true));
+        assert_eq!(threads(&[], 8, None), (2, true));
+        assert_eq!(threads(&[], 64, Some(32 << 20)), (1, true));
+        assert_eq!(threads(&[], 1, None), (1, false));
+        assert_eq!(threads(&[4], 64, None), (1, false));
+        assert_eq!(threads(&[4, 5], 64, None), (1, true));
     }
 }

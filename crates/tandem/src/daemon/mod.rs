@@ -33,7 +33,11 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     // A thread inherits its cores from the one that starts it.
     let confine_to =
         |cores| cores::confine_to(cores).with_context(|| format!("correct hosts.{host}.cores"));
-    let placement = cores::Placement::new(&section.cores, config.tuning.shards);
+    let machine = cores::Machine {
+        cores: std::thread::available_parallelism().map_or(1, usize::from),
+        flash_bytes: section.flash_size,
+    };
+    let placement = cores::Placement::new(&section.cores, config.tuning.shards, machine);
     confine_to(&placement.others)?;
     let _logs = prepare_process(global)?;
     memory::prepare(section.flash_size).context("cannot set memory aside")?;
@@ -57,6 +61,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
         credentials: credentials.clone(),
         tuning: config.tuning.clone(),
         polling: section.polling,
+        has_bulk_thread: placement.has_bulk_thread,
         shard_cores: placement.shards.clone(),
     })?;
     confine_to(&placement.others)?;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
+use std::time::Duration;
 
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
@@ -10,7 +11,7 @@ use tandem_protocol::{
 };
 use tracing::info;
 
-use super::agenda::Step;
+use super::agenda::{Agenda, Step};
 use super::array::Request;
 use super::flash::Flash;
 use super::network::Envelope;
@@ -300,17 +301,25 @@ impl World {
                 self.reconnect_stale_vm(by, disk);
             }
             Action::Probe(_) => unreachable!("the simulator asks for no probes"),
+            Action::Compute { op, work } => {
+                work.run();
+                let delay = another_threads_delay(agenda);
+                agenda.after(delay, Step::Deliver(by, Event::Computed { op }));
+            }
             Action::WakeShards => {
-                // Now and then another thread has lost its core for a while.
-                let longest =
-                    if agenda.rng.one_in(agenda.weather.deferred_work) { ms(20) } else { us(50) };
-                let delay = agenda.rng.span(us(1)..longest);
+                let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::ShardsChanged));
             }
             Action::CommandDone { id, result } => self.command_done(id, result)?,
         }
         Ok(())
     }
+}
+
+/// Now and then another thread has lost its core for a while.
+fn another_threads_delay(agenda: &mut Agenda) -> Duration {
+    let longest = if agenda.rng.one_in(agenda.weather.deferred_work) { ms(20) } else { us(50) };
+    agenda.rng.span(us(1)..longest)
 }
 
 #[cfg(test)]

@@ -61,8 +61,8 @@ impl Flash {
 
     pub fn submit(&mut self, by: Process, op: OpId, request: FlashOp) -> Verdict {
         let (offset, len) = (request.extent().start, request.extent().end - request.extent().start);
-        let lengths = request.buffers().iter().map(|buffer| buffer.len() as u64);
-        let aligned = lengths.chain([offset, len]).all(|it| it % self.geometry.sector_bytes == 0);
+        let aligned = (offset | len) % self.geometry.sector_bytes == 0
+            && request.buffers().iter().all(|buffer| buffer.len() % crate::stamp::SECTOR == 0);
         ensure!(
             aligned && offset + len <= self.geometry.ledger().end,
             Promise::Boundary,

@@ -56,6 +56,7 @@ needed! {
     a_stale_guest_reconnects_and_is_served: OwnAddresses, random_run => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
+    a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;
     rewritten_flash_loses_writes: KeepNeededRecords, random_run => Protection;
     a_torn_first_record_hides_the_rest: SegmentOrder, power_fails_on_slow_flash => LatestRead;
     unreadable_flash_passes_for_empty_flash:

@@ -1,7 +1,7 @@
 //! Scenes that chance seldom sets. Each passes while every rule holds.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Action, Command, Policy, RegistryOp};
+use tandem_protocol::{Action, Command, Message, Policy, RegistryOp};
 use tandem_sim::{
     Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Trap, Verdict, Weather, World, ms, secs,
 };
@@ -57,6 +57,20 @@ pub fn owner_dies_replacing_a_mirror(seed: u64) -> Verdict {
     world.inject(Fault::Down(mirror));
     world.run_for(secs(2))?;
     inherit(&mut world, third, Fault::Down(mirror))
+}
+
+/// A bit of a large write flips in the mirror's memory, before the write has its records.
+pub fn a_draft_is_damaged(seed: u64) -> Verdict {
+    let Scene { mut world, .. } = scene(seed, 0)?;
+    world.tamper_with_messages(|message| {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        if format!("{message:?}").starts_with("Message(Stage {") {
+            *bytes.last_mut().expect("the data comes last") ^= 1;
+        }
+        Message::decode(&bytes).expect("only data has changed")
+    });
+    world.write(OWNER, DISK, 0..128)
 }
 
 /// The only living copy of a write is on a device that fails while its host goes on answering.
@@ -248,13 +262,14 @@ pub fn a_write_through_precedes_a_handover(seed: u64) -> Verdict {
 pub fn a_large_write_outlives_its_claim(seed: u64) -> Verdict {
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.volume.journal_bytes = DiskLayout::FULL_JOURNAL_BYTES;
+    // The large write takes 10 ms to cross the link, so after 3 ms only its start has committed.
+    layout.speeds.link_bytes_per_second = 100_000_000;
     let mut world = World::new(layout, seed);
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)?;
     let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
     let large = world.ask(connection, Ask::Write(0..2048));
-    // Commits are in order, so this waits for the first part of the large write.
-    world.write(OWNER, DISK, 8..16)?;
+    world.run_for(ms(3))?;
     world.read(OWNER, DISK, 0..8)?;
     world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Isolated(OWNER));

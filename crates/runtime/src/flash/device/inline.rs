@@ -1,101 +1,90 @@
 //! For files in memory, where an operation is a copy and never waits. io_uring would hand each
 //! one to a worker thread, at many times the cost.
+//!
+//! What a small request may be waiting for is copied at once. Bulk is handed to whichever thread has
+//! time, so that it passes the shard by, as it does with a drive.
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::mpsc;
 
 use bytes::Bytes;
-use tandem_protocol::FlashOp;
+use tandem_protocol::{FlashOp, SMALL_REQUEST_BYTES};
 
 use super::buffer::Buffer;
-use super::memory_file::View;
+use super::memory_file::{MemoryFile, View};
 use super::{Completion, Device, Ticket};
+use crate::bulk::HandOut;
 use crate::flash::Class;
 
-/// Large operations are done in pieces of under ten microseconds. Two of the largest records fit.
-const STEP_BYTES: usize = 72 << 10;
-
 pub struct Inline {
-    file: View,
-    /// They take turns, a piece each. The windows in front of the device keep this short.
-    unfinished: VecDeque<(Ticket, Transfer)>,
+    file: MemoryFile,
+    view: View,
+    hand_out: HandOut,
+    /// These make one job, at the next [`Device::submit`].
+    bulk: Vec<(Ticket, FlashOp)>,
     finished: VecDeque<Completion>,
+    /// How many jobs are out, and where their results come back.
+    jobs: usize,
+    results: (mpsc::Sender<Vec<Completion>>, mpsc::Receiver<Vec<Completion>>),
 }
 
-/// What is left of an operation.
-enum Transfer {
-    Read { offset: u64, len: usize, buffer: Buffer },
-    Write { request: FlashOp, done: usize },
-}
-
-impl Transfer {
-    fn new(request: FlashOp) -> Self {
-        match request {
-            FlashOp::Read { offset, len } => {
-                Self::Read { offset, len: len as usize, buffer: Buffer::new(len as usize, 1) }
-            }
-            _ => Self::Write { request, done: 0 },
-        }
+fn copy(file: &View, request: &FlashOp) -> io::Result<Bytes> {
+    if let &FlashOp::Read { offset, len } = request {
+        let mut buffer = Buffer::new(len as usize, 1);
+        return file.read(offset, len as usize, &mut buffer).map(|()| buffer.into_bytes());
     }
-
-    /// Moves up to `limit` bytes. Returns whether that was the last of them.
-    fn advance(&mut self, file: &View, limit: usize) -> io::Result<bool> {
-        match self {
-            Self::Read { offset, len, buffer } => {
-                let done = buffer.contents().len();
-                file.read(*offset + done as u64, limit.min(*len - done), buffer)?;
-                Ok(buffer.contents().len() == *len)
-            }
-            Self::Write { request, done } => {
-                let (offset, end, mut start) = (request.extent().start, *done + limit, 0);
-                for buffer in request.buffers() {
-                    let until = end.min(start + buffer.len());
-                    if *done < until {
-                        file.write(offset + *done as u64, &buffer[*done - start..until - start])?;
-                        *done = until;
-                    }
-                    start += buffer.len();
-                }
-                Ok(*done == start)
-            }
-        }
+    let mut offset = request.extent().start;
+    for buffer in request.buffers() {
+        file.write(offset, buffer)?;
+        offset += buffer.len() as u64;
     }
+    Ok(Bytes::new())
 }
 
 impl Inline {
-    pub fn new(file: View) -> Self {
-        Self { file, unfinished: VecDeque::new(), finished: VecDeque::new() }
-    }
-
-    fn advance(&mut self, ticket: Ticket, mut transfer: Transfer) {
-        let result = match (transfer.advance(&self.file, STEP_BYTES), transfer) {
-            (Ok(false), rest) => return self.unfinished.push_back((ticket, rest)),
-            (Ok(true), Transfer::Read { buffer, .. }) => Ok(buffer.into_bytes()),
-            (Ok(true), Transfer::Write { .. }) => Ok(Bytes::new()),
-            (Err(error), _) => Err(error),
-        };
-        self.finished.push_back((ticket, result));
+    pub fn new(file: MemoryFile, hand_out: HandOut) -> Self {
+        let (view, results, (bulk, finished)) = (file.view(), mpsc::channel(), Default::default());
+        Self { file, view, hand_out, bulk, finished, jobs: 0, results }
     }
 }
 
 impl Device for Inline {
     fn start(&mut self, ticket: Ticket, request: FlashOp) {
-        let transfer = Transfer::new(request);
-        match ticket.class {
-            Class::GuestWrite | Class::GuestRead | Class::LargeRead => {
-                self.advance(ticket, transfer)
-            }
-            Class::Background => self.unfinished.push_back((ticket, transfer)),
+        let is_bulk = match ticket.class {
+            Class::GuestWrite | Class::GuestRead => false,
+            Class::LargeRead => true,
+            Class::Background => ticket.len > SMALL_REQUEST_BYTES,
+        };
+        match is_bulk {
+            true => self.bulk.push((ticket, request)),
+            false => self.finished.push_back((ticket, copy(&self.view, &request))),
         }
     }
 
-    fn step(&mut self) -> bool {
-        let Some((ticket, transfer)) = self.unfinished.pop_front() else { return false };
-        self.advance(ticket, transfer);
+    fn submit(&mut self) -> bool {
+        if !self.bulk.is_empty() {
+            let bulk = std::mem::take(&mut self.bulk);
+            let (file, results) = (self.file.clone(), self.results.0.clone());
+            self.jobs += 1;
+            (self.hand_out)(Box::new(move || {
+                let view = file.view();
+                let done =
+                    bulk.into_iter().map(|(ticket, request)| (ticket, copy(&view, &request)));
+                // The shard may have ended.
+                results.send(done.collect()).unwrap_or_default();
+            }));
+        }
         true
     }
 
     fn reap(&mut self) -> Option<Completion> {
+        if self.jobs > 0
+            && let Ok(done) = self.results.1.try_recv()
+        {
+            self.jobs -= 1;
+            self.finished.extend(done);
+        }
         self.finished.pop_front()
     }
 }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use rustix::mm::{Advice, madvise};
 use tandem_mapping::{Fuse, Mapping, SharedMapping};
+use tandem_protocol::SMALL_REQUEST_BYTES;
 
 use super::buffer::Buffer;
 
@@ -60,7 +61,7 @@ impl View {
     pub fn write(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         // SAFETY: `at` has room for `data`, which is not in the mapping. No reference into the
         // mapping exists.
-        let copy = |at: *mut u8| unsafe { at.copy_from_nonoverlapping(data.as_ptr(), data.len()) };
+        let copy = |at: *mut u8| unsafe { store(at, data) };
         self.try_mapped(offset, data.len(), copy)
             .or_else(|Unmapped| self.file.write_all_at(data, offset))
     }
@@ -94,6 +95,43 @@ impl View {
         copy(region.as_ptr().wrapping_add(offset as usize));
         if fuse.is_blown() { Err(Unmapped) } else { Ok(()) }
     }
+}
+
+/// Copies `data` to `at`. Large data goes past the processor's caches, as it would to a drive: that
+/// saves reading what it replaces, and leaves the caches to small requests.
+///
+/// # Safety
+/// `at` must have room for `data`, and not overlap it.
+unsafe fn store(at: *mut u8, data: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    if data.len() as u64 > SMALL_REQUEST_BYTES
+        && (at.addr() | data.len()).is_multiple_of(32)
+        && is_x86_feature_detected!("avx")
+    {
+        // SAFETY: the processor has AVX, both are aligned, and the caller vouches for the rest.
+        return unsafe { stream(at, data) };
+    }
+    // SAFETY: the caller vouches for it.
+    unsafe { at.copy_from_nonoverlapping(data.as_ptr(), data.len()) }
+}
+
+/// # Safety
+/// As for [`store`]. Both `at` and the length must be multiples of 32.
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx")]
+unsafe fn stream(at: *mut u8, data: &[u8]) {
+    use std::arch::x86_64::{_mm_sfence, _mm256_loadu_si256, _mm256_stream_si256};
+    for (place, piece) in data.as_chunks::<32>().0.iter().enumerate() {
+        // SAFETY: the piece has 32 bytes, and its place in `at` is aligned.
+        unsafe {
+            _mm256_stream_si256(
+                at.add(place * 32).cast(),
+                _mm256_loadu_si256(piece.as_ptr().cast()),
+            );
+        }
+    }
+    // The write is reported complete only after these stores can be seen.
+    _mm_sfence();
 }
 
 /// The operation must be done by a system call, which reports what is wrong.

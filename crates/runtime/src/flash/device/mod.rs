@@ -25,6 +25,7 @@ pub use threads::Threads;
 
 use self::buffer::{Buffer, DIRECT_ALIGN};
 use super::{Class, FlashError, Medium};
+use crate::bulk::HandOut;
 use crate::doorbell::Doorbell;
 
 /// A device is never given more operations at once.
@@ -51,13 +52,6 @@ pub trait Device {
     /// Passes on what was started. Returns false if this must be tried again.
     fn submit(&mut self) -> bool {
         true
-    }
-
-    /// Spends a few microseconds on operations that it has put off, because they take this
-    /// thread's time.
-    /// Returns whether there were any.
-    fn step(&mut self) -> bool {
-        false
     }
 
     /// The next finished operation. One that finishes while the loop sleeps wakes it. This may
@@ -110,10 +104,11 @@ impl Drive {
         registry: &Registry,
         token: Token,
         bell: &Arc<Doorbell>,
+        hand_out: HandOut,
     ) -> io::Result<Box<dyn Device>> {
         Ok(match self {
             Self::Missing => Box::new(Missing::default()),
-            Self::Memory(file) => Box::new(Inline::new(file.view())),
+            Self::Memory(file) => Box::new(Inline::new(file.clone(), hand_out)),
             Self::File { file, sector_bytes, syncs, failed } => {
                 match Ring::new(
                     file.clone(),

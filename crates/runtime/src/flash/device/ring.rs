@@ -22,7 +22,7 @@ use super::shared_sync::{FailedSyncs, Failures, SharedSync};
 use super::{Completion, Device, MAX_IN_FLIGHT, Ticket};
 
 /// Writes that must be copied reuse their buffers up to this size, which a full batch has.
-const POOLED_BYTES: usize = 72 << 10;
+const POOLED_BYTES: usize = 144 << 10;
 /// The most buffers that the kernel takes in one write.
 const MAX_BUFFERS: usize = libc::UIO_MAXIOV as usize;
 const SYNC_KEY: u64 = u64::MAX;
@@ -125,7 +125,8 @@ impl Ring {
             opcode::Write::new(fd, data.as_ptr(), len as u32).offset(offset).rw_flags(flags).build()
         };
         let buffers = request.buffers();
-        let is_aligned = |buffer: &Bytes| buffer.as_ptr().addr().is_multiple_of(self.sector_bytes);
+        let is_aligned =
+            |it: &Bytes| (it.as_ptr().addr() | it.len()).is_multiple_of(self.sector_bytes);
         if buffers.len() > MAX_BUFFERS || !buffers.iter().all(is_aligned) {
             let pooled = if len <= POOLED_BYTES { self.pool.pop() } else { None };
             let mut copy =

@@ -1,0 +1,115 @@
+//! The drafts that a disk's owner has sent ahead of their records. `write::staging` says why.
+//!
+//! They are only in memory, and no read, inventory or acknowledgement knows of them. So any may be
+//! dropped at any time, and the owner then sends its records whole.
+
+use std::collections::VecDeque;
+
+use tandem_log::draft::Draft;
+use tandem_log::record::{Header, Record};
+use tandem_log::{Epoch, Span};
+
+use crate::Time;
+use crate::limits::{DRAFT_KEPT_FOR, MAX_DRAFT_BYTES_KEPT};
+use crate::message::DraftId;
+use crate::rules::{Rule, holds};
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Drafts(VecDeque<Kept>);
+
+struct Kept {
+    /// Each epoch counts its drafts from zero.
+    name: (Epoch, DraftId),
+    draft: Draft,
+    since: Time,
+}
+
+/// Why a draft gave no record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoRecord {
+    /// The draft is not here.
+    Unknown,
+    /// The record would not be the one that the owner has.
+    Differs,
+}
+
+impl Drafts {
+    /// Keeps a sound draft, at the cost of the oldest if there are too many.
+    pub fn keep(&mut self, epoch: Epoch, id: DraftId, draft: Draft, now: Time) {
+        self.0.push_back(Kept { name: (epoch, id), draft, since: now });
+        while self.0.iter().map(|it| it.draft.range().bytes()).sum::<u64>() > MAX_DRAFT_BYTES_KEPT {
+            self.0.pop_front();
+        }
+    }
+
+    /// Makes the record that the owner has made of its own copy of a draft, whose header came out
+    /// with `checksum`. The owner numbers its drafts in order, so earlier ones are of no more use.
+    pub fn record(
+        &mut self,
+        id: DraftId,
+        header: Header,
+        checksum: u32,
+    ) -> Result<Record, NoRecord> {
+        let (name, end) = ((header.epoch, id), header.meta.range.end);
+        let kept = self.0.iter().find(|kept| kept.name == name).ok_or(NoRecord::Unknown)?;
+        let is_same = |it: &Record| it.checksum() == checksum || !holds(Rule::DraftMatchesRecord);
+        let record = kept.draft.record(header).filter(is_same).ok_or(NoRecord::Differs);
+        self.0.retain(|it| it.name > name || (it.name == name && it.draft.range().end > end));
+        record
+    }
+
+    /// Drops the drafts that their owner has given up on.
+    pub fn expire(&mut self, now: Time) {
+        self.0.retain(|kept| now < kept.since + DRAFT_KEPT_FOR);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::draft::MAX_DRAFT_SECTORS;
+    use tandem_log::record::{Kind, RecordMeta};
+    use tandem_log::{DiskId, SECTOR_BYTES, Sector, Seq};
+
+    use super::*;
+
+    fn draft(byte: u8) -> Draft {
+        Draft::new(Sector(0), vec![byte; (MAX_DRAFT_SECTORS * SECTOR_BYTES) as usize].into())
+    }
+
+    /// Asks for a draft's record number `place`, as an owner whose data is all `byte` would.
+    fn ask(drafts: &mut Drafts, (epoch, id): (u64, u64), place: u64, byte: u8) -> Option<NoRecord> {
+        let range = Sector(place * 64)..Sector(place * 64 + 64);
+        let meta = RecordMeta::new(Seq(0), Kind::Data, range, SECTOR_BYTES);
+        let header = Header { disk: DiskId(1), epoch: Epoch(epoch), committed: Seq(0), meta };
+        let checksum = draft(byte).record(header.clone()).unwrap().checksum();
+        drafts.record(DraftId(id), header, checksum).err()
+    }
+
+    #[test]
+    fn a_record_is_made_only_of_its_own_epochs_draft_and_only_if_the_data_is_the_same() {
+        let mut drafts = Drafts::default();
+        drafts.keep(Epoch(2), DraftId(0), draft(1), Time(0));
+        assert_eq!(ask(&mut drafts, (3, 0), 0, 1), Some(NoRecord::Unknown));
+        assert_eq!(ask(&mut drafts, (2, 0), 0, 9), Some(NoRecord::Differs));
+        assert_eq!(ask(&mut drafts, (2, 0), 1, 1), None);
+    }
+
+    #[test]
+    fn a_draft_goes_with_its_last_record_or_a_later_drafts_first_or_with_age() {
+        let mut drafts = Drafts::default();
+        (0..4).for_each(|id| drafts.keep(Epoch(1), DraftId(id), draft(1), Time(id)));
+        let ids = |drafts: &Drafts| drafts.0.iter().map(|it| it.name.1.0).collect::<Vec<_>>();
+        assert_eq!((ask(&mut drafts, (1, 1), 0, 1), ids(&drafts)), (None, vec![1, 2, 3]));
+        assert_eq!((ask(&mut drafts, (1, 1), 3, 1), ids(&drafts)), (None, vec![2, 3]));
+        drafts.expire(Time(2) + DRAFT_KEPT_FOR);
+        assert_eq!(ids(&drafts), [3]);
+    }
+
+    #[test]
+    fn an_owner_that_never_numbers_its_drafts_takes_a_bounded_amount_of_memory() {
+        let (mut drafts, draft) = (Drafts::default(), draft(1));
+        (0..1000).for_each(|id| drafts.keep(Epoch(1), DraftId(id), draft.clone(), Time(0)));
+        assert_eq!(drafts.0.len() as u64, MAX_DRAFT_BYTES_KEPT / draft.range().bytes());
+    }
+}
