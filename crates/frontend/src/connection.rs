@@ -12,9 +12,6 @@ use crate::budget::{Budget, Permit};
 pub const TURN_BYTES: usize = 64 << 10;
 /// The most requests of one class that a connection submits in one turn.
 pub const TURN_REQUESTS: usize = 16;
-/// The most data of a large request that is moved at a time. That takes a few microseconds, which
-/// is all that a large request may cost its neighbours.
-pub const STEP_BYTES: usize = 32 << 10;
 /// The unit of every offset and length.
 pub const SECTOR_BYTES: u64 = 512;
 
@@ -64,8 +61,8 @@ pub trait Connection {
     fn answer(&mut self, tag: u64, result: Result<ReadData, GuestError>, permit: Permit);
     /// Delivers one turn's worth of small answers.
     fn flush(&mut self) -> Result<bool, Hangup>;
-    /// Moves at most [`STEP_BYTES`] of a large request.
-    fn step(&mut self, _: &Session, _: &mut Intake) -> Result<(), Hangup> {
+    /// Moves a little of a large answer, or hands that out.
+    fn step(&mut self, _jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
         unreachable!("a connection that needs steps takes them")
     }
     /// Which calls it needs, until its next event or answer, or a call that gets somewhere.

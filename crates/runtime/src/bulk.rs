@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
 use mio::{Events, Poll};
+use tandem_frontend::CopyJob;
 use tandem_log::HostId;
 use tandem_protocol::{Event, Lane, Message, Time};
 
@@ -42,6 +43,8 @@ pub enum Job {
     },
     /// The shard that handed it out takes a turn afterwards.
     Run(Work),
+    /// The same, for a front end.
+    Copy(CopyJob),
 }
 
 pub type Work = Box<dyn FnOnce() + Send>;
@@ -80,7 +83,12 @@ impl BulkQueue {
 
     /// Queues a job. The shard does not sleep beyond [`Self::help_due`], so no job is ever left.
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
-        self.change(|waiting| waiting.push_back(Waiting { job, since: now, from_shard }));
+        self.insert(usize::MAX, Waiting { job, since: now, from_shard });
+    }
+
+    fn insert(&self, place: usize, job: Waiting) {
+        let now = job.since;
+        self.change(|waiting| waiting.insert(place.min(waiting.len()), job));
         self.bulk_thread.iter().for_each(|bell| bell.ring());
         self.call_for_help(now);
     }
@@ -124,6 +132,16 @@ impl BulkQueue {
                 work();
                 self.shards[from_shard].ring();
             }
+            Job::Copy(copy) => match copy.step() {
+                // Small requests may be waiting in the same stream, so it keeps its lead.
+                Some(rest) => {
+                    self.insert(
+                        1,
+                        Waiting { job: Job::Copy(rest), since: clock::now(), from_shard },
+                    );
+                }
+                None => self.shards[from_shard].ring(),
+            },
         }
         true
     }

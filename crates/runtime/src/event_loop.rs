@@ -41,9 +41,8 @@ const EVENTS_PER_TURN: usize = 256;
 type Step = fn(&mut EventLoop) -> bool;
 
 /// The stages of large requests, which take it in turns.
-const LARGE: [Step; 6] = [
+const LARGE: [Step; 5] = [
     |this| this.control.make_deferred_calls(),
-    |this| this.guests.step(tell_of_guests(&mut this.host, &mut this.poller, &mut this.work_left)),
     |this| this.work_left && this.host.work_for_large_requests(clock::now()),
     |this| this.flash.start_large_reads(),
     |this| {
@@ -193,9 +192,6 @@ impl EventLoop {
             self.guests.poll(tell_of_guests(&mut self.host, &mut self.poller, &mut self.work_left));
         self.serve_reads();
         self.send_output(Outlets::ALL);
-        for copy in self.guests.frontends.take_jobs() {
-            self.bulk.push(Job::Run(Box::new(|| copy.run())), self.control.shard(), clock::now());
-        }
         self.guests.tracer.tried(Work::SmallRequests, busy);
         busy || has_more
     }
@@ -212,6 +208,11 @@ impl EventLoop {
     ///
     /// Sending comes first, because a disk's small writes commit behind its large records.
     fn serve_large_requests(&mut self) -> bool {
+        // Over NBD, small answers wait in the stream behind a large one, so that has every turn.
+        let answered = self.guests.frontends.step();
+        for copy in self.guests.frontends.take_jobs() {
+            self.bulk.push(Job::Copy(copy), self.control.shard(), clock::now());
+        }
         if self.peers.send_once(Lane::Fast) {
             return true;
         }
@@ -220,7 +221,7 @@ impl EventLoop {
             LARGE[self.next_large](self)
         });
         self.send_output(Outlets::NONE);
-        stepped
+        stepped || answered
     }
 
     fn help_with_bulk(&mut self) -> bool {

@@ -62,16 +62,6 @@ impl Guests {
         busy
     }
 
-    /// Moves one piece of a large request, and tells `take` of a write that is now whole. Returns
-    /// whether there was anything to do.
-    pub fn step(&mut self, take: impl FnMut(Event)) -> bool {
-        let stepped = self.frontends.step(&mut self.requests);
-        if !self.requests.is_empty() {
-            self.pass_on_requests(clock::now(), take);
-        }
-        stepped
-    }
-
     fn pass_on_requests(&mut self, now: Time, mut take: impl FnMut(Event)) {
         for request in self.requests.drain(..) {
             self.stopwatch.start(&request, now);

@@ -175,7 +175,7 @@ impl Frontends {
         }
     }
 
-    /// The copies that [`Self::poll`] has left for any thread to do. Every one must be run.
+    /// The copies that [`Self::poll`] and [`Self::step`] have left for any thread to do. Every one must be run.
     pub fn take_jobs(&mut self) -> impl Iterator<Item = CopyJob> {
         self.jobs.drain(..)
     }
@@ -185,16 +185,14 @@ impl Frontends {
         !self.to_step.is_empty()
     }
 
-    /// Moves at most 32 KiB of one large request, in or out. Connections take turns. A write that
-    /// is now whole is appended to `requests`. Returns whether there was anything to do.
-    pub fn step(&mut self, requests: &mut Vec<GuestRequest>) -> bool {
+    /// Sends one large answer over NBD, or hands that out if it is long. Connections take turns.
+    /// Returns whether there was anything to do.
+    pub fn step(&mut self) -> bool {
         let Some(key) = self.to_step.pop() else { return false };
         let Role::Client(client) = &mut self.endpoints[key] else {
             unreachable!("a listener has no requests");
         };
-        let mut intake =
-            Intake { unanswered: &mut self.unanswered, requests, jobs: &mut self.jobs };
-        let outcome = client.connection.step(&client.session, &mut intake);
+        let outcome = client.connection.step(&mut self.jobs);
         self.conclude(key, outcome.map(|()| true));
         true
     }

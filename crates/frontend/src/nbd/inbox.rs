@@ -1,16 +1,19 @@
 //! Bytes from a client, read with as few system calls as they allow.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use mio::net::UnixStream;
 use tandem_log::buffer;
 
+use super::errand::{Errand, Moved};
 use crate::closer::Guarded;
-use crate::connection::{Hangup, STEP_BYTES};
+use crate::connection::Hangup;
+use crate::job::{CopyJob, STEP_BYTES};
 
 /// A small write arrives in one read, header and all.
-const BUFFER_BYTES: usize = STEP_BYTES;
+const BUFFER_BYTES: usize = 32 << 10;
 
 /// Whether a read would find anything. Events come on edges, so this has to be remembered.
 #[derive(Debug, Default)]
@@ -90,11 +93,31 @@ impl Inbox {
         socket: &Guarded<UnixStream>,
         payload: &mut Payload,
     ) -> Result<(), Hangup> {
-        // Touching a large buffer's pages costs as much as filling them, so that is spread out too.
-        let reach = payload.len.min(payload.filled + STEP_BYTES);
-        payload.data.resize(reach, 0);
-        payload.filled += self.readiness.read(socket, &mut payload.data[payload.filled..])?;
-        Ok(())
+        payload.read(&mut self.readiness, socket).map(drop)
+    }
+
+    /// Has another thread read a payload. Only for when nothing is unread.
+    pub fn lend(
+        &mut self,
+        socket: Arc<Guarded<UnixStream>>,
+        payload: Payload,
+    ) -> (Errand<Payload>, CopyJob) {
+        // If the job stalls, what arrives afterwards causes an event.
+        self.readiness.readable = false;
+        Errand::start(payload, move |payload| {
+            let mut readiness = Readiness { readable: true, ..Readiness::default() };
+            Ok(match payload.read(&mut readiness, &socket)? {
+                _ if readiness.ended => return Err(Hangup::Left),
+                _ if payload.missing_bytes() == 0 => Moved::All,
+                0 => Moved::Nothing,
+                _ => Moved::Some,
+            })
+        })
+    }
+
+    /// The job of [`Self::lend`] is over.
+    pub fn take_back(&mut self, moved: Moved) {
+        self.readiness.readable |= moved != Moved::Nothing;
     }
 
     /// Moves unread bytes into a payload. Returns whether that is now whole.
@@ -122,6 +145,18 @@ pub struct Payload {
 impl Payload {
     pub fn new(len: usize) -> Self {
         Self { data: buffer::take(len), filled: 0, len }
+    }
+
+    fn read(
+        &mut self,
+        readiness: &mut Readiness,
+        socket: &Guarded<UnixStream>,
+    ) -> Result<usize, Hangup> {
+        // Touching a large buffer's pages costs as much as filling them, so that is spread out too.
+        self.data.resize(self.len.min(self.filled + STEP_BYTES), 0);
+        let count = readiness.read(socket, &mut self.data[self.filled..])?;
+        self.filled += count;
+        Ok(count)
     }
 
     pub fn missing_bytes(&self) -> usize {

@@ -5,38 +5,61 @@
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use bytes::Bytes;
 use mio::net::UnixStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::io::Errno;
 use rustix::net::{SendAncillaryBuffer, SendFlags, sendmsg};
 use tandem_nbd::REPLY_HEADER_BYTES;
 use tandem_protocol::{ReadData, SMALL_REQUEST_BYTES};
 
+use super::errand::{Errand, Moved};
 use crate::budget::Permit;
-use crate::connection::{Hangup, STEP_BYTES, TURN_BYTES};
+use crate::closer::Guarded;
+use crate::connection::{Hangup, TURN_BYTES};
+use crate::job::{CopyJob, STEP_BYTES};
 
 const MAX_SLICES: usize = 128;
 
+/// The bytes of a reply that have yet to be sent.
 #[derive(Debug)]
-struct Reply {
+struct Unsent {
     header: ArrayVec<u8, REPLY_HEADER_BYTES>,
     data: ReadData,
-    /// A client that does not read its replies soon cannot send requests either.
-    _permit: Option<Permit>,
 }
+
+impl Unsent {
+    fn len(&self) -> usize {
+        self.header.len() + self.data.len()
+    }
+
+    fn advance(&mut self, bytes: usize) {
+        let of_header = bytes.min(self.header.len());
+        self.header.drain(..of_header);
+        self.data.advance(bytes - of_header);
+    }
+}
+
+/// A client that does not read its replies soon cannot send requests either, because each reply
+/// keeps its request's permit.
+type Reply = (Unsent, Option<Permit>);
 
 #[derive(Debug)]
 pub struct Outbox {
-    /// In the order in which they go out. At most one is large.
-    replies: VecDeque<Reply>,
-    /// The place of the large one.
-    large_at: Option<usize>,
-    /// Large replies that have no place yet.
+    /// A large reply that has been begun. Nothing can pass it.
+    begun: Option<Reply>,
+    /// The same, while another thread sends it.
+    lent: Option<(Errand<Unsent>, Option<Permit>)>,
+    small: VecDeque<Reply>,
     large: VecDeque<Reply>,
+    /// How many small replies go before the next large one, once that has had its turn.
+    small_ahead: Option<usize>,
     /// The socket is full, and only then is it watched for room: otherwise every reply that the
     /// client reads would cause an event.
     blocked: bool,
@@ -47,10 +70,13 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(registry: Rc<Registry>, token: Token) -> Self {
+        let (begun, lent, small, large, small_ahead) = Default::default();
         Self {
-            replies: VecDeque::new(),
-            large_at: None,
-            large: VecDeque::new(),
+            begun,
+            lent,
+            small,
+            large,
+            small_ahead,
             blocked: false,
             watching: false,
             registry,
@@ -63,117 +89,141 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.replies.is_empty() && self.large.is_empty()
+        self.begun.is_none() && !self.is_lent() && self.small.is_empty() && self.large.is_empty()
     }
 
-    /// How many replies can go before any large one.
-    fn leading_small(&self) -> usize {
-        self.large_at.unwrap_or(self.replies.len())
+    pub fn is_lent(&self) -> bool {
+        self.lent.is_some()
     }
 
     pub fn can_send_small(&self) -> bool {
-        !self.blocked && self.leading_small() > 0
+        !self.blocked && !self.is_lent() && self.begun.is_none() && self.leading_small() > 0
+    }
+
+    fn leading_small(&self) -> usize {
+        self.small_ahead.unwrap_or(self.small.len())
     }
 
     pub fn can_send_large(&self) -> bool {
-        !self.blocked && (self.large_at.is_some() || !self.large.is_empty())
+        !self.blocked && !self.is_lent() && (self.begun.is_some() || !self.large.is_empty())
     }
 
     /// Queues a part of the handshake.
     pub fn push_raw(&mut self, data: Bytes) {
         if !data.is_empty() {
-            self.replies.push_back(Reply {
-                header: ArrayVec::new(),
-                data: data.into(),
-                _permit: None,
-            });
+            self.small.push_back((Unsent { header: ArrayVec::new(), data: data.into() }, None));
         }
     }
 
     pub fn push_reply(&mut self, header: [u8; REPLY_HEADER_BYTES], data: ReadData, permit: Permit) {
-        let queue = if data.len() as u64 > SMALL_REQUEST_BYTES {
-            &mut self.large
-        } else {
-            &mut self.replies
-        };
-        queue.push_back(Reply { header: header.into(), data, _permit: Some(permit) });
+        let is_large = data.len() as u64 > SMALL_REQUEST_BYTES;
+        let queue = if is_large { &mut self.large } else { &mut self.small };
+        queue.push_back((Unsent { header: header.into(), data }, Some(permit)));
     }
 
     /// Writes small replies once, if any can go. Returns whether anything went.
-    pub fn send_small(&mut self, socket: &mut UnixStream) -> Result<bool, Hangup> {
-        if self.can_send_small() {
-            self.send(socket, self.leading_small(), TURN_BYTES)
-        } else {
-            Ok(false)
+    pub fn send_small(&mut self, socket: &UnixStream) -> Result<bool, Hangup> {
+        if !self.can_send_small() {
+            return Ok(false);
         }
+        let sent = send(
+            socket,
+            self.small.iter().take(self.leading_small()).map(|(unsent, _)| unsent),
+            TURN_BYTES,
+        )?;
+        let mut bytes = sent;
+        while let Some((done, _)) = self.small.pop_front_if(|(unsent, _)| unsent.len() <= bytes) {
+            bytes -= done.len();
+            self.small_ahead = self.small_ahead.map(|ahead| ahead - 1);
+        }
+        self.small.front_mut().into_iter().for_each(|(unsent, _)| unsent.advance(bytes));
+        self.note_room(socket, sent > 0).map(|()| sent > 0)
     }
 
-    /// Writes one piece of a large reply, and what small ones fit before and after it.
-    pub fn send_large(&mut self, socket: &mut UnixStream) -> Result<(), Hangup> {
-        if self.large_at.is_none()
-            && let Some(reply) = self.large.pop_front()
-        {
-            self.large_at = Some(self.replies.len());
-            self.replies.push_back(reply);
-        }
-        self.send(socket, self.replies.len(), REPLY_HEADER_BYTES + STEP_BYTES).map(drop)
-    }
-
-    /// Writes at most `room_bytes` of the first `count` replies. Returns whether anything went.
-    fn send(
+    /// Writes one large reply, after the small ones that wait, or hands that out if it is long.
+    pub fn send_large(
         &mut self,
-        socket: &mut UnixStream,
-        count: usize,
-        room_bytes: usize,
-    ) -> Result<bool, Hangup> {
-        let mut no_files = SendAncillaryBuffer::default();
-        let sent = match sendmsg(
-            &*socket,
-            &self.slices(count, room_bytes),
-            &mut no_files,
-            SendFlags::NOSIGNAL,
-        ) {
-            Err(Errno::AGAIN) => 0,
-            result => result?,
+        socket: &Arc<Guarded<UnixStream>>,
+        jobs: &mut Vec<CopyJob>,
+    ) -> Result<(), Hangup> {
+        if self.begun.is_none() && !self.large.is_empty() {
+            self.small_ahead.get_or_insert(self.small.len());
+        }
+        self.send_small(socket)?;
+        if !self.can_send_large() || self.can_send_small() {
+            return Ok(());
+        }
+        self.small_ahead = None;
+        let next = self.begun.take().or_else(|| self.large.pop_front());
+        let (mut unsent, permit) = next.expect("a large reply can be sent");
+        if unsent.data.len() <= STEP_BYTES {
+            let moved = send_step(socket, &mut unsent)?;
+            return self.put_back((unsent, permit), moved, socket);
+        }
+        let socket = socket.clone();
+        let (errand, job) = Errand::start(unsent, move |unsent| send_step(&socket, unsent));
+        self.lent = Some((errand, permit));
+        jobs.push(job);
+        Ok(())
+    }
+
+    /// Takes back a reply whose job is over. Returns whether there was one.
+    pub fn take_back(&mut self, socket: &UnixStream) -> Result<bool, Hangup> {
+        let Some((unsent, moved)) = self.lent.as_ref().and_then(|(errand, _)| errand.finished())
+        else {
+            return Ok(false);
         };
-        self.advance(sent);
-        self.blocked = sent == 0;
+        let permit = self.lent.take().and_then(|(_, permit)| permit);
+        let moved = moved?;
+        // An event may have said that there is room again before the job was back. Asking anew to
+        // watch the socket repeats that event.
+        self.watching &= moved != Moved::Nothing;
+        self.put_back((unsent, permit), moved, socket).map(|()| true)
+    }
+
+    fn put_back(&mut self, reply: Reply, moved: Moved, socket: &UnixStream) -> Result<(), Hangup> {
+        self.begun = (moved != Moved::All).then_some(reply);
+        self.note_room(socket, moved != Moved::Nothing)
+    }
+
+    fn note_room(&mut self, socket: &UnixStream, had_room: bool) -> Result<(), Hangup> {
+        self.blocked = !had_room;
         let watch = self.blocked || (self.watching && !self.is_empty());
         if watch != self.watching {
             self.watching = watch;
             let both = Interest::READABLE | Interest::WRITABLE;
             let interest = if watch { both } else { Interest::READABLE };
-            self.registry.reregister(socket, self.token, interest)?;
+            self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), self.token, interest)?;
         }
-        Ok(sent > 0)
+        Ok(())
     }
+}
 
-    fn slices(&self, count: usize, mut room_bytes: usize) -> ArrayVec<IoSlice<'_>, MAX_SLICES> {
-        let parts = self
-            .replies
-            .iter()
-            .take(count)
-            .flat_map(|reply| [&reply.header[..]].into_iter().chain(reply.data.buffers()));
-        let clipped = parts.filter(|part| !part.is_empty()).map_while(|part| {
-            let len = part.len().min(room_bytes);
-            room_bytes -= len;
-            (len > 0).then(|| IoSlice::new(&part[..len]))
-        });
-        clipped.take(MAX_SLICES).collect()
-    }
+fn send_step(socket: &UnixStream, unsent: &mut Unsent) -> Result<Moved, Hangup> {
+    let sent = send(socket, [&*unsent].into_iter(), REPLY_HEADER_BYTES + STEP_BYTES)?;
+    unsent.advance(sent);
+    Ok(match sent {
+        _ if unsent.len() == 0 => Moved::All,
+        0 => Moved::Nothing,
+        _ => Moved::Some,
+    })
+}
 
-    fn advance(&mut self, mut bytes: usize) {
-        while let Some(reply) = self.replies.front_mut() {
-            let len = reply.header.len() + reply.data.len();
-            if bytes < len {
-                let of_header = bytes.min(reply.header.len());
-                reply.header.drain(..of_header);
-                reply.data.advance(bytes - of_header);
-                return;
-            }
-            bytes -= len;
-            self.replies.pop_front();
-            self.large_at = self.large_at.and_then(|at| at.checked_sub(1));
-        }
+/// Writes at most `room_bytes` of some replies. Returns how many bytes went.
+fn send<'a>(
+    socket: &UnixStream,
+    replies: impl Iterator<Item = &'a Unsent>,
+    mut room_bytes: usize,
+) -> Result<usize, Hangup> {
+    let parts = replies.flat_map(|it| [&it.header[..]].into_iter().chain(it.data.buffers()));
+    let clipped = parts.filter(|part| !part.is_empty()).map_while(|part| {
+        let len = part.len().min(room_bytes);
+        room_bytes -= len;
+        (len > 0).then(|| IoSlice::new(&part[..len]))
+    });
+    let slices: ArrayVec<_, MAX_SLICES> = clipped.take(MAX_SLICES).collect();
+    match sendmsg(socket, &slices, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL) {
+        Err(Errno::AGAIN) => Ok(0),
+        result => Ok(result?),
     }
 }

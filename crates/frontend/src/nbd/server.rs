@@ -6,13 +6,17 @@
 use std::collections::VecDeque;
 use std::mem;
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use mio::net::UnixStream;
+use mio::unix::SourceFd;
 use mio::{Registry, Token};
 use tandem_protocol::{GuestError, GuestOp, ReadData};
 
+use super::errand::Errand;
 use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
 use super::request::reply_header;
@@ -20,6 +24,10 @@ use super::{Command, Errno, Handshake, Request, Step};
 use crate::budget::{Class, Permit};
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Needs, Session, TURN_REQUESTS};
+use crate::job::{CopyJob, STEP_BYTES};
+
+/// A turn has time to read some requests, the rest of a payload, and the requests behind that.
+const TURN_READS: usize = 3;
 
 /// What the next bytes from the client are.
 #[derive(Debug)]
@@ -30,6 +38,13 @@ enum Expect {
         cookie: u64,
         offset: u64,
         payload: Payload,
+        permit: Permit,
+    },
+    /// The same, while another thread reads it.
+    LentPayload {
+        cookie: u64,
+        offset: u64,
+        errand: Errand<Payload>,
         permit: Permit,
     },
     /// The payload of an invalid write. Clients expect the refusal only after they have sent it.
@@ -49,8 +64,8 @@ enum Progress {
     Made,
     NeedsInput,
     NeedsRoom,
-    /// The payload of a large write is next, and only [`Connection::step`] moves that.
-    NeedsSteps,
+    /// Another thread is reading a payload, and will have the shard poll when it has done.
+    NeedsJob,
 }
 
 /// A request that has been read whole.
@@ -61,7 +76,7 @@ struct Waiting {
 }
 
 pub struct Server {
-    socket: Guarded<UnixStream>,
+    socket: Arc<Guarded<UnixStream>>,
     registry: Rc<Registry>,
     inbox: Inbox,
     outbox: Outbox,
@@ -69,8 +84,6 @@ pub struct Server {
     progress: Progress,
     /// Requests that the host has not been given, by class.
     waiting: [VecDeque<Waiting>; Class::ALL.len()],
-    /// Steps go in and out by turns.
-    last_step_was_in: bool,
     /// The client can hear no answer, so what it left unread in the socket is dropped. It may be
     /// sending the same again on a new connection.
     abandoned: bool,
@@ -83,14 +96,13 @@ impl Server {
         let expect = Expect::Option(Handshake::default());
         let progress = Progress::NeedsInput;
         Self {
-            socket,
+            socket: socket.into(),
             registry,
             inbox: Inbox::new(),
             outbox,
             expect,
             progress,
             waiting: Default::default(),
-            last_step_was_in: false,
             abandoned: false,
         }
     }
@@ -115,19 +127,25 @@ impl Server {
         progressed
     }
 
-    fn receive_large(&mut self) -> Result<(), Hangup> {
-        let Expect::Payload { payload, .. } = &mut self.expect else {
-            unreachable!("only a payload needs steps");
-        };
-        if self.inbox.unread().is_empty() {
-            self.inbox.read_into(&self.socket, payload)?;
+    /// Reads once. The rest of a long payload is handed out instead.
+    fn receive(&mut self, jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
+        match mem::replace(&mut self.expect, Expect::Nothing) {
+            Expect::Payload { cookie, offset, payload, permit }
+                if payload.missing_bytes() > STEP_BYTES =>
+            {
+                let (errand, job) = self.inbox.lend(self.socket.clone(), payload);
+                self.expect = Expect::LentPayload { cookie, offset, errand, permit };
+                jobs.push(job);
+                return Ok(());
+            }
+            other => self.expect = other,
         }
-        if self.inbox.drain_into(payload) {
-            self.progress = self.end_request();
-        } else if !self.inbox.is_readable() {
-            self.progress = Progress::NeedsInput;
+        match &mut self.expect {
+            Expect::Payload { payload, permit, .. } if permit.class() == Class::LargeWrite => {
+                self.inbox.read_into(&self.socket, payload)
+            }
+            _ => self.inbox.refill(&self.socket),
         }
-        Ok(())
     }
 
     fn decode(&mut self, session: &Session) -> Result<Progress, Hangup> {
@@ -148,9 +166,17 @@ impl Server {
                 Ok(Progress::Made)
             }
             Expect::Request => self.begin_request(session),
-            Expect::Payload { permit, .. } if permit.class() == Class::LargeWrite => {
-                let has_input = self.inbox.is_readable() || !self.inbox.unread().is_empty();
-                Ok(if has_input { Progress::NeedsSteps } else { Progress::NeedsInput })
+            Expect::LentPayload { errand, .. } => {
+                let Some((payload, moved)) = errand.finished() else {
+                    return Ok(Progress::NeedsJob);
+                };
+                self.inbox.take_back(moved?);
+                if let Expect::LentPayload { cookie, offset, permit, .. } =
+                    mem::replace(&mut self.expect, Expect::Nothing)
+                {
+                    self.expect = Expect::Payload { cookie, offset, payload, permit };
+                }
+                Ok(Progress::Made)
             }
             Expect::Payload { payload, .. } => {
                 let whole = self.inbox.drain_into(payload);
@@ -238,7 +264,7 @@ impl Connection for Server {
         if self.abandoned {
             return Err(Hangup::Left);
         }
-        let (mut progressed, mut has_read) = (false, false);
+        let (mut progressed, mut reads) = (self.outbox.take_back(&self.socket)?, 0);
         // A write is decoded in two parts.
         for _ in 0..2 * TURN_REQUESTS {
             self.progress = self.decode(session)?;
@@ -248,11 +274,11 @@ impl Connection for Server {
                     (self.expect, self.progress) = (Expect::Nothing, Progress::Made);
                     progressed = true;
                 }
-                Progress::NeedsInput if self.inbox.is_readable() && !has_read => {
-                    self.inbox.refill(&self.socket)?;
-                    (self.progress, progressed, has_read) = (Progress::Made, true, true);
+                Progress::NeedsInput if self.inbox.is_readable() && reads < TURN_READS => {
+                    self.receive(intake.jobs)?;
+                    (self.progress, progressed, reads) = (Progress::Made, true, reads + 1);
                 }
-                Progress::NeedsInput | Progress::NeedsRoom | Progress::NeedsSteps => break,
+                Progress::NeedsInput | Progress::NeedsRoom | Progress::NeedsJob => break,
             }
         }
         Ok(self.submit(session, intake) || progressed)
@@ -264,23 +290,11 @@ impl Connection for Server {
     }
 
     fn flush(&mut self) -> Result<bool, Hangup> {
-        self.outbox.send_small(&mut self.socket)
+        self.outbox.send_small(&self.socket)
     }
 
-    fn step(&mut self, session: &Session, intake: &mut Intake) -> Result<(), Hangup> {
-        if self.abandoned {
-            return Err(Hangup::Left);
-        }
-        let can_send = self.outbox.can_send_large();
-        self.last_step_was_in =
-            self.progress == Progress::NeedsSteps && !(can_send && self.last_step_was_in);
-        if self.last_step_was_in {
-            self.receive_large()?;
-            self.submit(session, intake);
-        } else if can_send {
-            self.outbox.send_large(&mut self.socket)?;
-        }
-        Ok(())
+    fn step(&mut self, jobs: &mut Vec<CopyJob>) -> Result<(), Hangup> {
+        self.outbox.send_large(&self.socket, jobs)
     }
 
     fn needs(&self) -> Needs {
@@ -288,14 +302,17 @@ impl Connection for Server {
             && !self.inbox.has_ended()
             && !self.inbox.is_readable();
         Needs {
-            poll: !awaits_event || self.abandoned || self.waiting.iter().any(|it| !it.is_empty()),
+            poll: !awaits_event
+                || self.abandoned
+                || self.outbox.is_lent()
+                || self.waiting.iter().any(|it| !it.is_empty()),
             flush: self.outbox.can_send_small(),
-            step: self.progress == Progress::NeedsSteps || self.outbox.can_send_large(),
+            step: self.outbox.can_send_large(),
         }
     }
 
     fn dismiss(&mut self) {
-        let _ = self.registry.deregister(&mut *self.socket);
+        let _ = self.registry.deregister(&mut SourceFd(&self.socket.as_raw_fd()));
         let _ = self.socket.shutdown(Shutdown::Both);
     }
 

@@ -22,7 +22,6 @@ pub(crate) use relay::Attachment;
 pub use relay::Relay;
 pub use ring::Kicks;
 pub use server::Server;
-pub use transfer::CopyJob;
 
 /// The VMM's mistake.
 #[derive(Debug, thiserror::Error)]

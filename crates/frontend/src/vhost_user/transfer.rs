@@ -16,14 +16,13 @@ use super::block::Request;
 use super::chain::Buffers;
 use super::memory::{Memory, SharedMemory};
 use crate::budget::Permit;
+use crate::job::{CopyJob, STEP_BYTES};
 
-/// A shard that runs a job keeps its small requests waiting for about ten microseconds.
-const JOB_BYTES: usize = 64 << 10;
 /// One connection has at most this many jobs out, so that it cannot crowd out other disks' work.
 const MAX_JOBS: usize = 16;
 
 /// One piece of a large request's data, to be copied by any thread.
-pub struct CopyJob {
+struct PieceCopy {
     link: Arc<Link>,
     memory: Arc<SharedMemory>,
     guest: Buffers,
@@ -42,12 +41,11 @@ struct Link {
     /// A job holds this while it copies. Once its connection has ended, the guest may use the
     /// request's memory for something else.
     is_open: RwLock<bool>,
-    finished: mpsc::Sender<(CopyJob, Result<(), Fault>)>,
+    finished: mpsc::Sender<(PieceCopy, Result<(), Fault>)>,
 }
 
-impl CopyJob {
-    /// Does the copy. The shard that handed out the job must then be made to poll its front ends.
-    pub fn run(mut self) {
+impl PieceCopy {
+    fn run(mut self) {
         let link = self.link.clone();
         let is_open = link.is_open.read().unwrap_or_else(PoisonError::into_inner);
         if *is_open {
@@ -88,7 +86,7 @@ enum Data {
 /// One connection's large requests whose data is being copied.
 pub struct Transfers {
     link: Arc<Link>,
-    finished: mpsc::Receiver<(CopyJob, Result<(), Fault>)>,
+    finished: mpsc::Receiver<(PieceCopy, Result<(), Fault>)>,
     all: Slab<Transfer>,
     /// The writes and the reads that have data left to hand out. The two queues take turns.
     waiting: [VecDeque<usize>; 2],
@@ -176,7 +174,7 @@ impl Drop for Transfers {
 
 impl Transfer {
     fn next_job(&mut self, transfer: usize, link: &Arc<Link>) -> CopyJob {
-        let guest = self.rest.split_to(JOB_BYTES);
+        let guest = self.rest.split_to(STEP_BYTES);
         let piece = match &mut self.data {
             Data::Write { unfilled, parts, .. } => {
                 let rest = unfilled.split_off(guest.len());
@@ -186,7 +184,9 @@ impl Transfer {
             Data::Read(data) => Piece::ToGuest(data.split_to(guest.len())),
         };
         self.jobs += 1;
-        CopyJob { link: link.clone(), memory: self.memory.clone(), guest, transfer, piece }
+        let copy =
+            PieceCopy { link: link.clone(), memory: self.memory.clone(), guest, transfer, piece };
+        CopyJob::once(|| copy.run())
     }
 
     fn finish(self, memory: &Memory) -> Result<Copied, Fault> {

@@ -213,7 +213,7 @@ fn run(
     loop {
         events.iter().for_each(|event| state.frontends.ready(event));
         let busy = state.frontends.poll(&mut state.waiting);
-        state.frontends.step(&mut state.waiting);
+        state.frontends.step();
         state.frontends.take_jobs().for_each(tandem_frontend::CopyJob::run);
         let ran_call = match calls.try_recv() {
             Err(TryRecvError::Disconnected) => return,

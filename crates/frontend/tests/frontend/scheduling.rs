@@ -81,7 +81,7 @@ fn shapes(requests: &[GuestRequest]) -> Vec<(u32, u32)> {
 
 /// Takes all that the front ends will give without an answer.
 fn take_all(state: &mut State) {
-    while state.frontends.poll(&mut state.waiting) | state.frontends.step(&mut state.waiting) {
+    while state.frontends.poll(&mut state.waiting) | state.frontends.step() {
         state.frontends.take_jobs().for_each(CopyJob::run);
     }
 }
@@ -246,7 +246,7 @@ fn a_small_request_allocates_nothing_and_a_large_one_only_its_jobs() {
     });
     for [small_write, small_read, large_write, large_read] in &allocations[2..] {
         assert_eq!([*small_write, *small_read], [0, 0]);
-        assert!(*large_write.max(large_read) <= 5 * 16, "{allocations:?} for 16 jobs");
+        assert!(*large_write.max(large_read) <= 6 * 16, "{allocations:?} for 16 jobs");
     }
 }
 
