@@ -30,7 +30,8 @@ pub struct Tuning {
     pub index_budget_bytes: u64,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,
-    /// How many threads a host's data path has. With 0, it has one for each of its `cores` but the first.
+    /// How many shards a host has. With 0, it has one for each of its `cores` but the first or, if it
+    /// has been given none, up to three.
     pub shards: usize,
     /// How long an array command may take before its connection is replaced. The deadline doubles
     /// each time that it is missed, so an array that is slower than this still makes progress.
