@@ -45,7 +45,8 @@ impl SendWindow {
     /// How long a record may just be waiting behind the shard's others. Sending it again sooner, or
     /// to the array journal, would only add to the queue that made it late.
     pub fn queueing_time(&self) -> Duration {
-        Duration::from_nanos(self.shard.unanswered_bytes.get() * NANOSECONDS_PER_BYTE)
+        let bytes: u64 = self.shard.unanswered_bytes.iter().map(std::cell::Cell::get).sum();
+        Duration::from_nanos(bytes * NANOSECONDS_PER_BYTE)
     }
 
     /// Tells the other disks how much this one has on its way now.
