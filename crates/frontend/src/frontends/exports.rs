@@ -92,7 +92,11 @@ impl Frontends {
     }
 
     fn end_attachments(&mut self, dir: &mut Directory, disk: DiskId) {
-        if self.offers.get(&disk).is_some_and(|offer| offer.clients.is_empty()) {
+        // An attachment that a namesake has ended may be an earlier run's, whose guest is on its way.
+        let is_unused = |offer: &Offer| {
+            offer.clients.is_empty() && !offer.ended.contains_key(&offer.export.generation)
+        };
+        if self.offers.get(&disk).is_some_and(is_unused) {
             self.close(dir, disk);
         } else if let Some(last) = self.end_last_attachment(dir, disk)
             && dir.namesakes(&last).is_empty()
