@@ -115,9 +115,13 @@ impl Inbox {
         })
     }
 
-    /// The job of [`Self::lend`] is over.
-    pub fn take_back(&mut self, moved: Moved) {
-        self.readiness.readable |= moved != Moved::Nothing;
+    /// The job of [`Self::lend`] is over. A client that has stopped sending may still be listening.
+    pub fn take_back(&mut self, moved: Result<Moved, Hangup>) -> Result<(), Hangup> {
+        match moved {
+            Err(Hangup::Left) => self.readiness.ended = true,
+            moved => self.readiness.readable |= moved? != Moved::Nothing,
+        }
+        Ok(())
     }
 
     /// Moves unread bytes into a payload. Returns whether that is now whole.

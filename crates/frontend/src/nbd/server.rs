@@ -170,7 +170,7 @@ impl Server {
                 let Some((payload, moved)) = errand.finished() else {
                     return Ok(Progress::NeedsJob);
                 };
-                self.inbox.take_back(moved?);
+                self.inbox.take_back(moved)?;
                 if let Expect::LentPayload { cookie, offset, permit, .. } =
                     mem::replace(&mut self.expect, Expect::Nothing)
                 {

@@ -136,6 +136,26 @@ fn a_client_that_says_goodbye_still_gets_its_answers() {
     }
 }
 
+#[test]
+fn a_client_that_stops_in_the_middle_of_a_payload_still_gets_its_earlier_answers() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    // The shard reads a short payload itself, and hands a long one out.
+    for len in [32 << 10, 1 << 20] {
+        host.stall(Some("a"));
+        let mut client = RawNbd::open(&host, "a");
+        client.send_write(0, &[1; 512]);
+        wait_until("the whole write is in", || host.waiting() == 1);
+        client.send(&[&header(WRITE, 4096, len)[..], &[2; 512]].concat());
+        client.0.shutdown(Shutdown::Write).unwrap();
+        // Each call takes a turn of the loop.
+        (0..20).for_each(|_| assert_eq!(host.waiting(), 1));
+        host.stall(None);
+        assert_eq!(client.reply(), 0);
+        assert!(client.is_closed());
+    }
+}
+
 proptest! {
     #[test]
     fn no_input_panics_the_decoders(code in 0..9u32, data in vec(prop_oneof![0..3u8, any::<u8>()], 0..40)) {
