@@ -8,7 +8,7 @@ pub struct CopyJob(Box<dyn FnMut() -> bool + Send>);
 
 impl CopyJob {
     /// `step` returns whether it has finished, and is not called again after that.
-    pub(crate) fn in_steps(step: impl FnMut() -> bool + Send + 'static) -> Self {
+    pub fn in_steps(step: impl FnMut() -> bool + Send + 'static) -> Self {
         Self(Box::new(step))
     }
 

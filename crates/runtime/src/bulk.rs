@@ -55,6 +55,7 @@ struct Waiting {
     job: Job,
     since: Time,
     from_shard: usize,
+    has_begun: bool,
 }
 
 /// The work that no thread has taken yet. The protocol's and the front ends' windows bound it.
@@ -83,12 +84,18 @@ impl BulkQueue {
 
     /// Queues a job. The shard does not sleep beyond [`Self::help_due`], so no job is ever left.
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
-        self.insert(usize::MAX, Waiting { job, since: now, from_shard });
+        self.insert(Waiting { job, since: now, from_shard, has_begun: false });
     }
 
-    fn insert(&self, place: usize, job: Waiting) {
+    /// A job that has begun keeps its lead, because small requests may be waiting in the same stream.
+    /// But a client decides how long it lasts, so it lets one job that has not begun go first.
+    fn insert(&self, job: Waiting) {
         let now = job.since;
-        self.change(|waiting| waiting.insert(place.min(waiting.len()), job));
+        self.change(|waiting| {
+            let next_new = || waiting.iter().position(|it| !it.has_begun);
+            let place = job.has_begun.then(next_new).flatten();
+            waiting.insert(place.map_or(waiting.len(), |place| place + 1), job);
+        });
         self.bulk_thread.iter().for_each(|bell| bell.ring());
         self.call_for_help(now);
     }
@@ -116,7 +123,12 @@ impl BulkQueue {
         if peers.send_once(Lane::Bulk) {
             return true;
         }
-        if !may_take || self.oldest.0.load(Relaxed) == NOTHING_WAITS {
+        may_take && self.take_step(|to, message| peers.enqueue(to, Lane::Bulk, message))
+    }
+
+    /// Takes one step of the oldest job, if there is one.
+    fn take_step(&self, send: impl FnOnce(HostId, Message)) -> bool {
+        if self.oldest.0.load(Relaxed) == NOTHING_WAITS {
             return false;
         }
         let Some(Waiting { job, from_shard, .. }) = self.change(VecDeque::pop_front) else {
@@ -126,19 +138,16 @@ impl BulkQueue {
         match job {
             Job::Send { to, message } => {
                 message.precompute();
-                peers.enqueue(to, Lane::Bulk, message);
+                send(to, message);
             }
             Job::Run(work) => {
                 work();
                 self.shards[from_shard].ring();
             }
             Job::Copy(copy) => match copy.step() {
-                // Small requests may be waiting in the same stream, so it keeps its lead.
                 Some(rest) => {
-                    self.insert(
-                        1,
-                        Waiting { job: Job::Copy(rest), since: clock::now(), from_shard },
-                    );
+                    let (job, since) = (Job::Copy(rest), clock::now());
+                    self.insert(Waiting { job, since, from_shard, has_begun: true });
                 }
                 None => self.shards[from_shard].ring(),
             },
@@ -205,8 +214,13 @@ impl BulkThread {
 
 #[cfg(test)]
 mod tests {
+    use tandem_log::FlashId;
+    use tandem_protocol::{Identity, Incarnation};
+    use tokio::sync::watch;
+
     use super::*;
     use crate::event_loop::WAKE;
+    use crate::peers;
 
     fn queue(has_bulk_thread: bool, shards: usize) -> BulkQueue {
         let bell = || Doorbell::new(Poll::new().unwrap().registry(), WAKE).unwrap();
@@ -242,5 +256,90 @@ mod tests {
         queue.shards[1].reset();
         queue.push(nothing(), 0, Time(0) + HELP_AFTER);
         assert!(!queue.shards[1].prepare_to_sleep());
+    }
+
+    /// An NBD client can make its job last for minutes, by sending a byte at a time.
+    #[test]
+    fn jobs_that_never_end_starve_neither_a_later_job_nor_each_other() {
+        let (queue, (report, steps)) = (queue(true, 1), mpsc::channel());
+        for (name, ends) in "abcXY".chars().map(|name| (name, name.is_uppercase())) {
+            let report = report.clone();
+            let job = CopyJob::in_steps(move || report.send(name).is_ok() && ends);
+            queue.push(Job::Copy(job), 0, Time(0));
+        }
+        let take = |count| -> String {
+            (0..count).for_each(|_| assert!(queue.take_step(|_, _| {})));
+            steps.try_iter().collect()
+        };
+        let (first, later) = (take(20), take(3));
+        assert!(first.contains('X') && first.contains('Y'), "{first}");
+        assert!("abc".chars().all(|name| later.contains(name)), "{later}");
+    }
+
+    #[test]
+    fn a_job_that_has_begun_gets_every_other_step_however_many_wait() {
+        let (queue, (report, steps)) = (queue(true, 1), mpsc::channel());
+        queue.push(Job::Copy(CopyJob::in_steps(move || report.send(()).is_err())), 0, Time(0));
+        (0..100).for_each(|_| queue.push(nothing(), 0, Time(0)));
+        (0..10).for_each(|_| assert!(queue.take_step(|_, _| {})));
+        assert_eq!(steps.try_iter().count(), 5);
+    }
+
+    /// The shards never help here, and every thread sleeps whenever it may.
+    #[test]
+    fn the_bulk_thread_never_sleeps_through_a_job_nor_a_shard_through_its_end() {
+        let [(poll, bell), shards @ ..] = [(); 3].map(|()| {
+            let poll = Poll::new().unwrap();
+            let bell = Doorbell::new(poll.registry(), WAKE).unwrap();
+            (poll, bell)
+        });
+        let bells = shards.iter().map(|(_, bell)| bell.clone()).collect();
+        let queue = Arc::new(BulkQueue::new(Some(bell.clone()), bells));
+        let (mail, inbox) = bell.channel();
+        let handle = Arc::new(Handle::new(Vec::new(), Some(mail), watch::Sender::default()));
+        let peers =
+            Peers::new(endpoint(), (poll.registry().try_clone().unwrap(), FIRST_PEER), &bell);
+        let bulk =
+            BulkThread { poll, bell, inbox, peers, queue: queue.clone(), shards: handle.clone() };
+        let bulk = std::thread::spawn(|| bulk.run(Polling::Never));
+
+        let hand_out_and_sleep = |shard, (mut poll, bell): (Poll, Arc<Doorbell>)| {
+            let mut events = Events::with_capacity(1);
+            for round in 0..2000 {
+                let (report, done) = mpsc::channel();
+                let work = move || report.send(()).is_ok();
+                let job = match round % 2 {
+                    0 => Job::Run(Box::new(move || assert!(work()))),
+                    _ => Job::Copy(CopyJob::in_steps(work)),
+                };
+                // A job of this age never has one shard wake the other.
+                queue.push(job, shard, Time(u64::MAX / 2));
+                while done.try_recv().is_err() {
+                    if bell.prepare_to_sleep() {
+                        let woken = poll.poll(&mut events, Some(Duration::from_secs(60)));
+                        assert!(woken.is_err() || !events.is_empty(), "job {round} was left");
+                    }
+                    bell.reset();
+                }
+            }
+        };
+        std::thread::scope(|scope| {
+            for (shard, wiring) in shards.into_iter().enumerate() {
+                scope.spawn(move || hand_out_and_sleep(shard, wiring));
+            }
+        });
+        handle.stop();
+        bulk.join().unwrap().unwrap();
+    }
+
+    fn endpoint() -> peers::Endpoint {
+        let host = "a".parse().unwrap();
+        let identity = Identity { host, incarnation: Incarnation(1), flash: FlashId(1) };
+        let local = peers::Local { identity, source: None, sector_bytes: 512, credentials: None };
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let threads = peers::Threads { shards: 0, has_bulk_thread: true };
+        peers::listen(local, listener, watch::channel(Default::default()).1, threads)
+            .unwrap()
+            .remove(0)
     }
 }
