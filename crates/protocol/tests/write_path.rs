@@ -300,6 +300,25 @@ fn each_step_numbers_one_draft_which_is_one_write_to_flash_and_is_not_sent_again
 }
 
 #[test]
+fn a_commit_answers_its_small_write_and_leaves_the_next_large_records_to_a_step() {
+    let mut pair = Pair::new();
+    pair.write(&data(1 << 20));
+    while pair.turn(OWNER) {}
+    while pair.turn(MIRROR) {}
+    while pair.turn(OWNER) {}
+    pair.write(&data(BLOCK));
+    while pair.turn(OWNER) {}
+    while pair.turn(MIRROR) {}
+    let sent = pair.tallies[OWNER].messages;
+    pair.take_events(OWNER);
+    pair.take_actions(OWNER);
+    assert_eq!((pair.tallies[OWNER].answers, pair.tallies[OWNER].messages), (1, sent));
+    assert!(pair.hosts[OWNER].work_for_large_requests(pair.now));
+    pair.take_actions(OWNER);
+    assert_eq!(pair.tallies[OWNER].messages, sent + 4);
+}
+
+#[test]
 #[ignore = "a measurement: run it in a release build, with --nocapture"]
 fn measure() {
     for (len, count, depth) in [(BLOCK, 200_000, 1), (BLOCK, 200_000, 8), (256 << 10, 4000, 1)] {

@@ -104,3 +104,33 @@ fn a_mirror_counts_and_logs_a_damaged_record_and_does_not_acknowledge_it() -> Ve
     assert!(log.contains("dropped a record from a peer"), "{log}");
     Ok(())
 }
+
+/// The message with the number that starts at byte `at` made as large as can be, if it still decodes.
+fn inflate(message: &Message, at: usize) -> Option<Message> {
+    let mut bytes = Vec::new();
+    message.encode(&mut bytes);
+    let len = bytes.get(at..)?.iter().position(|byte| byte & 0x80 == 0)? + 1;
+    Message::decode(&[&bytes[..at], &[0xff; 9], &[1], &bytes[at + len..]].concat()).ok()
+}
+
+#[test]
+fn no_number_in_a_large_writes_messages_stops_a_host_or_the_write() -> Verdict {
+    for name in ["Message(Stage ", "Message(Staged ", "Message(AppendStaged "] {
+        let garbled = Rc::new(Cell::new(0));
+        for at in 1..32 {
+            let mut world = World::new(Layout::plain(3), 1);
+            let (disk, count) = (world.disks()[0], garbled.clone());
+            world.attach(Node(0), disk)?;
+            world.write(Node(0), disk, 0..8)?;
+            world.tamper_with_messages(move |message| {
+                let victim = Some(&message).filter(|it| format!("{it:?}").starts_with(name));
+                let inflated = victim.and_then(|it| inflate(it, at));
+                inflated.inspect(|_| count.set(count.get() + 1)).unwrap_or(message)
+            });
+            world.write(Node(0), disk, 0..128)?;
+            world.read_back(Node(0), disk)?;
+        }
+        assert!(garbled.get() > 0, "no {name} was garbled");
+    }
+    Ok(())
+}

@@ -2,14 +2,15 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::os::fd::AsRawFd;
 use std::thread;
 
 use bytes::Bytes;
 use tandem_frontend::CopyJob;
 use tandem_protocol::{GuestOp, GuestRequest};
 use tempfile::{TempDir, tempdir};
-use vhost::VhostBackend;
-use vhost::vhost_user::Frontend;
+use vhost::vhost_user::{Frontend, VhostUserFrontend};
+use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::{
     VIRTIO_BLK_T_FLUSH, VIRTIO_BLK_T_IN as IN, VIRTIO_BLK_T_OUT as OUT,
 };
@@ -22,6 +23,12 @@ const MIB: u32 = 1 << 20;
 
 thread_local! {
     static ALLOCATIONS: Cell<u64> = const { Cell::new(0) };
+    static LARGEST_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+fn count(layout: Layout) {
+    ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+    LARGEST_BYTES.set(LARGEST_BYTES.get().max(layout.size()));
 }
 
 struct Counting;
@@ -33,13 +40,13 @@ static ALLOCATOR: Counting = Counting;
 #[allow(unsafe_code)]
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        count(layout);
         // SAFETY: the caller's promises are the same.
         unsafe { System.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        ALLOCATIONS.set(ALLOCATIONS.get() + 1);
+        count(layout);
         // SAFETY: as above.
         unsafe { System.alloc_zeroed(layout) }
     }
@@ -90,6 +97,9 @@ fn take_all(state: &mut State) {
 fn a_small_write_overtakes_a_large_one_which_other_threads_copy_in_any_order() {
     let (_dir, host) = start();
     let (guest, _vmm) = boot(&host, "a");
+    let mut written = vec![0; MIB as usize];
+    fastrand::fill(&mut written);
+    guest.poke(DATA, &written);
     host.with(move |State { frontends, waiting, .. }| {
         offer(&guest, 0, 0, OUT, MIB);
         offer(&guest, 0, 1, OUT, 4096);
@@ -104,7 +114,83 @@ fn a_small_write_overtakes_a_large_one_which_other_threads_copy_in_any_order() {
         }
         frontends.poll(waiting);
         assert_eq!(shapes(waiting), [(OUT, 4096), (OUT, MIB)]);
+        assert!(matches!(&waiting[1].op, GuestOp::Write { data, .. } if *data == written));
     });
+}
+
+/// Takes a request of 128 KiB as far as its two copies, and returns those. A read finds ones.
+fn hold_copies(host: &MemoryHost, guest: Guest, kind: u32) -> (Guest, Vec<CopyJob>) {
+    host.with(move |state| {
+        offer(&guest, 0, 0, kind, 128 << 10);
+        state.frontends.poll(&mut state.waiting);
+        if let Some(read) = state.waiting.pop() {
+            state.frontends.answer(read.id, Ok(vec![1; 128 << 10].into()));
+            state.frontends.poll(&mut state.waiting);
+        }
+        let jobs: Vec<_> = state.frontends.take_jobs().collect();
+        assert_eq!(jobs.len(), 2);
+        (guest, jobs)
+    })
+}
+
+/// Runs copies on this thread, and then has the loop take a turn, as a driver must.
+fn release(host: &MemoryHost, jobs: Vec<CopyJob>) {
+    jobs.into_iter().for_each(CopyJob::run);
+    host.with(take_all);
+}
+
+#[test]
+fn a_migration_that_begins_during_a_large_reads_copies_is_told_of_their_pages_afterwards() {
+    let (_dir, host) = start();
+    let (guest, vmm) = boot(&host, "a");
+    let (guest, jobs) = hold_copies(&host, guest, IN);
+    let log = Guest::begin_migration(&vmm);
+    log.collect();
+    release(&host, jobs);
+    assert_eq!((guest.completed(0), guest.peek(DATA, 128 << 10)), (1, vec![1; 128 << 10]));
+    let logged: Vec<_> = log.collect().into_iter().filter(|page| *page >= DATA).collect();
+    assert_eq!(logged, Vec::from_iter((DATA..DATA + (128 << 10)).step_by(4096)));
+}
+
+#[test]
+fn a_ring_is_reported_stopped_only_when_its_copies_have_run() {
+    for kind in [IN, OUT] {
+        let (_dir, host) = start();
+        let (guest, vmm) = boot(&host, "a");
+        let (guest, jobs) = hold_copies(&host, guest, kind);
+        thread::scope(|scope| {
+            let stop = scope.spawn(|| (vmm.get_vring_base(0).unwrap(), guest.completed(0)));
+            thread::sleep(std::time::Duration::from_millis(100));
+            release(&host, jobs);
+            assert_eq!(stop.join().unwrap(), (1, 1));
+        });
+    }
+}
+
+#[test]
+fn memory_that_shrinks_under_another_threads_copy_ends_the_connection_and_writes_nothing() {
+    let (_dir, host) = start();
+    let mut nbd = RawNbd::open(&host, "a");
+    assert_eq!(nbd.write(0, &[1; 512]), 0);
+    let (guest, vmm) = boot(&host, "a");
+    let (guest, jobs) = hold_copies(&host, guest, OUT);
+    guest.memory.set_len(DATA).unwrap();
+    release(&host, jobs);
+    wait_until("the VMM is hung up on", || vmm.get_features().is_err());
+    assert_eq!(nbd.read(0, 512), [1; 512]);
+}
+
+#[test]
+fn memory_that_is_unplugged_stays_mapped_for_the_copies_that_were_handed_out() {
+    let (_dir, host) = start();
+    let (guest, mut vmm) = boot(&host, "a");
+    let (guest, jobs) = hold_copies(&host, guest, IN);
+    let (memory_size, mmap_handle) = (MEMORY_BYTES, guest.memory.as_raw_fd());
+    let region = VhostUserMemoryRegionInfo { memory_size, mmap_handle, ..Default::default() };
+    vmm.remove_mem_region(&region).unwrap();
+    release(&host, jobs);
+    assert_eq!(guest.peek(DATA, 128 << 10), [1; 128 << 10]);
+    assert_eq!(RawNbd::open(&host, "a").write(0, &[1; 512]), 0);
 }
 
 /// By then the guest may have had the read answered by another connection, and reused the memory.
@@ -234,19 +320,23 @@ fn a_small_request_allocates_nothing_and_a_large_one_only_its_jobs() {
         let mut round = |(kind, len)| {
             offer(&guest, 0, 0, kind, len);
             let before = ALLOCATIONS.get();
+            LARGEST_BYTES.set(0);
             take_all(state);
             let request = state.waiting.pop().unwrap();
             let answer = data.slice(..if kind == IN { len as usize } else { 0 });
             state.frontends.answer(request.id, Ok(answer.into()));
             state.frontends.flush();
             take_all(state);
-            ALLOCATIONS.get() - before
+            (ALLOCATIONS.get() - before, LARGEST_BYTES.get())
         };
         [(); 5].map(|()| [(OUT, 4096), (IN, 4096), (OUT, MIB), (IN, MIB)].map(&mut round))
     });
     for [small_write, small_read, large_write, large_read] in &allocations[2..] {
-        assert_eq!([*small_write, *small_read], [0, 0]);
-        assert!(*large_write.max(large_read) <= 6 * 16, "{allocations:?} for 16 jobs");
+        assert_eq!([small_write.0, small_read.0], [0, 0]);
+        for (count, largest_bytes) in [large_write, large_read] {
+            assert!(*count <= 6 * 16, "{allocations:?} for 16 jobs");
+            assert!(*largest_bytes < 16 << 10, "{allocations:?}: data has left its pooled buffer");
+        }
     }
 }
 

@@ -248,3 +248,29 @@ impl Drop for Ring {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Recent kernels take such a list, so no test on a device can be sure to notice.
+    #[test]
+    fn buffers_that_are_whole_sectors_only_together_are_copied() {
+        let (file, poll) = (Arc::new(tempfile::tempfile().unwrap()), mio::Poll::new().unwrap());
+        let failed = FailedSyncs::default();
+        let Ok(mut ring) = Ring::new(file, 4096, Syncs::Own, failed, poll.registry(), Token(0))
+        else {
+            return eprintln!("SKIPPED: this test needs io_uring");
+        };
+        let buffer = |len| {
+            let mut buffer = tandem_log::buffer::take_aligned(len, 4096);
+            buffer.resize(len, 7);
+            buffer.freeze()
+        };
+        let is_copied = |lengths: [usize; 2]| {
+            let write = FlashOp::WriteVectored { offset: 0, buffers: lengths.map(buffer).into() };
+            matches!(ring.prepare_write(write, 8192, 0).1, Memory::Own(_))
+        };
+        assert_eq!([[4096, 4096], [512, 7680]].map(is_copied), [false, true]);
+    }
+}
