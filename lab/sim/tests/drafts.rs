@@ -1,5 +1,9 @@
 //! Large writes cross the network as drafts, before they have a place in the log.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use tandem_log::DiskId;
 use tandem_protocol::{Command, Message};
 use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, ms, secs, us};
@@ -95,4 +99,31 @@ fn a_migration_in_the_middle_of_a_large_write_keeps_the_disk_right() -> Verdict 
     world.run_for(ms(3))?;
     world.require(mirror, Command::FinishMigration(DISK))?;
     world.read_back(mirror, DISK)
+}
+
+#[test]
+fn with_three_copies_a_mirror_that_takes_no_drafts_is_sent_few_and_waited_for_once() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.copies = 3;
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    // Only the first of each draft's two confirmations arrives.
+    let confirmed = Rc::new(RefCell::new(BTreeSet::new()));
+    let ids = confirmed.clone();
+    world.tamper_with_messages(move |message| {
+        let text = format!("{message:?}");
+        let id = text.strip_prefix("Message(Staged").and_then(|it| it.split_once("DraftId"));
+        match id.is_some_and(|(_, id)| !ids.borrow_mut().insert(id.to_owned())) {
+            true => Message::decode(&[0, 0, 0]).expect("a ping"),
+            false => message,
+        }
+    });
+    let (guest, start) = (world.connect(OWNER, DISK).expect("the disk is exported"), world.now());
+    for write in [(); 4].map(|()| world.ask(guest, LARGE)) {
+        assert!(world.succeeds(write, secs(1))?);
+    }
+    let (drafts, took) = (confirmed.borrow().len(), world.now() - start);
+    assert!((1..=12).contains(&drafts) && took < ms(50), "{drafts} drafts of 32, in {took:?}");
+    Ok(())
 }

@@ -423,7 +423,7 @@ impl WritePath<'_> {
             && draft_window.has_room(staging.unconfirmed_bytes())
             && let Some((write, draft)) = admission.next_draft()
         {
-            staging.push(write, draft, self.node.now());
+            staging.push(write, draft, replicas.mirrors_needed(self.node), self.node.now());
         }
         for staged in staging.iter_mut() {
             for (host, _) in replicas.recipients(&mut staged.sent) {

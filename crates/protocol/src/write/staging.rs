@@ -20,7 +20,7 @@ use crate::Time;
 use crate::limits::{DRAFT_KEPT_FOR, DRAFT_TRUSTED_FOR};
 use crate::message::DraftId;
 
-/// A draft is late when no mirror has confirmed any for this long, or for four round trips.
+/// A draft is late when none has reached enough mirrors for this long, or for four round trips.
 const LEAST_PATIENCE: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -28,8 +28,9 @@ pub struct Staging {
     /// In the order in which their records will be admitted.
     drafts: VecDeque<Staged>,
     /// Drafts whose records have gone whole, and that may still be queued on the link: each one's
-    /// id, size and time. They keep their room in the windows, or a slow link would get ever more.
-    overtaken: VecDeque<(DraftId, u64, Time)>,
+    /// id, size, missing confirmations and time. They keep their room in the windows, or a slow link
+    /// would get ever more.
+    overtaken: VecDeque<(DraftId, u64, usize, Time)>,
     next_id: u64,
     /// The smoothed time that a confirmation takes.
     round_trip: Duration,
@@ -42,12 +43,18 @@ pub struct Staged {
     pub draft: Draft,
     pub sent: MemberSet,
     confirmed: MemberSet,
+    mirrors_needed: usize,
     staged_at: Time,
 }
 
 impl Staged {
     fn bytes(&self) -> u64 {
         self.draft.range().bytes()
+    }
+
+    /// It is on its way until it has reached as many mirrors as its records need.
+    fn missing_confirmations(&self) -> usize {
+        self.mirrors_needed.saturating_sub(self.confirmed.len())
     }
 
     /// The members that can be counted on to have it.
@@ -64,12 +71,12 @@ impl Staging {
 
     /// The data of the drafts that are on their way.
     pub fn unconfirmed_bytes(&self) -> u64 {
-        let unconfirmed = self.drafts.iter().filter(|staged| staged.confirmed.len() == 0);
+        let unconfirmed = self.drafts.iter().filter(|staged| staged.missing_confirmations() > 0);
         self.overtaken_bytes() + unconfirmed.map(Staged::bytes).sum::<u64>()
     }
 
     fn overtaken_bytes(&self) -> u64 {
-        self.overtaken.iter().map(|(_, bytes, _)| bytes).sum()
+        self.overtaken.iter().map(|(_, bytes, ..)| bytes).sum()
     }
 
     /// Takes the overtaken drafts that are still unconfirmed after a long time for lost.
@@ -78,10 +85,10 @@ impl Staging {
     }
 
     /// Adds the next draft of the large writes. The caller then sends it.
-    pub fn push(&mut self, write: WriteKey, draft: Draft, now: Time) {
-        let (id, nobody) = (DraftId(self.next_id), MemberSet::default());
+    pub fn push(&mut self, write: WriteKey, draft: Draft, mirrors_needed: usize, now: Time) {
+        let (id, (sent, confirmed)) = (DraftId(self.next_id), Default::default());
         self.next_id += 1;
-        let staged = Staged { write, id, draft, sent: nobody, confirmed: nobody, staged_at: now };
+        let staged = Staged { write, id, draft, sent, confirmed, mirrors_needed, staged_at: now };
         self.drafts.push_back(staged);
     }
 
@@ -108,20 +115,26 @@ impl Staging {
 
     /// A member has a draft that was sent at `asked_at`. The draft may have been given up since.
     pub fn confirm(&mut self, id: DraftId, member: MemberSet, asked_at: Time, now: Time) {
-        self.round_trip = (self.round_trip * 7 + (now - asked_at).min(DRAFT_TRUSTED_FOR)) / 8;
-        self.confirmed_at = now;
-        self.overtaken.retain(|(overtaken, ..)| *overtaken != id);
+        self.overtaken.retain_mut(|(overtaken, _, missing, _)| {
+            *missing -= usize::from(*overtaken == id);
+            *missing > 0
+        });
         if let Some(staged) = self.drafts.iter_mut().find(|staged| staged.id == id) {
             staged.confirmed = staged.confirmed.with(member);
+            if staged.missing_confirmations() > 0 {
+                return;
+            }
         }
+        self.round_trip = (self.round_trip * 7 + (now - asked_at).min(DRAFT_TRUSTED_FOR)) / 8;
+        self.confirmed_at = now;
     }
 
     /// Drops the drafts of a write that has been admitted as far as `until`.
     pub fn admitted(&mut self, write: WriteKey, until: Sector) {
         let is_done = |it: &mut Staged| it.write == write && it.draft.range().end <= until;
         while let Some(done) = self.drafts.pop_front_if(is_done) {
-            if done.confirmed.len() == 0 {
-                self.overtaken.push_back((done.id, done.bytes(), done.staged_at));
+            if let missing @ 1.. = done.missing_confirmations() {
+                self.overtaken.push_back((done.id, done.bytes(), missing, done.staged_at));
             }
         }
     }
