@@ -20,6 +20,7 @@ pub(crate) struct Identity {
 /// The fields of `/proc/PID/stat` that matter here.
 struct Stat {
     state: char,
+    parent: u32,
     threads: u32,
     start_ticks: u64,
 }
@@ -31,6 +32,7 @@ impl Stat {
         let fields: Vec<_> = text.rsplit_once(") ")?.1.split(' ').collect();
         Some(Self {
             state: fields.first()?.chars().next()?,
+            parent: fields.get(1)?.parse().ok()?,
             threads: fields.get(17)?.parse().ok()?,
             start_ticks: fields.get(19)?.parse().ok()?,
         })
@@ -59,6 +61,17 @@ pub(crate) fn spawn_detached(command: &mut Command, log: &Path) -> io::Result<Id
 impl Identity {
     fn stat(self) -> Option<Stat> {
         Stat::read(self.pid).filter(|stat| stat.start_ticks == self.start_ticks)
+    }
+
+    /// The processes that it has started.
+    pub fn children(self) -> io::Result<Vec<Self>> {
+        let child = |entry: fs::DirEntry| {
+            let pid = entry.file_name().to_str()?.parse().ok()?;
+            let stat = Stat::read(pid).filter(|stat| stat.parent == self.pid)?;
+            Some(Self { pid, start_ticks: stat.start_ticks })
+        };
+        let children = fs::read_dir("/proc")?.flatten().filter_map(child).collect();
+        Ok(if self.is_alive() { children } else { Vec::new() })
     }
 
     /// A zombie is dead once its other threads have gone: until then they hold its files and ports.

@@ -86,7 +86,10 @@ pub fn both_copies_gone(trial: &mut Trial) -> Result<()> {
 pub fn retire(trial: &mut Trial) -> Result<()> {
     let disk = dirty_disk(trial)?;
     let (name, mirror) = (trial.name(disk), trial.mirror(disk)?);
+    let relay = trial.cluster.relay_of("h1")?;
     trial.kill(&["h1", &mirror])?;
+    // The whole machine is gone. A relay would keep its guest waiting for a daemon that never returns.
+    relay.kill()?;
     trial.restart(&mirror)?;
     trial.wait_for("status to say whom the disk waits for", || {
         let shown: serde_json::Value = trial.cluster.json(&["disk", "show", &name])?;

@@ -15,6 +15,7 @@ use tandem_tls::Role;
 use tempfile::TempPath;
 
 use super::{Cluster, FaultyFile, FileMode, FlashKind, run_tool, wait_for, wait_until};
+use crate::process::Identity;
 
 /// Long enough for a guest to hear of a write that was acknowledged before its sync.
 const LAST_SYNC_TIME: Duration = Duration::from_millis(20);
@@ -27,6 +28,16 @@ impl FlashSnapshot {
     /// Where the copy is.
     pub fn path(&self) -> &Path {
         &self.0
+    }
+}
+
+/// The process that holds a host's vhost-user sockets.
+pub struct Relay(Identity);
+
+impl Relay {
+    /// Sends SIGKILL, unless it has gone already.
+    pub fn kill(self) -> Result<()> {
+        Ok(self.0.signal(Signal::KILL)?)
     }
 }
 
@@ -46,6 +57,12 @@ impl Cluster {
     /// Sends SIGKILL, and returns when the process has gone.
     pub fn kill(&self, name: &str) -> Result<()> {
         self.kill_together(&[name])
+    }
+
+    /// The relay of a running daemon, which is its only child and outlives it.
+    pub fn relay_of(&self, host: &str) -> Result<Relay> {
+        let children = self.process(host)?.identity().children()?;
+        children.first().copied().map(Relay).context("the daemon has no relay")
     }
 
     /// Sends SIGKILL to all of them before waiting for any.

@@ -38,7 +38,7 @@ pub use builder::Builder;
 pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use etcd_loss::EtcdSnapshot;
-pub use faults::FlashSnapshot;
+pub use faults::{FlashSnapshot, Relay};
 pub use faulty_file::{FaultyFile, FileMode, FlashKind};
 pub use frozen::FrozenThread;
 pub use loop_device::LoopDevice;

@@ -1,7 +1,7 @@
 //! A vhost-user guest whose daemon goes at each of the moments that QEMU handles badly.
 
-use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::Result;
+use rustix::process::Signal;
 use tandem_cluster::harness::wait_until;
 
 use crate::vm::{FrontEnd, IMPOSSIBLE_PAUSE, LONG_PAUSE, Vm};
@@ -70,9 +70,9 @@ fn a_guest_whose_relay_is_killed_too_never_runs_at_the_destination_and_can_try_a
 {
     Site::run(FrontEnd::VhostUser, |site| {
         let (mut source, destination) = read_into_pages_already_sent(site)?;
-        let relay = relay_of(site, "h1")?;
+        let relay = site.cluster.relay_of("h1")?;
         site.cluster.kill("h1")?;
-        kill_process(relay, Signal::KILL)?;
+        relay.kill()?;
         source.set_migration_limits(FULL_SPEED, LONG_PAUSE)?;
         // From 10.1, QEMU gives the migration up by itself.
         if source.migration_outcome()?.is_ok() {
@@ -131,18 +131,6 @@ fn read_into_pages_already_sent(site: &Site) -> Result<(Vm, Vm)> {
     source.set_migration_limits(STANDSTILL, IMPOSSIBLE_PAUSE)?;
     source.expect_work()?;
     Ok((source, destination))
-}
-
-/// A daemon's only child.
-fn relay_of(site: &Site, host: &str) -> Result<Pid> {
-    let daemon = site.cluster.process(host)?.pid.to_string();
-    let is_child = |pid: &i32| {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        status.lines().any(|line| line.strip_prefix("PPid:\t") == Some(&daemon))
-    };
-    let names = std::fs::read_dir("/proc")?.flatten().map(|entry| entry.file_name());
-    let mut pids = names.filter_map(|name| name.to_str()?.parse().ok());
-    pids.find(is_child).and_then(Pid::from_raw).context("the daemon has no relay")
 }
 
 fn finish(mut source: Vm, destination: &Vm) -> Result<()> {
