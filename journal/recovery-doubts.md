@@ -74,7 +74,20 @@ The first 30,000 seeds had 20 failures. Of the ten that were traced, six were th
 A larger run of the same code found one more. With no cluster chosen, the entries that a host without a ledger remembered were taken for disks that a sound
 etcd lacked, and every run failed as if it had been overtaken. After these fixes, seeds 300,000 to 309,999 passed.
 
-## What is left
+## A disk that only its volume remembers
 
-A disk that no surviving ledger has is in no plan, and `disk add` does not replay its array journal. With two copies that takes the loss of etcd and of the
-owner's flash, while no mirror has ever acknowledged a write. A bad sector in a superblock makes the whole volume unreadable to a recovery.
+A disk that no surviving ledger has is in no plan. `disk add` of its volume used to succeed without a word, and the guest then read old data, although the
+acknowledged write was in the array journal. The same happened when blank flash founded a cluster in the empty etcd, and the operator added the disks there.
+
+| option | why not, or why |
+| --- | --- |
+| Always replay the journal. | The superblock's watermark lags. On a snapshot of a drained disk, old frames would land on newer data. |
+| Refuse only if the journal has frames. | It misses a disk whose dirty data was on the lost flash, and that is the usual case. |
+| Refuse unless the superblock shows a closed epoch. | It never does: a detach writes it before it closes the epoch. |
+| **Refuse if etcd has neither an entry nor a tombstone of the superblock's disk, and let the operator choose.** | Chosen. A copy of a known disk's volume needs no flag. Nor does a write-through disk's, or a LUN whose fence says that it was given back. |
+
+`--recover` only inserts the superblock's entry, with a doubt. The ordinary recovery and takeover do the rest, so no second path opens a disk.
+The superblock is found by `--size`, so a size that is too large hides it.
+
+A new disk's epochs also start above the superblock's. A copy of a volume on the test array has no fence, so the old disk's slot had the higher epoch, and a
+recovery took the volume for that disk's. Its only advice was `--discard`, which would have lost the new disk's dirty data.

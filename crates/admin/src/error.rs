@@ -43,6 +43,10 @@ pub enum Error {
     )]
     JournalOverData(tandem_array::ForeignData),
     #[error(
+        "the volume was last used by a disk {0} that etcd does not know, and may lack its last acknowledged writes. To get back those in its journal, add it as {0} with --recover. If that disk was drained, or to do without them, pass --accept-loss"
+    )]
+    ForgottenDisk(String),
+    #[error(
         "--size is needed, because the journal takes the 64M after the disk, and the end of a volume may be its guest's. To keep all {volume_bytes} bytes of this one, grow it by 64M and pass --size {volume_bytes}"
     )]
     SizeNeeded { volume_bytes: u64 },

@@ -3,7 +3,7 @@
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use tandem_admin::api::{Overrides, Sockets};
-use tandem_admin::operations::{AddRisks, Limits, NewDisk};
+use tandem_admin::operations::{AddRisks, ForgottenDisk, Limits, NewDisk};
 use tandem_admin::units::{format_size, parse_size};
 use tandem_log::HostId;
 use tandem_protocol::{DiskSpec, Policy};
@@ -38,6 +38,12 @@ pub enum Command {
         /// Let the journal overwrite data that lies past --size
         #[arg(long)]
         force: bool,
+        /// If etcd has lost the volume's last disk, bring that back with what its journal holds
+        #[arg(long)]
+        recover: bool,
+        /// If etcd has lost the volume's last disk, take the volume without that disk's dirty data
+        #[arg(long, conflicts_with = "recover")]
+        accept_loss: bool,
     },
     /// Serve a disk from a host, and print its sockets
     Attach {
@@ -52,7 +58,7 @@ pub enum Command {
         /// Open it although acknowledged writes are lost for good
         #[arg(long)]
         accept_loss: bool,
-        /// Its volume was put back to a snapshot on purpose: give up every write since, dirty data included
+        /// If it is stopped because its volume has gone back in time, give up every write since, dirty data included
         #[arg(long, conflicts_with = "accept_loss")]
         accept_restore: bool,
     },
@@ -143,10 +149,20 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             let spec = act(global, CHANGE_LIMIT, async |it| it.create(&disk.into(), size).await)?;
             print_spec(global, &spec)
         }
-        Command::Add { disk, volume, size, allow_preempt_without_abort, force } => {
+        Command::Add {
+            disk,
+            volume,
+            size,
+            allow_preempt_without_abort,
+            force,
+            recover,
+            accept_loss,
+        } => {
             let risks = AddRisks {
                 preempt_without_abort: allow_preempt_without_abort,
                 overwrite_data: force,
+                forgotten_disk: (recover.then_some(ForgottenDisk::Recover))
+                    .or(accept_loss.then_some(ForgottenDisk::AcceptLoss)),
             };
             let disk = disk.into();
             let (spec, warnings) =

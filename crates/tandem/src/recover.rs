@@ -20,7 +20,7 @@ pub struct Args {
     /// Open this disk although it cannot be proved to have every acknowledged write
     #[arg(long, value_name = "NAME")]
     accept_loss: Vec<String>,
-    /// Remove the disk with this id, and lose those of its writes that are not on the array
+    /// Remove the disk with this id, and lose its dirty data, on flash or in its journal
     #[arg(long, value_name = "ID", value_parser = |id: &str| u64::from_str_radix(id, 16).map(DiskId))]
     discard: Vec<DiskId>,
     /// Take the flash of this cluster for our own, and recover its disks into this etcd
@@ -96,9 +96,9 @@ fn describe(plan: &Plan) -> String {
     lines.extend(
         plan.foreign.iter().map(|(host, id)| format!("{host}'s flash belongs to cluster {id}")),
     );
-    if plan.diagnosis.is_some() && plan.lost_ledgers.len() > 1 {
+    if plan.diagnosis.is_some() && !plan.lost_ledgers.is_empty() {
         lines.push(format!(
-            "The ledgers of {} are missing. A disk that only they served is not listed, and its volume may lack its last writes.",
+            "The ledgers of {} are missing. A disk that only they served is not listed, and its volume may lack its last writes: `disk add --recover` brings back those in its journal.",
             names(&plan.lost_ledgers)
         ));
     }

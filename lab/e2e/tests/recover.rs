@@ -4,7 +4,8 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Cluster, EtcdSnapshot, run_tool, wait_for};
+use tandem_cluster::harness::{Cluster, EtcdSnapshot, TIMEOUT, run_tool, wait_for};
+use tandem_guest::Client;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
 
@@ -169,6 +170,69 @@ fn a_disk_whose_whole_write_set_may_be_gone_stays_stopped_until_the_risk_is_acce
     ensure!(plan["applied"] == true && cluster.show("vm")?.epoch == epoch, "{plan}");
     cluster.run(&[&attach[..], &["--accept-loss"]].concat())?;
     io(&cluster.force_attach("two", "h3")?.nbd, "read -P 1 0 1M")
+}
+
+/// With its mirror silent, h1 acknowledges a write through the journal. Then etcd and both hosts'
+/// flash are lost, so that no ledger has the disk. Returns the command that adds its volume again.
+fn forget_a_dirty_disk(cluster: &Cluster) -> Result<[&'static str; 7]> {
+    cluster.create_disk("vm", "8M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    io(&uri, "write -P 1 0 4K")?;
+    cluster.drain("vm")?;
+    let mut guest = Client::connect(&uri, TIMEOUT)?;
+    guest.write(0, &[3; 4096])?;
+    cluster.pause("h2")?;
+    guest.write(0, &[2; 4096])?;
+    cluster.kill_together(&["h1", "h2"])?;
+    let is_in_place = std::fs::read(cluster.array_path("vm"))?[0] == 2;
+    ensure!(!is_in_place, "the write did not stay in the journal");
+    restart_etcd(cluster, None)?;
+    for host in ["h1", "h2"] {
+        cluster.wipe_flash(host)?;
+        cluster.start(host)?;
+    }
+    cluster.run(&["recover", "--yes"])?;
+    ensure!(disk_names(cluster)?.is_empty());
+    Ok(["disk", "add", "vm", "--volume", "vm.raw", "--size", "8M"])
+}
+
+#[test]
+fn a_disk_that_only_its_volume_remembers_comes_back_with_the_writes_in_its_journal() -> Result<()> {
+    let cluster = cluster(2)?;
+    let add = forget_a_dirty_disk(&cluster)?;
+    ensure!(cluster.refusal(&add)?.contains("add it as vm with --recover"));
+    for _ in 0..2 {
+        cluster.run(&[&add[..], &["--recover"]].concat())?;
+        ensure!(cluster.refusal(&["recover", "--yes"])?.contains("1 disk(s) stay stopped"));
+    }
+    cluster.run(&["recover", "--yes", "--accept-loss", "vm"])?;
+    cluster.run(&["disk", "attach", "vm", "--host", "h2", "--force", "--accept-loss"])?;
+    io(&cluster.attach("vm", "h2")?.nbd, "read -P 2 0 4K")
+}
+
+#[test]
+fn a_forgotten_disks_volume_is_taken_as_it_is_once_the_loss_is_accepted() -> Result<()> {
+    let cluster = cluster(2)?;
+    let add = forget_a_dirty_disk(&cluster)?;
+    cluster.run(&[&add[..], &["--accept-loss"]].concat())?;
+    io(&cluster.attach("vm", "h2")?.nbd, "read -P 1 0 4K")
+}
+
+#[test]
+fn a_disk_on_a_copy_of_anothers_volume_is_recovered() -> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.create_disk("vm", "8M")?;
+    for host in ["h1", "h2", "h1"] {
+        io(&cluster.force_attach("vm", host)?.nbd, "write -P 1 0 4K")?;
+    }
+    cluster.drain("vm")?;
+    std::fs::copy(cluster.array_path("vm"), cluster.array_path("copy"))?;
+    cluster.run(&["disk", "add", "copy", "--volume", "copy.raw", "--size", "8M"])?;
+    let uri = cluster.attach("copy", "h2")?.nbd;
+    io(&uri, "write -P 2 0 4K")?;
+    restart_etcd(&cluster, None)?;
+    cluster.run(&["recover", "--yes"])?;
+    io(&uri, "read -P 2 0 4K")
 }
 
 /// The volume is deleted, so a recovery that still knew the disk would leave it stopped.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tandem_array::{AdminError, ArrayAdmin, ClientOptions, VolumeInfo, VolumeUri};
 use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
 use tandem_registry::Insertion;
 use tokio::time::{sleep, timeout};
@@ -36,6 +37,17 @@ pub struct AddRisks {
     pub preempt_without_abort: bool,
     /// The journal may overwrite data past the end of the disk.
     pub overwrite_data: bool,
+    /// What to do if the volume's last disk is unknown to etcd, and may have been dirty.
+    pub forgotten_disk: Option<ForgottenDisk>,
+}
+
+/// What becomes of a disk that only its volume remembers.
+#[derive(Clone, Copy, Debug)]
+pub enum ForgottenDisk {
+    /// It comes back stopped, for `tandem recover` to open with what its journal holds.
+    Recover,
+    /// The volume is taken as it is, without that disk's dirty data.
+    AcceptLoss,
 }
 
 /// Changes to a disk's limits. `None` leaves one as it is.
@@ -146,9 +158,45 @@ impl Operator {
             }
             warnings = adopted.warnings;
             let spec = DiskSpec { volume: adopted.volume, ..spec };
-            Ok(Entry { epoch: adopted.fence_epoch, ..Entry::new(spec) })
+            let facts = self.ask_array(|| array.read_facts(&spec)).await?;
+            if let Some(entry) = self.bring_back(&spec, &facts, accepted.forgotten_disk).await? {
+                warnings.push(format!(
+                    "it stays stopped until you run `tandem recover --yes --accept-loss {}`",
+                    spec.name
+                ));
+                return Ok(entry);
+            }
+            // A copy of a volume may have its superblock without its fence. A recovery takes the
+            // slot with the highest epoch for the last one written.
+            let last_epoch = facts.last_entry().map(|it| it.epoch).unwrap_or_default();
+            Ok(Entry { epoch: adopted.fence_epoch.max(last_epoch), ..Entry::new(spec) })
         });
         Ok((spec.await?, warnings))
+    }
+
+    /// Returns the entry to add in place of a new one, if the volume's last disk is to be recovered.
+    /// One that etcd knows was removed on purpose, or else this volume is a copy of its own.
+    async fn bring_back(
+        &self,
+        new: &DiskSpec,
+        facts: &VolumeFacts,
+        choice: Option<ForgottenDisk>,
+    ) -> Result<Option<Entry>> {
+        let Some(last) = facts.unfinished_entry() else { return Ok(None) };
+        if self.with_retries(|| self.registry.get(last.spec.id)).await?.entry.is_some() {
+            return Ok(None);
+        }
+        match choice {
+            Some(ForgottenDisk::AcceptLoss) => Ok(None),
+            Some(ForgottenDisk::Recover) if new.name == last.spec.name => {
+                let era = self.with_retries(|| self.registry.cluster()).await?.era()?;
+                let mut entry = facts.brought_back(last, era);
+                let journal_bytes = last.spec.volume.journal_bytes;
+                entry.spec.volume = Volume { journal_bytes, ..new.volume.clone() };
+                Ok(Some(entry))
+            }
+            _ => Err(Error::ForgottenDisk(last.spec.name.clone())),
+        }
     }
 
     /// Forgets a disk that is at rest. Its volume stays, as a plain image, and is opened to other

@@ -13,7 +13,7 @@ mod survey;
 use std::cell::Cell;
 use std::time::Duration;
 
-pub use catalog::{AddRisks, Limits, NewDisk};
+pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
 pub use failover::{Failover, MovedDisk};
 use tandem_log::HostId;
 use tandem_registry::{Disk, Registry};

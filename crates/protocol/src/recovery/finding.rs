@@ -12,7 +12,7 @@ use crate::{
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
 /// this many of each for every era that has begun since the evidence was made.
-const SKIPPED: u64 = 1024;
+pub(super) const SKIPPED: u64 = 1024;
 
 /// What the evidence says of one disk.
 pub(super) struct Finding {

@@ -14,9 +14,11 @@
 //! | `finding` | one disk's newest entry, and what cannot be proved about it |
 //! | `plan` | what becomes of each disk, given the others and the operator's options |
 //! | `procedure` | only the order of the steps |
+//! | `forgotten` | what `disk add` makes of a disk that only its volume remembers |
 
 mod facts;
 mod finding;
+mod forgotten;
 mod plan;
 mod procedure;
 mod survey;

@@ -1,0 +1,36 @@
+//! A disk that the registry and every ledger have lost is in no recovery's plan. Its volume's
+//! superblock still has its entry, and `disk add` is the first to look there.
+
+use tandem_log::Epoch;
+
+use super::VolumeFacts;
+use super::finding::SKIPPED;
+use crate::{Doubt, Entry, Era, Floor, Generation, Policy, Token, Unproved};
+
+impl VolumeFacts {
+    /// The newest entry in the superblock, whichever disk's it is.
+    pub fn last_entry(&self) -> Option<&Entry> {
+        self.superblock.entries().max_by_key(|entry| entry.log)
+    }
+
+    /// The same, if that disk may have acknowledged writes that are not in place on the volume. A
+    /// detach is not noted there, so only a removal shows that it has none.
+    pub fn unfinished_entry(&self) -> Option<&Entry> {
+        let was_given_back = self.fence >= Token::giving_back(self.fence.epoch);
+        self.last_entry().filter(|it| it.spec.policy == Policy::WriteBack && !was_given_back)
+    }
+
+    /// Makes of such an entry one for a registry of `era`. It is detached, and stopped until a recovery
+    /// is told to accept the loss of whatever only flash had. Its takeover then reads the journal.
+    pub fn brought_back(&self, found: &Entry, era: Era) -> Entry {
+        let floor = Floor {
+            era,
+            epoch: Epoch(found.epoch.max(self.fence.epoch).0 + SKIPPED),
+            generation: Generation(found.generation.0 + SKIPPED),
+        };
+        let reasons = vec![Unproved::LedgersLost(found.holders.iter().map(|it| it.host).collect())];
+        let doubt = Doubt { reasons, unheard: Vec::new(), found_in: found.era, floor };
+        let (stopped, doubt) = (Some(doubt.describe()), Some(doubt.into()));
+        Entry { attachment: None, migration: None, era, stopped, doubt, ..found.clone() }
+    }
+}
