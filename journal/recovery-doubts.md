@@ -91,3 +91,8 @@ The superblock is found by `--size`, so a size that is too large hides it.
 
 A new disk's epochs also start above the superblock's. A copy of a volume on the test array has no fence, so the old disk's slot had the higher epoch, and a
 recovery took the volume for that disk's. Its only advice was `--discard`, which would have lost the new disk's dirty data.
+
+## A bad sector in the superblock
+
+A recovery reads the slots one by one. A torn slot was never relied on, but an unreadable one may have been. That matters only if a host may have changed
+the log without a ledger's showing it, so only then is it a doubt. The doubt ends when the sector can be read, or with `--accept-loss`.

@@ -1,6 +1,7 @@
 //! What the operator's commands ask of an array.
 
 use std::io;
+use std::ops::Range;
 
 use tandem_log::Epoch;
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
@@ -126,19 +127,25 @@ impl ArrayAdmin {
         if !spec.has_journal() {
             return Err(AdminError::Refused(Refusal::NoJournal(spec.size_bytes).to_string()));
         }
-        let extent = JournalSuperblock::extent(spec);
-        let (fence, bytes) = match spec.volume.uri.parse()? {
-            VolumeUri::Iscsi(lun) => probe::peek(lun.expecting(&spec.volume), extent).await?,
+        let extents = JournalSuperblock::slots(spec);
+        let (fence, slots) = match spec.volume.uri.parse()? {
+            VolumeUri::Iscsi(lun) => probe::peek(lun.expecting(&spec.volume), extents).await?,
             VolumeUri::Test { address, name } => {
-                let (offset, len) = (extent.start, JournalSuperblock::BYTES);
-                let peek = Call::Peek { volume: name.clone(), offset, len };
-                let data = |answer| if let Answer::Data(it) = answer { Some(it) } else { None };
-                let bytes = self.call(&address, peek, data).await?;
+                let mut slots = [None, None];
+                for (slot, Range { start, end }) in slots.iter_mut().zip(extents) {
+                    let peek = Call::Peek { volume: name.clone(), offset: start, len: end - start };
+                    *slot = match self.exchange(&address, peek).await? {
+                        Ok(Answer::Data(data)) => Some(data),
+                        Ok(_) => return Err(unreachable(&address, wrong_answer())),
+                        Err(ArrayError::Medium) => None,
+                        Err(error) => return Err(AdminError::Refused(error.to_string())),
+                    };
+                }
                 let info = self.volume_call(&address, Call::Inspect { volume: name }).await?;
-                (Token { epoch: info.fence_epoch, connection: 0 }, bytes)
+                (Token { epoch: info.fence_epoch, connection: 0 }, slots)
             }
         };
-        Ok(VolumeFacts { fence, superblock: JournalSuperblock::decode(&bytes) })
+        Ok(VolumeFacts::new(fence, &slots))
     }
 
     /// Fences a volume against every owner up to `epoch`. A later fence is left as it is.
@@ -198,8 +205,7 @@ impl ArrayAdmin {
     ) -> Result<T, AdminError> {
         let result = self.exchange(address, call).await?;
         let answer = result.map_err(|error| AdminError::Refused(error.to_string()))?;
-        let unexpected = || wire::invalid("it answered another question");
-        expected(answer).ok_or_else(|| unreachable(address, unexpected()))
+        expected(answer).ok_or_else(|| unreachable(address, wrong_answer()))
     }
 
     async fn exchange(
@@ -218,4 +224,8 @@ impl ArrayAdmin {
 
 fn unreachable(address: &str, source: io::Error) -> AdminError {
     AdminError::Unreachable { address: address.to_owned(), source }
+}
+
+fn wrong_answer() -> io::Error {
+    wire::invalid("it answered another question")
 }

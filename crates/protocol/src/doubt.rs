@@ -61,6 +61,11 @@ pub enum Unproved {
     /// Enough ledgers are gone to hide a whole write set.
     #[error("the ledgers of {} are gone, and they alone may have had its last writes", names(.0))]
     LedgersLost(Vec<HostId>),
+    /// The superblock is the only other record of what a missing ledger had.
+    #[error(
+        "its volume's superblock has a bad sector, which may hide a change that no ledger has heard of"
+    )]
+    SuperblockUnreadable,
     /// An entry that was out of date was changed before anybody noticed.
     #[error(
         "it went on from an old entry after etcd was restored, so it has two histories (epochs \
@@ -72,7 +77,7 @@ pub enum Unproved {
 impl Unproved {
     /// Whether only this disk's own writes are at stake, so that `--accept-loss` may overrule it.
     pub fn is_possible_loss(&self) -> bool {
-        matches!(self, Self::LedgersLost(_) | Self::TwoHistories(..))
+        matches!(self, Self::LedgersLost(_) | Self::SuperblockUnreadable | Self::TwoHistories(..))
     }
 
     /// Several reasons, in words.

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Cluster, EtcdSnapshot, TIMEOUT, run_tool, wait_for};
+use tandem_cluster::harness::{Cluster, EtcdSnapshot, TIMEOUT, VolumeFault, run_tool, wait_for};
 use tandem_guest::Client;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
@@ -233,6 +233,19 @@ fn a_disk_on_a_copy_of_anothers_volume_is_recovered() -> Result<()> {
     restart_etcd(&cluster, None)?;
     cluster.run(&["recover", "--yes"])?;
     io(&uri, "read -P 2 0 4K")
+}
+
+#[test]
+fn a_bad_sector_in_a_superblock_does_not_keep_a_disk_stopped() -> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.create_disk("vm", "8M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    io(&uri, "write -P 1 0 4K")?;
+    let last_sector = std::fs::metadata(cluster.array_path("vm"))?.len() / 512 - 1;
+    cluster.spoil_volume("vm", VolumeFault::Unreadable(last_sector))?;
+    restart_etcd(&cluster, None)?;
+    cluster.run(&["recover", "--yes"])?;
+    io(&uri, "read -P 1 0 4K")
 }
 
 /// The volume is deleted, so a recovery that still knew the disk would leave it stopped.

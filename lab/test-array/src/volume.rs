@@ -162,6 +162,7 @@ impl Volume {
     pub(crate) fn peek(&self, offset: u64, len: u64) -> Result<Bytes, ArrayError> {
         let (file, size_bytes) = self.open()?;
         wire::check_range(&ArrayOp::Read { offset, len }, size_bytes)?;
+        self.faults.lock().admit(&ArrayOp::Read { offset, len })?;
         let mut read = vec![0; len as usize];
         file.read_exact_at(&mut read, offset).map_err(|error| self.failed(error))?;
         Ok(read.into())

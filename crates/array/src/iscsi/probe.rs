@@ -68,11 +68,20 @@ pub(crate) async fn read_spare(
     .await
 }
 
-/// The epoch of the LUN's fence, and the bytes of `extent`. A reservation stops only writes.
-pub(crate) async fn peek(lun: Lun, extent: Range<u64>) -> Result<(Token, Bytes), AdminError> {
+/// The LUN's fence, and the bytes of each extent that has no bad sector. A reservation stops only writes.
+pub(crate) async fn peek(
+    lun: Lun,
+    extents: [Range<u64>; 2],
+) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
-        let bytes = session.retry(&Command::read(extent.start, extent.end - extent.start)).await?;
+        let mut bytes = [None, None];
+        for (read, Range { start, end }) in bytes.iter_mut().zip(extents) {
+            *read = match session.retry(&Command::read(start, end - start)).await {
+                Err(Fault::Medium(_)) => None,
+                result => Some(result?),
+            };
+        }
         let mut keys = Registrar { session: &session, abort: false }.keys().await?;
         if let Some(sector) = lun.mark_sector {
             keys.extend(mark::read(&session, sector.saturating_mul(SECTOR_BYTES)).await?);

@@ -88,6 +88,12 @@ impl JournalSuperblock {
         start..start + Self::BYTES
     }
 
+    /// Where each of its slots is.
+    pub fn slots(spec: &DiskSpec) -> [Range<u64>; 2] {
+        let start = Self::extent(spec).start;
+        [start, start + SLOT_BYTES].map(|start| start..start + SLOT_BYTES)
+    }
+
     /// Whether a sector is the first of a slot that has been written.
     pub fn starts_slot(sector: &[u8]) -> bool {
         sector.starts_with(&MAGIC)
@@ -97,6 +103,11 @@ impl JournalSuperblock {
     pub fn decode(bytes: &[u8]) -> Self {
         let slot = |start: u64| Slot::decode(bytes.get(start as usize..).unwrap_or_default());
         Self { slots: [0, SLOT_BYTES].map(slot) }
+    }
+
+    /// The same, for slots that were read one by one. One that could not be is `None`.
+    pub(crate) fn decode_slots(slots: &[Option<Bytes>; 2]) -> Self {
+        Self { slots: slots.each_ref().map(|it| it.as_deref().map_or(Slot::Damaged, Slot::decode)) }
     }
 
     /// What each slot has of this disk. An earlier disk on the volume may have left other entries.

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, FlashId, Geometry, HostId};
 
@@ -69,6 +70,16 @@ pub struct VolumeFacts {
     pub fence: Token,
     /// The superblock of its journal.
     pub superblock: JournalSuperblock,
+    /// A slot of that could not be read. Unlike a torn one, it may hold an entry that was relied on.
+    pub has_bad_sector: bool,
+}
+
+impl VolumeFacts {
+    /// Decodes the slots of [`JournalSuperblock::slots`]. One that has a bad sector is `None`.
+    pub fn new(fence: Token, slots: &[Option<Bytes>; 2]) -> Self {
+        let superblock = JournalSuperblock::decode_slots(slots);
+        Self { fence, superblock, has_bad_sector: slots.contains(&None) }
+    }
 }
 
 /// The flash devices that one host has had.

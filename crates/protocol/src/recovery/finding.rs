@@ -73,7 +73,7 @@ fn newest<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<&'a Entry> {
 
 /// Whether the volume can be shown to be the disk's still. One that was given back may have been
 /// overwritten since, or made into another disk, whose epochs then start at the fence that it found.
-fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock }: &VolumeFacts) -> bool {
+fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock, .. }: &VolumeFacts) -> bool {
     if fence.epoch > newest.epoch && *fence >= Token::giving_back(fence.epoch) {
         return false;
     }
@@ -132,7 +132,8 @@ impl<'a> Survey<'a> {
         reasons.extend(forked.or_else(|| second_history(&newest, &all)));
         let no_news = |doubt: &Doubt| self.still_unheard(doubt).count() == doubt.unheard.len();
         let hidden = kept(|it| matches!(it, Unproved::LedgersLost(_)), &no_news);
-        reasons.extend(hidden.or_else(|| self.hidden_write_set(&newest, &all, fence?, &unheard)));
+        reasons
+            .extend(hidden.or_else(|| self.hidden_writes(&newest, &all, volume.ok()?, &unheard)));
 
         let seen = all.iter().map(Floor::of).chain(earlier.iter().map(|doubt| doubt.floor));
         let seen = seen.chain(fence.map(Floor::of_fence));
@@ -195,14 +196,16 @@ impl<'a> Survey<'a> {
     }
 
     /// Acknowledged writes can be out of sight only if some host may have changed the log without
-    /// its ledger's showing it, and the ledgers of a whole write set are missing.
-    fn hidden_write_set(
+    /// its ledger's showing it, and if either the ledgers of a whole write set are missing, or the
+    /// superblock is, which vouches for what was acknowledged on the array's word.
+    fn hidden_writes(
         &self,
         newest: &Entry,
         all: &[Entry],
-        fence: Epoch,
+        volume: &VolumeFacts,
         unheard: &BTreeSet<HostId>,
     ) -> Option<Unproved> {
+        let fence = volume.fence.epoch;
         let current: Vec<_> = all.iter().filter(|it| it.log == newest.log).collect();
         let writers: BTreeSet<_> =
             current.iter().flat_map(|entry| self.unheard_writers(entry, fence)).collect();
@@ -211,9 +214,13 @@ impl<'a> Survey<'a> {
             unheard.is_empty() && self.records(newest.spec.id).any(|(_, it)| it.owned == fence);
         let has_unknown_claim = current.iter().all(|it| it.epoch < fence) && !is_accounted_for;
         let lost = &writers | unheard;
-        let is_hidden =
-            (!writers.is_empty() || has_unknown_claim) && lost.len() >= newest.spec.copies;
-        is_hidden.then(|| Unproved::LedgersLost(lost.into_iter().collect()))
+        if writers.is_empty() && !has_unknown_claim {
+            None
+        } else if lost.len() >= newest.spec.copies {
+            Some(Unproved::LedgersLost(lost.into_iter().collect()))
+        } else {
+            volume.has_bad_sector.then_some(Unproved::SuperblockUnreadable)
+        }
     }
 
     /// The hosts that could have made the next change to the log, unless their ledgers would show it.

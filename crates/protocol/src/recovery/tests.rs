@@ -242,6 +242,22 @@ mod entries {
     }
 
     #[test]
+    fn a_bad_sector_in_the_superblock_casts_doubt_only_if_the_owners_ledger_is_missing() {
+        let entry = attached_entry();
+        let mut scene = Scene::new(&[(1, &entry), (2, &entry)]);
+        scene.volume(DISK).has_bad_sector = true;
+        assert_eq!(scene.verdict(), PROVED);
+        assert_eq!(scene.clone().gone(&[2]).verdict(), PROVED);
+        let scene = scene.gone(&[1]);
+        assert_eq!(scene.verdict(), stopped(Unproved::SuperblockUnreadable));
+        let mut scene = scene.recovered().replaced(&[1]);
+        assert_eq!(scene.verdict(), stopped(Unproved::SuperblockUnreadable));
+        assert_eq!(scene.clone().accepting_loss().verdict().0, Remedy::Rebuild);
+        scene.volume(DISK).has_bad_sector = false;
+        assert_eq!(scene.verdict(), PROVED);
+    }
+
+    #[test]
     fn a_forced_out_attachment_is_not_brought_back() {
         let old = attached_entry();
         let forced = forced_to(&old, 3);

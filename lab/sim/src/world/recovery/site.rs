@@ -211,9 +211,11 @@ impl World {
             .or(self.array.given_back.get(&spec.id))
             .filter(|_| is_up)
             .ok_or("it does not answer")?;
-        let first = JournalSuperblock::extent(spec).start / SECTOR_BYTES;
-        let bytes = volume.visible.read(first, JournalSuperblock::BYTES / SECTOR_BYTES);
-        Ok(VolumeFacts { fence: volume.fence, superblock: JournalSuperblock::decode(&bytes) })
+        let slots = JournalSuperblock::slots(spec).map(|slot| {
+            let (first, end) = (slot.start / SECTOR_BYTES, slot.end / SECTOR_BYTES);
+            Some(volume.visible.read(first, end - first))
+        });
+        Ok(VolumeFacts::new(volume.fence, &slots))
     }
 
     fn rewrite(&mut self, what: &Rewrite, only_if: Precondition) -> Verdict<bool> {
