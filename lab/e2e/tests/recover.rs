@@ -248,6 +248,28 @@ fn a_bad_sector_in_a_superblock_does_not_keep_a_disk_stopped() -> Result<()> {
     io(&uri, "read -P 1 0 4K")
 }
 
+#[test]
+fn a_host_that_cannot_read_its_flash_founds_no_cluster_in_an_empty_etcd() -> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.create_disk("vm", "8M")?;
+    io(&cluster.attach("vm", "h1")?.nbd, "write -P 1 0 4K")?;
+    cluster.kill("h1")?;
+    let flash = cluster.flash_path("h1")?;
+    std::fs::remove_file(&flash)?;
+    std::os::unix::fs::symlink(format!("/dev/tandem-test-{}", fastrand::u64(..)), &flash)?;
+    restart_etcd(&cluster, None)?;
+    cluster.start("h1")?;
+    let log = wait_for("h1 to reach etcd", || {
+        let log = cluster.log("h1")?;
+        let log = log.split("starting without flash").nth(1).unwrap_or_default();
+        ensure!(log.contains("founded a cluster") || log.contains("tandem recover"), "{log}");
+        Ok(log.to_owned())
+    })?;
+    ensure!(!log.contains("founded a cluster"), "{log}");
+    cluster.run(&["recover", "--yes", "--gone", "h1"])?;
+    io(&cluster.force_attach("vm", "h2")?.nbd, "read -P 1 0 4K")
+}
+
 /// The volume is deleted, so a recovery that still knew the disk would leave it stopped.
 #[test]
 fn a_removal_reaches_the_ledgers_before_the_command_returns() -> Result<()> {

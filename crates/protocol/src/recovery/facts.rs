@@ -175,6 +175,12 @@ impl HostLedger {
         self.cluster.filter(|_| !self.records.is_empty())
     }
 
+    /// The cluster that the flash last joined, or `None` only if it is known to be new. Flash that
+    /// cannot be read may have a past, so it is given an id that no cluster has.
+    pub fn last_cluster(&self) -> Option<ClusterId> {
+        self.cluster.or((self.health == LedgerHealth::Unreadable).then_some(ClusterId(0)))
+    }
+
     /// The newest revision of the registry that the host has acted on.
     pub fn position(&self) -> (Era, Revision) {
         self.records.iter().map(LedgerRecord::position).max().unwrap_or_default()

@@ -83,7 +83,7 @@ impl Control {
             ledger_at_start: control.ledger.clone(),
         });
         let membership = async {
-            let (bound, newest) = (control.ledger.cluster, control.ledger.position());
+            let (bound, newest) = (control.ledger.last_cluster(), control.ledger.position());
             control.handle.deliver(Event::Joined(control.registry.enter(bound, newest).await?));
             control.registry.join(control.host, &control.record, &control.run).await?;
             let thread = tokio::runtime::Handle::current();
