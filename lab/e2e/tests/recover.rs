@@ -236,6 +236,27 @@ fn a_disk_on_a_copy_of_anothers_volume_is_recovered() -> Result<()> {
 }
 
 #[test]
+fn a_volume_that_goes_back_in_time_while_etcd_is_lost_is_still_noticed() -> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.create_disk("vm", "8M")?;
+    let (uri, path) = (cluster.attach("vm", "h1")?.nbd, cluster.array_path("vm"));
+    io(&uri, "write -P 1 0 4K")?;
+    cluster.drain("vm")?;
+    let old = std::fs::read(&path)?;
+    io(&uri, "write -P 2 0 4K")?;
+    cluster.drain("vm")?;
+    cluster.kill_together(&["h1", "array"])?;
+    std::fs::write(&path, &old)?;
+    restart_etcd(&cluster, None)?;
+    cluster.start("array")?;
+    cluster.start("h1")?;
+    cluster.run(&["recover", "--yes"])?;
+    let refusal = cluster.refusal(&["disk", "attach", "vm", "--host", "h1"])?;
+    ensure!(refusal.contains("gone back in time") && std::fs::read(&path)? == old, "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn a_bad_sector_in_a_superblock_does_not_keep_a_disk_stopped() -> Result<()> {
     let cluster = cluster(2)?;
     cluster.create_disk("vm", "8M")?;
