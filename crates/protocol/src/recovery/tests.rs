@@ -232,6 +232,20 @@ mod entries {
     }
 
     #[test]
+    fn the_newest_log_wins_over_any_number_of_attachments_and_goes_to_the_last_of_them() {
+        let old = attached_entry();
+        let new = moved(&old, 3, 4);
+        let restored = (0..5).fold(old.clone(), |entry, _| forced_to(&entry, 2));
+        let scene =
+            Scene::new(&[(1, &old), (2, &restored), (3, &new)]).restored(&restored).fence(6);
+        assert_eq!(scene.verdict(), PROVED);
+        let rebuilt = scene.written();
+        assert!(rebuilt.has_same_log(&new));
+        assert_eq!(rebuilt.attachment, restored.attachment);
+        assert!(rebuilt.epoch > restored.epoch && rebuilt.generation > restored.generation);
+    }
+
+    #[test]
     fn the_newest_log_does_not_bring_back_an_attachment_that_ended_in_another_history() {
         let old = attached_entry();
         let given_up = Entry { attachment: None, era: Era(1), ..old.clone() };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tandem_log::DiskId;
+use tandem_log::{DiskId, HostId};
 use tandem_protocol::{Command, Unproved};
 
 use crate::dice::{Dice, ms, secs, us};
@@ -11,8 +11,8 @@ use crate::promises::ensure;
 use crate::{Afterlife, Fault, Node, Promise, Verdict, World};
 
 /// How the names of the faults start that can leave a ledger missing or behind.
-const LOSE_LEDGERS: [&str; 7] =
-    ["Twin", "BadFlashSectors", "Wiped", "RolledBack", "Destroyed", "Flash", "ForeignFlash"];
+const LOSE_LEDGERS: [&str; 6] =
+    ["Twin", "BadFlashSectors", "Wiped", "RolledBack", "Destroyed", "Flash"];
 
 /// More than a recovery of a simulated cluster takes.
 const MOST_STEPS: usize = 24;
@@ -41,7 +41,10 @@ pub fn finish(world: &mut World, rng: &mut Rng) -> Verdict {
         losses = world.recover(false)?;
     }
     check(world, &losses)?;
-    for (disk, _) in &losses {
+    for (disk, doubt) in &losses {
+        if !may_be_real(world, doubt) {
+            continue;
+        }
         world.promises.loss_possible.insert(*disk);
         let now = world.promises.tick();
         world.promises.history(*disk).forgive(now);
@@ -79,17 +82,25 @@ fn fumble(world: &mut World, rng: &mut Rng) -> Verdict {
     world.run_recoveries(&runs).map(drop)
 }
 
-/// A recovery may be in doubt only if some ledger has been lost too, or if a restored entry was
-/// opened before anybody noticed.
-fn check(world: &World, losses: &[(DiskId, Unproved)]) -> Verdict {
+/// Writes can be missing only if some ledger has been lost too, or if a restored entry was opened
+/// before anybody noticed.
+fn may_be_real(world: &World, doubt: &Unproved) -> bool {
     let faults = world.totals().faults;
-    let is_excused = faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)));
+    // See docs/promises.md: a restored registry is believed until some host knows better.
+    let has_forked =
+        matches!(doubt, Unproved::TwoHistories(..)) && faults.contains_key("RegistryRestored");
+    has_forked || faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)))
+}
+
+/// A recovery cannot know that a machine with foreign flash never had a ledger of ours. It may
+/// report that one as missing, but no write is forgiven on that account.
+fn check(world: &World, losses: &[(DiskId, Unproved)]) -> Verdict {
+    let is_stranger = |host: &HostId| world.layout.find(*host).is_none();
     for (disk, doubt) in losses {
-        // See docs/promises.md: a restored registry is believed until some host knows better.
-        let has_forked =
-            matches!(doubt, Unproved::TwoHistories(..)) && faults.contains_key("RegistryRestored");
+        let names_stranger =
+            matches!(doubt, Unproved::LedgersLost(hosts) if hosts.iter().any(is_stranger));
         ensure!(
-            is_excused || has_forked,
+            may_be_real(world, doubt) || names_stranger,
             Promise::Protection,
             "d{} cannot be recovered: {doubt}",
             disk.0
