@@ -153,3 +153,43 @@ The faults were kills, pauses, restarts and partitions; wiped, rolled-back, fail
 - This client did not use vhost-user or a SAN, and no power was cut.
 
 The audit was repeated at 79ccdc0, and again at bafba5f, after the last fix: ten more clusters, 3,173,413 requests and 359 faults, with no wrong answer.
+
+## The recovery, stamps and fail-over, read by somebody who wrote none of them
+
+These are the changes to the simulator's checkers and random runs between 67d9429 and b66b0c9, and to one unit test.
+
+| change | verdict |
+| --- | --- |
+| `ForeignFlash` excuses a doubt | Too wide, and mended. A recovery cannot know that the stranger never had a ledger of ours, so it may name it. But the fault destroys nothing, and it excused every later doubt and forgave that disk's writes. Now it excuses only a doubt that names the stranger, and forgives nothing. |
+| `needs_recovery()` covers doubts and missing entries | As strict. No checker asks it. It brings the operator back, whose last run is then checked, and it delays the next destructive fault. |
+| The operator runs the real procedure | Stricter. Runs are killed and overlap, each step is checked, and writes are forgiven only for a doubt that the last run reports. As before, the operator adds a forgotten disk under its old id, so that its journal is replayed. The real `disk add` did not do that, which hid a [loss](recovery-doubts.md#a-disk-that-only-its-volume-remembers). The simulated recovery still sees no bad sector in a superblock. |
+| The registry ignores a halt from an earlier era | Right. The real registry has the same condition, and the host still stops its own disk. |
+| `the_newest_log_wins_over_any_number_of_claims_on_a_restored_entry` | Weaker in its input: four of its five attachments became bare claims, because the latest attachment now wins on purpose. The old input is back as a test of its own, in which the whole log must be the newest. |
+| `TakeFrom` and `AttachRestored` in `promises.serves` | Stricter. Each now bounds when an older attachment's writes may land, as an attach does. |
+| A disk may say `lost` if its write set lists flash that was written off | Allowed. It takes two destroyed devices, no write is forgiven, and `docs/promises.md` lists the wait. |
+| A harm does not heal while the registry needs a recovery | Right. The promises cover `copies - 1` harmed hosts, and a damaged entry cannot show that repair has ended. |
+| The operator waits for a late swap, and attends after the recovery that ends a run | Right. Neither happens unless more than one host has failed or a loss was accepted, and each acceptance is checked as before. |
+| A full journal takes the place of none, and `check_fallback` skips it | As strict: the same fifth of disks is skipped. `can_do_without` no longer spares them, so the faults are harsher. |
+| `about_to_change` in the drain's checker | The same test as before, with a parameter. |
+| Stamps: `check_stamp`, `check_alarm` and an accepted restore | New, so stricter. A restore forgives writes, and the disk must then be exactly the snapshot. Losing the registry ends a roll-back, so no seed has both. `recover.rs` now does, and fails if a recovery drops the stamp. |
+| Runs have up to 40 moves, where they had 39 | Harsher. |
+
+| seeds | faults of the old kinds at 67d9429 | at 2c48733 | lowest ratio of any kind | faults of new kinds | requests at 67d9429 | at 2c48733 |
+| --- | ---: | ---: | --- | ---: | ---: | ---: |
+| 0 to 1,999 | 35,610 | 37,001 | 0.90, `RegistryRestored` | 3,796 | 1,657,687 | 1,414,154 |
+| 0 to 7,999 | 144,101 | 149,488 | 0.93, `Twin` | 15,914 | 6,247,772 | 5,908,515 |
+
+No old kind has lost its weight in the draw, and the lowest kind differs between the rows, so those ratios look like chance. The fall in requests was not explained.
+
+The scenario `retire` failed whenever its first guest used vhost-user. It killed h1's daemon for good and left its relay, which now keeps the guest waiting for
+the next daemon, as it should. The scenario stands for a machine that is gone, so it kills the relay too. The guest's connection then breaks, as it did
+before, and no check has changed.
+
+On real processes, with guests that checked every read, these found nothing:
+
+- 3,421 runs of `recover --yes` on a healthy cluster, while 160 disks were made, moved and removed and hosts were killed. None saw damage.
+- 56 rounds in which etcd was emptied or restored, or only said to be, with a host restarted or wiped, a migration prepared, and earlier runs killed at random. They had 250,319 requests.
+- 15 rounds of `host failover` from a killed, paused or live host, with runs that were killed or concurrent. They had 181,549 requests.
+
+Three things were seen and left. If etcd is lost after a fail-over, a repeated `host failover` no longer lists the disks that had moved. `disk drain` of a clean disk does not
+read the stamp. And `--accept-restore` does nothing to a volume that is not behind its stamp, so it keeps the dirty data; `docs/backups.md` says so.
