@@ -190,6 +190,7 @@ On real processes, with guests that checked every read, these found nothing:
 - 3,421 runs of `recover --yes` on a healthy cluster, while 160 disks were made, moved and removed and hosts were killed. None saw damage.
 - 56 rounds in which etcd was emptied or restored, or only said to be, with a host restarted or wiped, a migration prepared, and earlier runs killed at random. They had 250,319 requests.
 - 15 rounds of `host failover` from a killed, paused or live host, with runs that were killed or concurrent. They had 181,549 requests.
+- 126 rounds of two detaches at once, while the owner was killed, stopped or failed over, the array restarted, or etcd was lost with or without the owner's flash. Each left every acknowledged write in place on the volume.
 
 Three things were seen and left. If etcd is lost after a fail-over, a repeated `host failover` no longer lists the disks that had moved. `disk drain` of a clean disk does not
 read the stamp. And `--accept-restore` does nothing to a volume that is not behind its stamp, so it keeps the dirty data; `docs/backups.md` says so.
