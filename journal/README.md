@@ -13,7 +13,8 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why one thread missed 200 µs.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
-- [large-writes.md](large-writes.md): how large writes are kept from delaying small ones.
+- [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
+- [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.
 - [tasks-without-io.md](tasks-without-io.md): async procedures inside a protocol that does no I/O.
 - [event-loop.md](event-loop.md): polling, sleeping or adapting, and how the loop reaches flash and peers.
 - [peer-links.md](peer-links.md): what a message between hosts costs, our own TLS records, and small messages passing large ones.

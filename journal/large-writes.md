@@ -1,5 +1,7 @@
 # Keeping large writes from delaying small ones
 
+[Drafts](drafts.md) have replaced this design.
+
 Records commit in order, so a small write waits for every byte numbered before it. And all of a host's disks share its threads.
 
 A write is cut into records of 32 KiB. Large writes queue apart, and only a window of them may be uncommitted, so a small write overtakes
