@@ -1,17 +1,19 @@
 //! The index and a restart at full size, on the real clock: 3 TB of flash and 21 disks of 300 GB.
 //!
 //! The host is the production one. Its flash is made up: each segment has its first sector and its
-//! summary, in RAM, and answers after 20 µs. The array and the registry answer at once. It needs
-//! about 8 GB.
+//! summary, in RAM, and answers after 20 µs, at 3 GB/s at most. The array and the registry answer at
+//! once. The host has no peers, so its guests' writes go through to the array. It needs about 8 GB.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tandem_log::index::{BLOCK_SECTORS, Index};
 use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::segment::Summary;
-use tandem_log::{DiskId, Epoch, FlashId, Geometry, HostId, SECTOR_BYTES, Sector, Seq};
+use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, HostId, SECTOR_BYTES, Sector, Seq};
 use tandem_protocol::*;
 
 const DISKS: u64 = 21;
@@ -22,12 +24,18 @@ const DIRTY_BLOCKS: u64 = 100_000_000;
 const RECORDS_IN_A_SEGMENT: u64 = 908;
 const TAIL_BYTES: usize = 8192;
 const FLASH_LATENCY: Duration = Duration::from_micros(20);
+const FLASH_BYTES_PER_SECOND: f64 = 3e9;
+const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+/// What a daemon with four cores has.
+const SHARDS: usize = 3;
 
 fn main() {
+    let shards =
+        std::env::args().nth(2).map_or(SHARDS, |it| it.parse().expect("a number of shards"));
     match std::env::args().nth(1).as_deref() {
-        Some("restart") => restart(),
+        Some("restart") => restart(shards),
         Some("index") => grow_index(),
-        _ => eprintln!("usage: full_size restart|index"),
+        _ => eprintln!("usage: full_size restart [SHARDS] | index"),
     }
 }
 
@@ -103,7 +111,9 @@ struct Wreck {
     geometry: Geometry,
     /// Each segment's first sector, and its end with the summary.
     segments: Vec<(Bytes, Bytes)>,
-    entries: Vec<(Revision, Entry)>,
+    entries: Mutex<Vec<(Revision, Entry)>>,
+    /// For each disk, a block of one of its dirty records, chosen at random.
+    dirty_blocks: Vec<Sector>,
 }
 
 impl Wreck {
@@ -134,7 +144,35 @@ impl Wreck {
             (head.collect(), tail.into())
         };
         let segments = (0..geometry.segments.into()).map(segment).collect();
-        Self { geometry, segments, entries }
+        let mut wreck =
+            Self { geometry, segments, entries: entries.into(), dirty_blocks: Vec::new() };
+        for disk in 0..DISKS {
+            let round = rng.u64(clean / DISKS + 1..u64::from(geometry.segments) / DISKS);
+            let metas = wreck.summary(round * DISKS + disk).metas(&geometry);
+            wreck.dirty_blocks.push(metas[rng.usize(..metas.len())].range.start);
+        }
+        wreck
+    }
+
+    fn summary(&self, segment: u64) -> Summary {
+        Summary::decode(&self.segments[segment as usize].1, &self.geometry).expect("it is intact")
+    }
+
+    /// Makes up the records that are read, from their segment's summary.
+    fn read_records(&self, offset: u64, len: u64) -> Bytes {
+        let (size, record_bytes) = (self.geometry.segment_bytes, SECTOR_BYTES + BLOCK_BYTES);
+        let summary = self.summary(offset / size);
+        let record = |meta: RecordMeta| {
+            let (disk, committed) = (summary.disk, meta.seqs.start);
+            Record::new(
+                Header { disk, epoch: Epoch(1), committed, meta },
+                &[0; BLOCK_BYTES as usize],
+            )
+        };
+        let metas =
+            summary.metas(&self.geometry).into_iter().skip((offset % size / record_bytes) as usize);
+        let records: Vec<_> = metas.take(len.div_ceil(record_bytes) as usize).map(record).collect();
+        Record::join(&records).slice(..len as usize)
     }
 
     fn read(&self, offset: u64, len: u64) -> Bytes {
@@ -144,18 +182,24 @@ impl Wreck {
         let size = self.geometry.segment_bytes;
         let (head, tail) = &self.segments[(offset / size) as usize];
         if offset.is_multiple_of(size) && len == SECTOR_BYTES {
-            return head.clone();
+            head.clone()
+        } else if (offset + len).is_multiple_of(size) {
+            tail.slice(TAIL_BYTES - len as usize..)
+        } else if len == SECTOR_BYTES {
+            // The host tests its device by reading random sectors.
+            vec![0; len as usize].into()
+        } else {
+            self.read_records(offset, len)
         }
-        assert!((offset + len).is_multiple_of(size), "a restart should read no data");
-        tail.slice(TAIL_BYTES - len as usize..)
     }
 
     fn stored(&self, disk: DiskId) -> Stored {
-        let (revision, entry) = self.entries[disk.0 as usize - 1].clone();
+        let (revision, entry) =
+            self.entries.lock().expect("no thread panics")[disk.0 as usize - 1].clone();
         Stored { disk, revision, entry: Some(entry) }
     }
 
-    fn registry(&mut self, request: RegistryOp) -> RegistryReply {
+    fn registry(&self, request: RegistryOp) -> RegistryReply {
         match request {
             RegistryOp::Get(disk) => RegistryReply::Current(self.stored(disk).into()),
             RegistryOp::Halt { reason, .. } => panic!("{reason}"),
@@ -164,14 +208,10 @@ impl Wreck {
             }
             RegistryOp::CompareAndSwap { expected, entry } => {
                 let (slot, revision) = (entry.spec.id.0 as usize - 1, Revision(expected.0 + 1));
-                self.entries[slot] = (revision, *entry);
+                self.entries.lock().expect("no thread panics")[slot] = (revision, *entry);
                 RegistryReply::Swapped(revision)
             }
         }
-    }
-
-    fn serving(&self, now: Identity) -> usize {
-        self.entries.iter().filter(|(_, entry)| entry.write_set.first() == Some(&now)).count()
     }
 }
 
@@ -194,60 +234,158 @@ fn entry(index: u64, owner: Identity) -> Entry {
     entry.attachment = Some(Attachment { host: owner.host, generation: Generation(1) });
     (entry.epoch, entry.taker) = (Epoch(1), Some(owner.host));
     entry.owner = Some(Tenure { host: owner.host, epoch: entry.epoch });
+    entry.log.opened = entry.epoch;
     entry.write_set = vec![owner];
     entry.holders = vec![Holder { host: owner.host, flash: owner.flash }];
     entry
 }
 
-fn restart() {
+/// When things happened on one shard, counted from the host's start.
+#[derive(Default)]
+struct Times {
+    flash_read: Option<Duration>,
+    /// The answers to each disk's one write, and to its one read.
+    writes: Vec<Duration>,
+    reads: Vec<Duration>,
+    cpu: Duration,
+}
+
+/// A write and a read of a dirty block, as a guest sends them as soon as its disk is offered.
+fn first_requests(wreck: &Wreck, export: &Export) -> [GuestRequest; 2] {
+    let Export { disk, generation, .. } = *export;
+    let offset = wreck.dirty_blocks[disk.0 as usize - 1].0 * SECTOR_BYTES;
+    // Destage starts at the other end of the disk, and keeps its locks there.
+    let last_block = (DISK_BLOCKS - 1) * BLOCK_BYTES;
+    let write = GuestOp::Write { offset: last_block, data: vec![1; BLOCK_BYTES as usize].into() };
+    [(2 * disk.0, write), (2 * disk.0 + 1, GuestOp::Read { offset, len: BLOCK_BYTES })]
+        .map(|(id, op)| GuestRequest { id: GuestId(id), disk, generation, op })
+}
+
+/// Carries out a request on a volume that has these sectors, by offset, and zeros elsewhere.
+fn at_array(sectors: &mut BTreeMap<u64, Vec<u8>>, request: ArrayOp) -> Bytes {
+    const SECTOR: usize = SECTOR_BYTES as usize;
+    match request {
+        ArrayOp::Write { offset, data, .. } => {
+            sectors.extend((offset..).step_by(SECTOR).zip(data.chunks(SECTOR).map(Vec::from)));
+            Bytes::new()
+        }
+        ArrayOp::Read { offset, len } => {
+            let sector = |at| sectors.get(&at).cloned().unwrap_or_else(|| vec![0; SECTOR]);
+            (offset..offset + len).step_by(SECTOR).flat_map(sector).collect()
+        }
+        _ => Bytes::new(),
+    }
+}
+
+/// What the shards' threads share.
+struct Run {
+    wreck: Wreck,
+    config: HostConfig,
+    began: Instant,
+    /// How often a shard has woken the others.
+    wakes: AtomicU64,
+    unanswered: AtomicU64,
+}
+
+fn run_shard(shard: Shard, run: &Run) -> Times {
+    let Run { wreck, began, .. } = run;
+    let bytes_per_second = FLASH_BYTES_PER_SECOND / shard.count() as f64;
+    let now = || Time(began.elapsed().as_nanos() as u64);
+    let mut host = Host::new(run.config.clone(), shard, now());
+    host.handle(now(), Event::Joined(ClusterId(1)));
+    let (mut times, mut reads) = (Times::default(), VecDeque::new());
+    let (mut flash_busy_until, mut wakes, mut volumes) = (Time(0), 0, BTreeMap::new());
+    while run.unanswered.load(SeqCst) > 0 {
+        let time = now();
+        assert!(time - Time(0) < GIVE_UP_AFTER, "some request has no answer");
+        if wakes < run.wakes.load(SeqCst) {
+            wakes += 1;
+            host.handle(time, Event::ShardsChanged);
+        }
+        host.work(time);
+        while let Some(action) = host.next_action() {
+            let mut tell = |event| host.handle(time, event);
+            match action {
+                Action::Flash { op, request: FlashOp::Read { offset, len }, .. } => {
+                    let transfer = Duration::from_secs_f64(len as f64 / bytes_per_second);
+                    flash_busy_until = flash_busy_until.max(time) + transfer;
+                    reads.push_back((flash_busy_until + FLASH_LATENCY, op, offset, len));
+                }
+                Action::Flash { op, .. } => tell(Event::FlashDone { op, result: Ok(Bytes::new()) }),
+                // A disk that has loaded begins to destage. An array that took that at once would
+                // keep the shard busy.
+                Action::Array { request: ArrayOp::Write { durable: false, .. }, .. } => {}
+                Action::Compute { op, work } => {
+                    work.run();
+                    tell(Event::Computed { op });
+                }
+                Action::Array { op, volume, request, .. } => {
+                    let sectors = volumes.entry(volume.uri.clone()).or_default();
+                    tell(Event::ArrayDone { op, result: Ok(at_array(sectors, request)) });
+                }
+                Action::Registry { op, request } => {
+                    times.flash_read.get_or_insert(began.elapsed());
+                    tell(Event::RegistryDone { op, reply: wreck.registry(request) });
+                }
+                Action::Watch(disk) => tell(Event::Entry(wreck.stored(disk))),
+                Action::Export(export) => {
+                    first_requests(wreck, &export).map(Event::Guest).into_iter().for_each(tell);
+                }
+                Action::Answer { id, result } => {
+                    result.expect("the request succeeds");
+                    let is_write = id.0.is_multiple_of(2);
+                    if is_write { &mut times.writes } else { &mut times.reads }
+                        .push(began.elapsed());
+                    run.unanswered.fetch_sub(1, SeqCst);
+                }
+                Action::WakeShards => drop(run.wakes.fetch_add(1, SeqCst)),
+                _ => {}
+            }
+        }
+        while let Some((_, op, offset, len)) = reads.pop_front_if(|it| it.0 <= time) {
+            host.handle(time, Event::FlashDone { op, result: Ok(wreck.read(offset, len)) });
+        }
+    }
+    Times { cpu: cpu_time(), ..times }
+}
+
+fn restart(shards: usize) {
     let host: HostId = "h1".parse().expect("that is a name");
     let before = Identity { host, incarnation: Incarnation(1), flash: FlashId(1) };
     let identity = Identity { incarnation: Incarnation(2), ..before };
-    let mut wreck = Wreck::new(before);
-    // There is no data to destage or to scrub.
+    let wreck = Wreck::new(before);
+    // There is no data to scrub.
     let tuning = Tuning { scrub_bytes_per_second: 0, ..Tuning::default() };
+    let config = HostConfig { identity, geometry: wreck.geometry, flash_failure: None, tuning };
+    let (wakes, unanswered) = (0.into(), (2 * DISKS).into());
+    let run = &Run { wreck, config, began: Instant::now(), wakes, unanswered };
 
-    let (began, cpu_before) = (Instant::now(), cpu_time());
-    let now = || Time(began.elapsed().as_nanos() as u64);
-    let mut host = Host::new(
-        HostConfig { identity, geometry: wreck.geometry, flash_failure: None, tuning },
-        Shard::only(),
-        now(),
+    let all: Vec<Times> = std::thread::scope(|scope| {
+        let start = |shard| scope.spawn(move || run_shard(shard, run));
+        let threads: Vec<_> = Shard::split(shards).into_iter().map(start).collect();
+        threads.into_iter().map(|it| it.join().expect("it ran")).collect()
+    });
+    let spread = |of: fn(&Times) -> &Vec<Duration>| {
+        let mut times: Vec<_> = all.iter().flat_map(of).collect();
+        times.sort();
+        format!(
+            "{:.2?} at the median disk, {:.2?} at the last",
+            times[times.len() / 2],
+            times[times.len() - 1]
+        )
+    };
+    let segments = run.wreck.segments.len();
+    println!(
+        "a restart with {DIRTY_BLOCKS} dirty records, in {segments} segments, on {shards} shard(s)"
     );
-    let (mut reads, mut read_count, mut recovered) = (VecDeque::new(), 0, None);
-    let mut serving = 0;
-    while serving < DISKS as usize {
-        let time = now();
-        host.work(time);
-        while let Some(action) = host.next_action() {
-            let event = match action {
-                Action::Flash { op, request: FlashOp::Read { offset, len }, .. } => {
-                    reads.push_back((time + FLASH_LATENCY, op, offset, len));
-                    continue;
-                }
-                Action::Flash { op, .. } => Event::FlashDone { op, result: Ok(Bytes::new()) },
-                Action::Array { op, .. } => Event::ArrayDone { op, result: Ok(Bytes::new()) },
-                Action::Registry { op, request } => {
-                    recovered.get_or_insert(began.elapsed());
-                    let reply = wreck.registry(request);
-                    serving = wreck.serving(identity);
-                    Event::RegistryDone { op, reply }
-                }
-                Action::Watch(disk) => Event::Entry(wreck.stored(disk)),
-                _ => continue,
-            };
-            host.handle(time, event);
-        }
-        while let Some((_, op, offset, len)) = reads.pop_front_if(|(due, ..)| *due <= time) {
-            read_count += 1;
-            // A disk that is already open begins to destage. That read is left unanswered.
-            if serving == 0 || (offset + len).is_multiple_of(wreck.geometry.segment_bytes) {
-                host.handle(time, Event::FlashDone { op, result: Ok(wreck.read(offset, len)) });
-            }
-        }
-    }
-    println!("a restart with {DIRTY_BLOCKS} dirty records, in {} segments", wreck.segments.len());
-    println!("  flash read after: {:.1?}", recovered.unwrap_or_default());
-    println!("  every disk open after: {:.1?}", began.elapsed());
-    println!("  CPU time: {:.1?}; flash reads: {read_count}", cpu_time() - cpu_before);
+    println!(
+        "  flash read after: {:.2?}",
+        all.iter().filter_map(|it| it.flash_read).max().unwrap_or_default()
+    );
+    println!("  first write after: {}", spread(|it| &it.writes));
+    println!("  first read after: {}", spread(|it| &it.reads));
+    println!(
+        "  CPU time of the busiest shard: {:.2?}",
+        all.iter().map(|it| it.cpu).max().unwrap_or_default()
+    );
 }
