@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, DiskFigures, FlashState, Tuning};
-use tandem_sim::{Defect, DiskLayout, Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Defect, DiskLayout, Fault, Layout, Node, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const DISK_SECTORS: u64 = 8192;
@@ -110,4 +110,34 @@ fn segments_that_a_test_mends_are_used_again() -> Verdict {
     fill(&mut world)?;
     assert_eq!(figures(&mut world)?.underprotected_bytes, 0);
     Ok(())
+}
+
+#[test]
+fn flash_whose_every_segment_is_in_one_shards_quarantine_returns_to_service() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout { prefilled: true, ..DiskLayout::new(DISK.0, 8 << 20) }];
+    let host = &mut layout.hosts[OWNER.0];
+    (host.shards, host.geometry.segments, host.geometry.segment_bytes) = (3, 24, 64 << 10);
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    let read_and_write = |world: &mut World| {
+        (0..60).map(|number| number * 256).try_for_each(|first| {
+            world.ask(connection, Ask::Read(first..first + 256));
+            world.ask(connection, Ask::Write(first + 128..first + 256));
+            world.run_for(ms(10))
+        })
+    };
+
+    // Fills and writes are queued in every segment, and fail together.
+    world.inject(Fault::FlashStalls(OWNER));
+    read_and_write(&mut world)?;
+    world.run_for(secs(3))?;
+    world.heal();
+    world.run_for(ms(300))?;
+    read_and_write(&mut world)?;
+    let works = |world: &mut World| Ok(world.report(OWNER)?.is_some_and(|it| !it.flash_failing));
+    assert!(world.run_until(secs(60), works)?);
+    world.read_back(OWNER, DISK)
 }

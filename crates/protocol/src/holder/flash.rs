@@ -247,7 +247,8 @@ pub async fn monitor_flash(node: Rc<Node>) {
         if node.device.borrow().has_served_probation() {
             node.probe_write().await;
         }
-        if node.flash_state().is_working() && node.device.borrow().state().is_working() {
+        // Other shards may need one of these segments for the write that ends their probation.
+        if node.device.borrow().state().is_working() {
             node.test_quarantined_segment();
         }
     }

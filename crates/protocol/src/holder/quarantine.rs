@@ -67,7 +67,7 @@ impl Node {
         self.shard.common().pool.lock().doubt(id);
     }
 
-    /// Starts the next test that is due. Call it only while the flash works.
+    /// Starts the next test that is due. Call it only while the device works for this shard.
     pub(super) fn test_quarantined_segment(self: &Rc<Self>) {
         let due = self.store.borrow_mut().quarantine.take_due(self.now());
         let Some(Waiting { id, failed_tests, .. }) = due else { return };
