@@ -52,6 +52,14 @@ pub enum Rule {
     ReachCommitted,
     /// The adopted tail gets its copies before it is served.
     ProtectTail,
+    /// A range that a loading index does not know is neither read nor cached from the array.
+    UnloadedIsUnknown,
+    /// A write-through over such a range logs an invalidation record.
+    SupersedeUnloaded,
+    /// No sweep starts, and no migration copies the index, until all of it has loaded.
+    LoadBeforeWalking,
+    /// The adopted log goes into the index under this epoch's writes, zeros and invalidations.
+    LoadUnderWrites,
     /// A write moves ownership only to the destination of a migration that the registry records.
     Intent,
     /// A migration's destination hears of every write, write-throughs included.

@@ -28,6 +28,9 @@ pub struct Tuning {
     pub large_write_window_bytes: u64,
     /// The RAM that indexes may use before writers are slowed.
     pub index_budget_bytes: u64,
+    /// How long a takeover waits before it asks for each batch of summaries. Only the simulator sets
+    /// this, so that its small logs take as long to load as real ones.
+    pub index_load_pause: Duration,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,
     /// How many shards a host has. With 0, it has one for each of its `cores` but the first or, if it
@@ -55,6 +58,7 @@ impl Default for Tuning {
             scrub_bytes_per_second: 16 << 20,
             large_write_window_bytes: 256 << 10,
             index_budget_bytes: 12 << 30,
+            index_load_pause: Duration::ZERO,
             bridge_from_array: true,
             shards: 0,
             array_deadline: Duration::from_secs(15),

@@ -55,7 +55,8 @@ fn detail(world: &mut World) -> Verdict<String> {
 }
 
 fn dirty_sectors(world: &mut World) -> Verdict<u64> {
-    Ok(report(world)?.figures.expect("it is served").dirty_bytes / SECTOR_BYTES)
+    Ok(report(world)?.figures.expect("it is served").dirty_bytes.expect("it is loaded")
+        / SECTOR_BYTES)
 }
 
 #[test]

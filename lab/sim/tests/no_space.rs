@@ -67,7 +67,7 @@ fn a_host_that_returns_ends_the_wait_for_a_slow_array() -> Verdict {
     world.heal();
     world.run_for(secs(10))?;
     let figures = world.disk_report(DISK)?.and_then(|report| report.figures);
-    assert!(figures.is_some_and(|it| it.dirty_bytes > 0 && it.underprotected_bytes == 0));
+    assert!(figures.is_some_and(|it| it.dirty_bytes > Some(0) && it.underprotected_bytes == 0));
     world.read(HEIR, DISK, 0..16)
 }
 

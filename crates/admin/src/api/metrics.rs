@@ -50,7 +50,7 @@ const HOST_COUNTERS: &[Metric<Counters, u64>] = &[
 
 #[rustfmt::skip]
 const DISK_GAUGES: &[Metric<DiskFigures, Option<f64>>] = &[
-    ("dirty_bytes", "Data not yet in place on the array", |it| Some(it.dirty_bytes as f64)),
+    ("dirty_bytes", "Data not yet in place on the array", |it| Some(it.dirty_bytes? as f64)),
     ("log_bytes", "The log above the watermark", |it| Some(it.log_bytes as f64)),
     ("underprotected_bytes", "Log with too few copies", |it| Some(underprotected_bytes(it)? as f64)),
     ("write_set_sound", "Whether all its write set answers", |it| Some(it.write_set_sound.into())),

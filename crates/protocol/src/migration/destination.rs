@@ -25,7 +25,9 @@ enum FollowError {
     NoSource,
     #[error("the source did not answer in time, or has lost the disk")]
     NoAnswer,
-    #[error("the source refused: it does not serve the disk, or does not know of the migration")]
+    #[error(
+        "the source refused: it does not serve the disk, is loading its index, or does not know of the migration"
+    )]
     Refused,
     #[error("the source's answer makes no sense")]
     BadReply,
@@ -156,7 +158,7 @@ async fn open(disk: &Rc<Disk>, intent: Attachment, source: HostId, closed: Close
     });
     let Some(owner) = opened.await.ok().and_then(|()| Owner::claim(disk, epoch)) else { return };
 
-    owner.index.replace(index);
+    owner.index.replace(index.into());
     owner.clean.lineage.set(closed.lineage);
     owner.clean.next_fill.set(closed.next_fill);
     owner.journal.borrow_mut().adopt(closed.frames, closed.journal_tail);

@@ -59,7 +59,10 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             )
         }
         SourceRequest::Follow { after, hand_over } => {
-            let owner = disk.claim().filter(|owner| owner.phase() > Phase::Opening)?;
+            // A destination whose guest arrives before the index has loaded takes the disk over.
+            let has_index =
+                |owner: &Rc<Owner>| owner.phase() > Phase::Opening && owner.is_index_loaded();
+            let owner = disk.claim().filter(has_index)?;
             unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
         }
     }
@@ -95,7 +98,7 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
 }
 
 fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
-    let index = owner.index.borrow();
+    let index = owner.loaded_index();
     let (mut patches, mut room) = (Vec::new(), PIECES_PER_STEP);
     while let Some(mut range) = changed.first().filter(|_| room > 0).cloned() {
         let pieces: Vec<_> = index.pieces(range.clone()).take(room).collect();

@@ -118,7 +118,7 @@ impl Owner {
     /// The next few pieces from `from` on, which it moves past them.
     async fn stride(&self, from: &mut Sector) -> Option<Vec<Piece>> {
         yield_now().await;
-        let index = self.index.borrow();
+        let index = self.loaded_index();
         let pieces: Vec<_> = index.pieces(index.window(*from)?).take(STRIDE).collect();
         *from = pieces.last()?.range.end;
         Some(pieces)
@@ -154,11 +154,12 @@ impl Owner {
     /// Drops from the index what has been evicted from flash, once there is enough of it to pay
     /// for the walk. When index memory is short, it drops all that is clean.
     pub(super) async fn keep_index_small(self: Rc<Self>) {
+        self.index_loaded().await;
         let evicted = || self.node.store.borrow().evicted_sectors(self.disk.id);
         loop {
             let (evicted_then, watermark_then) = (evicted(), self.watermark());
             let tight = || self.node.index_fullness() >= Fullness::SHORT;
-            let stale = || evicted() - evicted_then > self.index.borrow().sectors() / 8;
+            let stale = || evicted() - evicted_then > self.loaded_index().sectors() / 8;
             let due = || stale() || (tight() && self.watermark() > watermark_then);
             self.changed.until(|| self.warm_source.get().is_none() && due()).await;
 

@@ -130,7 +130,7 @@ impl Owner {
     async fn next_due(&self, mut from: Sector, due: Seq) -> Option<Sector> {
         loop {
             yield_now().await;
-            let index = self.index.borrow();
+            let index = self.loaded_index();
             if index.dirty_sectors() == 0 {
                 return None;
             }
@@ -144,17 +144,17 @@ impl Owner {
 
     /// The most that one operation from `start` could cover.
     fn reach(&self, start: Sector) -> Range<Sector> {
-        let zeros_end = self.index.borrow().end_of_dirty_zeros(start..start + MAX_RANGE_SECTORS);
+        let zeros_end = self.loaded_index().end_of_dirty_zeros(start..start + MAX_RANGE_SECTORS);
         start..zeros_end.max(start + OPERATION_SECTORS)
     }
 
     /// Chooses what to write, unless what was due has been overwritten during the wait.
     fn plan(&self, reach: &Range<Sector>, due: Seq) -> Option<(Range<Sector>, Plan)> {
-        let Piece { range, version } = self.index.borrow().pieces(reach.clone()).next()?;
+        let Piece { range, version } = self.loaded_index().pieces(reach.clone()).next()?;
         if range.start != reach.start || !version.is_dirty() || version.seq() >= due {
             return None;
         }
-        let zeros = reach.start..self.index.borrow().end_of_dirty_zeros(reach.clone());
+        let zeros = reach.start..self.loaded_index().end_of_dirty_zeros(reach.clone());
         if zeros.sectors() >= OPERATION_SECTORS {
             return Some((zeros, Plan::Zeros));
         }
@@ -261,14 +261,14 @@ impl Owner {
         pass: &Pass,
     ) -> Option<()> {
         let oldest_piece = || {
-            let index = self.index.borrow();
+            let index = self.loaded_index();
             index
                 .pieces(block.clone())
                 .find(|it| it.version.is_dirty() && it.version.seq() < before)
         };
         // A block that a guest has overwritten meanwhile needs no new record, but the volume then has
         // neither version, so a drain is not over.
-        if self.index.borrow().pieces(block.clone()).any(|it| it.version.is_dirty()) {
+        if self.loaded_index().pieces(block.clone()).any(|it| it.version.is_dirty()) {
             pass.unwritable_blocks.set(pass.unwritable_blocks.get() + 1);
         }
         loop {
@@ -305,8 +305,7 @@ impl Owner {
     fn settle(&self, written: &Written) {
         let is_written = |version: Version| version.is_dirty() && version.seq() < written.before;
         let pieces: Vec<_> = self
-            .index
-            .borrow()
+            .loaded_index()
             .pieces(written.range.clone())
             .filter(|it| is_written(it.version))
             .collect();

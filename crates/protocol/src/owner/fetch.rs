@@ -91,7 +91,8 @@ impl Owner {
         self.disk.ask_holder(host, self.epoch, urgency, time_limit, request).await
     }
 
-    /// What the index says of a range now, with the gaps made explicit.
+    /// What the index says of a range now, with the gaps made explicit. The caller has waited until
+    /// the index knows the range.
     pub(super) fn parts(&self, range: &Range<Sector>) -> Vec<Part> {
         let mut parts = Vec::new();
         let mut push = |range: Range<Sector>, version| {
@@ -100,7 +101,7 @@ impl Owner {
             );
         };
         let mut reached = range.start;
-        for piece in self.index.borrow().pieces(range.clone()) {
+        for piece in self.index.borrow().look_up(range).expect("the caller has waited for it") {
             push(reached..piece.range.start, None);
             reached = piece.range.end;
             push(piece.range, Some(piece.version));
@@ -212,10 +213,10 @@ impl Owner {
     }
 
     /// Metadata of consecutive records, from the first that starts within `seqs`.
-    pub async fn fetch_metas(&self, seqs: Range<Seq>) -> Vec<RecordMeta> {
+    pub async fn fetch_metas(&self, seqs: Range<Seq>, urgency: Urgency) -> Vec<RecordMeta> {
         for host in self.sources(seqs.start) {
             let request = HolderRequest::RecordMetas(seqs.clone());
-            if let Some(answer) = self.ask(host, Urgency::Background, FETCH_TIMEOUT, request).await
+            if let Some(answer) = self.ask(host, urgency, FETCH_TIMEOUT, request).await
                 && let Reply::RecordMetas(metas) = answer.reply
                 && !metas.is_empty()
                 && metas.iter().all(|it| it.is_sound() && seqs.contains(&it.seqs.start))

@@ -7,9 +7,11 @@ mod array;
 mod clean;
 mod destage;
 mod fetch;
+mod index;
 mod inventory;
 mod journal;
 mod lease;
+mod load;
 mod locks;
 mod membership;
 mod read;
@@ -29,6 +31,7 @@ use std::rc::Rc;
 use tandem_log::index::Index;
 use tandem_log::{Epoch, HostId, Sector, Seq};
 
+pub use self::index::{NotLoaded, OwnerIndex};
 pub use self::inventory::SealReply;
 pub use self::journal::JournalDamage;
 pub use self::read::read_urgency;
@@ -66,7 +69,7 @@ pub struct Owner {
     /// A record has committed, or a lock has been released.
     progress: Signal,
 
-    pub index: RefCell<Index>,
+    pub index: RefCell<OwnerIndex>,
     writes: RefCell<write::WriteState>,
     /// When the oldest record, or a write that waits to be admitted, next needs a look.
     alarm: Alarm,
@@ -325,8 +328,8 @@ impl Owner {
     }
 
     /// Every change to the index goes through here, so that a migration's destination hears of it.
-    fn change_index(&self, range: &Range<Sector>, change: impl FnOnce(&mut Index)) {
-        change(&mut self.index.borrow_mut());
+    fn change_index(&self, range: &Range<Sector>, change: impl Fn(&mut Index)) {
+        self.index.borrow_mut().change(range, change);
         if let Some(follower) = &mut *self.follower.borrow_mut() {
             follower.changed.insert(range.clone());
         }
@@ -334,14 +337,7 @@ impl Owner {
 }
 
 impl Drop for Owner {
-    /// Freeing a large index in one go would hold up every guest, and the handover that ended it.
     fn drop(&mut self) {
-        const STEPS_AT_A_TIME: usize = 64;
-        let mut steps = self.index.take().dismantle();
-        self.node.spawn(Urgency::Background, async move {
-            while steps.nth(STEPS_AT_A_TIME).is_some() {
-                yield_now().await;
-            }
-        });
+        self.discard(self.index.take());
     }
 }

@@ -68,8 +68,10 @@ impl Owner {
         {
             return Err(request);
         }
+        let index = self.index.borrow();
+        let Ok(pieces) = index.look_up(range) else { return Err(request) };
         let (mut batch, mut reached) = (self.node.new_batch(), range.start);
-        for piece in self.index.borrow().pieces(range.clone()) {
+        for piece in pieces {
             let end = piece.range.end;
             let is_at_hand = piece.range.start == reached
                 && (piece.version.is_zero()
@@ -79,6 +81,7 @@ impl Owner {
             }
             reached = end;
         }
+        drop(index);
         let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
         let room = self.disk.read_windows.try_take(pieces);
         let Some(room) = room.filter(|_| reached == range.end) else {
@@ -119,6 +122,7 @@ impl Owner {
     /// Any read. The caller must give up on it when the claim ends.
     pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
+        self.changed.until(|| self.index.borrow().look_up(&range).is_ok()).await;
         self.progress.until(|| !self.is_in_doubt(&range)).await;
         self.await_lease().await;
         let (mut data, mut any_missed) = (ReadData::default(), false);

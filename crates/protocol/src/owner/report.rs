@@ -24,7 +24,8 @@ impl Owner {
                 holders.push(host);
             }
         }
-        let reason = self.blocked.borrow().clone().or_else(|| self.unreachable_data());
+        let reason = self.blocked.borrow().clone();
+        let reason = reason.or_else(|| self.stalled_load()).or_else(|| self.unreachable_data());
         let (state, detail) = self.state(reason.as_ref());
         DiskReport {
             disk: self.disk.id,
@@ -38,6 +39,20 @@ impl Owner {
             holders,
             figures: (self.phase() > Phase::Opening).then(|| self.figures()),
         }
+    }
+
+    /// Why reads wait, if a summary cannot be read. If some of the log is out of reach, that decides
+    /// whether waiting can help.
+    fn stalled_load(&self) -> Option<BlockedReason> {
+        let position = self.index.borrow().stalled_at()?;
+        let what = "reads wait, because the summary of the records";
+        let reason = BlockedReason::unreadable(self, what, position);
+        Some(match self.unreachable_data() {
+            Some(BlockedReason { what, waiting_for }) => {
+                BlockedReason { what: format!("{what}, and {}", reason.what), waiting_for }
+            }
+            None => reason,
+        })
     }
 
     /// An owner serves what it can reach, but the operator must know of the rest.
@@ -78,6 +93,9 @@ impl Owner {
             let mirrored = !flash.is_working() && write_back.is_ok();
             mirrored.then(|| format!("writes go to other hosts alone: this host's flash {flash}"))
         });
+        let detail = detail.or_else(|| {
+            (!self.is_index_loaded()).then(|| "reads and destage wait for the index to load".into())
+        });
         if self.disk.attached().is_none() {
             (DiskState::Caretaker, detail)
         } else if self.entry().spec.policy == Policy::WriteThrough {
@@ -95,8 +113,9 @@ impl Owner {
         let (entry, fleet) = (self.entry(), self.node.fleet.borrow());
         let Usage { log_bytes, pressure, .. } = self.write_path().usage();
         // Until the watermark has passed it, a takeover would make the log dirty again.
+        let dirty_sectors = self.index.borrow().whole().ok().map(|it| it.dirty_sectors());
         let dirty_bytes =
-            (self.index.borrow().dirty_sectors() * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES));
+            dirty_sectors.map(|sectors| (sectors * SECTOR_BYTES).max(log_bytes.min(SECTOR_BYTES)));
         let sound = |member: &Identity| {
             let same = fleet.up(member.host).is_some_and(|(identity, _)| identity == *member);
             same && fleet.is_prompt(member.host) && self.node.counts_as_copy(member.host)
@@ -117,10 +136,10 @@ impl Owner {
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
             seconds_to_full: self.node.held_trend.seconds_for(headroom_bytes),
-            seconds_to_drain: match dirty_bytes {
+            seconds_to_drain: dirty_bytes.and_then(|bytes| match bytes {
                 0 => Some(0.0),
-                _ => self.sweeps.borrow().seconds_to_settle(dirty_bytes),
-            },
+                _ => self.sweeps.borrow().seconds_to_settle(bytes),
+            }),
             ..self.figures.borrow().clone()
         }
     }

@@ -8,6 +8,7 @@ use tandem_log::{SECTOR_BYTES, Seq, Span};
 
 use super::Owner;
 use super::destage::PassOutcome;
+use crate::Urgency;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
 use crate::sweeps::Conditions;
@@ -37,7 +38,7 @@ impl Owner {
     pub async fn destage_adopted(self: &Rc<Self>, end: Seq, give_up: impl Fn() -> bool) -> bool {
         self.writes.borrow_mut().commits = CommitQueue::new(end);
         loop {
-            let dirty_sectors = self.index.borrow().dirty_sectors();
+            let dirty_sectors = self.loaded_index().dirty_sectors();
             match self.destage(end, &give_up).await {
                 PassOutcome::Complete => return true,
                 PassOutcome::Pinned | PassOutcome::Rejected => {
@@ -46,7 +47,7 @@ impl Owner {
                 PassOutcome::Relogged | PassOutcome::Incomplete => {}
             }
             // A record may be out of reach, and only a new takeover attempt can say why.
-            if give_up() || self.index.borrow().dirty_sectors() == dirty_sectors {
+            if give_up() || self.loaded_index().dirty_sectors() == dirty_sectors {
                 return false;
             }
         }
@@ -80,6 +81,7 @@ impl Owner {
     }
 
     pub(super) async fn keep_sweeping(self: Rc<Self>) {
+        self.index_loaded().await;
         let sweeps = &self.sweeps;
         // While unwritable blocks hold the watermark back, everything else has been destaged up to
         // here.
@@ -164,7 +166,11 @@ impl Owner {
         let journaled = self.journal.borrow().seqs().find(|frame| frame.contains(&nearby.start));
         match journaled {
             Some(frame) => frame.end.min(run.end),
-            None => self.fetch_metas(nearby).await.first().map_or(run.end, |it| it.seqs.start),
+            None => self
+                .fetch_metas(nearby, Urgency::Background)
+                .await
+                .first()
+                .map_or(run.end, |it| it.seqs.start),
         }
     }
 }

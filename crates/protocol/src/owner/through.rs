@@ -3,7 +3,7 @@
 //! Suppose that a block is dirty on a mirror, a newer version is written through, and the owner
 //! dies. The takeover would replay the old version over the new one. So if the log has anything on
 //! the range, an *invalidation record* follows the write, and must commit before the write is
-//! acknowledged.
+//! acknowledged. While the index loads, the log may have something on any range that it does not know.
 //!
 //! If the array cannot write some sector, the data goes into the log after all, and stays dirty.
 
@@ -18,7 +18,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 use super::array::{Backoff, MediumError, OPERATION_SECTORS};
 use super::locks::{Lock, Mode};
 use super::write::Waiter;
-use super::{Owner, Phase};
+use super::{NotLoaded, Owner, Phase};
 use crate::rules::{Rule, holds};
 use crate::task::yield_now;
 use crate::write::admission::WritePart;
@@ -104,7 +104,7 @@ impl Owner {
         } else if holds(Rule::FollowWriteThroughs) {
             self.change_index(range, |index| index.set(range.clone(), None));
         } else {
-            self.index.borrow_mut().set(range.clone(), None);
+            self.index.borrow_mut().change(range, |index| index.set(range.clone(), None));
         }
     }
 
@@ -167,9 +167,12 @@ impl Owner {
 
     /// Whether a takeover could replay something over this range.
     fn is_logged(&self, range: &Range<Sector>) -> bool {
-        let watermark = self.watermark();
+        let (index, watermark) = (self.index.borrow(), self.watermark());
         self.is_being_logged(range)
-            || self.index.borrow().pieces(range.clone()).any(|it| it.version.is_logged(watermark))
+            || match index.look_up(range) {
+                Ok(mut pieces) => pieces.any(|it| it.version.is_logged(watermark)),
+                Err(NotLoaded) => holds(Rule::SupersedeUnloaded),
+            }
     }
 
     /// Whether a record that has yet to commit overlaps this range.

@@ -235,7 +235,8 @@ impl WritePath<'_> {
         let (WriteState { admission, commits, .. }, copies) =
             (&*self.state, self.entry.spec.copies);
         self.probe(|| Probe::Appended { write: admission.id(key), seq: commits.next(), copies });
-        let (part, data) = self.state.admission.take_record(key, &self.owner.index.borrow());
+        let first_step = |range| self.owner.index.borrow().first_step(range);
+        let (part, data) = self.state.admission.take_record(key, first_step);
         let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
         let header = self.next_header(kind, part.range.clone());
         let log_bytes = header.meta.seqs.bytes();
@@ -291,7 +292,8 @@ impl WritePath<'_> {
     fn push(&mut self, record: Record, staged: Option<(DraftId, MemberSet)>, waiter: Waiter) {
         let (owner, WriteState { commits, replicas, .. }) = (self.owner, &mut *self.state);
         if !holds(Rule::ShowOnlyCommitted) {
-            owner.index.borrow_mut().apply(record.meta());
+            let meta = record.meta();
+            owner.index.borrow_mut().change(&meta.range, |index| index.apply(meta));
         }
         let pending = commits.push(record, waiter, self.node.now());
         send_to_mirrors(owner, replicas, pending, staged);

@@ -3,8 +3,8 @@
 //!
 //! The taker claims the log in the registry (step 1), fences the array and seals the holders (2),
 //! checks that it can see every acknowledged record (3), finds the end of the log (4), and copies
-//! the uncommitted tail before it serves (5). It loads only the index. Older records stay where
-//! they are, unless there is no space for the tail: see `no_space`.
+//! the uncommitted tail before it serves (5). The index loads while it serves. Older records stay
+//! where they are, unless there is no space for the tail: see `no_space`.
 
 mod claim_rate;
 mod no_space;
@@ -16,10 +16,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use rangemap::RangeSet;
-use tandem_log::index::{Index, Replay};
 use tandem_log::record::{Record, RecordMeta};
 use tandem_log::{HostId, Seq};
 
@@ -32,7 +30,7 @@ use crate::disk::Disk;
 use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHUNK_SECTORS};
 use crate::owner::{JournalDamage, Owner};
 use crate::rules::{Rule, holds};
-use crate::task::{either, unless, yield_now};
+use crate::task::{either, unless};
 use crate::{Identity, Refusal, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -90,7 +88,6 @@ async fn take_over(owner: Rc<Owner>) {
         epoch = %owner.epoch,
         ?previous,
         caretaker = owner.disk.attached().is_none(),
-        dirty_sectors = owner.index.borrow().dirty_sectors(),
         took = ?node.now() - began,
         "took over",
     );
@@ -140,16 +137,17 @@ async fn attempt(
     // Step 5. The tail may never have been acknowledged, and so may have only one copy. Guests can
     // read it from now on, so it must have all its copies first.
     let write_set = recruit(owner).await;
-    let (index, protected) = join(
-        load_index(owner, &adoption.log, journaled),
-        protect_tail(owner, &adoption, &write_set),
-    )
-    .await;
-    let protected = protected?;
+    let protected = protect_tail(owner, &adoption, &write_set).await?;
     if !protected && !std::mem::replace(no_space, true) {
         return Err(BlockedReason::no_room_for_tail(node).into());
     }
-    owner.index.replace(index?);
+    if protected {
+        // From here on the attempt opens the epoch with this log, or the claim ends.
+        owner.start_loading_index(&adoption.log, journaled);
+    } else {
+        let unreadable = |at| BlockedReason::unreadable(owner, "the summary of the records", at);
+        owner.load_index(&adoption.log, journaled).await.map_err(unreadable)?;
+    }
     node.clock.sleep_until(leases_end).await;
     if !protected && !destage_instead(owner, adoption.end).await {
         return Err(BlockedReason::no_room_for_tail(node).into());
@@ -219,44 +217,6 @@ async fn recruit(owner: &Owner) -> Vec<Identity> {
     let enough = || node.recruits(&owner.entry(), &[], &[]).len() >= wanted();
     node.clock.within(PARTNER_GRACE, node.fleet_changed.until(enough)).await;
     [vec![node.me], node.recruits(&owner.entry(), &[], &[])].concat()
-}
-
-/// Replays the metadata of the log's records in order, from the holders' summaries. No data is
-/// read.
-async fn load_index(
-    owner: &Owner,
-    log: &RangeSet<Seq>,
-    journaled: &[RecordMeta],
-) -> Result<Index, BlockedReason> {
-    let mut replay = Replay::default();
-    for seqs in log.iter() {
-        let mut next = seqs.start;
-        while next < seqs.end {
-            let fetched;
-            let metas = match journaled.binary_search_by_key(&next, |it| it.seqs.start) {
-                Ok(at) => &journaled[at..],
-                Err(_) => {
-                    fetched = owner.fetch_metas(next..seqs.end).await;
-                    &fetched[..]
-                }
-            };
-            let from = next;
-            for (count, meta) in metas.iter().enumerate() {
-                if meta.seqs.start != next || next >= seqs.end {
-                    break;
-                }
-                replay.push(meta);
-                next = meta.seqs.end;
-                if count % 512 == 511 {
-                    yield_now().await;
-                }
-            }
-            if next == from {
-                return Err(BlockedReason::unreadable(owner, "the summary of the records", next));
-            }
-        }
-    }
-    Ok(replay.finish(yield_now).await)
 }
 
 /// Reads and verifies the records past the last known commit point, and copies them to the new

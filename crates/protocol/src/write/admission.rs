@@ -9,7 +9,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use slab::Slab;
 use tandem_log::draft::{Draft, MAX_DRAFT_SECTORS};
-use tandem_log::index::Index;
 use tandem_log::record::MAX_DATA_SECTORS;
 use tandem_log::{Sector, Span};
 
@@ -156,12 +155,16 @@ impl Admission {
 
     /// Admits as much of the write that [`Self::next`] gave as fits in one record. Returns that
     /// part and its data, which is `None` for zeros.
-    pub fn take_record(&mut self, key: WriteKey, index: &Index) -> (WritePart, Option<Bytes>) {
+    pub fn take_record(
+        &mut self,
+        key: WriteKey,
+        first_step: impl FnOnce(Range<Sector>) -> Range<Sector>,
+    ) -> (WritePart, Option<Bytes>) {
         let write = &self.writes[key.0];
         let is_large = write.is_large();
         let limit = match write.has_data() {
             true => MAX_DATA_SECTORS,
-            false => index.first_step(write.admitted..write.range.end).sectors(),
+            false => first_step(write.admitted..write.range.end).sectors(),
         };
         let (mut part, data) = self.take(key, limit);
         part.window_bytes = if is_large { part.range.bytes() } else { 0 };
@@ -260,7 +263,7 @@ mod tests {
 
     fn admit(admission: &mut Admission) -> Option<WritePart> {
         let large_may_go = admission.large_uncommitted_bytes() < WINDOW_BYTES;
-        admission.next(large_may_go).map(|key| admission.take_record(key, &Index::default()).0)
+        admission.next(large_may_go).map(|key| admission.take_record(key, |all| all).0)
     }
 
     #[test]

@@ -64,7 +64,7 @@ impl World {
 
     fn is_clean(&mut self, disk: DiskId) -> Verdict<bool> {
         let figures = self.disk_report(disk)?.and_then(|report| report.figures);
-        Ok(figures.map_or(self.entry(disk).is_at_rest(), |figures| figures.dirty_bytes == 0))
+        Ok(figures.map_or(self.entry(disk).is_at_rest(), |figures| figures.dirty_bytes == Some(0)))
     }
 
     /// The state of a disk, as the host with the newest claim on it says.

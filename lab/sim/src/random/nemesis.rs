@@ -95,6 +95,21 @@ const MOVES: &[Move] = &[
     Move::LoseRegistry(Fault::RegistryRestored),
 ];
 
+/// What most concerns an owner whose index is loading. One that is isolated writes through.
+const MOVES_DURING_A_LOAD: &[Move] = &[
+    Move::Hinder(Fault::Isolated),
+    Move::Hinder(Fault::Isolated),
+    Move::Hinder(Fault::Down),
+    Move::Hinder(Fault::ShutDown),
+    Move::Force,
+    Move::Migrate,
+    Move::Migrate,
+    Move::Drain,
+    Move::Detach,
+    Move::LoseRegistry(Fault::RegistryEmptied),
+    Move::LoseRegistry(Fault::RegistryRestored),
+];
+
 const BAITS: &[fn(&Action) -> bool] = &[
     |action| matches!(action, Action::Registry { request: RegistryOp::CompareAndSwap { .. }, .. }),
     |action| matches!(action, Action::Array { request: ArrayOp::Fence, .. }),
@@ -115,6 +130,8 @@ pub struct Nemesis {
     spoils_journals: bool,
     /// The same, for volumes that go back in time.
     rolls_volumes_back: bool,
+    /// The same, for takeovers that are disturbed while their index loads.
+    harries_loads: bool,
     pub harms: Harms,
     commands: Vec<CommandId>,
 }
@@ -129,6 +146,7 @@ impl Nemesis {
         Self {
             spoils_journals: rng.one_in(8),
             rolls_volumes_back: rng.one_in(8),
+            harries_loads: rng.one_in(4),
             rng,
             moves,
             longest_gap,
@@ -166,7 +184,48 @@ impl Nemesis {
         if self.rolls_volumes_back {
             self.roll_volume_back(world, disk, lasts);
         }
-        match self.rng.pick(&self.moves) {
+        let chosen = self.rng.pick(&self.moves);
+        self.make(world, chosen, disk, (node, other), lasts)?;
+        if self.harries_loads && self.rng.one_in(4) {
+            self.harry_load(world, disk, lasts)?;
+        }
+        Ok(())
+    }
+
+    /// Forces a disk to another host, and makes moves there for as long as its index is loading.
+    fn harry_load(&mut self, world: &mut World, disk: DiskId, lasts: Duration) -> Verdict {
+        let heir = self.anyone(world);
+        self.give(world, heir, Command::Attach { disk, force: true, accept_loss: false });
+        let is_loading = |world: &mut World| {
+            let figures = world.disk_report(disk)?.and_then(|report| report.figures);
+            Ok(figures.is_some_and(|it| it.dirty_bytes.is_none()))
+        };
+        world.run_until(ms(700), is_loading)?;
+        for _ in 0..4 {
+            let Some(owner) = world.entry(disk).taker.map(Node::of) else { break };
+            if !is_loading(world)? {
+                break;
+            }
+            let (chosen, other) = (self.rng.pick(MOVES_DURING_A_LOAD), self.anyone(world));
+            self.make(world, chosen, disk, (owner, other), lasts)?;
+            world.stir(self.rng.scaled(1..16) as usize);
+            world.run_for(self.rng.span(ms(1)..ms(300)))?;
+            if world.needs_recovery() && self.rng.bool() {
+                super::recovery::attempt(world, &mut self.rng)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn make(
+        &mut self,
+        world: &mut World,
+        chosen: Move,
+        disk: DiskId,
+        (node, other): (Node, Node),
+        lasts: Duration,
+    ) -> Verdict {
+        match chosen {
             Move::Hinder(fault) => world.inject_for(fault(node), lasts),
             Move::Divide(fault) if self.rng.bool() => world.inject_for(fault(node, other), lasts),
             Move::Divide(fault) => world.inject_for(fault(other, node), lasts),

@@ -76,7 +76,8 @@ impl Fleet {
         let exposed = |(disk, log_bytes): (_, &u64)| {
             figures(disk).map_or(*log_bytes, |it| it.underprotected_bytes)
         };
-        let dirty_bytes = watch.disks.keys().filter_map(figures).map(|it| it.dirty_bytes).sum();
+        let dirty_bytes =
+            watch.disks.keys().filter_map(figures).filter_map(|it| it.dirty_bytes).sum();
         let (hosts, budget) =
             (self.report.hosts as f64, self.world.layout.speeds.array_ops_per_second);
         let sample = Sample {

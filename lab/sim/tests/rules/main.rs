@@ -71,6 +71,11 @@ needed! {
         FailedFlashIsSilent, a_mirrors_flash_is_out_for_a_while => LatestRead;
     a_log_cut_short_loses_writes: ReachCommitted, owner_dies_replacing_a_mirror => LatestRead;
     an_unprotected_tail_strands_the_disk: ProtectTail, a_taker_dies_as_it_opens => Drain;
+    an_unloaded_range_is_read_from_the_array: UnloadedIsUnknown, random_run => LatestRead;
+    an_adopted_record_outlives_a_write_through:
+        SupersedeUnloaded, a_write_through_precedes_the_load => LatestRead;
+    a_sweep_passes_records_that_have_not_loaded: LoadBeforeWalking, random_run => LatestRead;
+    the_adopted_log_hides_newer_writes: LoadUnderWrites, random_run => LatestRead;
     a_stale_write_steals_the_disk: Intent, random_run => OneOwner;
     a_destination_keeps_stale_warm_data:
         FollowWriteThroughs, a_write_through_precedes_a_handover => LatestRead;

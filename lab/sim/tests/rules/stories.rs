@@ -299,3 +299,22 @@ pub fn unanswered_writes_are_adopted(seed: u64) -> Verdict {
     world.heal();
     (0..50).try_for_each(|_| world.read(OWNER, DISK, 0..8).and_then(|()| world.run_for(ms(5))))
 }
+
+/// A new owner without peers overwrites a dirty block before its index has loaded, and dies.
+pub fn a_write_through_precedes_the_load(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(3);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.index_load_pause) = (secs(3600), secs(20));
+    }
+    let (mut world, heir) = (World::new(layout, seed), Node(1));
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.attach(heir, DISK)?;
+    world.inject(Fault::Isolated(heir));
+    world.run_for(secs(3))?;
+    world.write(heir, DISK, 0..8)?;
+    world.inject(Fault::Destroyed(heir));
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
+}
