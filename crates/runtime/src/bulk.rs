@@ -182,9 +182,9 @@ impl BulkThread {
             let busy = self.queue.step(&mut self.peers, true) | self.receive_step();
 
             let (now, mut timeout) = (clock::now(), Some(Duration::ZERO));
-            if busy || !self.peers.is_idle() {
+            if busy {
                 poller.guest_is_active(now);
-            } else if poller.should_poll(now) {
+            } else if poller.should_poll(now) || !self.peers.is_idle() {
                 poller.offer_core(now);
             } else if self.bell.prepare_to_sleep() {
                 timeout = None;

@@ -1,6 +1,7 @@
 //! One authenticated connection, used without blocking.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
 
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -17,6 +18,13 @@ pub const SEND_BYTES: usize = 60 << 10;
 const OVERHEAD_BYTES: usize = 1024;
 /// Data of this size is encrypted from where it is, which makes it a TLS record of its own.
 const UNCOPIED_BYTES: usize = 8 << 10;
+
+/// Bulk waits while this much of it is queued for the network card. A queue there that is first in,
+/// first out would make small writes wait behind it: about 50 µs at 10 Gbit/s.
+const MAX_BULK_AT_CARD_BYTES: u32 = 64 << 10;
+/// Once that has happened, so many sends are no longer than this.
+const SHORT_SENDS: u32 = 1024;
+const SHORT_SEND_BYTES: usize = 34 << 10;
 
 /// Working space that all of a thread's connections share, so that it stays in the cache.
 pub struct Scratch {
@@ -97,6 +105,7 @@ pub struct Connection {
     /// The socket has said that it is closing, and will not say so again.
     closing: bool,
     writable: bool,
+    short_sends_left: u32,
 }
 
 impl Connection {
@@ -119,6 +128,7 @@ impl Connection {
             unsent: Vec::new(),
             closing: false,
             writable: true,
+            short_sends_left: 0,
         }
     }
 
@@ -136,6 +146,16 @@ impl Connection {
     /// Whether [`Self::send`] would get anywhere.
     pub fn can_send<M>(&self, queue: &Queue<M>, sizes: Sizes) -> bool {
         self.writable && (self.has_unsent() || queue.has(sizes))
+    }
+
+    /// Whether bulk should wait for the link. No event says when that is over.
+    pub fn is_congested(&mut self) -> bool {
+        let is_congested =
+            self.lane == Lane::Bulk && bytes_at_card(&self.socket) > MAX_BULK_AT_CARD_BYTES;
+        if is_congested {
+            self.short_sends_left = SHORT_SENDS;
+        }
+        is_congested
     }
 
     /// Makes one system call. Returns whether there may be more to receive.
@@ -182,7 +202,12 @@ impl Connection {
             self.unsent.drain(..len);
             return Ok(());
         }
-        let limit = if sizes == Sizes::Small { SEND_BYTES } else { scratch.bulk_step_bytes };
+        let limit = match sizes {
+            Sizes::Small => SEND_BYTES,
+            Sizes::All if self.short_sends_left > 0 => SHORT_SEND_BYTES,
+            Sizes::All => scratch.bulk_step_bytes,
+        };
+        self.short_sends_left = self.short_sends_left.saturating_sub(1);
         let mut sealer = Sealer::new(self.tls.as_mut(), scratch);
         queue.write(sizes, limit, &mut sealer);
         let bytes = sealer.finish()?;
@@ -191,6 +216,24 @@ impl Connection {
         self.unsent.extend_from_slice(&bytes[len..]);
         Ok(())
     }
+}
+
+/// How much TCP has passed down that has not left this machine, or 0 if the kernel does not say.
+#[allow(unsafe_code)]
+fn bytes_at_card(socket: &TcpStream) -> u32 {
+    let mut figures = [0u32; libc::SK_MEMINFO_WMEM_ALLOC as usize + 1];
+    let (fd, mut len) = (socket.as_raw_fd(), size_of_val(&figures) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes of integers.
+    unsafe {
+        libc::getsockopt(
+            fd,
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            figures.as_mut_ptr().cast(),
+            &raw mut len,
+        )
+    };
+    figures[libc::SK_MEMINFO_WMEM_ALLOC as usize]
 }
 
 /// Returns 0 if the socket is full, in which case an event will say when it has room.

@@ -180,7 +180,7 @@ impl<M: Payload> Peers<M> {
         true
     }
 
-    /// Writes to the link whose turn it is. Returns whether any was ready.
+    /// Writes to the link whose turn it is. Returns whether it was ready.
     pub fn send_once(&mut self, lane: Lane) -> bool {
         self.send_next(lane, Sizes::All)
     }
@@ -196,6 +196,10 @@ impl<M: Payload> Peers<M> {
         };
         let connection = &mut self.connections[key];
         if connection.can_send(&link.queue, sizes) {
+            if connection.is_congested() {
+                self.agendas[lane as usize].send.push_back((to, lane));
+                return false;
+            }
             let result = connection.send(&mut link.queue, sizes, &mut self.scratch);
             link.unfinished = (connection.has_unsent() || link.queue.is_midway()).then_some(key);
             if let Err(error) = result {
