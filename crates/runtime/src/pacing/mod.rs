@@ -3,6 +3,8 @@
 mod background;
 mod polling;
 pub mod scheduler;
+mod surge;
 
 pub use self::background::BackgroundShare;
 pub use self::polling::Poller;
+pub use self::surge::Surge;
