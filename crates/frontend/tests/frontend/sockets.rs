@@ -198,10 +198,12 @@ fn a_removed_disk_leaves_the_fixed_address_to_its_namesake_on_another_shard() {
 fn a_shard_that_sleeps_hears_that_its_former_export_has_a_namesake() {
     let dir = tempdir().unwrap();
     drop(MemoryHost::start(dir.path()));
+    let stale = addresses(dir.path(), "a", 1);
+    // Another thread closes the first host's listeners, which a process's end would do at once.
+    wait_until("nothing listens", || UnixStream::connect(&stale.nbd_socket).is_err());
     let [old, new] = two_shards(dir.path());
     old.with(|_| ());
     new.export_disk(Export { disk: DiskId(2), ..export("a", 1) });
-    let stale = addresses(dir.path(), "a", 1);
     wait_until("it listens", || UnixStream::connect(&stale.nbd_socket).is_ok());
     assert_eq!(RawNbd::open_at(&stale).write(0, &[1; 512]), EIO);
 }
