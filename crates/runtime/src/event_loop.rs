@@ -20,7 +20,7 @@ use crate::doorbell::Doorbell;
 use crate::flash::Flash;
 use crate::guests::Guests;
 use crate::handle::RegistryCall;
-use crate::pacing::{BackgroundShare, Poller, Surge};
+use crate::pacing::{BackgroundShare, Poller};
 use crate::peers::{PeerEvent, Peers};
 use crate::trace::Work;
 
@@ -43,17 +43,15 @@ type Step = fn(&mut EventLoop) -> bool;
 /// The stages of large requests, which take it in turns.
 const LARGE: [Step; 5] = [
     |this| this.control.make_deferred_calls(),
+    |this| this.work_left && this.host.work_for_large_requests(clock::now()),
+    |this| this.flash.start_large_reads(),
     |this| {
         let received = this.peers.receive_once(Lane::Bulk);
         this.guests.tracer.tried(Work::PeersBulk, received);
         received
     },
-    |this| this.work_left && this.host.work_for_large_requests(clock::now()),
-    |this| this.flash.start_large_reads(),
     EventLoop::help_with_bulk,
 ];
-/// The first of those go on in a surge, because other threads and hosts wait for them.
-const STAGES_IN_A_SURGE: usize = 2;
 
 /// The kinds of background work, which take it in turns.
 const BACKGROUND: [Step; 2] = [|this| this.work_left && this.work(), |this| this.flash.step()];
@@ -98,7 +96,6 @@ pub struct EventLoop {
     control: ControlChannel,
     poller: Poller,
     background: BackgroundShare,
-    surge: Surge,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
     /// The last turn looked for background work, and found none.
@@ -123,7 +120,6 @@ impl EventLoop {
             control,
             poller: Poller::new(polling),
             background: BackgroundShare::default(),
-            surge: Surge::default(),
             work_left: true,
             rested: false,
             next_background: 0,
@@ -136,13 +132,11 @@ impl EventLoop {
         let mut busy = true;
         while !self.control.is_stopped() {
             self.wait(busy)?;
-            let began = clock::now();
             busy = self.serve_small_requests();
-            let is_surge = self.surge.note(self.guests.take_small_count(), began, clock::now());
-            let stepped = self.serve_large_requests(is_surge);
+            let stepped = self.serve_large_requests();
             self.guests.tracer.tried(Work::LargeRequests, stepped);
             busy |= stepped;
-            busy |= self.do_background_work(is_surge);
+            busy |= self.do_background_work();
             busy |= !self.peers.is_idle();
         }
         Ok(())
@@ -213,7 +207,7 @@ impl EventLoop {
     /// Takes one step of one large request. Returns whether there was one.
     ///
     /// Sending comes first, because a disk's small writes commit behind its large records.
-    fn serve_large_requests(&mut self, is_surge: bool) -> bool {
+    fn serve_large_requests(&mut self) -> bool {
         // Over NBD, small answers wait in the stream behind a large one, so that has every turn.
         let answered = self.guests.frontends.step();
         for copy in self.guests.frontends.take_jobs() {
@@ -222,13 +216,12 @@ impl EventLoop {
         if self.peers.send_once(Lane::Fast) {
             return true;
         }
-        let stages = if is_surge { STAGES_IN_A_SURGE } else { LARGE.len() };
-        let stepped = (0..stages).any(|_| {
-            self.next_large = (self.next_large + 1) % stages;
+        let stepped = (0..LARGE.len()).any(|_| {
+            self.next_large = (self.next_large + 1) % LARGE.len();
             LARGE[self.next_large](self)
         });
         self.send_output(Outlets::NONE);
-        stepped || answered || is_surge
+        stepped || answered
     }
 
     fn help_with_bulk(&mut self) -> bool {
@@ -341,16 +334,13 @@ impl EventLoop {
     }
 
     /// Does background work if it is its turn. Returns whether there may be more.
-    fn do_background_work(&mut self, is_surge: bool) -> bool {
+    fn do_background_work(&mut self) -> bool {
         let now = clock::now();
         self.rested = false;
         // Timers do not wait for a turn: one of them sends a late record to a standby.
         if self.host.deadline().is_some_and(|deadline| deadline <= now) {
             self.work();
             self.guests.tracer.did(Work::Background);
-        }
-        if is_surge {
-            return false;
         }
         let Some(slice) = self.background.slice(now, self.poller.quiet(now)) else { return false };
         let mut idle_kinds = 0;

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use tandem_frontend::Frontends;
 use tandem_log::DiskId;
-use tandem_protocol::{
-    Event, Export, GuestError, GuestId, GuestOp, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Time,
-};
+use tandem_protocol::{Event, Export, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::latency::Stopwatch;
 use crate::trace::{Summary, TraceId, Tracer};
@@ -20,7 +18,6 @@ pub struct Guests {
     pub tracer: Tracer,
     stopwatch: Stopwatch,
     requests: Vec<GuestRequest>,
-    small_count: usize,
     /// Disks whose sockets could not be made, and when to try again.
     unexported: BTreeMap<DiskId, (Export, Time)>,
 }
@@ -28,14 +25,7 @@ pub struct Guests {
 impl Guests {
     pub fn new(frontends: Frontends) -> Self {
         let (tracer, stopwatch) = (Tracer::default(), Stopwatch::new());
-        Self {
-            frontends,
-            tracer,
-            stopwatch,
-            requests: Vec::new(),
-            small_count: 0,
-            unexported: BTreeMap::new(),
-        }
+        Self { frontends, tracer, stopwatch, requests: Vec::new(), unexported: BTreeMap::new() }
     }
 
     pub fn export(&mut self, export: Export) {
@@ -74,20 +64,10 @@ impl Guests {
 
     fn pass_on_requests(&mut self, now: Time, mut take: impl FnMut(Event)) {
         for request in self.requests.drain(..) {
-            self.small_count += usize::from(match &request.op {
-                GuestOp::Read { len, .. } => *len <= SMALL_REQUEST_BYTES,
-                GuestOp::Write { data, .. } => data.len() as u64 <= SMALL_REQUEST_BYTES,
-                GuestOp::Zero { .. } | GuestOp::Flush | GuestOp::Arrive => false,
-            });
             self.stopwatch.start(&request, now);
             self.tracer.submitting(&request, || self.frontends.first_seen(request.id));
             take(Event::Guest(request));
         }
-    }
-
-    /// How many small reads and writes have been passed on since this was last called.
-    pub fn take_small_count(&mut self) -> usize {
-        std::mem::take(&mut self.small_count)
     }
 
     pub fn answer(&mut self, id: GuestId, result: Result<ReadData, GuestError>) {

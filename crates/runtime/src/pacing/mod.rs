@@ -3,8 +3,6 @@
 mod background;
 mod polling;
 pub mod scheduler;
-mod surge;
 
 pub use self::background::BackgroundShare;
 pub use self::polling::Poller;
-pub use self::surge::Surge;
