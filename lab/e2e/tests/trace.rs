@@ -173,3 +173,23 @@ fn four_traces_run_at_once_and_an_interrupted_one_makes_room_for_another() -> Re
     }
     Ok(())
 }
+
+/// A delay that the daemon must not plant itself: small writes wait behind whatever is in that queue.
+#[test]
+fn bulk_does_not_pile_up_at_the_network_card() -> Result<()> {
+    let cluster = two_hosts().array_latency("200ms").netns().up()?;
+    let guest = guest(&cluster, &[])?;
+    let netns = cluster.process("h1")?.netns.context("h1 has no namespace")?;
+    let tc = |args: &str| run_tool(Command::new("tc").args(["-n", &netns]).args(args.split(' ')));
+    tc("qdisc add dev eth0 root tbf rate 1gbit burst 128k latency 1s")?;
+    let backlog_bytes = |_| {
+        let queues: Value = serde_json::from_str(&tc("-s -j qdisc show dev eth0")?)?;
+        queues[0]["backlog"].as_u64().context("tc shows no backlog")
+    };
+    let mut samples: Vec<u64> =
+        while_writing(guest, 4 << 20, || (0..200).map(backlog_bytes).collect())?;
+    samples.sort_unstable();
+    // The median is about 74 kB, and 273 kB when only TCP limits the queue.
+    ensure!(samples[100] < 200_000 && samples[199] > 0, "{samples:?}");
+    Ok(())
+}
