@@ -67,6 +67,12 @@ The cliff is gone, and the goal for `mixed` is still missed on this machine. [do
 | Huge pages for buffers | `mixed` took 660 against 483 | no |
 | Background work in fewer, longer slices | 505 against 483 | no |
 | Hedging after 2 ms | 548 against 483 | no |
+| Four shards on four cores, and no bulk thread | 536 against 370, and a median of 101 against 84 | no |
+| Putting off large requests and background work for up to 8 ms while small requests surge (45d01c3) | 368 (worst 662) against 402 (618); large writes' p99 rose from 3.5 to 4.1 ms | no: a mode, for less than the noise |
+| Holding bulk back while 64 KiB of it wait at the network card | on 1 Gbit/s the card's median queue fell from 273 to 74 kB; a limit of 20 kB was no better | yes |
+
+The figures in a row are from one machine and one series of runs in turn. The queue at the card is read with `SO_MEMINFO`. It was measured on a shaped virtual link, and not
+on a real card, whose late completions could make the limit cost throughput.
 
 ## Wrong guesses
 
