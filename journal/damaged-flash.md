@@ -63,6 +63,11 @@ It was the first to be reused, so one unwritable sector failed the device each t
 In 45 s of writes over one unwritable sector, the device now fails once, for about a second. The list of bad segments is not kept on
 flash. After a restart they are found again, at the price of one more failure or survey.
 
+A review found that the write which ends a probation did not doubt its segment. If the next free segment was unwritable too, every later
+probe tried that one, and the device never counted again. A failed probe now doubts its segment like any other write. The price is that an
+outage of all writes sets one segment aside for each probation, and those are tested at five a second afterwards. Neighbouring bad
+segments can still fail the device once each, with a probation that doubles.
+
 ## Two back ends
 
 A file without direct I/O went through the page cache, which writes whole pages and so rewrote acknowledged records. Padding records to

@@ -94,6 +94,18 @@ fn an_unwritable_sector_costs_its_segment_and_not_the_device() -> Verdict {
 }
 
 #[test]
+fn a_probation_ends_although_the_next_free_segments_are_unwritable_too() -> Verdict {
+    let mut world = world(|_| ())?;
+    world.spoil_flash(MIRROR, 0..4 * SEGMENT_BYTES, Defect::Unwritable);
+    world.write(OWNER, DISK, 0..8)?;
+    assert!(!mirror_works(&mut world)?);
+    assert!(world.run_until(secs(60), mirror_works)?);
+    fill(&mut world)?;
+    assert!(mirror_works(&mut world)?);
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
 fn segments_that_a_test_mends_are_used_again() -> Verdict {
     let mut world = world(|_| ())?;
     world.inject(Fault::Down(MIRROR));

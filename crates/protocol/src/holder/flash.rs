@@ -215,8 +215,10 @@ impl Node {
         let len = self.geometry.sector_bytes;
         let sector = self.rng.borrow_mut().u64(1..self.geometry.segment_bytes / len);
         let (offset, data) = (self.flash_offset(id, sector * len), vec![0; len as usize].into());
-        if self.flash(Urgency::Background, FlashOp::Write { offset, data }).await.is_ok() {
-            self.change_device(Device::writes_work);
+        match self.flash(Urgency::Background, FlashOp::Write { offset, data }).await {
+            Ok(_) => self.change_device(Device::writes_work),
+            // Otherwise every later probe would try the same segment.
+            Err(_) => self.doubt_segment(id),
         }
     }
 }
