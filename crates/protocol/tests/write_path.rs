@@ -16,7 +16,10 @@ const BLOCK: usize = 4096;
 /// How many of each action a host has taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Tally {
+    /// Those of records.
     flash_writes: u64,
+    /// The other flash writes that a guest waits for.
+    labels: u64,
     messages: u64,
     answers: u64,
 }
@@ -141,6 +144,7 @@ impl Pair {
             Action::Flash { op, urgency, request } => {
                 let has_records = Header::peek(&request.buffers()[0]).is_ok();
                 tally.flash_writes += u64::from(urgency == Urgency::Guest && has_records);
+                tally.labels += u64::from(urgency == Urgency::Guest && !has_records);
                 Event::FlashDone { op, result: Ok(Bytes::new()) }
             }
             Action::Array { op, request: ArrayOp::Read { len, .. }, .. } => {
@@ -206,8 +210,8 @@ fn a_mirrored_write_allocates_nothing_unless_it_opens_a_segment_or_makes_its_sum
 fn the_writes_of_one_turn_share_a_flash_write_on_each_host_and_an_acknowledgement() {
     let mut pair = Pair::new();
     pair.run(&data(BLOCK), 8, 8);
-    assert_eq!(pair.tallies[OWNER], Tally { flash_writes: 1, messages: 8, answers: 8 });
-    assert_eq!(pair.tallies[MIRROR], Tally { flash_writes: 1, messages: 1, answers: 0 });
+    assert_eq!(pair.tallies[OWNER], Tally { flash_writes: 1, labels: 1, messages: 8, answers: 8 });
+    assert_eq!(pair.tallies[MIRROR], Tally { flash_writes: 1, labels: 1, messages: 1, answers: 0 });
 }
 
 #[test]
@@ -217,6 +221,7 @@ fn a_write_waits_for_no_company_and_a_batch_is_bounded() {
     assert_eq!(pair.tallies.map(|it| it.flash_writes), [8; 2]);
     pair.run(&data(BLOCK), 64, 64);
     assert_eq!(pair.tallies.map(|it| it.flash_writes), [8 + 4; 2]);
+    assert_eq!(pair.tallies.map(|it| it.labels), [1; 2]);
 }
 
 #[test]
