@@ -33,6 +33,10 @@ The watch on the dirty log is gone, with the phases that it needed, and so is th
 guest's rings to go too, but the relay can still be killed. The relay therefore still hands out a blank in-flight region: that QEMU asks for one is how a
 migration's destination is told from its source.
 
+A review found that the replay gave each ring the position that QEMU had named when it started it. A running ring ignores that. But QEMU
+disables its rings before it asks where they stand, so a hand-over between those two messages gave it the old position to migrate.
+The replay now takes the position from the used ring. This was shown with a made-up VMM, because the moment is too short to hit with QEMU.
+
 ## Measured
 
 `make restarts`, seed 1: five guests at once, ten migrations of 20 s each. The source's daemon is killed or stopped once in each, and half of those

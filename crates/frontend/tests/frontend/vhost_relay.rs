@@ -124,8 +124,10 @@ fn a_guest_that_was_forced_out_meanwhile_gets_errors_from_the_next_daemon() {
 fn a_migration_can_end_without_its_daemon() {
     let (dir, guest, mut vmm, log) = lose_daemon_in_migration();
     (0..QUEUES).for_each(|queue| vmm.set_vring_enable(queue, false).unwrap());
-    assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
     assert!(log.collect().contains(&DATA));
+    assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
+    // The relay has cleared its markers, which must get to the destination too.
+    assert_eq!(log.collect(), [used(0), used(1)]);
     assert_eq!([0, 1].map(|queue| guest.peek_u16(marker(queue))), [0, 0]);
 
     // The next daemon leaves the stopped rings alone, until the migration fails after all.
@@ -136,6 +138,18 @@ fn a_migration_can_end_without_its_daemon() {
     assert_eq!((guest.completed(0), host.with(|state| state.arrivals)), (1, 0));
     guest.start_rings(&mut vmm);
     wait_until("the request completes", || guest.completed(0) == 2);
+}
+
+/// QEMU disables every ring before it asks where they stand, and a migration's destination refuses a
+/// position that does not fit the ring.
+#[test]
+fn a_ring_that_is_handed_over_while_it_is_being_stopped_keeps_its_position() {
+    let (dir, _guest, mut vmm, _log) = lose_daemon_in_migration();
+    (0..QUEUES).for_each(|queue| vmm.set_vring_enable(queue, false).unwrap());
+    let host = MemoryHost::start(dir.path());
+    wait_for_client(&host);
+    wait_until("one relay is left", || crate::memory_host::relays_in(dir.path()) == 1);
+    assert_eq!([0, 1].map(|queue| vmm.get_vring_base(queue).unwrap()), [1, 0]);
 }
 
 #[test]

@@ -13,13 +13,12 @@ use super::message::{FIRST_REGION_AT, Message};
 ///
 /// The log comes before the feature that turns logging on, because the other order tells a relay
 /// that part of the log was lost. Rings come last, so that all that they write is logged.
-const ORDER: [FrontendReq; 10] = [
+const ORDER: [FrontendReq; 9] = [
     SET_STATUS,
     SET_LOG_BASE,
     SET_FEATURES,
     ADD_MEM_REG,
     SET_VRING_NUM,
-    SET_VRING_BASE,
     SET_VRING_CALL,
     SET_VRING_ADDR,
     SET_VRING_KICK,

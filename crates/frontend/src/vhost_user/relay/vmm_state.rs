@@ -40,6 +40,15 @@ struct Queue {
     rings: Option<Rings>,
 }
 
+impl Queue {
+    /// Where the ring stands while no daemon serves it. Every unfinished request is in the available
+    /// ring from the used index on.
+    fn position(&self, memory: &Memory) -> u32 {
+        let used_index = self.rings.and_then(|rings| rings.used_index(memory).ok());
+        used_index.map_or(self.base, u32::from)
+    }
+}
+
 #[derive(Debug)]
 pub struct VmmState<'a> {
     size_bytes: u64,
@@ -151,7 +160,7 @@ impl<'a> VmmState<'a> {
         if reply.request == GET_VRING_BASE {
             let VhostUserVringState { index, num } = reply.field(0)?;
             self.stop(index)?;
-            self.observe(&Message::new(SET_VRING_BASE, ByteValued::as_slice(&[index, num])))?;
+            self.queue(index).base = num;
         }
         Ok(())
     }
@@ -207,6 +216,11 @@ impl<'a> VmmState<'a> {
     pub fn replay(&self) -> Vec<Message> {
         let negotiate = |bits: u64| Message::new(SET_PROTOCOL_FEATURES, bits.as_slice());
         let mut messages = vec![negotiate(OFFERED_FEATURES & !REPLY_ACK)];
+        // A ring that is disabled does not start, and so is reported as standing where this says.
+        messages.extend(self.queues.iter().map(|(&index, queue)| {
+            let state = VhostUserVringState::new(index, queue.position(&self.memory));
+            Message::new(SET_VRING_BASE, state.as_slice())
+        }));
         messages.extend(self.setup.messages());
         // This comes after the rings that have been named, whose markers have been inspected.
         if self.is_first_start {
@@ -233,13 +247,7 @@ impl<'a> VmmState<'a> {
             SET_LOG_BASE => message.reply(message.field::<VhostUserLog>(0)?.as_slice()),
             GET_VRING_BASE => {
                 let index: u32 = message.field(0)?;
-                let base = match self.queues.get(&index) {
-                    // Every unfinished request is in the available ring from here on.
-                    Some(Queue { rings: Some(rings), .. }) => {
-                        rings.used_index(&self.memory).map_err(io::Error::other)?.into()
-                    }
-                    stopped => stopped.map_or(0, |queue| queue.base),
-                };
+                let base = self.queues.get(&index).map_or(0, |queue| queue.position(&self.memory));
                 message.reply(VhostUserVringState::new(index, base).as_slice())
             }
             GET_CONFIG => {
