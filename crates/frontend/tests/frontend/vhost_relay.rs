@@ -283,3 +283,16 @@ fn a_descriptor_that_could_make_the_daemon_wait_never_reaches_it() {
         assert!(vmm.get_features().is_err(), "{request:?} took a socket");
     }
 }
+
+#[test]
+fn a_vmm_cannot_make_the_relay_hoard_descriptors_while_no_daemon_is_there_to_refuse_them() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let vmm = negotiate(&host, "a");
+    drop(host);
+    let file = shared_file(4096);
+    let message = [FrontendReq::SET_VRING_NUM.into(), 1, 8, 0, 64].map(u32::to_ne_bytes);
+    let files = [file.as_raw_fd(); 32];
+    Socket(vmm.as_raw_fd()).send_with_fds(&[message.as_flattened()], &files).unwrap();
+    assert!(vmm.get_features().is_err());
+}

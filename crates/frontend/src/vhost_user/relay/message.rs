@@ -170,6 +170,10 @@ impl Message {
     /// them. The check itself may wait, which holds up only this connection's thread.
     pub fn check_files(&self) -> io::Result<()> {
         use FrontendReq::*;
+        // A message is kept with all of its descriptors, and no daemon may be there to refuse it.
+        if self.files.len() > 1 && self.request != SET_MEM_TABLE {
+            return Err(malformed("a message with too many descriptors"));
+        }
         for file in &self.files {
             if matches!(self.request, SET_VRING_KICK | SET_VRING_CALL | SET_VRING_ERR) {
                 let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
