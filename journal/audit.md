@@ -194,3 +194,23 @@ On real processes, with guests that checked every read, these found nothing:
 
 Three things were seen and left. If etcd is lost after a fail-over, a repeated `host failover` no longer lists the disks that had moved. `disk drain` of a clean disk does not
 read the stamp. And `--accept-restore` does nothing to a volume that is not behind its stamp, so it keeps the dirty data; `docs/backups.md` says so.
+
+## The relay, damaged flash and overload, read by somebody who wrote none of them
+
+| change | verdict |
+| --- | --- |
+| 1193350, long migrations run at 4 MiB/s | The limits and the checks are the same, and the lower speed is needed to make a migration last 20 s. But every restart now falls in the first pass, when few pages have been sent, so this run says little about the dirty log. `daemon_lost_in_migration.rs` holds that. The wait of 4.15 s at the old speed remains unexplained. |
+| f904fdc, four tests of the relay demand survival | Stricter, except that no test still demanded that the clearing of the markers is logged. That check is back. |
+| 7bd9b9f, the test of a wiped socket directory wipes the copies too | As strict: its assertions stand, and the old input has a test of its own. `open-timeout` only lets a client start before its daemon. |
+| 31f7ce4 and 3034146, `FaultyFile` has a volatile cache | Stricter, by reading: the old modes behave as before. It never tears a sector, and a write that syncs itself also syncs all earlier ones, which a drive need not do. |
+| dbadacb, labels are left out of the write path's tally | Looser: a label before every record would have passed. They are now counted apart. |
+| 9d8b4ef, a cheaper pattern in stamped sectors | As strict, by reading. Every bit is still checked, each place has its own key, and two versions differ in every word. |
+| 6778228, the simulator's flash has a queue | As strict: by default its depth is unlimited, and an operation starts as it did before. So random runs never use the queue; see below. |
+| 6778228, `one_lost_operation_is_noticed_while_others_finish` | As strict, for a deliberate change: the same deadline now runs from when the device has the operation. A queue that does not move has its own test. |
+| 897cb78, a full journal takes the place of none | As strict. The chaos scenario and the stories in `closing.rs`, `no_space.rs` and `scarcity.rs` keep their assertions. Those in `lost_registry.rs` spoil the superblock instead, and must still fail without their rules. `check_fallback` skips the same fifth of disks as before, which promise 4 allows. Unwritable journals are a new fault, and fewer hosts are spared. |
+| 8c66f3a, a disk may say `lost` while it lists flash that was written off | Allowed. It takes two lost devices, which promise 1 does not cover, the takeover's rule demands the report, and no write is forgiven. It is wider than its reason, because it does not ask how the dead flash came to be listed. Only the story for `ListOnlyTheLiving` checks that. |
+| 8c66f3a, `random/harm.rs` | Right. A restored entry cannot show that harm was made good. A second destructive fault now waits for the recovery, so it is rarer only where the promises would not have covered it. |
+| 1f8c1e8, `a_host_does_not_take_over_from_flash_that_it_is_still_reading` retires the mirror | As strict. With the wait taken out of `flash_read_or_failed`, it still fails on a read of zeros. |
+
+Random runs are too small to reach the bounds on queues, or to cut a trim. So 11,500 seeds were run once with a flash queue of 1, 2, 8 or any number of
+operations, trims cut at 9 extents or one block, and the backlogs and the windows for sending, reading and misses at 8 to 128 KiB. None broke a promise.
