@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::thread;
+use std::time::Duration;
 
 use tandem_frontend::{Addresses, SocketStore};
 use tempfile::{TempDir, tempdir};
@@ -295,4 +296,32 @@ fn a_vmm_cannot_make_the_relay_hoard_descriptors_while_no_daemon_is_there_to_ref
     let files = [file.as_raw_fd(); 32];
     Socket(vmm.as_raw_fd()).send_with_fds(&[message.as_flattened()], &files).unwrap();
     assert!(vmm.get_features().is_err());
+}
+
+#[test]
+fn daemons_may_come_and_go_between_any_two_messages_and_during_a_hand_over() {
+    let dir = tempdir().unwrap();
+    let mut host = MemoryHost::start(dir.path());
+    let (guest, mut vmm) = Guest::boot(&host, "a");
+    let log = Guest::begin_migration(&vmm);
+    let pause = |most_us| thread::sleep(Duration::from_micros(fastrand::u64(..most_us)));
+    thread::scope(|scope| {
+        let work = scope.spawn(move || {
+            for done in 1..=100 {
+                guest.submit(0, 0, VIRTIO_BLK_T_IN, 0, &[(DATA, 512, WRITABLE)]);
+                wait_until("the request completes", || guest.completed(0) == done);
+                (0..QUEUES).for_each(|queue| vmm.set_vring_enable(queue, false).unwrap());
+                pause(40_000);
+                let bases = [0, 1].map(|queue| vmm.get_vring_base(queue).unwrap());
+                assert_eq!(bases, [done.into(), 0]);
+                assert!(log.collect().contains(&DATA));
+                guest.start_rings(&mut vmm);
+            }
+        });
+        while !work.is_finished() {
+            pause(40_000);
+            drop(host);
+            host = MemoryHost::start(dir.path());
+        }
+    });
 }
