@@ -28,8 +28,9 @@ pub struct Tuning {
     pub large_write_window_bytes: u64,
     /// The RAM that indexes may use before writers are slowed.
     pub index_budget_bytes: u64,
-    /// How long a takeover waits before it asks for each batch of summaries. Only the simulator sets
-    /// this, so that its small logs take as long to load as real ones.
+    /// How long a takeover waits before it asks for each batch of summaries. Only tests set this,
+    /// so that their small logs take as long to load as real ones.
+    #[serde(with = "humantime_serde")]
     pub index_load_pause: Duration,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,

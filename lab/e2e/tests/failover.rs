@@ -192,3 +192,51 @@ fn a_disk_that_must_wait_is_named_and_does_not_hold_up_the_others() -> Result<()
     assert_eq!(disks[0].host, waiting.host);
     check_served(&cluster, &disks, 2)
 }
+
+/// Fails a dirty disk over to h2, which pauses in its load, and changes the disk there in every way.
+/// Returns the guest, and what the start of the disk must now hold.
+fn change_during_a_load(cluster: &Cluster, pause: &str) -> Result<(Client, Vec<u8>)> {
+    cluster.rebuild_host("h2", 256 << 20, ("index_load_pause", pause))?;
+    let mut image: Vec<u8> = (0..4 << 20).map(|at| (at % 251) as u8).collect();
+    dirty_disks(cluster, 1)?[0].write(0, &image)?;
+    cluster.kill("h1")?;
+    let mut guest = Client::connect(&cluster.force_attach("d0", "h2")?.nbd, PATIENCE)?;
+    // Part of a block, a whole block, a write that travels as drafts, and zeros.
+    for (at, len, byte) in [(512, 512, 1), (8192, 4096, 2), (1 << 20, 1 << 20, 3), (65536, 8192, 0)]
+    {
+        let new = &mut image[at..at + len];
+        new.fill(byte);
+        match byte {
+            0 => guest.zero(at as u64, len as u32)?,
+            _ => guest.write(at as u64, new)?,
+        }
+        assert!(guest.read(at as u64, len as u32)? == new);
+    }
+    Ok((guest, image))
+}
+
+#[test]
+fn a_read_that_waits_for_the_index_sees_the_old_log_under_the_new_writes() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let (mut guest, image) = change_during_a_load(&cluster, "3s")?;
+    assert!(guest.read(0, 4 << 20)? == image);
+    Ok(())
+}
+
+#[test]
+fn what_was_written_during_a_load_that_never_ended_survives_the_next_takeover() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let (mut guest, mut image) = change_during_a_load(&cluster, "1h")?;
+    cluster.wait_for_disk("d0", "to be repaired", |it| it.underprotected_bytes == Some(0))?;
+    // Without peers, this write goes to the array, over a dirty block that h2 knows nothing of.
+    cluster.kill("h3")?;
+    cluster.wait_for_disk("d0", "to write through", |it| it.state == "write-through")?;
+    image[3 << 20..][..4096].fill(4);
+    guest.write(3 << 20, &[4; 4096])?;
+    assert_eq!(cluster.show("d0")?.dirty_bytes, None);
+
+    cluster.start("h3")?;
+    let mut guest = Client::connect(&cluster.force_attach("d0", "h3")?.nbd, PATIENCE)?;
+    assert!(guest.read(0, 4 << 20)? == image);
+    Ok(())
+}
