@@ -74,6 +74,13 @@ the journal when no holder gives a summary.
 In 30,000 seeds after that fix, one failed, from an older defect. A stall had put every segment of a small flash into one shard's
 quarantine. That shard tested none until the whole flash worked, and the other shards needed a segment to end their probation.
 
+## What a second reading found
+
+`--accept-loss` opened the epoch before the summaries had been read, and the acceptance ended with the command. Damage that a holder found
+afterwards left the disk lost again, with every read of older data waiting, although the command had succeeded. Such a takeover now loads first.
+
+The slow loads have not made faults rarer. The same 2,703 seeds injected 56,380 faults without pauses and disturbed loads, and 56,895 with them.
+
 ## What is left
 
 - Reads of older data still wait for the whole index.

@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, DiskReport, DiskState, GuestId};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Defect, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -189,4 +189,69 @@ fn a_tail_that_the_takeover_copied_to_the_journal_loads_from_there() -> Verdict 
     assert!(is_loading(&mut world)?);
     world.inject(Fault::Destroyed(mirror));
     world.read_back(heir, DISK)
+}
+
+/// The holder learns of each bad sector only when it is asked for that segment's summary.
+#[test]
+fn one_acceptance_covers_the_losses_that_only_the_summaries_show() -> Verdict {
+    let mut layout = Layout::plain(3);
+    for tuning in layout.hosts.iter_mut().map(|host| &mut host.tuning) {
+        (tuning.hold, tuning.standbys, tuning.scrub_bytes_per_second) = (secs(3600), 0, 0);
+    }
+    let segment_bytes = layout.hosts[0].geometry.segment_bytes;
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    (0..150).try_for_each(|block| world.write(OWNER, DISK, block * 8..block * 8 + 8))?;
+    world.run_for(ms(10))?;
+    let mirror = Node::of(world.entry(DISK).write_set[1].host);
+    let records = world.record_offsets(mirror, DISK);
+    world.allow_loss();
+    for record in [records[10], records[70]] {
+        let summary = (record + 1).next_multiple_of(segment_bytes) - 512;
+        for offset in [record, summary] {
+            world.spoil_flash(mirror, offset..offset + 1, Defect::Lost);
+        }
+    }
+    world.inject(Fault::Destroyed(OWNER));
+    world.retire(OWNER);
+
+    world.require(mirror, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
+    let read = ask(&mut world, mirror, Ask::Read(1000..1008));
+    assert!(world.succeeds(read, TIMEOUT)?, "{:?}", report(&mut world)?.detail);
+    Ok(())
+}
+
+#[test]
+fn a_detach_waits_for_the_load_and_leaves_the_old_log_on_the_volume() -> Verdict {
+    let Scene { mut world, heir, .. } = scene()?;
+    world.write(heir, DISK, 4..12)?;
+    assert!(is_loading(&mut world)?);
+    world.require(heir, Command::Detach { disk: DISK, force: true })?;
+    world.check_drain()?;
+    world.attach(heir, DISK)?;
+    world.read_back(heir, DISK)
+}
+
+#[test]
+fn writes_that_run_out_of_space_during_the_load_wait_and_lose_nothing() -> Verdict {
+    for is_isolated in [false, true] {
+        let Scene { mut world, mirror, heir } = scene()?;
+        world.run_for(secs(1))?;
+        if is_isolated {
+            world.inject(Fault::Isolated(heir));
+        }
+        // Large writes fill the flash. Small write-throughs fill the journal with invalidations.
+        let (sectors, mut longest) = (if is_isolated { 1 } else { 256 }, ms(0));
+        for number in 0..600 {
+            let (first, began) = (number * sectors % 1024 + 32, world.now());
+            world.write(heir, DISK, first..first + sectors)?;
+            longest = longest.max(world.now() - began);
+        }
+        assert!(longest > ms(300), "no write had to wait for space");
+        world.lift(Fault::Isolated(heir));
+        world.attach(mirror, DISK)?;
+        world.read_back(mirror, DISK)?;
+    }
+    Ok(())
 }

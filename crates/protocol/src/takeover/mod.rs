@@ -141,7 +141,9 @@ async fn attempt(
     if !protected && !std::mem::replace(no_space, true) {
         return Err(BlockedReason::no_room_for_tail(node).into());
     }
-    if protected {
+    // A holder may find damage only when it reads a summary, and the operator's acceptance of a loss
+    // ends when the epoch opens. So that acceptance waits for the load.
+    if protected && owner.disk.loss_accepted.get() == 0 {
         // From here on the attempt opens the epoch with this log, or the claim ends.
         owner.start_loading_index(&adoption.log, journaled);
     } else {
