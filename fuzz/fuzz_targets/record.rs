@@ -39,6 +39,6 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let data = record.data(&meta.range).unwrap_or_default();
         assert_eq!(data.len() as u64, if meta.kind == Kind::Data { meta.range.bytes() } else { 0 });
         let again = Record::new(record.header().clone(), &data);
-        assert_eq!(Record::parse(again.bytes()).unwrap().header(), record.header());
+        assert_eq!(Record::parse(&again.bytes()).unwrap().header(), record.header());
     }
 });
