@@ -48,6 +48,7 @@ pub struct Stamps {
     /// A drain waits until this many of them are covered.
     awaited_writes: u64,
     covered: Coverage,
+    watermark: Seq,
     interval: Duration,
     /// When the last stamp was tried, or else the claim began.
     last: Time,
@@ -104,9 +105,11 @@ impl Stamps {
         self.held
     }
 
-    /// How far sweeps had got when the last stamp was begun.
-    pub fn swept(&self) -> Seq {
-        self.covered.swept
+    /// The watermark for the next entry. While a stamp is due, it waits for that stamp. It never
+    /// falls, because holders were given up for the last one even if its entry was not stored.
+    pub fn next_watermark(&mut self, swept: Seq, is_due: bool) -> Seq {
+        self.watermark = self.watermark.max(if is_due { self.covered.swept } else { swept });
+        self.watermark
     }
 }
 
@@ -143,6 +146,14 @@ mod tests {
         let awaited = stamps.hurry();
         stamps.finish(Time(0), early, None);
         assert!(!stamps.covers(awaited) && stamps.is_due(Time(0), Seq(0), true));
+    }
+
+    #[test]
+    fn the_watermark_waits_for_a_stamp_that_is_due_but_never_falls() {
+        let mut stamps = stamped();
+        assert_eq!(stamps.next_watermark(Seq(8), true), Seq(0));
+        assert_eq!(stamps.next_watermark(Seq(8), false), Seq(8));
+        assert_eq!(stamps.next_watermark(Seq(16), true), Seq(8));
     }
 
     #[test]

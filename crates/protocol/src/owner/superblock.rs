@@ -428,9 +428,10 @@ impl Owner {
     /// Gives the next entry the volume's newest stamp, and its watermark. That waits for a stamp
     /// which is due, so that one compare-and-swap takes both.
     pub(super) fn record_stamp_and_watermark(&self, entry: &mut Entry) {
-        let (stamps, sweeps) = (self.superblock.stamps.borrow(), self.sweeps.borrow());
+        let (swept, is_due) = (self.sweeps.borrow().swept(), self.is_stamp_due());
+        let mut stamps = self.superblock.stamps.borrow_mut();
         entry.stamp = entry.stamp.max(stamps.held());
-        entry.raise_watermark(if self.is_stamp_due() { stamps.swept() } else { sweeps.swept() });
+        entry.raise_watermark(stamps.next_watermark(swept, is_due));
     }
 
     /// Waits until the superblock has the entry as it is now.
