@@ -64,6 +64,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
 - [separate-machines.md](separate-machines.md): power cuts, a slow network and 240 hosts, and the herd that they found.
 - [power-cuts.md](power-cuts.md): fault tests through io_uring on drives that lose unsynced writes, and the broken builds that they catch.
+- [last-commit.md](last-commit.md): why an owner needs no mirror to take over from itself after a recovery.
 - [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
 - [load-generator.md](load-generator.md): a generator that can see a 100 µs tail.
 - [test-array.md](test-array.md): an array that holds its latency and budget, and is as unkind as a real one.

@@ -29,6 +29,40 @@ fn restart_all(world: &mut World) -> Verdict {
     world.run_for(ms(100))
 }
 
+/// The owner has a dirty block, and has yet to hear that a recovery has superseded it.
+fn scene_after_a_recovery() -> Verdict<World> {
+    let mut layout = Layout::plain(3);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.standbys) = (secs(3600), 1);
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    assert_eq!(world.entry(DISK).write_set.len(), 3);
+    world.inject_for(Fault::RegistryEmptied, ms(0));
+    assert_eq!(world.recover(false)?, []);
+    assert_eq!(world.entry(DISK).taker, None, "its takeover has not begun");
+    Ok(world)
+}
+
+#[test]
+fn an_owner_that_is_cut_off_just_after_a_recovery_serves_without_its_mirrors() -> Verdict {
+    let mut world = scene_after_a_recovery()?;
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(5))?;
+    world.write(OWNER, DISK, 4..12)?;
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn an_owner_whose_mirrors_are_wiped_just_after_a_recovery_has_lost_nothing() -> Verdict {
+    let mut world = scene_after_a_recovery()?;
+    (1..3).for_each(|node| world.inject_for(Fault::Wiped(Node(node)), ms(1)));
+    world.run_for(secs(5))?;
+    world.read_back(OWNER, DISK)
+}
+
 #[test]
 fn a_recovery_that_is_killed_at_any_step_is_finished_by_the_next() -> Verdict {
     for steps in 1..STEPS {

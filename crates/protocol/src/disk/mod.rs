@@ -23,7 +23,7 @@ pub use self::roles::{find_roles, find_roles_after_recovery};
 use crate::holder::{Drafts, ReadWindows};
 use crate::node::Node;
 use crate::owner::{Owner, Phase};
-use crate::takeover::ClaimRate;
+use crate::takeover::{ClaimRate, LastCommit};
 use crate::task::Signal;
 use crate::write::admission::InDoubt;
 use crate::*;
@@ -45,6 +45,7 @@ pub struct Disk {
     pub read_windows: ReadWindows,
     pub claim: RefCell<Option<Rc<Owner>>>,
     pub claim_rate: RefCell<ClaimRate>,
+    pub last_commit: LastCommit,
     /// A claim of this host that the array has shown to be behind, and how.
     pub outdated_claim: RefCell<Option<(Epoch, String)>>,
     /// What its owner has sent here ahead of the records.
@@ -102,6 +103,7 @@ impl Disk {
             read_windows: ReadWindows::new(&node.batches.borrow().large_read_window),
             claim: RefCell::default(),
             claim_rate: RefCell::default(),
+            last_commit: LastCommit::default(),
             outdated_claim: RefCell::default(),
             drafts: RefCell::default(),
             orphan_since: Cell::default(),

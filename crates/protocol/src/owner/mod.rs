@@ -245,6 +245,9 @@ impl Owner {
         }
         tracing::info!(disk = self.entry().spec.name, epoch = %self.epoch, reason, "claim ended");
         self.disk.claim.take();
+        if self.phase() > Phase::Opening {
+            self.disk.last_commit.note(self.epoch, self.committed());
+        }
         self.enter(Phase::Ended);
         self.node.tasks.cancel(&self.scope);
         self.release_volume();

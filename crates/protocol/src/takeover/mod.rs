@@ -7,6 +7,7 @@
 //! where they are, unless there is no space for the tail: see `no_space`.
 
 mod claim_rate;
+mod last_commit;
 mod no_space;
 mod restore;
 mod verdict;
@@ -22,6 +23,7 @@ use tandem_log::record::{Record, RecordMeta};
 use tandem_log::{HostId, Seq};
 
 pub use self::claim_rate::ClaimRate;
+pub use self::last_commit::LastCommit;
 use self::no_space::destage_instead;
 pub use self::restore::give_up_log;
 pub use self::verdict::BlockedReason;
@@ -125,8 +127,14 @@ async fn attempt(
 
     // Step 2 at the holders, and then steps 3 and 4, which `verdict` decides.
     let journal = journaled.iter().map(|meta| meta.seqs.clone()).collect();
-    let mut evidence =
-        Evidence { answers: BTreeMap::new(), journal, journal_committed, no_space: *no_space };
+    let last_commit = owner.disk.last_commit.of(&owner.entry());
+    let mut evidence = Evidence {
+        answers: BTreeMap::new(),
+        journal,
+        journal_committed,
+        last_commit,
+        no_space: *no_space,
+    };
     let adoption = seal(owner, &mut evidence, &|| owner.disk.loss_accepted.get() > 0).await?;
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
     // would make `disk attach` refuse.

@@ -20,6 +20,8 @@ pub struct Evidence {
     pub journal: RangeSet<Seq>,
     /// The highest commit point that any of those records carries.
     pub journal_committed: Seq,
+    /// The old owner's final commit point, if it is known. Nothing past it was acknowledged.
+    pub last_commit: Option<Seq>,
     /// There was no room to protect the whole tail, so as little as is safe should be adopted.
     pub no_space: bool,
 }
@@ -97,7 +99,7 @@ impl Evidence {
         let inventories = || self.answers.values().map(|answer| &answer.inventory);
         let mut found = self.journal.clone();
         found.extend(inventories().flat_map(|inventory| inventory.have.iter().cloned()));
-        let seen = inventories().map(|inventory| inventory.committed);
+        let seen = inventories().map(|inventory| inventory.committed).chain(self.last_commit);
         let committed = seen.fold(entry.committed.max(self.journal_committed), Seq::max);
 
         // Step 4: the log ends at its first gap. If the last epoch was closed cleanly, the entry
@@ -107,7 +109,8 @@ impl Evidence {
         let end =
             expected.iter().find_map(|seqs| found.gaps(seqs).next()).map_or(limit, |gap| gap.start);
 
-        let reason = self.out_of_sight(entry, fleet, end.max(committed));
+        let sees_all = self.last_commit.is_some() && end >= committed;
+        let reason = self.out_of_sight(entry, fleet, end.max(committed)).filter(|_| !sees_all);
         let reason = reason.or_else(|| self.unlisted_mirrors(entry, fleet)).or_else(|| {
             (end < committed && holds(Rule::ReachCommitted))
                 .then(|| self.missing(entry, fleet, &found, committed))
@@ -277,7 +280,7 @@ mod tests {
 
     fn evidence(answers: impl IntoIterator<Item = SealReply>) -> Evidence {
         let answers = answers.into_iter().map(|it| (it.from.host, it)).collect();
-        Evidence { answers, journal: RangeSet::new(), journal_committed: Seq(0), no_space: false }
+        Evidence { answers, ..Evidence::default() }
     }
 
     fn fleet() -> Fleet {

@@ -1,0 +1,31 @@
+//! What an owner still knows after `tandem recover` has ended its claim.
+//!
+//! A takeover asks the write set where the log ends because it cannot ask the old owner. But a
+//! recovery supersedes healthy owners, and each then takes over from itself. That run alone
+//! acknowledged the epoch's writes, so it knows where they end, whatever has become of its mirrors.
+
+use std::cell::Cell;
+
+use tandem_log::{Epoch, Seq};
+
+use crate::Entry;
+
+/// The last epoch that this run served, and its final commit point.
+#[derive(Default)]
+pub struct LastCommit(Cell<Option<(Epoch, Seq)>>);
+
+impl LastCommit {
+    /// The caller has made sure that nothing more commits in `epoch`.
+    pub fn note(&self, epoch: Epoch, committed: Seq) {
+        self.0.set(Some((epoch, committed)));
+    }
+
+    /// Where the acknowledged writes of the entry's open epoch end, if this run served that epoch.
+    ///
+    /// The entry must be a rebuilt one, for which the ledgers were searched for later epochs. Any
+    /// other may be from a restored registry, and then it is the holders who know better.
+    pub fn of(&self, entry: &Entry) -> Option<Seq> {
+        let (epoch, committed) = self.0.get()?;
+        (entry.rebuilt && entry.owner?.epoch == epoch).then_some(committed)
+    }
+}
