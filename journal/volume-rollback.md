@@ -52,6 +52,10 @@ more than the array can give, where every extra read lengthens a takeover's wait
 | a host dies, before and after | 8.8, 12.6 | 96, 107 |
 | a rack dies, before and after | 12.2, 18.8 | |
 
+Holding the watermark back for a stamp had a defect, which two of 400,000 seeds found (50139987 and 50141372 at 8a72ae0). An owner proposed a watermark, and gave up the
+holders that had nothing above it. That compare-and-swap failed, a stamp fell due, and the next entry had the old watermark without those holders. The data was on the array, but a
+takeover could not know that, and said `lost`. A claim's proposals now never fall.
+
 ## What it cannot see
 
 A roll-back to a moment after the last stamp loses the writes since then, unnoticed. A roll-back that breaks no connection is noticed only at the
