@@ -90,6 +90,11 @@ impl Disk {
         compare(known.as_deref(), stored, is_frozen)
     }
 
+    /// Whether a version is the newest that this host knows, or descends from it.
+    pub(super) fn would_accept(&self, stored: &Stored) -> bool {
+        !matches!(self.compare(stored), Comparison::Unusable(_))
+    }
+
     pub(super) fn has_heard(&self) -> bool {
         self.entries.has_heard.get()
     }

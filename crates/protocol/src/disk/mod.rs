@@ -155,7 +155,10 @@ impl Disk {
         let request = RegistryOp::CompareAndSwap { expected, entry: entry.clone().into() };
         let (stored, landed) = match self.node.registry(request).await {
             RegistryReply::Swapped(revision) => {
-                (Some(Stored { disk: self.id, revision, entry: Some(entry) }), Some(revision))
+                let stored = Stored { disk: self.id, revision, entry: Some(entry) };
+                // A restored registry gives out revisions again, so a higher one proves nothing.
+                let landed = self.would_accept(&stored).then_some(revision);
+                (Some(stored), landed)
             }
             RegistryReply::Current(stored) => (Some(*stored), None),
             _ => (None, None),
