@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::Command;
-use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, Verdict, Weather, World, ms, secs, us};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -62,5 +62,49 @@ fn a_forced_out_guest_whose_host_restarted_on_an_empty_registry_gets_errors_afte
     let guest = world.reconnect(guest).expect("the host answers at the old address");
     let write = world.ask(guest, Ask::Write(0..8));
     assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some());
+    Ok(())
+}
+
+/// The host has no part in the disk, so only the halt can tell it that the entry is old.
+#[test]
+fn a_detach_that_spans_a_recovery_does_not_answer_from_the_restored_entry() -> Verdict {
+    for seed in 0..32 {
+        let mut world = World::new(Layout::plain(4), seed);
+        world.snapshot_registry();
+        world.attach(OWNER, DISK)?;
+        world.write(OWNER, DISK, 0..8)?;
+        let holders = world.entry(DISK).holders.clone();
+        let is_stranger = |node: &Node| holders.iter().all(|it| it.host != node.id());
+        let stranger = (0..4).map(Node).find(is_stranger).expect("three hosts hold the disk");
+        world.inject(Fault::RegistryRestored);
+        world.run_for(secs(2))?;
+
+        world.inject(Fault::WatchStalls(stranger));
+        world.set_weather(Weather { unknown_outcome: 2, ..Weather::default() });
+        let detach = world.command(stranger, Command::Detach { disk: DISK, force: true });
+        world.run_for(ms(10))?;
+        world.set_weather(Weather::default());
+        assert_eq!(world.recover(false)?, []);
+        world.run_for(secs(10))?;
+        assert!(world.result(detach.expect("it runs")).is_some_and(Result::is_err), "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The operator's change has the revision that the restored registry then gives to the host's swap.
+#[test]
+fn a_takeover_does_not_take_a_change_of_the_lost_history_for_its_own_swap() -> Verdict {
+    for seed in 0..400 {
+        let mut world = World::new(Layout::plain(3), seed);
+        world.run_for(secs(1))?;
+        world.set_weather(Weather { late_registry: 3, ..Weather::default() });
+        world.command(OWNER, Command::Attach { disk: DISK, force: false, accept_loss: false });
+        world.run_for(us(seed * 2000))?;
+        world.snapshot_registry();
+        world.set_weight(DISK, 2);
+        world.run_for(ms(5))?;
+        world.inject(Fault::RegistryRestored);
+        world.run_for(secs(10))?;
+    }
     Ok(())
 }

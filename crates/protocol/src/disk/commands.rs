@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::join_all;
 use tandem_log::{DiskId, HostId};
 
 use super::Disk;
@@ -43,8 +43,9 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
     let disk = Disk::follow(node, id);
     let _watched = disk.in_use();
     // This host may never have seen the later entries that another has halted the registry for.
-    let (entry, scanned) = join(disk.refresh(), super::roles::scan(node, Vec::new())).await;
-    entry?;
+    // The entry is read second, or it could be from before the recovery that ended a halt.
+    let scanned = super::roles::scan(node, Vec::new()).await;
+    disk.refresh().await?;
     scanned.map_err(|_| Refusal::Stopped("etcd is halted".into()))?;
     match command {
         Command::Attach { force, accept_loss, .. } => {
