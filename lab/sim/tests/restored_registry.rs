@@ -19,7 +19,7 @@ fn a_guest_that_was_forced_out_stays_out_after_a_recovery() -> Verdict {
     world.write(OWNER, DISK, 0..8)?;
     let guest = world.connect(OWNER, DISK).expect("the disk is attached");
     world.command(OWNER, Command::Drain(DISK));
-    world.run_for(ms(2))?;
+    world.run_for(ms(4))?;
     world.inject(Fault::RegistryStalls(OWNER));
     world.run_for(ms(500))?;
     world.snapshot_registry();
