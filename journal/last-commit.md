@@ -12,4 +12,4 @@ their flash, and a drained disk said `lost` although its owner had never stopped
 | **Remember the final commit point when a claim ends** | Built. If the log that is found reaches it, no acknowledged write is out of sight. |
 
 The rule applies only to a rebuilt entry. Any other may come from a restored registry that has forgotten a later epoch, which the holders
-would reveal. An owner that restarts has forgotten its commit point, and waits for its mirrors as before.
+would reveal. A rebuilt entry can be restored too, and then the array's fence stops the old owner. An owner that restarts has forgotten its commit point, and waits for its mirrors as before.

@@ -18,8 +18,10 @@ fn a_guest_that_was_forced_out_stays_out_after_a_recovery() -> Verdict {
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)?;
     let guest = world.connect(OWNER, DISK).expect("the disk is attached");
+    world.run_for(secs(1))?;
+    let array_writes = world.totals().array_write_ops;
     world.command(OWNER, Command::Drain(DISK));
-    world.run_for(ms(4))?;
+    assert!(world.run_until(secs(1), |world| Ok(world.totals().array_write_ops > array_writes))?);
     world.inject(Fault::RegistryStalls(OWNER));
     world.run_for(ms(500))?;
     world.snapshot_registry();

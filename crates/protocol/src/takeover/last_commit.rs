@@ -6,7 +6,7 @@
 
 use std::cell::Cell;
 
-use tandem_log::{Epoch, Seq};
+use tandem_log::{Epoch, HostId, Seq};
 
 use crate::Entry;
 
@@ -23,9 +23,11 @@ impl LastCommit {
     /// Where the acknowledged writes of the entry's open epoch end, if this run served that epoch.
     ///
     /// The entry must be a rebuilt one, for which the ledgers were searched for later epochs. Any
-    /// other may be from a restored registry, and then it is the holders who know better.
-    pub fn of(&self, entry: &Entry) -> Option<Seq> {
-        let (epoch, committed) = self.0.get()?;
-        (entry.rebuilt && entry.owner?.epoch == epoch).then_some(committed)
+    /// other may be from a restored registry, and then it is the holders who know better. If a rebuilt
+    /// entry is itself restored, the array's fence stops the takeover.
+    pub fn of(&self, entry: &Entry, me: HostId) -> Option<Seq> {
+        let ((epoch, committed), tenure) = (self.0.get()?, entry.owner?);
+        // After a restore, another host may have opened an epoch with the same number.
+        (entry.rebuilt && (tenure.host, tenure.epoch) == (me, epoch)).then_some(committed)
     }
 }

@@ -127,7 +127,7 @@ async fn attempt(
 
     // Step 2 at the holders, and then steps 3 and 4, which `verdict` decides.
     let journal = journaled.iter().map(|meta| meta.seqs.clone()).collect();
-    let last_commit = owner.disk.last_commit.of(&owner.entry());
+    let last_commit = owner.disk.last_commit.of(&owner.entry(), node.me.host);
     let mut evidence = Evidence {
         answers: BTreeMap::new(),
         journal,
