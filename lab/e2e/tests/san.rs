@@ -90,12 +90,17 @@ fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Re
     let uri = san.uri().replace(&san.portal().to_string(), &valve.address().to_string());
     cluster.run(&add(&uri, &[]))?;
     let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
-    stale.read(0, 512)?;
+    // A drain ends with the superblock written. If the valve caught that write instead, the session
+    // could time out before destage began, and no other could be opened.
+    stale.write(0, &[9; 4096])?;
+    cluster.run(&["disk", "drain", "vm"])?;
+    let earlier_writes = cluster.show("vm")?.array_writes;
+    assert!(earlier_writes > Some(0));
     // The valve keeps the owner's writes on their way for as long as it is paused.
     valve.allow(0);
     write_image(&mut stale, 1)?;
     let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
-    wait_until("destage", || cluster.show("vm").is_ok_and(|disk| disk.array_writes > Some(0)))?;
+    wait_until("destage", || cluster.show("vm").is_ok_and(|it| it.array_writes > earlier_writes))?;
     cluster.pause("h1")?;
     drain.kill().and_then(|()| drain.wait())?;
     valve.spare_new_connections();
