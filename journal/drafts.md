@@ -56,7 +56,8 @@ A later build, which also moved reads' copies and checksums to the queue, gave t
 | `peak`, p50 and p99 | 74, 204 | 73, 197 |
 | `mixed` on links of 10 Gbit/s, p99 | **1,081** | 494 |
 
-The cliff is gone, and the goal for `mixed` is still missed on this machine. [docs/benchmarks.md](../docs/benchmarks.md) has the final figures.
+The cliff is gone, and the goal for `mixed` is still missed. In the final runs, on a slower machine, `mixed` on four cores took 1,650 against 1,388, so no gain there
+is established. [docs/benchmarks.md](../docs/benchmarks.md) has those figures.
 
 ## What was tried beside it
 
@@ -72,7 +73,9 @@ The cliff is gone, and the goal for `mixed` is still missed on this machine. [do
 | Holding bulk back while 64 KiB of it wait at the network card | on 1 Gbit/s the card's median queue fell from 273 to 74 kB; a limit of 20 kB was no better | yes |
 
 The figures in a row are from one machine and one series of runs in turn. The queue at the card is read with `SO_MEMINFO`. It was measured on a shaped virtual link, and not
-on a real card, whose late completions could make the limit cost throughput.
+on a real card, whose late completions could make the limit cost throughput. Its effect on p99 at 10 Gbit/s is not settled: 1,854 against 2,835 without it in one series,
+and 2,409 against 1,252 in another, whose machine was short of cores. With two cores, two shards and no bulk thread won two series under `mixed`, were erratic in a third, and
+lost under `peak` (322 against 288), so the default stayed at one shard.
 
 ## Wrong guesses
 
