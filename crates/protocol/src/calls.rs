@@ -136,10 +136,9 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use tandem_log::{FlashId, Geometry, Seq};
+    use tandem_log::Seq;
 
     use super::*;
-    use crate::{HostConfig, Incarnation, Shard, Tuning};
 
     const LIMIT: Duration = Duration::from_secs(2);
 
@@ -153,14 +152,7 @@ mod tests {
 
     #[test]
     fn a_call_that_was_given_up_keeps_its_room_until_its_reply_is_overdue() {
-        let host = "a".parse().unwrap();
-        let config = HostConfig {
-            identity: Identity { host, incarnation: Incarnation(1), flash: FlashId(1) },
-            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 1 },
-            flash_failure: None,
-            tuning: Tuning::default(),
-        };
-        let node = Node::new(config, Shard::only());
+        let node = Node::for_tests();
         assert!(ask_and_give_up(&node));
         node.calls.borrow_mut().expire(Time(0) + LIMIT / 2);
         assert!(!ask_and_give_up(&node));

@@ -218,3 +218,20 @@ impl Node {
         completion(receiver).await
     }
 }
+
+#[cfg(test)]
+impl Node {
+    /// The only shard of a host "a", whose flash has one segment.
+    pub fn for_tests() -> Self {
+        use tandem_log::{FlashId, Geometry};
+
+        let host = "a".parse().unwrap();
+        let config = HostConfig {
+            identity: Identity { host, incarnation: crate::Incarnation(1), flash: FlashId(1) },
+            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 1 },
+            flash_failure: None,
+            tuning: Tuning::default(),
+        };
+        Self::new(config, Shard::only())
+    }
+}

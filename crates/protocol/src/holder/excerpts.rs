@@ -279,27 +279,19 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use tandem_log::Seq;
     use tandem_log::index::Index;
     use tandem_log::record::{Header, Kind, Record, RecordMeta};
-    use tandem_log::{FlashId, Geometry, Seq};
 
     use super::*;
     use crate::holder::{Completion, Stream};
     use crate::task::Window;
-    use crate::{HostConfig, Identity, Incarnation, Shard, Tuning};
 
     const DISK: DiskId = DiskId(7);
 
     /// A host with one segment, at the start of which is a fill, and the piece that names it.
     fn with_a_fill() -> (Rc<Node>, Record, Piece) {
-        let host = "a".parse().unwrap();
-        let config = HostConfig {
-            identity: Identity { host, incarnation: Incarnation(1), flash: FlashId(1) },
-            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 1 },
-            flash_failure: None,
-            tuning: Tuning::default(),
-        };
-        let node = Rc::new(Node::new(config, Shard::only()));
+        let node = Rc::new(Node::for_tests());
         node.store.borrow_mut().offer(SegmentId(0), super::super::cache::Class::Spare);
         let meta = RecordMeta::new(Seq::FIRST_FILL, Kind::Data, Sector(0)..Sector(8), 512);
         let mut index = Index::default();
