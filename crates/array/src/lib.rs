@@ -2,13 +2,15 @@
 //!
 //! A host does its I/O through an [`ArrayClient`], under the contract of
 //! [`ArrayOp`](tandem_protocol::ArrayOp). The operator's commands use an [`ArrayAdmin`].
-//! Both reach a test array or an iSCSI target, as a [`VolumeUri`] says.
+//! Both reach the back end that a [`VolumeUri`] names, through the traits in `backend.rs`.
 
 mod admin;
+mod backend;
 mod client;
 mod iscsi;
 mod journal_area;
 pub mod liveness;
+mod test_array;
 mod uri;
 pub mod wire;
 
@@ -16,7 +18,6 @@ use std::net::IpAddr;
 
 pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
-pub use iscsi::Lun;
 pub use journal_area::ForeignData;
 pub use uri::{BadUri, VolumeUri, is_volume_name};
 pub use wire::{ArrayStats, BudgetStats, VolumeFault, VolumeInfo};

@@ -3,20 +3,14 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::Lun;
+use crate::{ClientOptions, backend};
 
-/// A parsed [`Volume::uri`](tandem_protocol::Volume::uri).
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum VolumeUri {
-    /// `tandem://HOST:PORT/NAME`: the file `NAME.raw` of a test array.
-    Test {
-        /// `HOST:PORT`.
-        address: String,
-        /// `NAME`.
-        name: String,
-    },
-    /// `iscsi://[USER%PASSWORD@]HOST[:PORT]/IQN/LUN`.
-    Iscsi(Lun),
+/// A [`Volume::uri`](tandem_protocol::Volume::uri) that is well formed. `Display` and `Debug` show
+/// only where the volume is.
+#[derive(Clone, PartialEq, Eq)]
+pub struct VolumeUri {
+    stored: String,
+    shown: String,
 }
 
 /// The text is not a volume's URI. It is not quoted, since it may hold a password.
@@ -34,10 +28,7 @@ impl VolumeUri {
 
     /// The text to keep in the registry. Unlike `to_string`, it includes any password and options.
     pub fn to_stored(&self) -> String {
-        match self {
-            Self::Test { .. } => self.to_string(),
-            Self::Iscsi(lun) => lun.to_stored(),
-        }
+        self.stored.clone()
     }
 }
 
@@ -45,29 +36,20 @@ impl FromStr for VolumeUri {
     type Err = BadUri;
 
     fn from_str(uri: &str) -> Result<Self, BadUri> {
-        match uri.split_once("://") {
-            Some(("tandem", rest)) => {
-                let (address, name) = rest.split_once('/').ok_or(BadUri("names no volume"))?;
-                if !has_port(address) {
-                    return Err(BadUri("has no port"));
-                }
-                if !is_volume_name(name) {
-                    return Err(BadUri("needs a name of letters, digits, '-', '_' and '.'"));
-                }
-                Ok(Self::Test { address: address.to_owned(), name: name.to_owned() })
-            }
-            Some(("iscsi", rest)) => Lun::parse(rest).map(Self::Iscsi),
-            _ => Err(BadUri("has an unknown scheme")),
-        }
+        let backend = backend::open(uri, None, &ClientOptions::default())?;
+        Ok(Self { stored: backend.to_stored(), shown: backend.to_string() })
     }
 }
 
 impl fmt::Display for VolumeUri {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Test { address, name } => write!(f, "tandem://{address}/{name}"),
-            Self::Iscsi(lun) => lun.fmt(f),
-        }
+        f.write_str(&self.shown)
+    }
+}
+
+impl fmt::Debug for VolumeUri {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.shown)
     }
 }
 

@@ -7,32 +7,83 @@ mod identity;
 mod initiator;
 mod library;
 mod mark;
-pub(crate) mod probe;
+mod probe;
 mod reservation;
 mod scsi;
 mod session;
 mod tenure;
 mod uri;
 
-use std::collections::HashMap;
+use std::ops::Range;
 use std::rc::Rc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
-use tandem_protocol::{ArrayError, ArrayOp, Token};
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayError, ArrayOp, OpId, Token};
 use tokio::sync::{OnceCell, SetOnce};
 
 use self::reservation::Key;
 use self::scsi::Fault;
 use self::tenure::Tenure;
-pub use self::uri::Lun;
-use crate::{liveness, wire};
+pub(crate) use self::uri::Lun;
+use crate::backend::{Backend, Complete, HostResources, Session};
+use crate::{AdminError, Adopted, VolumeInfo, liveness, wire};
 
-/// A host's sessions, by LUN and token.
-#[derive(Default)]
-pub(crate) struct Sessions(HashMap<(String, Token), Rc<Slot>>);
+#[async_trait]
+impl Backend for Lun {
+    fn to_stored(&self) -> String {
+        Lun::to_stored(self)
+    }
 
-#[derive(Default)]
+    fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
+        let (tenure, abandoned) = Default::default();
+        Rc::new(Slot {
+            lun: self.clone(),
+            token,
+            complete: host.complete.clone(),
+            tenure,
+            abandoned,
+        })
+    }
+
+    async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
+        probe::inspect(self.clone()).await
+    }
+
+    async fn adopt(
+        &self,
+        journal: Range<u64>,
+        allow_no_abort: bool,
+    ) -> Result<Adopted, AdminError> {
+        probe::adopt(self.clone(), journal, allow_no_abort).await
+    }
+
+    async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
+        probe::read_spare(self.clone(), journal).await
+    }
+
+    async fn peek(
+        &self,
+        extents: [Range<u64>; 2],
+    ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
+        probe::peek(self.clone(), extents).await
+    }
+
+    async fn fence(&self, token: Token) -> Result<(), AdminError> {
+        probe::fence(self.clone(), token).await
+    }
+
+    async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError> {
+        probe::give_back(self.clone(), epoch).await
+    }
+}
+
+/// A token's login, from before it has begun.
 struct Slot {
+    lun: Lun,
+    token: Token,
+    complete: Complete,
     /// Filled once, by the token's first fence.
     tenure: OnceCell<Result<Tenure, Fault>>,
     /// Ends whatever still waits for the target, a while after the token's release.
@@ -40,8 +91,9 @@ struct Slot {
 }
 
 impl Slot {
-    async fn run(&self, lun: &Lun, token: Token, op: ArrayOp) -> Result<Bytes, ArrayError> {
-        let tenure = match self.tenure.get_or_init(|| begin(lun, token)).await {
+    async fn run(&self, op: ArrayOp) -> Result<Bytes, ArrayError> {
+        let lun = &self.lun;
+        let tenure = match self.tenure.get_or_init(|| begin(lun, self.token)).await {
             Ok(tenure) => tenure,
             Err(fault @ (Fault::Fenced | Fault::WrongLun { .. })) => {
                 return Err(fault.to_array_error(lun));
@@ -54,49 +106,30 @@ impl Slot {
         wire::check_range(&op, tenure.limits.size_bytes)?;
         tenure.apply(op).await.map_err(|fault| fault.to_array_error(lun))
     }
+}
 
-    /// The session closes when its last operation ends, which a lost command would never do.
-    fn retire(self: &Rc<Self>) {
-        let slot = Rc::downgrade(self);
+impl Session for Slot {
+    fn submit(self: Rc<Self>, op: OpId, request: ArrayOp) {
+        tokio::task::spawn_local(async move {
+            let result = tokio::select! {
+                biased;
+                result = self.run(request) => result,
+                _ = self.abandoned.wait() => Err(ArrayError::Broken(format!("{} never answered", self.lun))),
+            };
+            (self.complete)(op, result);
+        });
+    }
+
+    /// The session closes when its last operation ends, which a lost command would never do. Its key
+    /// stays, as the fence.
+    fn release(self: Rc<Self>) {
+        let slot = Rc::downgrade(&self);
         tokio::task::spawn_local(async move {
             tokio::time::sleep(liveness::LINGER_AFTER_RELEASE).await;
             if let Some(slot) = slot.upgrade() {
                 let _ = slot.abandoned.set(());
             }
         });
-    }
-}
-
-impl Sessions {
-    pub(crate) fn submit(
-        &mut self,
-        lun: Lun,
-        token: Token,
-        op: ArrayOp,
-    ) -> impl Future<Output = Result<Bytes, ArrayError>> + use<> {
-        let (id, is_fence) = ((lun.to_string(), token), matches!(op, ArrayOp::Fence));
-        if is_fence {
-            let older = self.0.extract_if(|(other, older), _| *other == id.0 && *older < token);
-            older.for_each(|(_, slot)| slot.retire());
-            self.0.entry(id.clone()).or_default();
-        }
-        let slot = self.0.get(&id).cloned();
-        async move {
-            let slot =
-                slot.ok_or_else(|| ArrayError::Broken("this token has not fenced".into()))?;
-            tokio::select! {
-                biased;
-                result = slot.run(&lun, token, op) => result,
-                _ = slot.abandoned.wait() => Err(ArrayError::Broken(format!("{lun} never answered"))),
-            }
-        }
-    }
-
-    /// Closes the token's session once its operations have ended. Its key stays, as the fence.
-    pub(crate) fn release(&mut self, lun: &Lun, token: Token) {
-        if let Some(slot) = self.0.remove(&(lun.to_string(), token)) {
-            slot.retire();
-        }
     }
 }
 

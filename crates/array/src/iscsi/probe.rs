@@ -24,7 +24,7 @@ const MARK_ROOM_BYTES: u64 = 1 << 20;
 const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it was fenced may \
     still land, on top of newer data";
 
-pub(crate) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
+pub(super) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
     on_own_thread(lun, async |lun| {
         let session = login(lun).await?;
         let identity = identity::read(&session).await?;
@@ -34,7 +34,7 @@ pub(crate) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
     .await
 }
 
-pub(crate) async fn adopt(
+pub(super) async fn adopt(
     lun: Lun,
     journal: Range<u64>,
     allow_no_abort: bool,
@@ -43,7 +43,7 @@ pub(crate) async fn adopt(
 }
 
 /// Reads the journal's place. It also returns the offset of the mark's, if that holds other data.
-pub(crate) async fn read_spare(
+pub(super) async fn read_spare(
     lun: Lun,
     journal: Range<u64>,
 ) -> Result<(Vec<u8>, Option<u64>), AdminError> {
@@ -69,7 +69,7 @@ pub(crate) async fn read_spare(
 }
 
 /// The LUN's fence, and the bytes of each extent that has no bad sector. A reservation stops only writes.
-pub(crate) async fn peek(
+pub(super) async fn peek(
     lun: Lun,
     extents: [Range<u64>; 2],
 ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
@@ -93,7 +93,7 @@ pub(crate) async fn peek(
 }
 
 /// Raises the fence to `token`, unless it is there or higher already.
-pub(crate) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
+pub(super) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| match Tenure::begin(lun, Key::of(token)?).await {
         Ok(_) | Err(Fault::Fenced) => Ok(()),
         Err(fault) => Err(fault),
@@ -101,7 +101,7 @@ pub(crate) async fn fence(lun: Lun, token: Token) -> Result<(), AdminError> {
     .await
 }
 
-pub(crate) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
+pub(super) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
         let mut keys = Registrar { session: &session, abort: false }.keys().await?;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use tandem_protocol::{Volume, VolumeId};
+use tandem_protocol::VolumeId;
 
 use crate::uri::{BadUri, has_port};
 
@@ -12,7 +12,7 @@ const PASSWORD_VARIABLE: &str = "LIBISCSI_CHAP_PASSWORD";
 
 /// A LUN on an iSCSI target. Neither `Display` nor `Debug` shows its password.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Lun {
+pub(crate) struct Lun {
     pub(super) chap: Option<Chap>,
     pub(super) portal: String,
     pub(super) target: String,
@@ -56,7 +56,7 @@ impl fmt::Debug for Chap {
 
 impl Lun {
     /// Parses what follows `iscsi://`. A password may hold any character.
-    pub(crate) fn parse(text: &str) -> Result<Self, BadUri> {
+    pub(crate) fn parse(text: &str, identity: Option<VolumeId>) -> Result<Self, BadUri> {
         let (chap, text) = match text.rsplit_once('@') {
             Some((chap, rest)) => (Some(Chap::parse(chap)?), rest),
             None => (None, text),
@@ -75,7 +75,7 @@ impl Lun {
             number: number.parse().map_err(|_| BadUri("needs a LUN from 0 to 255"))?,
             abort: true,
             mark_sector: None,
-            identity: None,
+            identity,
         };
         for option in options.split_terminator('&') {
             match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
@@ -87,12 +87,7 @@ impl Lun {
         Ok(lun)
     }
 
-    /// Makes every login check that the LUN is still this volume.
-    pub(crate) fn expecting(self, volume: &Volume) -> Self {
-        Self { identity: volume.identity.clone(), ..self }
-    }
-
-    pub(crate) fn to_stored(&self) -> String {
+    pub(super) fn to_stored(&self) -> String {
         let chap = self.chap.as_ref().map(|chap| format!("{}%{}@", chap.user, chap.password));
         let abort = (!self.abort).then(|| "abort=no".to_owned());
         let mark = self.mark_sector.map(|sector| format!("mark={sector}"));

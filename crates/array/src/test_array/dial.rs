@@ -17,7 +17,7 @@ use crate::{ClientOptions, liveness};
 const TLS_RECORD_BYTES: usize = 17 << 10;
 
 /// Connects, and runs `talk` until it ends or the array's machine goes silent.
-pub(crate) async fn dial<T>(
+pub(super) async fn dial<T>(
     address: &str,
     options: &ClientOptions,
     talk: impl AsyncFnOnce(FrameReader, FrameWriter) -> io::Result<T>,

@@ -1,10 +1,6 @@
 //! A host's way to its volumes.
 
-pub(crate) mod dial;
-mod link;
-mod yielding_stream;
-
-use std::collections::HashMap;
+use std::collections::hash_map::{Entry, HashMap};
 use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -14,12 +10,8 @@ use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
-use self::link::ArrayConnection;
-use crate::iscsi::Sessions;
-use crate::{ClientOptions, VolumeUri, wire};
-
-/// Where completions go.
-pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync>;
+use crate::backend::{self, HostResources, Session};
+use crate::{ClientOptions, wire};
 
 /// Carries out [`ArrayOp`]s on a thread of its own. Dropping it closes every connection.
 #[derive(Debug)]
@@ -46,8 +38,8 @@ impl ArrayClient {
         let thread = runtime.handle().clone();
         let (orders, mut inbox) = mpsc::unbounded_channel();
         std::thread::Builder::new().name("array-client".into()).spawn(move || {
-            let (complete, links, luns) = (Arc::new(complete), HashMap::new(), Sessions::default());
-            let mut router = Router { options, complete, links, luns };
+            let host = HostResources { complete: Arc::new(complete), test_arrays: <_>::default() };
+            let mut router = Router { options, host, sessions: HashMap::new() };
             LocalSet::new().block_on(&runtime, async {
                 while let Some(order) = inbox.recv().await {
                     router.route(order);
@@ -62,7 +54,8 @@ impl ArrayClient {
         self.thread.spawn(task);
     }
 
-    /// Starts an operation. It only queues it, and never blocks.
+    /// Starts an operation. It only queues it, and never blocks. Every operation under one token, and
+    /// its release, must name the volume exactly as the fence did.
     pub fn submit(&self, op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp) {
         self.order(Order::Submit { op, volume, token, request });
     }
@@ -81,61 +74,43 @@ impl ArrayClient {
 
 struct Router {
     options: ClientOptions,
-    complete: Complete,
-    /// By the array's address.
-    links: HashMap<String, Rc<ArrayConnection>>,
-    luns: Sessions,
+    host: HostResources,
+    /// Each lasts from its token's fence to its release.
+    sessions: HashMap<(Arc<Volume>, Token), Rc<dyn Session>>,
 }
 
 impl Router {
     fn route(&mut self, order: Order) {
         match order {
             Order::Submit { op, volume, token, request } => {
-                if let Err(error) = self.submit(op, &volume, token, request) {
-                    (self.complete)(op, Err(error));
+                match self.session_for(volume, token, &request) {
+                    Ok(session) => session.submit(op, request),
+                    Err(error) => (self.host.complete)(op, Err(error)),
                 }
             }
-            Order::Release { volume, token } => match volume.uri.parse() {
-                Ok(VolumeUri::Iscsi(lun)) => self.luns.release(&lun, token),
-                Ok(VolumeUri::Test { address, name }) => {
-                    if let Some(link) = self.links.get(&address) {
-                        link.release(name, token);
-                    }
+            Order::Release { volume, token } => {
+                if let Some(session) = self.sessions.remove(&(volume, token)) {
+                    session.release();
                 }
-                Err(_) => {}
-            },
+            }
         }
     }
 
-    fn submit(
+    fn session_for(
         &mut self,
-        op: OpId,
-        volume: &Volume,
+        volume: Arc<Volume>,
         token: Token,
-        request: ArrayOp,
-    ) -> Result<(), ArrayError> {
-        wire::check_range(&request, u64::MAX)?;
-        match volume.uri.parse().map_err(|error| ArrayError::Broken(format!("{error}")))? {
-            VolumeUri::Test { address, name } => {
-                let link = self.links.entry(address).or_insert_with_key(|address| {
-                    ArrayConnection::spawn(
-                        address.clone(),
-                        self.options.clone(),
-                        self.complete.clone(),
-                    )
-                });
-                let identity =
-                    volume.identity.as_ref().filter(|_| matches!(request, ArrayOp::Fence)).cloned();
-                link.submit(op, wire::Call::Io { volume: name, identity, token, op: request });
+        request: &ArrayOp,
+    ) -> Result<Rc<dyn Session>, ArrayError> {
+        wire::check_range(request, u64::MAX)?;
+        match self.sessions.entry((volume, token)) {
+            Entry::Occupied(session) => Ok(session.get().clone()),
+            Entry::Vacant(place) if matches!(request, ArrayOp::Fence) => {
+                let backend = backend::of(&place.key().0, &self.options)
+                    .map_err(|error| ArrayError::Broken(error.to_string()))?;
+                Ok(place.insert(backend.session(token, &mut self.host)).clone())
             }
-            VolumeUri::Iscsi(lun) => {
-                let (outcome, complete) = (
-                    self.luns.submit(lun.expecting(volume), token, request),
-                    self.complete.clone(),
-                );
-                tokio::task::spawn_local(async move { complete(op, outcome.await) });
-            }
+            Entry::Vacant(_) => Err(ArrayError::Broken("this token has not fenced".into())),
         }
-        Ok(())
     }
 }

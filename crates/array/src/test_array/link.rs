@@ -12,8 +12,8 @@ use std::rc::Rc;
 use tandem_protocol::{ArrayError, ArrayOp, OpId, Token};
 use tokio::sync::Notify;
 
-use super::Complete;
 use super::dial::dial;
+use crate::backend::Complete;
 use crate::wire::{self, Answer, Call, FrameReader, FrameWriter, Request, RequestClass, Response};
 use crate::{ClientOptions, liveness};
 

@@ -1,0 +1,92 @@
+//! What a kind of array must provide. [`open`] is the only place that tells the kinds apart.
+
+use std::fmt;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume, VolumeId};
+
+use crate::test_array::{Links, TestVolume};
+use crate::{AdminError, Adopted, BadUri, ClientOptions, VolumeInfo, iscsi};
+
+/// Where completions go.
+pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + Sync>;
+
+/// One volume on one kind of array. It is connected to nothing until a method needs to be.
+///
+/// `Display` shows where the volume is, without any password or option.
+#[async_trait]
+pub(crate) trait Backend: fmt::Display + Send + Sync {
+    /// The URI to keep in the registry, with its password and options.
+    fn to_stored(&self) -> String;
+
+    /// Prepares a host's use of the volume under `token`. The first request will be its fence.
+    fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session>;
+
+    /// Makes the volume, where the array lets Tandem do that.
+    async fn create(&self, _size_bytes: u64) -> Result<VolumeInfo, AdminError> {
+        Err(AdminError::Refused("make the volume on the array, then use `disk add`".into()))
+    }
+
+    /// Finds the volume, and changes nothing.
+    async fn inspect(&self) -> Result<VolumeInfo, AdminError>;
+
+    /// Checks that the volume can fence a disk whose journal is to be at `journal`, and says what
+    /// to put in that disk's entry. It changes none of the volume's data.
+    async fn adopt(&self, journal: Range<u64>, allow_no_abort: bool)
+    -> Result<Adopted, AdminError>;
+
+    /// Reads the journal's place without a fence. It also returns the offset of any other sector
+    /// that this back end would overwrite, and that holds foreign data.
+    async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError>;
+
+    /// Returns the volume's fence, and the bytes of each extent that has no bad sector. It fences nobody.
+    async fn peek(
+        &self,
+        extents: [Range<u64>; 2],
+    ) -> Result<(Token, [Option<Bytes>; 2]), AdminError>;
+
+    /// Raises the fence to `token`, unless it is there or higher already.
+    async fn fence(&self, token: Token) -> Result<(), AdminError>;
+
+    /// Lets other programs write to the volume again. `epoch` is one that no host will ever use.
+    async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError>;
+}
+
+/// One token's use of one volume. It lives on the array client's thread, and must not block it.
+pub(crate) trait Session {
+    /// Starts a request, under the contract of [`ArrayOp`], and completes it exactly once.
+    fn submit(self: Rc<Self>, op: OpId, request: ArrayOp);
+
+    /// Nothing more will be submitted. What is in flight must complete within a few seconds, as
+    /// broken if need be. The fence stays.
+    fn release(self: Rc<Self>);
+}
+
+/// What all of a host's sessions share.
+pub(crate) struct HostResources {
+    pub complete: Complete,
+    pub test_arrays: Links,
+}
+
+/// Parses `uri`. If there is an `identity`, nothing is done to a volume that has another.
+pub(crate) fn open(
+    uri: &str,
+    identity: Option<VolumeId>,
+    options: &ClientOptions,
+) -> Result<Box<dyn Backend>, BadUri> {
+    match uri.split_once("://") {
+        Some(("tandem", rest)) => Ok(Box::new(TestVolume::parse(rest, identity, options)?)),
+        Some(("iscsi", rest)) => Ok(Box::new(iscsi::Lun::parse(rest, identity)?)),
+        _ => Err(BadUri("has an unknown scheme")),
+    }
+}
+
+/// The same, for a disk's volume.
+pub(crate) fn of(volume: &Volume, options: &ClientOptions) -> Result<Box<dyn Backend>, BadUri> {
+    open(&volume.uri, volume.identity.clone(), options)
+}

@@ -1,0 +1,207 @@
+//! Volumes on the test array, which compares tokens itself. [`wire`] has its protocol.
+
+mod dial;
+mod link;
+mod yielding_stream;
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, OpId, Token, Volume, VolumeId};
+
+use self::dial::dial;
+use self::link::ArrayConnection;
+use crate::backend::{Backend, HostResources, Session};
+use crate::uri::{has_port, is_volume_name};
+use crate::wire::{self, Answer, Call, Request, Response};
+use crate::{AdminError, Adopted, ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo};
+
+/// A host's connections to test arrays, by address.
+#[derive(Default)]
+pub(crate) struct Links(HashMap<String, Rc<ArrayConnection>>);
+
+/// One test array, for calls that each have a connection of their own.
+pub(crate) struct TestArray {
+    pub address: String,
+    pub options: ClientOptions,
+}
+
+/// `tandem://HOST:PORT/NAME`: the file `NAME.raw` of a test array.
+pub(crate) struct TestVolume {
+    array: TestArray,
+    name: String,
+    identity: Option<VolumeId>,
+}
+
+impl TestVolume {
+    /// Parses what follows `tandem://`.
+    pub(crate) fn parse(
+        text: &str,
+        identity: Option<VolumeId>,
+        options: &ClientOptions,
+    ) -> Result<Self, BadUri> {
+        let (address, name) = text.split_once('/').ok_or(BadUri("names no volume"))?;
+        if !has_port(address) {
+            return Err(BadUri("has no port"));
+        }
+        if !is_volume_name(name) {
+            return Err(BadUri("needs a name of letters, digits, '-', '_' and '.'"));
+        }
+        let array = TestArray { address: address.to_owned(), options: options.clone() };
+        Ok(Self { array, name: name.to_owned(), identity })
+    }
+
+    pub(crate) async fn inject(&self, fault: VolumeFault) -> Result<(), AdminError> {
+        self.array.call(Call::Inject { volume: self.name.clone(), fault }, |_| Some(())).await
+    }
+
+    /// `None` if the range has a bad sector.
+    async fn read(&self, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, AdminError> {
+        let peek = Call::Peek { volume: self.name.clone(), offset: start, len: end - start };
+        match self.array.exchange(peek).await? {
+            Ok(Answer::Data(data)) => Ok(Some(data)),
+            Ok(_) => Err(self.array.wrong_answer()),
+            Err(ArrayError::Medium) => Ok(None),
+            Err(error) => Err(refused(&error)),
+        }
+    }
+}
+
+impl fmt::Display for TestVolume {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "tandem://{}/{}", self.array.address, self.name)
+    }
+}
+
+#[async_trait]
+impl Backend for TestVolume {
+    fn to_stored(&self) -> String {
+        self.to_string()
+    }
+
+    fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
+        let TestArray { address, options } = &self.array;
+        let link = host.test_arrays.0.entry(address.clone()).or_insert_with(|| {
+            ArrayConnection::spawn(address.clone(), options.clone(), host.complete.clone())
+        });
+        let (volume, identity) = (self.name.clone(), self.identity.clone());
+        Rc::new(TestSession { link: link.clone(), volume, identity, token })
+    }
+
+    async fn create(&self, size_bytes: u64) -> Result<VolumeInfo, AdminError> {
+        self.array.volume_call(Call::Create { volume: self.name.clone(), size_bytes }).await
+    }
+
+    async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
+        self.array.volume_call(Call::Inspect { volume: self.name.clone() }).await
+    }
+
+    async fn adopt(&self, journal: Range<u64>, _: bool) -> Result<Adopted, AdminError> {
+        let (uri, identity) = (self.to_stored(), self.identity.clone());
+        let volume = Volume { uri, identity, journal_bytes: journal.end - journal.start };
+        Ok(Adopted { volume, fence_epoch: self.inspect().await?.fence_epoch, warnings: Vec::new() })
+    }
+
+    async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
+        let mut ring = Vec::new();
+        for offset in journal.clone().step_by(MAX_ARRAY_BYTES as usize) {
+            let data = self.read(offset..journal.end.min(offset + MAX_ARRAY_BYTES)).await?;
+            ring.extend_from_slice(&data.ok_or_else(|| refused(&ArrayError::Medium))?);
+        }
+        Ok((ring, None))
+    }
+
+    async fn peek(
+        &self,
+        [first, second]: [Range<u64>; 2],
+    ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
+        let bytes = [self.read(first).await?, self.read(second).await?];
+        Ok((Token { epoch: self.inspect().await?.fence_epoch, connection: 0 }, bytes))
+    }
+
+    async fn fence(&self, token: Token) -> Result<(), AdminError> {
+        let (volume, identity) = (self.name.clone(), self.identity.clone());
+        match self.array.exchange(Call::Io { volume, identity, token, op: ArrayOp::Fence }).await? {
+            Ok(_) | Err(ArrayError::Fenced | ArrayError::TokenUsed) => Ok(()),
+            Err(error) => Err(refused(&error)),
+        }
+    }
+
+    /// Its fence binds only Tandem's hosts, so there is nothing to undo.
+    async fn give_back(&self, _: Epoch) -> Result<(), AdminError> {
+        Ok(())
+    }
+}
+
+struct TestSession {
+    link: Rc<ArrayConnection>,
+    volume: String,
+    identity: Option<VolumeId>,
+    token: Token,
+}
+
+impl Session for TestSession {
+    fn submit(self: Rc<Self>, op: OpId, request: ArrayOp) {
+        let identity =
+            self.identity.as_ref().filter(|_| matches!(request, ArrayOp::Fence)).cloned();
+        let (volume, token) = (self.volume.clone(), self.token);
+        self.link.submit(op, Call::Io { volume, identity, token, op: request });
+    }
+
+    fn release(self: Rc<Self>) {
+        self.link.release(self.volume.clone(), self.token);
+    }
+}
+
+impl TestArray {
+    pub(crate) async fn stats(&self) -> Result<ArrayStats, AdminError> {
+        self.call(Call::Stats, |answer| match answer {
+            Answer::Stats(stats) => Some(stats),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn volume_call(&self, call: Call) -> Result<VolumeInfo, AdminError> {
+        self.call(call, |answer| match answer {
+            Answer::Volume(info) => Some(info),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn call<T>(
+        &self,
+        call: Call,
+        expected: fn(Answer) -> Option<T>,
+    ) -> Result<T, AdminError> {
+        let answer = self.exchange(call).await?.map_err(|error| refused(&error))?;
+        expected(answer).ok_or_else(|| self.wrong_answer())
+    }
+
+    async fn exchange(&self, call: Call) -> Result<Result<Answer, ArrayError>, AdminError> {
+        let exchange = dial(&self.address, &self.options, async |mut reader, mut writer| {
+            writer.send(&Request { id: 0, call }).await?;
+            writer.flush().await?;
+            reader.receive::<Response>().await
+        });
+        Ok(exchange.await.map_err(|source| self.unreachable(source))?.result)
+    }
+
+    fn unreachable(&self, source: io::Error) -> AdminError {
+        AdminError::Unreachable { address: self.address.clone(), source }
+    }
+
+    fn wrong_answer(&self) -> AdminError {
+        self.unreachable(wire::invalid("it answered another question"))
+    }
+}
+
+fn refused(error: &ArrayError) -> AdminError {
+    AdminError::Refused(error.to_string())
+}
