@@ -12,6 +12,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [shards.md](shards.md): several threads for the data path, with one identity and one pool of flash, and the order of a turn.
 - [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why one thread missed 200 µs.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
+- [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
 - [drafts.md](drafts.md): sending a large write before it has a position, and moving its bytes on any core.

@@ -199,6 +199,22 @@ pub struct Holder {
     pub flash: FlashId,
 }
 
+/// What a clean shutdown has left on the attached host's flash, for its next start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedCache {
+    /// Random, and new at each shutdown. The flash has it too, unless that is an older copy.
+    pub token: u64,
+    /// The attachment whose cache it is.
+    pub attachment: Attachment,
+    /// The last epoch that is known to have let no guest write since.
+    pub last_epoch: Epoch,
+    /// The lineage of its fills.
+    pub lineage: Epoch,
+    /// The fills that hold its index. They are the last of their lineage.
+    pub pages: Range<Seq>,
+}
+
 /// All that the registry knows of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -237,7 +253,10 @@ pub struct Entry {
     /// A stamp that both slots of the volume's superblock are known to have reached.
     #[serde(default)]
     pub stamp: Stamp,
-    /// The version of the fields from `owner` to `stamp`.
+    /// The read cache that the last clean shutdown saved, which may be out of date.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved_cache: Option<SavedCache>,
+    /// The version of the fields from `owner` to `saved_cache`.
     #[serde(default)]
     pub log: LogVersion,
     /// The registry's era when the entry was made or rebuilt. It can be swapped only in that era.
@@ -280,6 +299,7 @@ impl Entry {
             voids: Vec::new(),
             journal_head: 0,
             stamp: Stamp::default(),
+            saved_cache: None,
             log: LogVersion::default(),
             era: Era::default(),
             rebuilt: false,
@@ -307,6 +327,18 @@ impl Entry {
     /// Whether no epoch is open and the volume has everything.
     pub fn is_at_rest(&self) -> bool {
         self.owner.is_none() && self.watermark >= self.committed
+    }
+
+    /// The saved cache, if nothing can have changed the disk's data since it was saved.
+    ///
+    /// It lapses by itself with any new epoch or attachment, so a release that does not know of it
+    /// cannot leave it in force. A recovery may have missed epochs.
+    pub(crate) fn usable_saved_cache(&self) -> Option<&SavedCache> {
+        self.saved_cache.as_ref().filter(|saved| {
+            (self.attachment == Some(saved.attachment) || !holds(Rule::DetachEndsToken))
+                && saved.last_epoch == self.log.opened
+                && !self.rebuilt
+        })
     }
 
     /// What is left of a disk once it is removed. Its watermark frees every record, and it has no
@@ -422,6 +454,7 @@ impl Entry {
             // A host whose ledger was lost may have numbered records that nobody else has seen.
             self.skip(SKIP_AFTER_LOSS_SECTORS);
         }
+        self.saved_cache = None;
         self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });
         self.set_write_set(write_set);
     }

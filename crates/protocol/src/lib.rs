@@ -53,7 +53,9 @@ pub use doubt::{Doubt, Floor, Unproved};
 pub use entry::*;
 pub use host::{Host, HostConfig};
 pub use ledger::LedgerRecord;
-pub use limits::{JOURNAL_BYTES, MAX_ARRAY_BYTES, MAX_MESSAGE_BYTES, MAX_REQUEST_BYTES};
+pub use limits::{
+    JOURNAL_BYTES, MAX_ARRAY_BYTES, MAX_MESSAGE_BYTES, MAX_REQUEST_BYTES, SHUTDOWN_TIMEOUT,
+};
 pub use message::{BadMessage, Lane, Message, WIRE_VERSION};
 pub use routing::{MAX_SHARDS, shard_of};
 pub use shard::Shard;

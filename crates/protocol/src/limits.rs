@@ -33,6 +33,20 @@ const _: () = assert!(
     "a stale owner with a slow clock could answer reads after its successor had taken writes"
 );
 
+// A clean shutdown.
+
+/// How long a daemon gives its disks to close their epochs.
+pub const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long it writes out its indexes for the next start. Guests wait meanwhile.
+pub const CACHE_SAVE_LIMIT: Duration = Duration::from_millis(2500);
+/// How long it then waits for the flash to have them.
+pub const CACHE_SYNC_LIMIT: Duration = Duration::from_millis(500);
+
+const _: () = assert!(
+    ms(CACHE_SAVE_LIMIT) + ms(CACHE_SYNC_LIMIT) + 2000 <= ms(SHUTDOWN_TIMEOUT),
+    "saving the read cache must leave time to close the epochs"
+);
+
 // The uncommitted tail of a log.
 
 /// An owner admits no write while this much of its log is uncommitted. That bounds the tail that a

@@ -38,6 +38,14 @@ pub enum Rule {
     ReadLease,
     /// Data that was read from the array is not cached if a write to its range has come meanwhile.
     FillBehindWrites,
+    /// A restart keeps clean data only if its flash has the token that the entry has.
+    SameToken,
+    /// An epoch in which a guest can write ends that token.
+    GuestEndsToken,
+    /// So does the end of the attachment, after which anything may change the volume.
+    DetachEndsToken,
+    /// A saved cache is not restored where the new epoch has changed the index.
+    RestoreUnderWrites,
     /// Acknowledgements and answers count only for the listed incarnation.
     Incarnations,
     /// A sealed holder refuses older epochs.

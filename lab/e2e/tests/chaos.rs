@@ -36,6 +36,7 @@ mod promises_hold_when {
         owner_killed
         owner_restarted
         owner_shut_down
+        owner_restarts_warm
         owner_wiped
         owner_rolled_back
         owner_cut_off

@@ -254,7 +254,7 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
 async fn shut_down(node: &Node) -> Outcome {
     node.advance(Stage::Stopping);
     let claims = node.claims();
-    join_all(claims.iter().map(|owner| owner.close(false, |_| Ok(())))).await;
+    join_all(claims.iter().map(|owner| owner.shut_down())).await;
     Outcome::Done
 }
 

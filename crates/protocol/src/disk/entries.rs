@@ -183,6 +183,10 @@ impl Disk {
         self.entries.has_heard.set(true);
         let entry = (!record.entry.removed).then(|| Rc::new(record.entry.clone()));
         self.entry.replace(entry.clone());
+        let saved_by = record.entry.usable_saved_cache().map(|saved| saved.attachment.host);
+        if saved_by != Some(self.node.me.host) {
+            self.node.store.borrow_mut().adopt_found_fills(self.id, |_| false);
+        }
 
         match (self.claim(), &entry) {
             (Some(owner), Some(entry)) => owner.observe(entry.clone()),

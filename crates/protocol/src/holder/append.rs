@@ -153,9 +153,7 @@ impl Store {
             .recycle(disk, if stream == Stream::Scan { Class::Scan } else { Class::Probation })?;
         let segment = self.segment(id);
         segment.writer = Some(Box::default());
-        if matches!(stream, Stream::Live | Stream::Bulk) {
-            segment.summary = Some(Box::new(Summary::new(disk)));
-        }
+        segment.summary = Some(Box::new(Summary::new(disk)));
         self.extents(disk).open[stream as usize] = Some(id);
         Some(id)
     }
@@ -164,9 +162,17 @@ impl Store {
         let segment = self.segment(id);
         let disk = segment.disk;
         segment.writer.iter_mut().for_each(|writer| writer.closing = true);
-        for open in &mut self.extents(disk).open {
-            open.take_if(|open| *open == id);
+        let extents = self.extents(disk);
+        for open in &mut extents.open {
+            extents.closing_segments += usize::from(open.take_if(|open| *open == id).is_some());
         }
+    }
+
+    fn finish_closing(&mut self, id: SegmentId) {
+        let segment = self.segment(id);
+        let disk = segment.disk;
+        segment.writer = None;
+        self.extents(disk).closing_segments -= 1;
     }
 
     /// Takes the next write that counts as finished, and says whether it is durable.
@@ -375,8 +381,7 @@ impl Node {
             return;
         }
         let Some(summary) = segment.summary.as_ref().filter(|summary| summary.records() > 0) else {
-            segment.writer = None;
-            return;
+            return store.finish_closing(id);
         };
         let data = summary.encode(&self.geometry);
         let offset = self.flash_offset(id, self.geometry.segment_bytes - data.len() as u64);
@@ -387,9 +392,8 @@ impl Node {
                 node.doubt_segment(id);
             }
             let mut store = node.store.borrow_mut();
-            let segment = store.segment(id);
-            segment.writer = None;
-            segment.summary.take_if(|_| written.is_ok());
+            store.finish_closing(id);
+            store.segment(id).summary.take_if(|_| written.is_ok());
         });
     }
 }

@@ -11,6 +11,7 @@ mod copy;
 mod device;
 mod drafts;
 mod excerpts;
+mod fills;
 mod flash;
 mod held;
 mod pool;

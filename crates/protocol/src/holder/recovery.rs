@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 use tandem_log::record::{MAX_RECORD_SECTORS, VerifiedHeader};
 use tandem_log::segment::Summary;
-use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Span};
+use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Span};
 
 use super::Device;
 use super::read::DeviceFailed;
@@ -58,6 +58,8 @@ struct Found {
     on_flash: bool,
     /// The summary lists a first record that is not there.
     is_damaged: bool,
+    /// That of its records, if they are fills.
+    lineage: Option<Epoch>,
 }
 
 /// What reading through a segment has shown.
@@ -92,7 +94,7 @@ impl Recovery {
 
     fn add(&mut self, id: SegmentId, found: Option<Found>) {
         let has_log = |found: &Found| found.summary.runs.iter().any(|it| !it.seqs.start.is_fill());
-        match found.filter(has_log) {
+        match found.filter(|found| has_log(found) || found.lineage.is_some()) {
             Some(found) => {
                 let shard = shard_of(found.summary.disk, self.found.len());
                 self.found[shard].push(found);
@@ -131,7 +133,9 @@ pub async fn recover(node: Rc<Node>) {
     }
     node.changed.until(|| recovery.lock().is_complete).await;
     node.store.borrow_mut().unread = recovery.lock().unread.clone();
-    let found = std::mem::take(&mut recovery.lock().found[shard.index()]);
+    let mut found = std::mem::take(&mut recovery.lock().found[shard.index()]);
+    // Fills will be evicted in this order, so a saved cache's pages go last.
+    found.sort_by_key(|it| it.lineage.map(|_| it.summary.runs[0].seqs.start));
     for (count, found) in (1u32..).zip(found) {
         let damaged = found.is_damaged.then_some(found.id);
         node.store.borrow_mut().load(found);
@@ -151,7 +155,10 @@ pub async fn recover(node: Rc<Node>) {
 }
 
 impl Store {
-    fn load(&mut self, Found { id, summary, on_flash, .. }: Found) {
+    fn load(&mut self, Found { id, summary, on_flash, lineage, .. }: Found) {
+        if let Some(lineage) = lineage {
+            return self.load_fills(id, summary, lineage);
+        }
         self.segment(id).disk = summary.disk;
         for run in summary.runs.iter().filter(|run| !run.seqs.start.is_fill()) {
             self.hold(id, run.seqs.end);
@@ -163,7 +170,7 @@ impl Store {
     }
 }
 
-/// What log records a segment has. Only its two ends are asked whose they are.
+/// What records a segment has. Only its two ends are asked whose they are.
 async fn identify(node: &Node, id: SegmentId) -> Result<Option<Found>, DeviceFailed> {
     let Geometry { sector_bytes, segment_bytes, .. } = node.geometry;
     let (recovery, label_offset) = (&node.shard.common().recovery, segment_bytes - sector_bytes);
@@ -172,16 +179,21 @@ async fn identify(node: &Node, id: SegmentId) -> Result<Option<Found>, DeviceFai
     };
     let head = node.read_unless_damaged(id, 0..sector_bytes).await?;
     let first = head.as_ref().and_then(|head| VerifiedHeader::parse(head).ok());
+    let lineage = first.as_ref().map(|it| it.header().epoch);
     let first = first.map(|it| (it.header().disk, it.header().meta.seqs.start));
-    if first.is_some_and(|(_, seq)| seq.is_fill()) {
-        return Ok(None);
+    if let Some((disk, seq)) = first.filter(|(_, seq)| seq.is_fill()) {
+        // Fills that were left open are not worth reading through.
+        let summary = node.read_summary(id, node.usual_summary_bytes()).await?;
+        let summary = summary.filter(|it| it.starts_with(disk, seq)).map(Summary::without_records);
+        let found = |summary| Found { id, summary, on_flash: true, is_damaged: false, lineage };
+        return Ok(summary.map(found));
     }
     let guess_bytes = if first.is_some() { node.usual_summary_bytes() } else { sector_bytes };
     let disk = match (first, node.read_summary(id, guess_bytes).await?) {
         (_, Some(label)) if label.is_label() => label.disk,
         (_, Some(summary)) if first.is_none_or(|(disk, seq)| summary.starts_with(disk, seq)) => {
             let (summary, is_damaged) = (summary.without_records(), first.is_none());
-            return Ok(Some(Found { id, summary, on_flash: true, is_damaged }));
+            return Ok(Some(Found { id, summary, on_flash: true, is_damaged, lineage: None }));
         }
         (Some((disk, _)), _) => disk,
         (None, _) if is_blank(&head) => return Ok(None),
@@ -196,7 +208,7 @@ async fn identify(node: &Node, id: SegmentId) -> Result<Option<Found>, DeviceFai
     if scan.may_lack_a_record(label_offset) {
         recovery.lock().unread.disks.insert(disk);
     }
-    Ok(Some(Found { id, summary: scan.intact, on_flash: false, is_damaged: false }))
+    Ok(Some(Found { id, summary: scan.intact, on_flash: false, is_damaged: false, lineage: None }))
 }
 
 impl Node {

@@ -12,6 +12,7 @@ use tandem_log::{DiskId, Geometry, SECTOR_BYTES, Seq, Span};
 use super::append::{Stream, Writer};
 use super::backlog::Backlog;
 use super::cache::{Cache, CachePosition, Class};
+use super::fills::FoundFills;
 use super::held::Held;
 use super::quarantine::Quarantine;
 use super::recovery::Unread;
@@ -72,6 +73,9 @@ pub(super) struct DiskExtents {
     /// The segments still needed, by their ends.
     pub held: Held<(Seq, SegmentId)>,
     pub open: [Option<SegmentId>; Stream::COUNT],
+    /// How many segments take no more records, and have yet to get their summaries.
+    pub closing_segments: usize,
+    pub found_fills: Vec<FoundFills>,
     pub watermark: Seq,
     pub committed: Seq,
     damaged: RangeSet<Seq>,
@@ -260,11 +264,6 @@ impl Store {
     pub(super) fn release_again(&mut self, disk: DiskId) {
         let watermark = self.extents(disk).watermark;
         self.release(disk, watermark, false);
-    }
-
-    /// Forgets a disk's cached copies of array data.
-    pub fn drop_fills(&mut self, disk: DiskId) {
-        self.extents(disk).runs.remove(Seq::FIRST_FILL..Seq::LIMIT);
     }
 
     /// Empties the segment that is least worth keeping, and leaves it first in line for reuse.

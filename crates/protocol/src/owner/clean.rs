@@ -11,9 +11,10 @@ use tandem_log::index::{Piece, Version};
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{Epoch, Sector, Seq, Span};
 
-use super::Owner;
 use super::fetch::{Part, join};
 use super::locks::Mode;
+use super::saved_cache::Restore;
+use super::{Owner, Phase};
 use crate::Urgency;
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
@@ -28,20 +29,23 @@ const WARM_READS_AT_ONCE: usize = 4;
 const STRIDE: usize = 64;
 
 pub struct Clean {
-    /// The epoch of the last takeover. Fills are numbered afresh after each, and on through
-    /// migrations, so a takeover discards all clean data by no longer trusting it.
+    /// The epoch of the last takeover, which every fill has in its header. Fills are numbered afresh
+    /// after each, and on through migrations and clean restarts, so a takeover discards all clean
+    /// data by no longer trusting it.
     pub lineage: Cell<Epoch>,
     pub next_fill: Cell<Seq>,
+    pub(super) restore: Restore,
     run: Cell<(Sector, Sector)>,
 }
 
 impl Clean {
     pub fn new(lineage: Epoch) -> Self {
-        Self { lineage: lineage.into(), next_fill: Seq::FIRST_FILL.into(), run: Cell::default() }
+        let (restore, run) = Default::default();
+        Self { lineage: lineage.into(), next_fill: Seq::FIRST_FILL.into(), restore, run }
     }
 
-    pub fn trusts(&self, header: &Header, epoch: Epoch) -> bool {
-        !header.meta.seqs.start.is_fill() || (self.lineage.get()..=epoch).contains(&header.epoch)
+    pub fn trusts(&self, header: &Header) -> bool {
+        !header.meta.seqs.start.is_fill() || header.epoch == self.lineage.get()
     }
 
     /// Where a read's misses should be kept.
@@ -76,7 +80,9 @@ impl Owner {
             for range in cut(whole, MAX_DATA_SECTORS) {
                 // The data may be joined, and is then copied into its record and checksummed.
                 steps.make_room_for(2 * range.bytes()).await;
-                if !self.node.health().fullness.has_room()
+                // Whoever goes on with this lineage is told where its numbers end.
+                if self.phase() != Phase::Serving
+                    || !self.node.health().fullness.has_room()
                     || self.node.index_fullness() >= Fullness::SLOW
                     || !self.node.store.borrow().backlog.has_room_for(Seq::FIRST_FILL)
                 {
@@ -101,18 +107,30 @@ impl Owner {
 
     /// The index names the fill at once. Until it is on flash, reads of it simply miss.
     fn fill(&self, range: &Range<Sector>, data: &[u8], stream: Stream) {
+        if let Some(meta) = self.append_fill(range.clone(), data, stream) {
+            self.change_index(range, |index| index.apply(&meta));
+        }
+    }
+
+    /// Gives data the next number, and starts to write it, unless the flash cannot take it.
+    pub(super) fn append_fill(
+        &self,
+        range: Range<Sector>,
+        data: &[u8],
+        stream: Stream,
+    ) -> Option<RecordMeta> {
         let (seq, align) = (self.clean.next_fill.get(), self.node.geometry.sector_bytes);
-        let meta = RecordMeta::new(seq, Kind::Data, range.clone(), align);
         // After a migration, the position is the source's word.
-        if !meta.is_sound() {
-            return;
+        let meta = RecordMeta::new(seq, Kind::Data, range, align);
+        // Once the claim has ended, the next numbers may be another host's.
+        if !meta.is_sound() || self.phase() == Phase::Ended {
+            return None;
         }
         self.clean.next_fill.set(meta.seqs.end);
-        let header = Header { disk: self.disk.id, epoch: self.epoch, committed: Seq(0), meta };
-        let record = [Record::new(header, data)];
-        if self.node.append(self.disk.id, stream, &record, Completion::Nothing) > 0 {
-            self.change_index(range, |index| index.apply(record[0].meta()));
-        }
+        let (disk, epoch) = (self.disk.id, self.clean.lineage.get());
+        let record = [Record::new(Header { disk, epoch, committed: Seq(0), meta }, data)];
+        let is_taken = self.node.append(disk, stream, &record, Completion::Nothing) > 0;
+        is_taken.then(|| record[0].meta().clone())
     }
 
     /// The next few pieces from `from` on, which it moves past them.

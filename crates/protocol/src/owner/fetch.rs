@@ -141,7 +141,7 @@ impl Owner {
     }
 
     pub(super) fn trusted_data(&self, excerpt: Excerpt) -> Option<Bytes> {
-        self.clean.trusts(excerpt.header(), self.epoch).then(|| excerpt.into_data())
+        self.clean.trusts(excerpt.header()).then(|| excerpt.into_data())
     }
 
     /// The data of a piece that this flash did not give.

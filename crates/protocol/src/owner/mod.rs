@@ -18,6 +18,7 @@ mod read;
 mod reopen;
 mod repair;
 mod report;
+mod saved_cache;
 mod send_window;
 mod superblock;
 mod sweep;
@@ -142,7 +143,7 @@ impl Owner {
             entry: entry.into(),
         });
         disk.claim.replace(Some(owner.clone()));
-        disk.node.store.borrow_mut().drop_fills(disk.id);
+        disk.node.drop_fills(disk.id);
         disk.node.probe_unknown_peers();
         owner.spawn(Urgency::Guest, Self::keep_fenced);
         owner.spawn(Urgency::Guest, Self::keep_superblock);
@@ -222,6 +223,21 @@ impl Owner {
             self.close_at_commit_point(also).await;
         };
         unless(self.ended(), close).await;
+    }
+
+    /// Closes the epoch for a clean shutdown, and leaves the read cache for the next start.
+    pub async fn shut_down(self: &Rc<Self>) {
+        let save = async {
+            (self.phase() > Phase::Opening).then_some(())?;
+            self.quiesce().await;
+            self.save_cache().await
+        };
+        let Some(saved) = unless(self.ended(), save).await else { return };
+        let leave_token = |entry: &mut Entry| {
+            entry.saved_cache.clone_from(&saved);
+            Ok(())
+        };
+        self.close(false, leave_token).await;
     }
 
     /// The caller has made sure that nothing more commits.
@@ -333,6 +349,7 @@ impl Owner {
     /// Every change to the index goes through here, so that a migration's destination hears of it.
     fn change_index(&self, range: &Range<Sector>, change: impl Fn(&mut Index)) {
         self.index.borrow_mut().change(range, change);
+        self.clean.restore.note_change(range);
         if let Some(follower) = &mut *self.follower.borrow_mut() {
             follower.changed.insert(range.clone());
         }

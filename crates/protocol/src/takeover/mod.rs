@@ -33,7 +33,7 @@ use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHU
 use crate::owner::{JournalDamage, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless};
-use crate::{Identity, Refusal, Urgency};
+use crate::{Identity, Refusal, SavedCache, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// Once it has heard from enough holders, a takeover still waits this long for the rest. If the old
@@ -168,6 +168,7 @@ async fn attempt(
         owner.flush_all_that_landed().await;
     }
 
+    let saved_cache = take_up_saved_cache(owner, &adoption);
     let opened = owner.disk.update(|entry| {
         if entry.epoch != owner.epoch {
             return Err(Refusal::NotOwner);
@@ -184,11 +185,25 @@ async fn attempt(
                 entry.raise_watermark(entry.committed);
             }
             entry.open_epoch(write_set.clone());
+            entry.saved_cache.clone_from(&saved_cache);
             entry.owner_is_flashless = !node.flash_state().is_working();
         }
         Ok(())
     });
     opened.await.map_err(|_| AttemptError::Superseded)
+}
+
+/// The attached host starts to restore the cache that its clean shutdown saved. A caretaker lets no
+/// guest write, so it passes the token on: this returns what the new epoch leaves in the entry.
+fn take_up_saved_cache(owner: &Rc<Owner>, adoption: &Adoption) -> Option<SavedCache> {
+    // Giving up records changes the disk's data, as a write would.
+    let saved = owner.entry().usable_saved_cache().filter(|_| adoption.lost.is_none())?.clone();
+    let is_caretaker = owner.disk.attached().is_none();
+    if !is_caretaker {
+        owner.start_restoring_cache(saved.clone());
+    }
+    let is_passed_on = is_caretaker || !holds(Rule::GuestEndsToken);
+    is_passed_on.then_some(SavedCache { last_epoch: owner.epoch, ..saved })
 }
 
 /// Seals every holder that answers, until the evidence allows a verdict.

@@ -8,7 +8,7 @@ use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
 use tandem_log::HostId;
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Command, Event};
+use tandem_protocol::{Command, Event, SHUTDOWN_TIMEOUT};
 use tandem_registry::{Fleet, HostRecord, Registry, Run, Watches};
 use tandem_runtime::{Handle, RegistryCall};
 use tandem_tls::Credentials;
@@ -21,7 +21,6 @@ use super::peers::AddressBook;
 use super::watchdog::{self, DataPath};
 
 /// How long a clean shutdown may take. Leaving without one costs the next start a takeover.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// When a rack fails, its hosts' leases lapse together. The data path hears of them together.
 const FLEET_PAUSE: Duration = Duration::from_millis(50);
 const READINESS_POLL: Duration = Duration::from_millis(20);

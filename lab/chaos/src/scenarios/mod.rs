@@ -55,6 +55,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-killed", THREE, owner::killed),
     scenario("owner-restarted", THREE, owner::restarted),
     scenario("owner-shut-down", THREE, owner::shut_down),
+    scenario("owner-restarts-warm", THREE, owner::restarts_warm),
     scenario("owner-wiped", THREE, owner::wiped),
     scenario("owner-rolled-back", THREE, owner::rolled_back),
     scenario("owner-cut-off", THREE.netns(), owner::cut_off),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use tandem_cluster::harness::TwinFlash;
+use tandem_cluster::harness::{DiskView, TwinFlash};
 
 use crate::check::Check::{
     NothingAcknowledgedIsLost as NothingLost, ReadsAreLatest, StaleOwnerNeverDestages,
@@ -57,6 +57,29 @@ pub fn shut_down(trial: &mut Trial) -> Result<()> {
         carries_on(trial, disk)?;
     }
     Ok(())
+}
+
+/// A clean stop keeps the read cache, though a caretaker drains the disk meanwhile. Then the flash
+/// goes back to that stop, when every sector has been replaced and another stop has left a token.
+pub fn restarts_warm(trial: &mut Trial) -> Result<()> {
+    let disk = dirty_disk(trial)?;
+    trial.read_back(disk, NothingLost)?;
+    trial.shut_down("h1")?;
+    let old = trial.cluster.snapshot_flash("h1")?;
+    trial.drains_unasked(disk)?;
+    carries_on(trial, disk)?;
+    let DiskView { read_hits, read_misses, .. } = trial.cluster.show(&trial.name(disk))?;
+    let is_warm = read_hits.zip(read_misses).is_some_and(|(hits, misses)| hits >= 9 * misses);
+    ensure!(is_warm, "{read_hits:?} reads hit, and {read_misses:?} missed");
+
+    // A crash makes the next stop number its pages afresh, as the first did.
+    trial.kill(&["h1"])?;
+    carries_on(trial, disk)?;
+    ensure!(trial.cover(disk, Op::Write, 0..DISK_SECTORS)?.rejected == 0, "writes were refused");
+    trial.drain(disk)?;
+    trial.shut_down("h1")?;
+    trial.put_back_flash("h1", &old)?;
+    carries_on(trial, disk)
 }
 
 pub fn wiped(trial: &mut Trial) -> Result<()> {

@@ -126,6 +126,11 @@ impl Trial {
     /// Kills a host and gives it an older copy of its flash.
     pub fn roll_back(&mut self, host: &str, snapshot: &FlashSnapshot) -> Result<()> {
         self.kill(&[host])?;
+        self.put_back_flash(host, snapshot)
+    }
+
+    /// The same for a host that is already down.
+    pub fn put_back_flash(&mut self, host: &str, snapshot: &FlashSnapshot) -> Result<()> {
         self.inject("roll-back", host);
         self.cluster.roll_back_flash(host, snapshot)
     }

@@ -45,6 +45,8 @@ pub struct DiskView {
     pub underprotected_bytes: Option<u64>,
     pub guest_writes: Option<u64>,
     pub array_writes: Option<u64>,
+    pub read_hits: Option<u64>,
+    pub read_misses: Option<u64>,
 }
 
 /// Runs any program to its end and returns its stdout. The error holds all that it printed.

@@ -165,10 +165,13 @@ impl Cluster {
     /// Copies a host's flash as it is at one instant. A running host is paused meanwhile.
     pub fn snapshot_flash(&self, host: &str) -> Result<FlashSnapshot> {
         let snapshot = tempfile::NamedTempFile::new_in(&self.dir)?.into_temp_path();
-        let was_paused = self.process(host)?.identity().is_paused();
-        self.pause(host)?;
+        let is_alive = self.is_alive(host);
+        let was_running = is_alive && !self.process(host)?.identity().is_paused();
+        if is_alive {
+            self.pause(host)?;
+        }
         let copied = copy_sparse(&self.flash_path(host)?, &snapshot);
-        if !was_paused {
+        if was_running {
             self.resume(host)?;
         }
         copied.map(|()| FlashSnapshot(snapshot))

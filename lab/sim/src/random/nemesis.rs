@@ -110,6 +110,21 @@ const MOVES_DURING_A_LOAD: &[Move] = &[
     Move::LoseRegistry(Fault::RegistryRestored),
 ];
 
+/// What most concerns a read cache that a host has saved, while that host is down.
+const MOVES_DURING_A_STOP: &[Move] = &[
+    Move::Harm(Fault::RolledBack),
+    Move::Harm(Fault::Rot),
+    Move::Harm(Fault::Twin),
+    Move::Hinder(Fault::Isolated),
+    Move::Hinder(|_| Fault::ArrayPowerLoss),
+    Move::Ambush(Fault::Down),
+    Move::Force,
+    Move::Migrate,
+    Move::Detach,
+    Move::LoseRegistry(Fault::RegistryEmptied),
+    Move::LoseRegistry(Fault::RegistryRestored),
+];
+
 const BAITS: &[fn(&Action) -> bool] = &[
     |action| matches!(action, Action::Registry { request: RegistryOp::CompareAndSwap { .. }, .. }),
     |action| matches!(action, Action::Array { request: ArrayOp::Fence, .. }),
@@ -132,6 +147,8 @@ pub struct Nemesis {
     rolls_volumes_back: bool,
     /// The same, for takeovers that are disturbed while their index loads.
     harries_loads: bool,
+    /// The same, for clean restarts of a disk's host.
+    restarts_cleanly: bool,
     pub harms: Harms,
     commands: Vec<CommandId>,
 }
@@ -147,6 +164,7 @@ impl Nemesis {
             spoils_journals: rng.one_in(8),
             rolls_volumes_back: rng.one_in(8),
             harries_loads: rng.one_in(4),
+            restarts_cleanly: rng.one_in(4),
             rng,
             moves,
             longest_gap,
@@ -189,7 +207,36 @@ impl Nemesis {
         if self.harries_loads && self.rng.one_in(4) {
             self.harry_load(world, disk, lasts)?;
         }
+        if self.restarts_cleanly && self.rng.one_in(3) {
+            self.restart_cleanly(world, disk, lasts)?;
+        }
         Ok(())
+    }
+
+    /// Stops a disk's host so that it saves its read cache, at times for long enough to have a
+    /// caretaker, and makes a move before it is back.
+    fn restart_cleanly(&mut self, world: &mut World, disk: DiskId, lasts: Duration) -> Verdict {
+        let Some(host) = world.entry(disk).attachment.map(|right| Node::of(right.host)) else {
+            return Ok(());
+        };
+        let stop = self.rng.pick(&[ms(20), ms(300), secs(2), secs(12)]);
+        world.inject_for(Fault::ShutDown(host), stop);
+        world.run_until(stop, |world| Ok(world.entry(disk).owner.is_none()))?;
+        if self.rng.one_in(4) {
+            world.snapshot_registry();
+        }
+        if self.rng.one_in(4) {
+            world.snapshot(host);
+        }
+        if stop > secs(2) {
+            world.inject_for(Fault::Down(host), stop);
+            world.run_for(self.rng.span(secs(1)..stop))?;
+        }
+        if self.rng.bool() {
+            let (chosen, other) = (self.rng.pick(MOVES_DURING_A_STOP), self.anyone(world));
+            self.make(world, chosen, disk, (host, other), lasts)?;
+        }
+        world.run_for(stop.min(secs(2)))
     }
 
     /// Forces a disk to another host, and makes moves there for as long as its index is loading.

@@ -4,9 +4,11 @@
 //! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
 
 mod lost_registry;
+mod saved_cache;
 mod stories;
 
 use lost_registry::*;
+use saved_cache::*;
 use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
@@ -63,6 +65,12 @@ needed! {
         UnreadIsNotEmpty, the_last_copy_is_unreadable_at_a_start => LatestRead;
     a_stale_owner_reads_without_a_lease: ReadLease, a_disk_is_taken_from_a_live_owner => OneOwner;
     a_slow_fill_hides_a_newer_write: FillBehindWrites, random_run => LatestRead;
+    older_flash_restores_an_older_cache: SameToken, older_flash_is_put_back => LatestRead;
+    a_cache_is_restored_again_after_writes: GuestEndsToken, random_run => LatestRead;
+    a_cache_outlives_its_volumes_data:
+        DetachEndsToken, a_volume_is_restored_during_a_stop => Drain;
+    a_restored_cache_hides_a_write_through:
+        RestoreUnderWrites, a_write_through_precedes_the_restore => LatestRead;
     a_restarted_holder_passes_for_its_old_self: Incarnations, a_mirror_is_rolled_back => LatestRead;
     an_unsealed_mirror_serves_a_stale_owner: Seal, a_disk_is_taken_from_a_live_owner => OneOwner;
     a_lease_outlasts_a_hasty_takeover: WaitOutLeases, a_disk_is_taken_from_a_live_owner => OneOwner;
