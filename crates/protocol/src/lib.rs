@@ -20,6 +20,7 @@ mod boundary;
 mod calls;
 mod disk;
 mod doubt;
+mod drain_rate;
 mod entry;
 mod fleet;
 mod fullness;

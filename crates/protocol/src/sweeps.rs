@@ -8,6 +8,7 @@ use std::time::Duration;
 use tandem_log::{SECTOR_BYTES, Seq};
 
 use crate::Time;
+use crate::drain_rate::DrainRate;
 use crate::fullness::Fullness;
 use crate::pace::Trend;
 use crate::write::throttle::Usage;
@@ -34,6 +35,7 @@ pub struct Sweeps {
     drains_done: u64,
     settled_bytes: u64,
     settling: Trend,
+    drain_rate: DrainRate,
     freed_bytes: u64,
     freeing: Trend,
 }
@@ -152,6 +154,8 @@ impl Sweeps {
     pub fn sample(&mut self, now: Time) {
         self.settling.sample(now, self.settled_bytes);
         self.freeing.sample(now, self.freed_bytes);
+        let sweep = (!self.is_resting()).then_some(self.last_start);
+        self.drain_rate.sample(now, self.settled_bytes, sweep);
     }
 
     /// Overwritten records are freed without being settled, but only settling shows mid-sweep.
@@ -160,7 +164,7 @@ impl Sweeps {
     }
 
     pub fn seconds_to_settle(&self, dirty_bytes: u64) -> Option<f64> {
-        self.settling.seconds_for(dirty_bytes)
+        self.drain_rate.seconds_for(dirty_bytes)
     }
 }
 

@@ -9,6 +9,7 @@ const LAYERS: [&[&str]; 4] = [
     &[
         "boundary",
         "doubt",
+        "drain_rate",
         "entry",
         "fullness",
         "journal",
