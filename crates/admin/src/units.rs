@@ -43,6 +43,21 @@ pub fn format_size(bytes: u64) -> String {
     format!("{:.places$}{}", bytes as f64 / unit as f64, PREFIXES[power])
 }
 
+/// Writes a time for people to read, with two or three figures: `85us`, `1.2ms`, `45s`, `3h20m`.
+pub fn format_seconds(seconds: f64) -> String {
+    let figures = |value: f64, unit| format!("{value:.*}{unit}", usize::from(value < 9.95));
+    let whole = seconds.round() as u64;
+    match seconds {
+        0.0 => "0s".into(),
+        ..0.000_999_5 => format!("{:.0}us", seconds * 1e6),
+        ..0.999_5 => figures(seconds * 1e3, "ms"),
+        ..99.5 => figures(seconds, "s"),
+        ..3599.5 => format!("{}m{:02}s", whole / 60, whole % 60),
+        ..172_799.5 => format!("{}h{:02}m", whole / 3600, whole % 3600 / 60),
+        _ => format!("{}d{:02}h", whole / 86_400, whole % 86_400 / 3600),
+    }
+}
+
 /// Reads a size in a config file, where it may be a number of bytes or text with a unit.
 pub(crate) fn deserialize_size<'de, D: serde::Deserializer<'de>>(
     from: D,
@@ -62,6 +77,13 @@ pub(crate) fn deserialize_size<'de, D: serde::Deserializer<'de>>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_keeps_two_figures_at_every_scale() {
+        let seconds = [0.0, 85e-6, 0.000_999_9, 0.025, 1.25, 99.7, 12_000.0, 250_000.0];
+        let written = ["0s", "85us", "1.0ms", "25ms", "1.2s", "1m40s", "3h20m", "2d21h"];
+        assert_eq!(seconds.map(format_seconds), written);
+    }
 
     #[test]
     fn sizes_are_binary_however_they_are_spelled() {

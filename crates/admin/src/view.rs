@@ -7,7 +7,9 @@ use std::fmt;
 use serde::Serialize;
 use tandem_array::VolumeUri;
 use tandem_log::{Epoch, HostId};
-use tandem_protocol::{DiskFigures, DiskReport, DiskState, Entry, Policy, Refusal};
+use tandem_protocol::{
+    DiskFigures, DiskReport, DiskState, Entry, Policy, Refusal, Slowdown, Timings,
+};
 use tandem_registry::Member;
 
 use crate::api::{CallError, HostStatus};
@@ -43,8 +45,13 @@ pub enum State {
 
 impl fmt::Display for State {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(serde_json::json!(self).as_str().unwrap_or_default())
+        f.pad(&word(self))
     }
+}
+
+/// An enum as JSON spells it.
+pub fn word(value: &impl Serialize) -> String {
+    serde_json::json!(value).as_str().unwrap_or_default().to_owned()
 }
 
 /// One disk. The figures mean what they do in [`DiskFigures`].
@@ -79,6 +86,9 @@ pub struct DiskView {
     pub volume: Option<String>,
     pub write_limit: Option<u32>,
     pub weight: Option<u32>,
+    /// What makes it slow, the weightiest first.
+    pub slow: Vec<Slowdown>,
+    pub timings: Option<Timings>,
 }
 
 /// A host's word on a disk.
@@ -163,6 +173,8 @@ impl DiskView {
             seconds_to_drain: figures.and_then(|it| it.seconds_to_drain),
             waiting_for: report.waiting_for.clone(),
             detail: report.detail.clone(),
+            slow: report.slow.clone(),
+            timings: figures.map(|it| it.timings.clone()),
             ..self
         }
     }

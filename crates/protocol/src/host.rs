@@ -231,7 +231,7 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
                 let took = Duration::from_nanos(took_nanos);
                 let place = Place::Mirror { host: from.host, sent: asked.at, took };
                 node.probe(asked.disk, || Probe::Durable(seqs.clone(), place));
-                owner.write_path().acknowledged(from, asked, seqs, health);
+                owner.write_path().acknowledged(from, asked, seqs, health, took);
             }
         }
         Body::Request { call, urgency, disk, request } => {

@@ -46,6 +46,7 @@ mod stamp;
 mod sweeps;
 mod takeover;
 mod task;
+mod timings;
 mod tuning;
 mod write;
 

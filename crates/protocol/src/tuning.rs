@@ -45,6 +45,15 @@ pub struct Tuning {
     /// costs two writes and two reads.
     #[serde(with = "humantime_serde")]
     pub stamp_interval: Duration,
+    /// Flash is named as a cause of slowness when even its quick writes take this long.
+    #[serde(with = "humantime_serde")]
+    pub slow_flash: Duration,
+    /// The same for a round trip to a mirror, without the mirror's own time.
+    #[serde(with = "humantime_serde")]
+    pub slow_link: Duration,
+    /// The same for the array's answers.
+    #[serde(with = "humantime_serde")]
+    pub slow_array: Duration,
 }
 
 impl Default for Tuning {
@@ -64,6 +73,9 @@ impl Default for Tuning {
             shards: 0,
             array_deadline: Duration::from_secs(15),
             stamp_interval: Duration::from_secs(10),
+            slow_flash: Duration::from_millis(1),
+            slow_link: Duration::from_millis(1),
+            slow_array: Duration::from_millis(20),
         }
     }
 }

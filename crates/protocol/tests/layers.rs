@@ -23,6 +23,7 @@ const LAYERS: [&[&str]; 4] = [
         "routing",
         "rules",
         "sweeps",
+        "timings",
         "tuning",
         "write",
     ],

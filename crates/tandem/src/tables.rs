@@ -2,10 +2,11 @@
 
 use std::fmt::Display;
 
-use serde::Serialize;
-use tandem_admin::units::format_size;
+use tandem_admin::units::{format_seconds, format_size};
+pub use tandem_admin::view::word;
 use tandem_admin::view::{ClusterView, DiskView, HostView};
 use tandem_log::HostId;
+use tandem_protocol::{Timing, Timings};
 
 pub const HOST_HEADINGS: [&str; 10] = [
     "HOST",
@@ -20,9 +21,10 @@ pub const HOST_HEADINGS: [&str; 10] = [
     "DRAINS IN",
 ];
 
-pub const DISK_HEADINGS: [&str; 9] = [
+pub const DISK_HEADINGS: [&str; 10] = [
     "DISK",
     "STATE",
+    "SLOW",
     "SIZE",
     "OWNER",
     "HOLDERS",
@@ -67,11 +69,12 @@ pub fn host_row(host: &HostView) -> [String; 10] {
     ]
 }
 
-pub fn disk_row(disk: &DiskView) -> [String; 9] {
+pub fn disk_row(disk: &DiskView) -> [String; 10] {
     let moving = disk.migrating_to.map(|to| format!(" -> {to}")).unwrap_or_default();
     [
         disk.name.clone(),
         disk.state.to_string(),
+        causes(disk),
         format_size(disk.size),
         known(disk.owner) + &moving,
         list(&disk.holders),
@@ -80,6 +83,15 @@ pub fn disk_row(disk: &DiskView) -> [String; 9] {
         time(disk.seconds_to_full),
         time(disk.seconds_to_drain),
     ]
+}
+
+/// The weightiest cause of a disk's slowness, and how many more there are.
+fn causes(disk: &DiskView) -> String {
+    match &disk.slow[..] {
+        [] => String::new(),
+        [only] => only.to_string(),
+        [first, rest @ ..] => format!("{first} +{}", rest.len()),
+    }
 }
 
 /// Whatever needs the operator's attention, a line each.
@@ -128,7 +140,27 @@ pub fn disk(disk: &DiskView) -> String {
         ("note", disk.detail.clone()),
     ];
     let present = sometimes.into_iter().filter_map(|(label, value)| Some((label, value?)));
-    align(always.into_iter().chain(present).map(|(label, value)| [label.into(), value]))
+    let rows = always.into_iter().chain(present).map(|(label, value)| [label.into(), value]);
+    let slow = disk.slow.iter().map(|it| ["slow".into(), format!("{it}: {}", it.detail)]);
+    align(rows.chain(disk.timings.iter().flat_map(timings)).chain(slow))
+}
+
+fn timings(timings: &Timings) -> Vec<[String; 2]> {
+    let row = |label: String, it: Timing| {
+        let [mean, floor] = [it.mean_seconds, it.floor_seconds].map(format_seconds);
+        [label, format!("{mean} on average, {floor} when quick")]
+    };
+    let mut rows = Vec::from_iter(timings.own_flash.map(|it| row("own flash".into(), it)));
+    for peer in &timings.peers {
+        rows.push(row(format!("flash at {}", peer.host), peer.flash));
+        rows.push(row(format!("link to {}", peer.host), peer.link));
+    }
+    rows.extend(timings.array.map(|it| row("array".into(), it)));
+    let held =
+        [("limited for", timings.limited_seconds), ("throttled for", timings.throttled_seconds)];
+    let held = held.into_iter().filter(|(_, seconds)| *seconds > 0.0);
+    rows.extend(held.map(|(label, seconds)| [label.into(), format_seconds(seconds) + " in all"]));
+    rows
 }
 
 /// Pads each column to its widest cell.
@@ -150,22 +182,12 @@ pub fn known(value: Option<impl Display>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }
 
-/// An enum as JSON spells it.
-pub fn word(value: &impl Serialize) -> String {
-    known(serde_json::json!(value).as_str())
-}
-
 pub fn size(bytes: Option<u64>) -> String {
     known(bytes.map(format_size))
 }
 
-fn time(seconds: Option<f64>) -> String {
-    known(seconds.map(|seconds| match seconds {
-        ..120.0 => format!("{seconds:.0}s"),
-        ..7200.0 => format!("{:.0}m", seconds / 60.0),
-        ..172_800.0 => format!("{:.0}h", seconds / 3600.0),
-        _ => format!("{:.0}d", seconds / 86_400.0),
-    }))
+pub fn time(seconds: Option<f64>) -> String {
+    known(seconds.map(format_seconds))
 }
 
 fn list(hosts: &[HostId]) -> String {

@@ -62,23 +62,10 @@ fn assert_longest(writes: &Value, stage: &str) {
     assert_eq!(all["disk"], "db");
 }
 
-fn slow_down_flash(cluster: &Cluster, host: &str) -> Result<()> {
-    cluster.stop(host)?;
-    let mut config: toml::Table = std::fs::read_to_string(cluster.config_path())?.parse()?;
-    config["hosts"][host]["flash_latency"] = "40ms".into();
-    std::fs::write(cluster.config_path(), config.to_string())?;
-    cluster.start(host)?;
-    wait_for("every host to be up", || {
-        let hosts = cluster.status()?["hosts"].take();
-        ensure!(hosts.as_array().into_iter().flatten().all(|it| it["up"] == true), "{hosts}");
-        Ok(())
-    })
-}
-
 #[test]
 fn it_names_slow_flash_at_the_owner() -> Result<()> {
     let cluster = two_hosts().array_latency("200ms").up()?;
-    slow_down_flash(&cluster, "h1")?;
+    cluster.restart_with("h1", "flash_latency", "40ms")?;
     let report = while_writing(guest(&cluster, &[])?, 4096, || trace(&cluster))?;
     assert_longest(&report["small"], "own_flash");
     assert_eq!(report["large"], Value::Null);
@@ -88,7 +75,7 @@ fn it_names_slow_flash_at_the_owner() -> Result<()> {
 #[test]
 fn it_names_a_mirror_with_slow_flash_for_large_writes_too() -> Result<()> {
     let cluster = two_hosts().array_latency("200ms").up()?;
-    slow_down_flash(&cluster, "h2")?;
+    cluster.restart_with("h2", "flash_latency", "40ms")?;
     let report = while_writing(guest(&cluster, &[])?, 64 << 10, || trace(&cluster))?;
     assert_longest(&report["large"], "mirror");
     assert_eq!((&report["large"]["all"]["peer"], &report["small"]), (&"h2".into(), &Value::Null));

@@ -1,18 +1,19 @@
 //! A host's figures, for Prometheus. They are read at each scrape, so they cost the data path
 //! nothing in between, and a figure that can't be known is left out.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, EncodeCounterValue, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tandem_protocol::{Counters, DiskFigures, DiskReport, HostReport, Policy};
+use tandem_protocol::{Counters, DiskFigures, DiskReport, HostReport, PeerTiming, Policy, Timing};
 use tandem_registry::Fleet;
 
 use super::latency::BOUNDS_MICROS;
 use super::{Buckets, HostStatus, LatencyReport};
-use crate::view::{State, underprotected_bytes};
+use crate::view::{State, underprotected_bytes, word};
 
 pub(super) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -88,6 +89,8 @@ impl Collector for Scrape {
         let mut page = Page(encoder);
         self.host(&mut page)?;
         self.disks(&mut page)?;
+        self.timings(&mut page)?;
+        self.slowdowns(&mut page)?;
         let LatencyReport { read, write, flush, .. } = &self.latencies;
         page.histogram([("read", read), ("write", write), ("flush", flush)])
     }
@@ -138,6 +141,58 @@ impl Scrape {
         let epochs = disks.iter().map(|it| ([("disk", &*it.name)], it.epoch.0 as f64));
         page.gauge("disk_epoch", "The epoch of this host's claim", epochs)
     }
+
+    fn timings(&self, page: &mut Page<'_>) -> fmt::Result {
+        let disks = self.status.report.disks.iter();
+        let owned =
+            || disks.clone().filter_map(|it| Some((&*it.name, &it.figures.as_ref()?.timings)));
+        let flash = mean(owned().filter_map(|(_, it)| it.own_flash)).map(|mean| ([], mean));
+        page.gauge("host_flash_write_seconds", "Its guests' recent writes to its flash", flash)?;
+        let array = mean(owned().filter_map(|(_, it)| it.array)).map(|mean| ([], mean));
+        page.gauge("host_array_seconds", "Its recent commands to the array", array)?;
+
+        let mut peers = BTreeMap::<_, Vec<_>>::new();
+        for timing in owned().flat_map(|(_, it)| &it.peers) {
+            peers.entry(timing.host.as_str()).or_default().push(timing);
+        }
+        let by_peer = |part: fn(&PeerTiming) -> Timing| {
+            peers.iter().filter_map(move |(peer, all)| {
+                Some(([("peer", *peer)], mean(all.iter().map(|it| part(it)))?))
+            })
+        };
+        let help = "Recent writes to a mirror's flash, as the mirror reports them";
+        page.gauge("peer_flash_write_seconds", help, by_peer(|it| it.flash))?;
+        let help = "Recent round trips to a mirror, without the mirror's own time";
+        page.gauge("peer_link_seconds", help, by_peer(|it| it.link))?;
+
+        let held = owned().flat_map(|(disk, it)| {
+            [("write-limit", it.limited_seconds), ("full-cache", it.throttled_seconds)]
+                .map(|(cause, seconds)| ([("disk", disk), ("cause", cause)], seconds))
+        });
+        page.counter("disk_held_seconds", "Time for which its writes were held back", held)
+    }
+
+    fn slowdowns(&self, page: &mut Page<'_>) -> fmt::Result {
+        let disks = self.status.report.disks.iter();
+        let all =
+            disks.flat_map(|disk| disk.slow.iter().map(move |it| (disk, it, word(&it.cause))));
+        let all: Vec<_> = all.collect();
+        let series = all.iter().map(|(disk, slowdown, cause)| {
+            // Labelling by the host at fault lets one alert stand for all the disks that it slows.
+            let at = slowdown.peer.as_ref().unwrap_or(&self.status.host);
+            ([("disk", &*disk.name), ("cause", cause), ("at", at.as_str())], 1.0)
+        });
+        page.gauge("disk_slow", "A cause of its slowness, and the host that it is at", series)
+    }
+}
+
+/// The mean of all the operations that these describe.
+fn mean(timings: impl Iterator<Item = Timing>) -> Option<f64> {
+    let add = |(seconds, count), it: Timing| {
+        (seconds + it.mean_seconds * it.count as f64, count + it.count)
+    };
+    let (seconds, count) = timings.fold((0.0, 0), add);
+    (count > 0).then(|| seconds / count as f64)
 }
 
 struct Page<'a>(DescriptorEncoder<'a>);
@@ -158,11 +213,11 @@ impl Page<'_> {
         })
     }
 
-    fn counter<'a, const N: usize>(
+    fn counter<'a, const N: usize, V: EncodeCounterValue>(
         &mut self,
         name: &str,
         help: &str,
-        series: impl IntoIterator<Item = (Labels<'a, N>, u64)>,
+        series: impl IntoIterator<Item = (Labels<'a, N>, V)>,
     ) -> fmt::Result {
         let mut metric = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         series.into_iter().try_for_each(|(labels, value)| match N {

@@ -5,7 +5,7 @@ use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
 use crate::recovery::HostLedger;
-use crate::{Doubt, Era, FlashState, Generation, Policy, Stamp};
+use crate::{Doubt, Era, FlashState, Generation, Policy, Slowdown, Stamp, Timings};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -333,6 +333,9 @@ pub struct DiskReport {
     pub holders: Vec<HostId>,
     /// The owner's figures; `None` during a takeover.
     pub figures: Option<DiskFigures>,
+    /// What makes it slow, the weightiest first.
+    #[serde(default)]
+    pub slow: Vec<Slowdown>,
 }
 
 /// An owner's figures. Counts run from when it took over.
@@ -362,4 +365,7 @@ pub struct DiskFigures {
     pub seconds_to_full: Option<f64>,
     /// When it would be clean if writes stopped. `None` if that can't be known yet.
     pub seconds_to_drain: Option<f64>,
+    /// How long flash, its mirrors and the array have lately taken.
+    #[serde(default)]
+    pub timings: Timings,
 }

@@ -7,6 +7,7 @@ mod guest;
 mod probe;
 mod read_data;
 mod registry;
+mod timings;
 
 use std::ops::{Add, Sub};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub use read_data::ReadData;
 pub use registry::*;
 use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, HostId};
+pub use timings::*;
 
 use crate::routing::{shard_of, shard_of_tag};
 use crate::{Generation, Identity, Lane, Message, Volume};

@@ -329,6 +329,7 @@ impl Disk {
             waiting_for: Vec::new(),
             holders: entry.holders.iter().map(|holder| holder.host).collect(),
             figures: None,
+            slow: Vec::new(),
         })
     }
 }

@@ -24,7 +24,8 @@ use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
 use crate::task::{Signal, Window, unless};
-use crate::{Action, ArrayError, ArrayOp, Time, Token, Volume};
+use crate::timings::ArrayTimings;
+use crate::{Action, ArrayError, ArrayOp, Slowdown, Time, Token, Tuning, Volume};
 
 /// The array charges one operation for each of these that is started.
 pub const OPERATION_SECTORS: u64 = 128;
@@ -89,16 +90,28 @@ pub struct Connection {
     /// Why the last fence failed, until one succeeds.
     fence_error: RefCell<Option<String>>,
     errors: RefCell<RecentErrors>,
+    pub(super) timings: RefCell<ArrayTimings>,
     /// Guests' misses wait for this before they are sent, and so before their deadline starts.
     pub(super) misses: Window,
 }
 
 impl Connection {
     pub fn new(volume: &Volume, deadline: Duration) -> Self {
-        let (number, fenced, checking, changed, fence_error, errors) = Default::default();
+        let (number, fenced, checking, changed, fence_error, errors, timings) = Default::default();
         let (volume, deadline) = (Arc::new(volume.clone()), Deadline::new(deadline).into());
         let misses = Window::new(MISS_WINDOW_OPERATIONS);
-        Self { volume, number, fenced, checking, changed, deadline, fence_error, errors, misses }
+        Self {
+            volume,
+            number,
+            fenced,
+            checking,
+            changed,
+            deadline,
+            fence_error,
+            errors,
+            timings,
+            misses,
+        }
     }
 
     /// What the operator should know about the volume now.
@@ -106,6 +119,27 @@ impl Connection {
         let waiting =
             self.fence_error.borrow().as_ref().map(|why| format!("waiting for the array: {why}"));
         waiting.or_else(|| self.errors.borrow().latest(now).map(str::to_owned))
+    }
+
+    /// Whether the volume is slow or out of reach.
+    pub fn slowdown(&self, now: Time, tuning: &Tuning) -> Option<Slowdown> {
+        self.timings.borrow().slowdown(now, tuning, self.fence_error.borrow().as_deref())
+    }
+}
+
+/// Counts a command as in flight until its sender stops waiting, which a cancelled task does too.
+struct InFlight<'a>(&'a RefCell<ArrayTimings>);
+
+impl<'a> InFlight<'a> {
+    fn new(timings: &'a RefCell<ArrayTimings>, now: Time) -> Self {
+        timings.borrow_mut().sent(now);
+        Self(timings)
+    }
+}
+
+impl Drop for InFlight<'_> {
+    fn drop(&mut self) {
+        self.0.borrow_mut().ended();
     }
 }
 
@@ -222,13 +256,18 @@ impl Owner {
     ) -> Result<Bytes, ArrayError> {
         let (node, array) = (&self.node, &self.array);
         let (sent, limit) = (node.now(), array.deadline.borrow().current());
+        let _in_flight = InFlight::new(&array.timings, sent);
         let answer = node.clock.within(limit, node.array(array.volume.clone(), token, request));
         let Some(result) = answer.await else {
             node.counters.borrow_mut().array_timeouts += 1;
             array.deadline.borrow_mut().missed(limit);
+            array.timings.borrow_mut().gave_up();
             return Err(ArrayError::Broken(format!("no answer within {limit:?}")));
         };
         array.deadline.borrow_mut().met(node.now(), node.now() - sent);
+        if result.is_ok() {
+            array.timings.borrow_mut().answered(node.now(), sent);
+        }
         result
     }
 

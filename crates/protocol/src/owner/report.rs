@@ -38,7 +38,15 @@ impl Owner {
             waiting_for: reason.map(|it| it.waiting_for).unwrap_or_default(),
             holders,
             figures: (self.phase() > Phase::Opening).then(|| self.figures()),
+            slow: self.slowdowns(),
         }
+    }
+
+    fn slowdowns(&self) -> Vec<Slowdown> {
+        let (writes, now, tuning) = (self.writes.borrow(), self.node.now(), &self.node.tuning);
+        let mut all = writes.timings.slowdowns(now, tuning, &writes.replicas.mirrors());
+        all.extend(self.array.slowdown(now, tuning));
+        all
     }
 
     /// Why reads wait, if a summary cannot be read. If some of the log is out of reach, that decides
@@ -140,6 +148,8 @@ impl Owner {
                 0 => Some(0.0),
                 _ => self.sweeps.borrow().seconds_to_settle(bytes),
             }),
+            timings: (self.writes.borrow().timings)
+                .timings(self.node.now(), &self.array.timings.borrow()),
             ..self.figures.borrow().clone()
         }
     }

@@ -30,8 +30,10 @@ use crate::limits::{COMMIT_WINDOW_BYTES, MIRROR_GRACE, STAGING_WINDOW_BYTES};
 use crate::message::{AppendContext, Body, DraftId, Health, StagedRecord};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
+use crate::timings::WriteTimings;
 use crate::write::admission::{Admission, InDoubt, Size, WriteKey, WritePart};
 use crate::write::commit_queue::{CommitQueue, LocalCopy, Pending};
+use crate::write::fallback::NoWriteBack;
 use crate::write::replica_set::{Choice, MemberSet, ReplicaSet};
 use crate::write::staging::Staging;
 use crate::write::throttle::{Throttle, Usage};
@@ -52,6 +54,7 @@ pub struct WriteState {
     pub throttle: Throttle,
     pub replicas: ReplicaSet,
     pub commits: CommitQueue<Waiter>,
+    pub timings: WriteTimings,
     send_window: SendWindow,
     draft_window: SendWindow,
     /// Since when writes have found no way into the log.
@@ -66,6 +69,7 @@ impl WriteState {
             throttle: Throttle::default(),
             replicas: ReplicaSet::new(spec.copies, node.tuning.hedge_after),
             commits: CommitQueue::new(Seq(0)),
+            timings: WriteTimings::default(),
             send_window: SendWindow::new(node.shard.clone(), Traffic::Records),
             draft_window: SendWindow::new(node.shard.clone(), Traffic::Drafts),
             unmirrored_since: None,
@@ -85,28 +89,6 @@ enum Route {
     Through(Priority),
     /// It waits until this time, or else until the next commit.
     Wait(Hold, Option<Time>),
-}
-
-/// Why a disk's writes cannot be acknowledged from flash.
-#[derive(Clone, Copy, Debug, thiserror::Error)]
-pub enum NoWriteBack {
-    #[error("this host's flash does not work, and too few other hosts answer and have room")]
-    FlashAndMirrors,
-    #[error("too few mirrors answer and have room")]
-    Mirrors,
-    #[error("index memory is used up")]
-    IndexMemory,
-    #[error("the flash here or at the mirrors is full")]
-    Space,
-}
-
-impl From<NoWriteBack> for Hold {
-    fn from(why: NoWriteBack) -> Self {
-        match why {
-            NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => Self::NoMirror,
-            NoWriteBack::IndexMemory | NoWriteBack::Space => Self::FullCache,
-        }
-    }
 }
 
 /// The write state, borrowed once for the handling of one event. Never hold it across an `await`.
@@ -187,6 +169,7 @@ impl WritePath<'_> {
     fn route(&mut self) -> Route {
         let now = self.node.now();
         if let Some(until) = self.state.throttle.limited_until(now) {
+            self.state.timings.limited.hold(now, until);
             return Route::Wait(Hold::WriteLimit, Some(until));
         }
         if self.entry.spec.policy == Policy::WriteThrough {
@@ -206,6 +189,7 @@ impl WritePath<'_> {
                 self.send_pending();
             }
             if self.is_slowed() {
+                self.state.timings.throttled.hold(now, until);
                 return Route::Wait(Hold::FullCache, Some(until));
             }
         }
@@ -219,8 +203,11 @@ impl WritePath<'_> {
             tracing::warn!(disk = self.entry.spec.name, %why, "falling back to the array");
             now
         });
+        if now < since + MIRROR_GRACE {
+            return Route::Wait(why.into(), Some(since + MIRROR_GRACE));
+        }
+        self.state.timings.fell_back(now, why);
         match why {
-            _ if now < since + MIRROR_GRACE => Route::Wait(why.into(), Some(since + MIRROR_GRACE)),
             NoWriteBack::FlashAndMirrors | NoWriteBack::Mirrors => {
                 Route::Through(Priority::AheadOfDestage)
             }
@@ -304,25 +291,30 @@ impl WritePath<'_> {
     /// This host's flash has finished writing some records.
     pub fn stored_locally(&mut self, seqs: Range<Seq>, result: Result<(), FlashFailed>) {
         let local = if result.is_ok() { LocalCopy::Durable } else { LocalCopy::Missing };
-        self.state.commits.mark_local(&seqs, local);
+        let appended = self.state.commits.mark_local(&seqs, local);
         if result.is_ok() {
+            self.state.timings.stored_locally(self.node.now(), appended);
             self.probe(|| Probe::Durable(seqs.clone(), Place::OwnFlash));
             self.owner.replica_map.borrow_mut().add(self.node.me, self.node.health(), seqs);
         }
         self.commit();
     }
 
-    /// A mirror has these records, if any, and was not sealed when it said so.
+    /// A mirror has these records, if any, and was not sealed when it said so. It `took` so long.
     pub fn acknowledged(
         &mut self,
         from: Identity,
         asked: AppendContext,
         seqs: Range<Seq>,
         health: Health,
+        took: Duration,
     ) {
         let now = self.node.now();
         if asked.epoch != self.owner.epoch || asked.at > now {
             return;
+        }
+        if !seqs.is_empty() {
+            self.state.timings.acknowledged(now, from.host, asked.at, took);
         }
         self.owner.replica_map.borrow_mut().add(from, health, seqs.clone());
         if let Some(member) =

@@ -122,8 +122,12 @@ impl<W> CommitQueue<W> {
         self.pending.range_mut(first..).take_while(|it| it.record.seqs().end <= seqs.end)
     }
 
-    pub fn mark_local(&mut self, seqs: &Range<Seq>, local: LocalCopy) {
-        self.within(seqs).for_each(|pending| pending.local = local);
+    /// Returns when the first of those records was appended, unless all have committed.
+    pub fn mark_local(&mut self, seqs: &Range<Seq>, local: LocalCopy) -> Option<Time> {
+        self.within(seqs).fold(None, |first, pending| {
+            pending.local = local;
+            first.or(Some(pending.appended_at))
+        })
     }
 
     pub fn mark_acknowledged(&mut self, seqs: &Range<Seq>, by: MemberSet) {

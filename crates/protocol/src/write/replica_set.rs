@@ -143,6 +143,11 @@ impl ReplicaSet {
         self.side(true).chain(self.side(false)).map(|member| member.identity.host).collect()
     }
 
+    /// The hosts of the active ones.
+    pub fn mirrors(&self) -> Vec<HostId> {
+        self.side(true).map(|member| member.identity.host).collect()
+    }
+
     fn side(&self, active: bool) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(move |member| self.active.has(member.bit) == active)
     }

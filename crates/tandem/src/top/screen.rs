@@ -102,7 +102,7 @@ impl Screen {
         let pane = Pane { title: "Hosts", in_focus: self.hosts_in_focus, first: self.first_host };
         pane.draw(frame, hosts, &headings.concat(), self.hosts());
         let headings =
-            [&tables::DISK_HEADINGS[..2], &["WRITES/S", "P99"], &tables::DISK_HEADINGS[3..]];
+            [&tables::DISK_HEADINGS[..3], &["WRITES/S", "P99"], &tables::DISK_HEADINGS[4..]];
         let pane = Pane { title: "Disks", in_focus: !self.hosts_in_focus, first: self.first_disk };
         pane.draw(frame, disks, &headings.concat(), self.disks());
 
@@ -152,7 +152,7 @@ impl Screen {
             let (writes, color) =
                 (self.sample.disk_writes.get(&disk.name).copied(), disk_color(disk));
             let usual = tables::disk_row(disk);
-            let row = [&usual[..2], &cells(writes), &usual[3..]].concat();
+            let row = [&usual[..3], &cells(writes), &usual[4..]].concat();
             (ORDERS[self.order].key(color, writes, disk.dirty_bytes), (color, row))
         });
         sorted(rows.collect())

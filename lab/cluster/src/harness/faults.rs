@@ -137,6 +137,30 @@ impl Cluster {
         self.process(name).is_ok_and(|member| member.is_alive())
     }
 
+    /// Changes the config file, which running processes do not read again by themselves.
+    pub fn edit_config(&self, change: impl FnOnce(&mut toml::Table)) -> Result<()> {
+        let mut config = std::fs::read_to_string(self.config_path())?.parse()?;
+        change(&mut config);
+        Ok(std::fs::write(self.config_path(), config.to_string())?)
+    }
+
+    /// Restarts a host with one field of its section of the config changed. Returns when it is up.
+    pub fn restart_with(&self, host: &str, field: &str, value: &str) -> Result<()> {
+        self.stop(host)?;
+        self.edit_config(|config| config["hosts"][host][field] = value.into())?;
+        self.start(host)?;
+        self.wait_until_up(host)
+    }
+
+    /// Waits until `status` shows that a host is up.
+    pub fn wait_until_up(&self, host: &str) -> Result<()> {
+        let is_up = |it: &serde_json::Value| it["name"] == host && it["up"] == true;
+        wait_until(&format!("{host} to be up"), || {
+            let status = self.status().unwrap_or_default();
+            status["hosts"].as_array().is_some_and(|all| all.iter().any(is_up))
+        })
+    }
+
     /// Restarts a host on a new flash file of another size, and with one field of its tuning changed.
     /// Returns when it is up. The config is then as it was, so it must not be started again.
     pub fn rebuild_host(&self, host: &str, flash_bytes: u64, tuning: (&str, &str)) -> Result<()> {
@@ -149,11 +173,7 @@ impl Cluster {
         section.context("`tuning` is not a section")?.insert(tuning.0.into(), tuning.1.into());
         std::fs::write(self.config_path(), config.to_string())?;
         self.start(host)?;
-        let is_up = |it: &serde_json::Value| it["name"] == host && it["up"] == true;
-        wait_until(&format!("{host} to be up"), || {
-            let status = self.status().unwrap_or_default();
-            status["hosts"].as_array().is_some_and(|all| all.iter().any(is_up))
-        })?;
+        self.wait_until_up(host)?;
         Ok(std::fs::write(self.config_path(), original)?)
     }
 

@@ -28,6 +28,7 @@ mod twin;
 mod valve;
 mod volatile_cache;
 mod wait;
+mod writer;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -47,6 +48,7 @@ pub use tandem_array::VolumeFault;
 pub use twin::{Twin, TwinFlash, TwinStart};
 pub use valve::Valve;
 pub use wait::{TIMEOUT, wait_for, wait_guarded, wait_until};
+pub use writer::Writer;
 
 use crate::roster::{Member, Roster};
 

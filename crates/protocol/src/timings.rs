@@ -1,0 +1,339 @@
+//! Measuring what a disk waits for, and deciding what is slow.
+//!
+//! Every sample is a difference of times that the write path has taken anyway, so one costs a few
+//! additions. A part is judged by its *floor*, the quickest operation of a typical half second. A
+//! busy host makes most operations wait, but not all of them. A slow part delays every one.
+
+use std::time::Duration;
+
+use tandem_log::HostId;
+
+use crate::write::fallback::NoWriteBack;
+use crate::{Cause, PeerTiming, Slowdown, Time, Timing, Timings, Tuning};
+
+/// A slot lasts 2²⁹ ns, which is about half a second.
+const SLOT_BITS: u32 = 29;
+const SLOTS: usize = 8;
+const WINDOW: Duration = Duration::from_nanos((SLOTS as u64) << SLOT_BITS);
+/// One pause of the whole host can spoil two slots, so a verdict needs more.
+const SLOTS_FOR_A_VERDICT: usize = 3;
+/// Operations that take this long cannot fill that many slots.
+const SLOW_BEYOND_DOUBT: Duration = Duration::from_secs(1);
+/// Holding writes back is named as a cause once it takes this part of the time.
+const NOTABLE_PART: f64 = 0.05;
+/// An array that has commands, and answers none of them for this long, is called unreachable.
+const ARRAY_SILENCE: Duration = Duration::from_secs(3);
+
+/// The times of one kind of operation, over the last [`WINDOW`].
+#[derive(Default)]
+struct Meter([Slot; SLOTS]);
+
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    number: u64,
+    count: u64,
+    total_nanos: u64,
+    least_nanos: u64,
+}
+
+impl Meter {
+    fn record(&mut self, now: Time, took: Duration) {
+        let (number, nanos) = (now.0 >> SLOT_BITS, took.as_nanos() as u64);
+        let slot = &mut self.0[number as usize % SLOTS];
+        if slot.number != number || slot.count == 0 {
+            *slot = Slot { number, count: 0, total_nanos: 0, least_nanos: nanos };
+        }
+        slot.count += 1;
+        slot.total_nanos = slot.total_nanos.saturating_add(nanos);
+        slot.least_nanos = slot.least_nanos.min(nanos);
+    }
+
+    fn slots(&self, now: Time) -> impl Iterator<Item = &Slot> {
+        let newest = now.0 >> SLOT_BITS;
+        self.0.iter().filter(move |it| it.count > 0 && it.number + SLOTS as u64 > newest)
+    }
+
+    fn total_seconds(&self, now: Time) -> f64 {
+        self.slots(now).map(|it| it.total_nanos as f64 / 1e9).sum()
+    }
+
+    fn timing(&self, now: Time) -> Option<Timing> {
+        let mut least: Vec<_> = self.slots(now).map(|it| it.least_nanos).collect();
+        least.sort_unstable();
+        let floor_seconds = least[least.len().checked_sub(1)? / 2] as f64 / 1e9;
+        let count = self.slots(now).map(|it| it.count).sum();
+        Some(Timing { count, mean_seconds: self.total_seconds(now) / count as f64, floor_seconds })
+    }
+
+    /// Its floor, if that is at least `limit` and no accident.
+    fn slow_floor(&self, now: Time, limit: Duration) -> Option<Duration> {
+        let floor = Duration::from_secs_f64(self.timing(now)?.floor_seconds);
+        let is_sure = self.slots(now).count() >= SLOTS_FOR_A_VERDICT || floor >= SLOW_BEYOND_DOUBT;
+        (is_sure && floor >= limit).then_some(floor)
+    }
+}
+
+/// The time for which one thing has held a disk's writes back.
+#[derive(Default)]
+pub struct HeldTime {
+    until: Time,
+    total: Duration,
+    recent: Meter,
+}
+
+impl HeldTime {
+    /// Writes wait from now until then. Time that is already counted is not counted again.
+    pub fn hold(&mut self, now: Time, until: Time) {
+        let more = until - now.max(self.until);
+        (self.until, self.total) = (self.until.max(until), self.total + more);
+        self.recent.record(now, more);
+    }
+
+    fn notable_percent(&self, now: Time) -> Option<f64> {
+        let part = self.recent.total_seconds(now) / WINDOW.as_secs_f64();
+        (part >= NOTABLE_PART).then_some(part.min(1.0) * 100.0)
+    }
+}
+
+struct PeerMeters {
+    host: HostId,
+    flash: Meter,
+    link: Meter,
+}
+
+/// What a disk's writes have waited for.
+#[derive(Default)]
+pub struct WriteTimings {
+    own_flash: Meter,
+    peers: Vec<PeerMeters>,
+    pub limited: HeldTime,
+    pub throttled: HeldTime,
+    /// When a write last had to go to the array, and why.
+    fell_back: Option<(Time, NoWriteBack)>,
+}
+
+impl WriteTimings {
+    /// Records that have committed without this copy, and so have no `appended`, are left out.
+    pub fn stored_locally(&mut self, now: Time, appended: Option<Time>) {
+        appended.into_iter().for_each(|at| self.own_flash.record(now, now - at));
+    }
+
+    /// A peer has acknowledged records that were sent at `sent`, and says that it `took` so long.
+    pub fn acknowledged(&mut self, now: Time, host: HostId, sent: Time, took: Duration) {
+        let at = self.peers.iter().position(|it| it.host == host).unwrap_or_else(|| {
+            self.peers.retain(|it| it.flash.slots(now).next().is_some());
+            self.peers.push(PeerMeters { host, flash: Meter::default(), link: Meter::default() });
+            self.peers.len() - 1
+        });
+        let round_trip = now - sent;
+        self.peers[at].flash.record(now, took.min(round_trip));
+        self.peers[at].link.record(now, round_trip.saturating_sub(took));
+    }
+
+    pub fn fell_back(&mut self, now: Time, why: NoWriteBack) {
+        self.fell_back = Some((now, why));
+    }
+
+    pub fn timings(&self, now: Time, array: &ArrayTimings) -> Timings {
+        let peer = |it: &PeerMeters| {
+            let (flash, link) = (it.flash.timing(now)?, it.link.timing(now)?);
+            Some(PeerTiming { host: it.host, flash, link })
+        };
+        Timings {
+            own_flash: self.own_flash.timing(now),
+            peers: self.peers.iter().filter_map(peer).collect(),
+            array: array.answers.timing(now),
+            limited_seconds: self.limited.total.as_secs_f64(),
+            throttled_seconds: self.throttled.total.as_secs_f64(),
+        }
+    }
+
+    /// What slows writes, the weightiest first. A slow peer is a cause only while it is one of the
+    /// `mirrors`: a disk that has moved to its standby no longer waits for it.
+    pub fn slowdowns(&self, now: Time, tuning: &Tuning, mirrors: &[HostId]) -> Vec<Slowdown> {
+        let held = |time: &HeldTime, cause, what| {
+            let percent = time.notable_percent(now)?;
+            Some(slowdown(
+                cause,
+                None,
+                format!("{what} holds writes back {percent:.0}% of the time"),
+            ))
+        };
+        let fell_back = self.fell_back.filter(|(at, ..)| now - *at < WINDOW);
+        let mut all: Vec<_> = [
+            held(&self.limited, Cause::WriteLimit, "its write limit"),
+            held(&self.throttled, Cause::FullCache, "want of space in the cache"),
+            fell_back.map(|(_, why)| {
+                slowdown(why.into(), None, format!("writes wait for the array, because {why}"))
+            }),
+        ]
+        .into_iter()
+        .flatten()
+        .collect();
+        all.dedup_by_key(|it| it.cause);
+
+        let mut parts = Vec::new();
+        let mut judge = |meter: &Meter, limit, cause, peer, what: String| {
+            if let Some(floor) = meter.slow_floor(now, limit) {
+                parts.push((floor, slowdown(cause, peer, format!("{what} takes {floor:.1?}"))));
+            }
+        };
+        let what = "a write to its owner's flash".into();
+        judge(&self.own_flash, tuning.slow_flash, Cause::OwnFlash, None, what);
+        for PeerMeters { host, flash, link } in &self.peers {
+            if mirrors.contains(host) {
+                let what = format!("a write to the flash of its mirror {host}");
+                judge(flash, tuning.slow_flash, Cause::MirrorFlash, Some(*host), what);
+                let what = format!("a round trip to its mirror {host}");
+                judge(link, tuning.slow_link, Cause::Link, Some(*host), what);
+            }
+        }
+        parts.sort_by_key(|(floor, _)| std::cmp::Reverse(*floor));
+        all.extend(parts.into_iter().map(|(_, it)| it));
+        all
+    }
+}
+
+/// How promptly a disk's volume answers.
+#[derive(Default)]
+pub struct ArrayTimings {
+    answers: Meter,
+    in_flight: u32,
+    /// The last answer, or else when the first command that is still in flight was sent.
+    silent_since: Time,
+    /// A command has missed its deadline, and none has been answered since.
+    gave_up: bool,
+}
+
+impl ArrayTimings {
+    pub fn sent(&mut self, now: Time) {
+        if self.in_flight == 0 && !self.gave_up {
+            self.silent_since = now;
+        }
+        self.in_flight += 1;
+    }
+
+    pub fn answered(&mut self, now: Time, sent: Time) {
+        (self.silent_since, self.gave_up) = (now, false);
+        self.answers.record(now, now - sent);
+    }
+
+    /// The silence goes on through the pause before the next login.
+    pub fn gave_up(&mut self) {
+        self.gave_up = true;
+    }
+
+    /// Nobody waits for a command any more, whether or not it was answered.
+    pub fn ended(&mut self) {
+        self.in_flight -= 1;
+    }
+
+    /// `login_error` is why the last login failed, if none has succeeded since.
+    pub fn slowdown(
+        &self,
+        now: Time,
+        tuning: &Tuning,
+        login_error: Option<&str>,
+    ) -> Option<Slowdown> {
+        let silence = now - self.silent_since;
+        let (cause, detail) = if let Some(why) = login_error {
+            (Cause::ArrayUnreachable, format!("its owner cannot log in to its volume: {why}"))
+        } else if (self.in_flight > 0 || self.gave_up) && silence >= ARRAY_SILENCE {
+            (Cause::ArrayUnreachable, format!("the array has answered nothing for {silence:.0?}"))
+        } else {
+            let floor = self.answers.slow_floor(now, tuning.slow_array)?;
+            let what = "reads that miss, write-throughs and destage wait for it";
+            (Cause::Array, format!("the array takes {floor:.1?} to answer; {what}"))
+        };
+        Some(slowdown(cause, None, detail))
+    }
+}
+
+fn slowdown(cause: Cause, peer: Option<HostId>, detail: String) -> Slowdown {
+    Slowdown { cause, peer, detail }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUICK: Duration = Duration::from_micros(30);
+    const SLOW: Duration = Duration::from_millis(8);
+
+    fn at(millis: u64) -> Time {
+        Time(0) + Duration::from_secs(100) + Duration::from_millis(millis)
+    }
+
+    fn host(name: &str) -> HostId {
+        name.parse().unwrap()
+    }
+
+    fn named(timings: &WriteTimings, millis: u64) -> Vec<String> {
+        let slowdowns = timings.slowdowns(at(millis), &Tuning::default(), &[host("h2")]);
+        slowdowns.iter().map(Slowdown::to_string).collect()
+    }
+
+    /// Makes a write every 10 ms, whose time on flash is what `took` says.
+    fn write(timings: &mut WriteTimings, millis: std::ops::Range<u64>, took: fn(u64) -> Duration) {
+        for start in millis.step_by(10) {
+            timings.stored_locally(at(start) + took(start), Some(at(start)));
+        }
+    }
+
+    #[test]
+    fn flash_is_named_within_three_seconds_of_slowing_and_cleared_as_soon() {
+        let mut timings = WriteTimings::default();
+        write(&mut timings, 0..10_000, |_| QUICK);
+        write(&mut timings, 10_000..13_300, |_| SLOW);
+        assert_eq!(named(&timings, 13_300), ["own flash"]);
+        assert!(named(&timings, 20_000).is_empty(), "an idle disk is not slow");
+        write(&mut timings, 13_300..16_000, |_| QUICK);
+        assert!(named(&timings, 16_000).is_empty());
+    }
+
+    #[test]
+    fn neither_queueing_nor_one_pause_is_taken_for_slow_flash() {
+        let mut timings = WriteTimings::default();
+        write(&mut timings, 0..5000, |start| if start % 200 == 0 { QUICK } else { SLOW });
+        assert!(named(&timings, 5000).is_empty());
+        write(&mut timings, 20_000..20_500, |_| SLOW * 10);
+        assert!(named(&timings, 20_600).is_empty());
+    }
+
+    #[test]
+    fn a_round_trip_is_split_by_what_the_mirror_reports_and_a_standby_is_no_cause() {
+        for (took, expected) in [(SLOW, "mirror flash (h2)"), (QUICK, "link (h2)")] {
+            let mut timings = WriteTimings::default();
+            for (sent, peer) in (0..3000).step_by(100).flat_map(|it| [(it, "h2"), (it, "h3")]) {
+                timings.acknowledged(at(sent) + SLOW + QUICK, host(peer), at(sent), took);
+            }
+            assert_eq!(named(&timings, 3000), [expected]);
+        }
+    }
+
+    #[test]
+    fn writes_that_wait_together_count_their_time_once() {
+        let mut timings = WriteTimings::default();
+        (0..100).for_each(|millis| timings.limited.hold(at(millis), at(100)));
+        assert_eq!(timings.limited.total, Duration::from_millis(100));
+        assert!(named(&timings, 100).is_empty());
+        timings.limited.hold(at(500), at(1000));
+        assert_eq!(named(&timings, 1000), ["write limit"]);
+    }
+
+    #[test]
+    fn an_array_is_silent_only_while_it_has_a_command() {
+        let mut array = ArrayTimings::default();
+        let cause = |array: &ArrayTimings, millis| {
+            array.slowdown(at(millis), &Tuning::default(), None).map(|it| it.cause)
+        };
+        assert_eq!(cause(&array, 60_000), None);
+        array.sent(at(60_000));
+        assert_eq!(cause(&array, 61_000), None);
+        assert_eq!(cause(&array, 64_000), Some(Cause::ArrayUnreachable));
+        array.answered(at(64_000), at(60_000));
+        array.ended();
+        assert_eq!(cause(&array, 64_000), Some(Cause::Array));
+        assert_eq!(cause(&array, 70_000), None);
+    }
+}
