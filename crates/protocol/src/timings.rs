@@ -1,8 +1,9 @@
 //! Measuring what a disk waits for, and deciding what is slow.
 //!
 //! Every sample is a difference of times that the write path has taken anyway, so one costs a few
-//! additions. A part is judged by its *floor*, the quickest operation of a typical half second. A
-//! busy host makes most operations wait, but not all of them. A slow part delays every one.
+//! additions. Flash and links are judged by their *floor*, the quickest of their recent operations.
+//! A busy host makes most operations wait, but not all of them, and a slow part delays every one. The
+//! array is judged by its mean, because its cache answers some commands at once however slow it is.
 
 use std::time::Duration;
 
@@ -57,19 +58,27 @@ impl Meter {
         self.slots(now).map(|it| it.total_nanos as f64 / 1e9).sum()
     }
 
+    fn floor(&self, now: Time) -> Option<Duration> {
+        self.slots(now).map(|it| Duration::from_nanos(it.least_nanos)).min()
+    }
+
+    /// The median of the slots' means, which one pause does not move.
+    fn typical(&self, now: Time) -> Option<Duration> {
+        let mut means: Vec<_> = self.slots(now).map(|it| it.total_nanos / it.count).collect();
+        means.sort_unstable();
+        Some(Duration::from_nanos(means[means.len().checked_sub(1)? / 2]))
+    }
+
     fn timing(&self, now: Time) -> Option<Timing> {
-        let mut least: Vec<_> = self.slots(now).map(|it| it.least_nanos).collect();
-        least.sort_unstable();
-        let floor_seconds = least[least.len().checked_sub(1)? / 2] as f64 / 1e9;
+        let floor_seconds = self.floor(now)?.as_secs_f64();
         let count = self.slots(now).map(|it| it.count).sum();
         Some(Timing { count, mean_seconds: self.total_seconds(now) / count as f64, floor_seconds })
     }
 
-    /// Its floor, if that is at least `limit` and no accident.
-    fn slow_floor(&self, now: Time, limit: Duration) -> Option<Duration> {
-        let floor = Duration::from_secs_f64(self.timing(now)?.floor_seconds);
-        let is_sure = self.slots(now).count() >= SLOTS_FOR_A_VERDICT || floor >= SLOW_BEYOND_DOUBT;
-        (is_sure && floor >= limit).then_some(floor)
+    /// Whether a figure of this meter reaches `limit`, and is no accident.
+    fn is_slow(&self, now: Time, figure: Duration, limit: Duration) -> bool {
+        figure >= limit
+            && (self.slots(now).count() >= SLOTS_FOR_A_VERDICT || figure >= SLOW_BEYOND_DOUBT)
     }
 }
 
@@ -174,8 +183,11 @@ impl WriteTimings {
 
         let mut parts = Vec::new();
         let mut judge = |meter: &Meter, limit, cause, peer, what: String| {
-            if let Some(floor) = meter.slow_floor(now, limit) {
-                parts.push((floor, slowdown(cause, peer, format!("{what} takes {floor:.1?}"))));
+            if let Some(floor) = meter.floor(now).filter(|it| meter.is_slow(now, *it, limit)) {
+                parts.push((
+                    floor,
+                    slowdown(cause, peer, format!("{what} takes {floor:.1?} or more")),
+                ));
             }
         };
         let what = "a write to its owner's flash".into();
@@ -241,9 +253,10 @@ impl ArrayTimings {
         } else if (self.in_flight > 0 || self.gave_up) && silence >= ARRAY_SILENCE {
             (Cause::ArrayUnreachable, format!("the array has answered nothing for {silence:.0?}"))
         } else {
-            let floor = self.answers.slow_floor(now, tuning.slow_array)?;
+            let typical = self.answers.typical(now);
+            let typical = typical.filter(|it| self.answers.is_slow(now, *it, tuning.slow_array))?;
             let what = "reads that miss, write-throughs and destage wait for it";
-            (Cause::Array, format!("the array takes {floor:.1?} to answer; {what}"))
+            (Cause::Array, format!("the array takes {typical:.1?} to answer; {what}"))
         };
         Some(slowdown(cause, None, detail))
     }
@@ -281,20 +294,20 @@ mod tests {
     }
 
     #[test]
-    fn flash_is_named_within_three_seconds_of_slowing_and_cleared_as_soon() {
+    fn flash_is_named_within_five_seconds_of_slowing_and_cleared_at_once() {
         let mut timings = WriteTimings::default();
         write(&mut timings, 0..10_000, |_| QUICK);
-        write(&mut timings, 10_000..13_300, |_| SLOW);
-        assert_eq!(named(&timings, 13_300), ["own flash"]);
+        write(&mut timings, 10_000..15_000, |_| SLOW);
+        assert_eq!(named(&timings, 15_000), ["own flash"]);
         assert!(named(&timings, 20_000).is_empty(), "an idle disk is not slow");
-        write(&mut timings, 13_300..16_000, |_| QUICK);
-        assert!(named(&timings, 16_000).is_empty());
+        write(&mut timings, 15_000..15_100, |_| QUICK);
+        assert!(named(&timings, 15_100).is_empty());
     }
 
     #[test]
     fn neither_queueing_nor_one_pause_is_taken_for_slow_flash() {
         let mut timings = WriteTimings::default();
-        write(&mut timings, 0..5000, |start| if start % 200 == 0 { QUICK } else { SLOW });
+        write(&mut timings, 0..5000, |start| if start % 2000 == 0 { QUICK } else { SLOW });
         assert!(named(&timings, 5000).is_empty());
         write(&mut timings, 20_000..20_500, |_| SLOW * 10);
         assert!(named(&timings, 20_600).is_empty());

@@ -45,13 +45,13 @@ pub struct Tuning {
     /// costs two writes and two reads.
     #[serde(with = "humantime_serde")]
     pub stamp_interval: Duration,
-    /// Flash is named as a cause of slowness when even its quick writes take this long.
+    /// Flash is named as a cause of slowness when even its quickest write takes this long.
     #[serde(with = "humantime_serde")]
     pub slow_flash: Duration,
-    /// The same for a round trip to a mirror, without the mirror's own time.
+    /// A link is named when even its quickest round trip takes this long, without the mirror's own time.
     #[serde(with = "humantime_serde")]
     pub slow_link: Duration,
-    /// The same for the array's answers.
+    /// The array is named when its answers take this long on average.
     #[serde(with = "humantime_serde")]
     pub slow_array: Duration,
 }

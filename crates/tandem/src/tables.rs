@@ -148,7 +148,7 @@ pub fn disk(disk: &DiskView) -> String {
 fn timings(timings: &Timings) -> Vec<[String; 2]> {
     let row = |label: String, it: Timing| {
         let [mean, floor] = [it.mean_seconds, it.floor_seconds].map(format_seconds);
-        [label, format!("{mean} on average, {floor} when quick")]
+        [label, format!("{mean} on average, {floor} at best")]
     };
     let mut rows = Vec::from_iter(timings.own_flash.map(|it| row("own flash".into(), it)));
     for peer in &timings.peers {

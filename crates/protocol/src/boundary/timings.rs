@@ -13,7 +13,7 @@ pub struct Timing {
     pub count: u64,
     /// Their mean time, which includes waiting in queues and for a core.
     pub mean_seconds: f64,
-    /// The quickest of a typical half second. Load raises the mean, but hardly this.
+    /// The time of the quickest. Load raises the mean, but hardly this.
     pub floor_seconds: f64,
 }
 
