@@ -46,7 +46,15 @@ that a recovery has opened or removed is above the floor, so a ledger that still
 | **Every ledger records it before etcd opens** | Chosen. The doubts need the same call. |
 
 So a host whose ledger cannot be read *or written* counts as silent, until it is mended or `--gone` names it. One failing device in a fleet therefore
-needs a flag. An era can still repeat if every host's flash is lost or rolled back together with etcd.
+needs a flag.
+
+That still left about one seed in a million with a reused token. In 70908464, the only ledger that had heard of era 4 was rolled back together with etcd, and the
+claim made in that era had never reached the array. The second recovery chose era 4 again, and its first claim had the same token. We first took this for a limit
+that no design can pass, because nothing seemed to remember the era. But the recovery had itself fenced the volume. That fence keeps the old epoch, so it does not
+look like a claim, and its connection number had 30 bits to spare. It now names the era, and a recovery that finds its own era there starts again with the next.
+
+An era can now repeat only if every ledger is lost or rolled back together with etcd, and the earlier recovery had found every disk detached and so fenced nothing.
+A claim of that era which reached a volume still raises the next recovery's epochs.
 
 A daemon that has restarted on an empty etcd does not run its data path, and cannot write its ledger. So the recovery lets the hosts join while etcd is still
 halted, and only then has them record the era. The simulator's hosts always run, so it would not have shown that this step was needed.

@@ -98,9 +98,9 @@ impl ArrayAdmin {
         Ok(VolumeFacts::new(fence, &slots))
     }
 
-    /// Fences a volume against every owner up to `epoch`. A later fence is left as it is.
-    pub async fn end_epoch(&self, volume: &Volume, epoch: Epoch) -> Result<(), AdminError> {
-        self.of(volume)?.fence(Token::ending(epoch)).await
+    /// Fences a volume against every lower token. A later fence is left as it is.
+    pub async fn fence(&self, volume: &Volume, token: Token) -> Result<(), AdminError> {
+        self.of(volume)?.fence(token).await
     }
 
     /// Lets other programs write to a volume again. `epoch` is one that no host will ever use.

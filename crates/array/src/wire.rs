@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tandem_log::{Epoch, SECTOR_BYTES};
+use tandem_log::SECTOR_BYTES;
 use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, Token, VolumeId};
 use tandem_tls::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -99,9 +99,9 @@ pub struct VolumeInfo {
     pub identity: VolumeId,
     /// Its size.
     pub size_bytes: u64,
-    /// The epoch of its fence, or zero. A fence never moves back, so **a new disk's entry must
-    /// start at this epoch**.
-    pub fence_epoch: Epoch,
+    /// Its fence, or zero. A fence never moves back, so **a new disk's entry must
+    /// start at its epoch**.
+    pub fence: Token,
 }
 
 /// What the test array has done since it started.

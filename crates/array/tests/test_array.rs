@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use common::{Array, Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
 use tandem_array::{AdminError, ClientOptions, VolumeFault, wire};
 use tandem_cluster::harness::Valve;
-use tandem_log::Epoch;
+
 use tandem_protocol::{ArrayError, ArrayOp};
 use tandem_test_array::{Server, ServerConfig, ServerError};
 use tandem_tls::Role;
@@ -136,7 +136,7 @@ fn a_volume_made_anew_is_blank_and_still_fenced() {
     host.run(token(4, 0), write(0, 1, 512)).unwrap();
     fs::remove_file(array.file("v.raw")).unwrap();
     let info = block_on(array.admin().create(&array.uri("v"), VOLUME_BYTES)).unwrap();
-    assert_eq!(info.fence_epoch, Epoch(4));
+    assert_eq!(info.fence, token(4, 0));
     host.fence(token(5, 0));
     assert!(host.read(token(5, 0), 0, 512) == [0; 512][..]);
 }

@@ -136,6 +136,26 @@ fn no_epoch_is_used_again_when_a_recovery_is_lost_with_the_only_host_that_acted_
     world.read_back(mirror, DISK)
 }
 
+/// The owner claims the disk after the first recovery, while the array is down.
+#[test]
+fn no_era_is_used_again_when_every_ledger_has_forgotten_it() -> Verdict {
+    let (mut world, ..) = scene(1)?;
+    (0..3).for_each(|node| world.snapshot(Node(node)));
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    assert_eq!(world.recover(false)?, []);
+    let first = world.entry(DISK).era;
+    world.inject_for(Fault::ArrayDown, secs(2));
+    world.run_for(secs(1))?;
+    assert_eq!(world.entry(DISK).taker, Some(OWNER.id()));
+
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    (0..3).for_each(|node| world.inject_for(Fault::RolledBack(Node(node)), ms(1)));
+    world.run_for(secs(2))?;
+    assert_eq!(world.recover(false)?, []);
+    assert!(world.entry(DISK).era > first);
+    world.read_back(OWNER, DISK)
+}
+
 #[test]
 fn a_host_that_cannot_read_its_ledger_is_waited_for() -> Verdict {
     let (mut world, mirror, _) = scene(1)?;

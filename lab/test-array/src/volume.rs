@@ -126,8 +126,8 @@ impl Volume {
 
     pub(crate) fn inspect(&self) -> Result<VolumeInfo, ArrayError> {
         let _fencing = self.fencing.lock();
-        let fence_epoch = self.stored_fence()?.unwrap_or_default().epoch;
-        Ok(VolumeInfo { identity: self.identity()?, size_bytes: self.open()?.1, fence_epoch })
+        let fence = self.stored_fence()?.unwrap_or_default();
+        Ok(VolumeInfo { identity: self.identity()?, size_bytes: self.open()?.1, fence })
     }
 
     /// Gives the file its size, if it holds nothing and no disk can be using it.
@@ -151,11 +151,7 @@ impl Volume {
         // Never shrunk: of two racing calls, the one that asked for more may be the one that counts.
         let size_bytes = size_bytes.max(old_bytes);
         file.set_len(size_bytes).and_then(|()| file.sync_all()).map_err(|e| self.failed(e))?;
-        Ok(VolumeInfo {
-            identity: self.identity()?,
-            size_bytes,
-            fence_epoch: fence.unwrap_or_default().epoch,
-        })
+        Ok(VolumeInfo { identity: self.identity()?, size_bytes, fence: fence.unwrap_or_default() })
     }
 
     /// Reads, whatever the fence is.

@@ -8,12 +8,12 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tandem_array::AdminError;
-use tandem_log::{ClusterId, DiskId, Epoch, HostId};
+use tandem_log::{ClusterId, DiskId, HostId};
 use tandem_protocol::recovery::{
     self, Deployment, FlashHistory, HostFacts, LedgerHealth, Options, Plan, Precondition, Refused,
     RegistryFacts, Rewrite, VolumeFacts,
 };
-use tandem_protocol::{DiskSpec, Doubt, Era, Revision};
+use tandem_protocol::{DiskSpec, Doubt, Era, Revision, Token};
 use tandem_registry::HostRecord;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -173,14 +173,14 @@ impl Deployment for Site<'_> {
 
     async fn fence_volumes(
         &self,
-        disks: &[(DiskSpec, Epoch)],
+        disks: &[(DiskSpec, Token)],
     ) -> BTreeMap<DiskId, std::result::Result<VolumeFacts, String>> {
         let array = self.operator.array();
-        let fence_and_read = async |spec: &DiskSpec, epoch: &Epoch| {
-            array.end_epoch(&spec.volume, *epoch).await?;
+        let fence_and_read = async |spec: &DiskSpec, token: &Token| {
+            array.fence(&spec.volume, *token).await?;
             array.read_facts(spec).await
         };
-        self.at_volumes(disks.iter().map(|(spec, epoch)| (spec, *epoch)), fence_and_read).await
+        self.at_volumes(disks.iter().map(|(spec, token)| (spec, *token)), fence_and_read).await
     }
 
     async fn halt(&self, seen: Revision, era: Era) -> Result<Option<Revision>> {

@@ -29,7 +29,7 @@ pub(super) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
         let session = login(lun).await?;
         let identity = identity::read(&session).await?;
         let size_bytes = Limits::read(&session).await?.size_bytes;
-        Ok(VolumeInfo { identity, size_bytes, fence_epoch: Epoch(0) })
+        Ok(VolumeInfo { identity, size_bytes, fence: Token::default() })
     })
     .await
 }

@@ -104,7 +104,7 @@ impl Backend for TestVolume {
     async fn adopt(&self, journal: Range<u64>, _: bool) -> Result<Adopted, AdminError> {
         let (uri, identity) = (self.to_stored(), self.identity.clone());
         let volume = Volume { uri, identity, journal_bytes: journal.end - journal.start };
-        Ok(Adopted { volume, fence_epoch: self.inspect().await?.fence_epoch, warnings: Vec::new() })
+        Ok(Adopted { volume, fence_epoch: self.inspect().await?.fence.epoch, warnings: Vec::new() })
     }
 
     async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
@@ -121,7 +121,7 @@ impl Backend for TestVolume {
         [first, second]: [Range<u64>; 2],
     ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
         let bytes = [self.read(first).await?, self.read(second).await?];
-        Ok((Token { epoch: self.inspect().await?.fence_epoch, connection: 0 }, bytes))
+        Ok((self.inspect().await?.fence, bytes))
     }
 
     async fn fence(&self, token: Token) -> Result<(), AdminError> {

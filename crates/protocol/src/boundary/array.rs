@@ -1,10 +1,12 @@
 //! Requests to the array, and the fence that it must enforce.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::Epoch;
 
-use crate::VolumeId;
+use crate::{Era, VolumeId};
 
 /// The right to use a volume. Tokens are ordered by epoch, then by connection.
 ///
@@ -22,16 +24,24 @@ pub struct Token {
 }
 
 impl Token {
-    /// The token with which `tandem recover` shuts out every connection up to `epoch`. It begins no
+    /// The connection numbers of recoveries' fences, one for each era. Hosts' are all below them.
+    const ENDINGS: Range<u64> = 2 << 30..3 << 30;
+
+    /// The token with which a recovery of `era` shuts out every connection up to `epoch`. It begins no
     /// epoch, since a fence above every known epoch is the sign of a forgotten claim.
-    pub fn ending(epoch: Epoch) -> Self {
-        Self { epoch, connection: 2 << 30 }
+    pub fn ending(epoch: Epoch, era: Era) -> Self {
+        Self { epoch, connection: Self::ENDINGS.start + era.0 }
+    }
+
+    /// The era of the recovery that left this fence, if one did.
+    pub fn ended_in(self) -> Option<Era> {
+        Self::ENDINGS.contains(&self.connection).then(|| Era(self.connection - Self::ENDINGS.start))
     }
 
     /// The fence that `tandem disk remove` leaves on a LUN, in an epoch that no host will use. It tells
     /// a recovery that the volume is no longer the disk's, even if no ledger has heard of the removal.
     pub fn giving_back(epoch: Epoch) -> Self {
-        Self { epoch, connection: 3 << 30 }
+        Self { epoch, connection: Self::ENDINGS.end }
     }
 }
 

@@ -8,7 +8,7 @@ use tandem_log::{ClusterId, DiskId, Epoch, HostId};
 use super::finding::Finding;
 use super::survey::Survey;
 use super::{Facts, FlashHistory, Options, Refused, VolumeFacts};
-use crate::{DiskSpec, Doubt, Entry, Era, Revision, Unproved};
+use crate::{DiskSpec, Doubt, Entry, Era, Revision, Token, Unproved};
 
 /// What a recovery would do, or has done.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -25,9 +25,9 @@ pub struct Plan {
     pub disks: Vec<DiskPlan>,
     /// Whether it has been carried out.
     pub applied: bool,
-    /// The volumes that an old owner may still write to, each with the last epoch that one can have.
+    /// The volumes that an old owner may still write to, each with a token that shuts it out.
     #[serde(skip)]
-    pub fences: Vec<(DiskSpec, Epoch)>,
+    pub fences: Vec<(DiskSpec, Token)>,
     /// The entries to write, in order.
     #[serde(skip)]
     pub rewrites: Vec<Rewrite>,
@@ -150,7 +150,8 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
             if let (Remedy::Rebuild, Some(Ok(volume))) = (shown.remedy, facts.volumes.get(&disk))
                 && (!is_idle(&entry) || has_forgotten_claim(&finding.newest, volume))
             {
-                plan.fences.push((entry.spec.clone(), volume.fence.epoch.max(entry.log.opened)));
+                let epoch = volume.fence.epoch.max(entry.log.opened);
+                plan.fences.push((entry.spec.clone(), Token::ending(epoch, era)));
             }
             plan.doubts.extend(entry.doubt.as_deref().map(|doubt| (disk, doubt.clone())));
             let (replaces, old) = match survey.registry.entries.get(&disk) {

@@ -11,14 +11,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tandem_log::{ClusterId, DiskId, Epoch, HostId};
+use tandem_log::{ClusterId, DiskId, HostId};
 
 use super::survey::Survey;
 use super::{
     Facts, FlashHistory, HostFacts, LedgerHealth, Options, Plan, RegistryFacts, Rewrite,
     VolumeFacts, decide,
 };
-use crate::{DiskSpec, Doubt, Era, Revision};
+use crate::{DiskSpec, Doubt, Era, Revision, Token};
 
 /// Why a recovery does not go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,11 +69,10 @@ pub trait Deployment {
         disks: &[DiskSpec],
     ) -> BTreeMap<DiskId, Result<VolumeFacts, String>>;
 
-    /// Fences each volume against every owner up to that epoch, with [`Token::ending`](crate::Token::ending),
-    /// and then reads it.
+    /// Fences each volume with its token, unless it has a later fence, and then reads it.
     async fn fence_volumes(
         &self,
-        disks: &[(DiskSpec, Epoch)],
+        disks: &[(DiskSpec, Token)],
     ) -> BTreeMap<DiskId, Result<VolumeFacts, String>>;
 
     /// Halts the registry and notes `era` as its last recovery's, if its admission is still at
@@ -107,10 +106,13 @@ pub async fn plan<D: Deployment>(deployment: &D, options: &Options) -> Result<Pl
 
 /// Rebuilds what the registry has lost, as far as that can be proved.
 pub async fn recover<D: Deployment>(deployment: &D, options: &Options) -> Result<Plan, D::Error> {
+    let mut first_unused = Era(0);
     loop {
         let mut facts = gather(deployment).await?;
         let survey = Survey::new(&facts, options)?;
-        let (era, diagnosis) = (survey.era_to_write(), survey.diagnosis.clone());
+        let diagnosis = survey.diagnosis.clone();
+        let at_least = if diagnosis.is_some() { first_unused } else { Era(0) };
+        let era = survey.era_to_write().max(at_least);
         // Whatever else changes before the second reading, it must be of the same clusters.
         let clusters = survey.clusters.iter().copied().collect();
         let options = &Options { clusters, ..options.clone() };
@@ -125,10 +127,19 @@ pub async fn recover<D: Deployment>(deployment: &D, options: &Options) -> Result
             go_on_if(facts.registry.admission_revision == halt)?;
         }
         let mut plan = complete(deployment, &mut facts, options, era).await?;
+        // When every ledger that heard of a recovery is lost, its fences still name its era.
+        let fences =
+            plan.fences.iter().filter_map(|(spec, _)| facts.volumes[&spec.id].as_ref().ok());
+        let last_used = fences.filter_map(|volume| volume.fence.ended_in()).max();
+        if let Some(used) = last_used.filter(|used| halt.is_some() && *used >= era) {
+            go_on_if(Some(deployment.read_registry().await?.admission_revision) == halt)?;
+            first_unused = Era(used.0 + 1);
+            continue;
+        }
         let mut fenced = BTreeMap::new();
         loop {
             let mut fences = std::mem::take(&mut plan.fences);
-            fences.retain(|(spec, epoch)| fenced.insert(spec.id, *epoch) != Some(*epoch));
+            fences.retain(|(spec, token)| fenced.insert(spec.id, *token) != Some(*token));
             if fences.is_empty() {
                 break;
             }

@@ -142,7 +142,7 @@ impl World {
     fn add_again(&mut self, disk: DiskId) {
         info!("operator: adds d{} again", disk.0);
         let (now, volume) = (self.now(), self.array.volume(disk));
-        volume.raise_fence(Token::ending(volume.fence.epoch), now);
+        volume.raise_fence(volume.fence.max(Token::ending(volume.fence.epoch, Era(0))), now);
         let Entry { spec, epoch, generation, .. } = self.entry(disk).clone();
         let (floor, found_in) = (Floor { era: Era(0), epoch, generation }, Era(0));
         let doubt = Doubt { reasons: Vec::new(), unheard: Vec::new(), found_in, floor };

@@ -110,9 +110,9 @@ impl Deployment for Site<'_, '_> {
         disks.iter().map(|spec| (spec.id, world.volume_facts(spec))).collect()
     }
 
-    async fn fence_volumes(&self, disks: &[(DiskSpec, Epoch)]) -> Volumes {
+    async fn fence_volumes(&self, disks: &[(DiskSpec, Token)]) -> Volumes {
         let mut world = self.step().await;
-        let fence = |(spec, epoch): &(DiskSpec, Epoch)| {
+        let fence = |(spec, token): &(DiskSpec, Token)| {
             ensure!(
                 world.disks().contains(&spec.id),
                 Promise::OneOwner,
@@ -121,7 +121,7 @@ impl Deployment for Site<'_, '_> {
             );
             if world.volume_facts(spec).is_ok() {
                 let now = world.now();
-                world.array.volume(spec.id).raise_fence(Token::ending(*epoch), now);
+                world.array.volume(spec.id).raise_fence(*token, now);
             }
             Ok((spec.id, world.volume_facts(spec)))
         };
