@@ -25,7 +25,7 @@ fn transmit(input: &[u8]) {
     let (offset, len, most) = match request.command {
         Ok(Command::Read { offset, len }) => (offset, len, MAX_REQUEST_BYTES),
         Ok(Command::Write { offset }) => (offset, request.payload_bytes as u64, MAX_REQUEST_BYTES),
-        Ok(Command::Zero { offset, len }) => (offset, len, SIZE_BYTES),
+        Ok(Command::Zero { offset, len, .. }) => (offset, len, SIZE_BYTES),
         _ => return,
     };
     assert!(offset % 512 == 0 && len % 512 == 0 && len <= most && offset + len <= SIZE_BYTES);

@@ -166,7 +166,7 @@ impl Host {
         let (offset, len, most, reply_bytes) = match op {
             GuestOp::Read { offset, len } => (offset, len, MAX_REQUEST_BYTES, len),
             GuestOp::Write { offset, data } => (offset, data.len() as u64, MAX_REQUEST_BYTES, 0),
-            GuestOp::Zero { offset, len } => (offset, len, DISK_BYTES, 0),
+            GuestOp::Zero { offset, len, .. } => (offset, len, DISK_BYTES, 0),
             _ => (0, 0, 0, 0),
         };
         assert!(offset % 512 == 0 && len % 512 == 0 && len <= most && offset + len <= DISK_BYTES);

@@ -15,7 +15,7 @@ use tandem_tls::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 
 /// Names the protocol and its version.
-pub const HELLO: [u8; 8] = *b"TNDMARR2";
+pub const HELLO: [u8; 8] = *b"TNDMARR3";
 
 const MAX_FRAME_BYTES: u64 = MAX_ARRAY_BYTES + 1024;
 const MAX_ZERO_BYTES: u64 = 1 << 30;

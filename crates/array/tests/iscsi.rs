@@ -63,6 +63,10 @@ impl Array for Added {
         self.san.portal()
     }
 
+    fn allocated_bytes(&self) -> u64 {
+        self.san.allocated_bytes().unwrap()
+    }
+
     fn host_via(&self, address: SocketAddr) -> Host {
         let uri = self.volume.uri.replace(&self.socket().to_string(), &address.to_string());
         Host::new(&uri, ClientOptions::default())
@@ -188,35 +192,64 @@ fn a_lun_that_was_swapped_in_a_second_ago_is_not_written() {
     assert!(std::fs::read(other.path()).unwrap().iter().all(|byte| *byte == 0));
 }
 
-/// Passes on an initiator's PDUs, with SYNCHRONIZE CACHE turned into a command that no target has.
-fn spoil_flushes(mut initiator: TcpStream, mut target: &TcpStream) -> io::Result<()> {
+/// Passes on an initiator's PDUs, and lets `spoil` change the CDB of each command.
+fn spoil_commands(
+    mut initiator: TcpStream,
+    mut target: &TcpStream,
+    spoil: fn(&mut [u8]),
+) -> io::Result<()> {
     loop {
         let mut pdu = vec![0; 48];
         initiator.read_exact(&mut pdu)?;
         let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
         pdu.resize(48 + 4 * usize::from(pdu[4]) + data_bytes.next_multiple_of(4), 0);
         initiator.read_exact(&mut pdu[48..])?;
-        if pdu[0] & 0x3f == 1 && pdu[32] == 0x35 {
-            pdu[32] = 0x20;
+        if pdu[0] & 0x3f == 1 {
+            spoil(&mut pdu[32..48]);
         }
         target.write_all(&pdu)?;
     }
 }
 
-#[test]
-fn a_target_that_cannot_flush_is_refused() {
-    let san = San::tgt(LUN_BYTES).unwrap();
-    let (proxy, portal) = (TcpListener::bind("127.0.0.1:0").unwrap(), san.portal());
-    let uri = san.uri().replace(&portal.to_string(), &proxy.local_addr().unwrap().to_string());
+/// Returns the address of a relay to `portal` that does so.
+fn spoiling_relay(portal: SocketAddr, spoil: fn(&mut [u8])) -> SocketAddr {
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = relay.local_addr().unwrap();
     thread::spawn(move || {
-        for initiator in proxy.incoming().map(Result::unwrap) {
+        for initiator in relay.incoming().map(Result::unwrap) {
             let target = TcpStream::connect(portal).unwrap();
             let (mut from, mut to) = (target.try_clone().unwrap(), initiator.try_clone().unwrap());
             thread::spawn(move || io::copy(&mut from, &mut to));
             thread::spawn(move || {
-                spoil_flushes(initiator, &target).or(target.shutdown(Shutdown::Both))
+                spoil_commands(initiator, &target, spoil).or(target.shutdown(Shutdown::Both))
             });
         }
     });
+    address
+}
+
+#[test]
+fn a_target_that_cannot_flush_is_refused() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    // SYNCHRONIZE CACHE becomes a command that no target has.
+    let relay =
+        spoiling_relay(san.portal(), |cdb| cdb[0] = if cdb[0] == 0x35 { 0x20 } else { cdb[0] });
+    let uri = san.uri().replace(&san.portal().to_string(), &relay.to_string());
     assert!(refusal(adopt(&uri, true)).contains("SYNCHRONIZE CACHE"));
+}
+
+#[test]
+fn a_trim_reads_as_zeros_on_a_target_that_unmaps_less_than_it_says() {
+    let lun = Added::tgt();
+    let relay = spoiling_relay(lun.socket(), |cdb| {
+        if cdb[..2] == [0x93, 0x08] {
+            cdb[10..14].copy_from_slice(&8u32.to_be_bytes());
+        }
+    });
+    let mut host = lun.host_via(relay);
+    host.fence(token(1, 0));
+    host.run(token(1, 0), write(0, 1, 1 << 20)).unwrap();
+    let trim = ArrayOp::Zero { offset: 0, len: 1 << 20, unmap: true, durable: false };
+    host.run(token(1, 0), trim).unwrap();
+    assert!(host.read(token(1, 0), 0, 1 << 20).iter().all(|byte| *byte == 0));
 }

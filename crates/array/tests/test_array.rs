@@ -83,7 +83,7 @@ fn zeroing_a_gibibyte_costs_sixteen_operations_and_frees_the_space() {
     let (mut host, token) = (array.host(), token(1, 0));
     host.fence(token);
     host.run(token, write(0, 1, 1 << 20)).unwrap();
-    host.run(token, ArrayOp::Zero { offset: 0, len: 1 << 30, durable: true }).unwrap();
+    host.run(token, ArrayOp::Zero { offset: 0, len: 1 << 30, unmap: true, durable: true }).unwrap();
     assert_eq!(block_on(array.admin().stats(&array.address())).unwrap().writes.ops, 16 + 16);
     assert!(fs::metadata(array.file("v.raw")).unwrap().blocks() < 64);
 }

@@ -55,15 +55,19 @@ pub fn cut(range: Range<Sector>, limit: u64) -> impl Iterator<Item = Range<Secto
 pub enum Kind {
     /// It holds the record's data.
     Data = 0,
-    /// It reads as zeros.
+    /// It reads as zeros, and the array may take back its space.
     Zero = 1,
     /// It was written in place on the array, and earlier records no longer count for it.
     Invalidate = 2,
+    /// It reads as zeros, and must have space on the array.
+    AllocatedZero = 3,
 }
 
 impl Kind {
     pub(crate) fn from_code(code: u64) -> Option<Self> {
-        [Self::Data, Self::Zero, Self::Invalidate].into_iter().find(|kind| *kind as u64 == code)
+        [Self::Data, Self::Zero, Self::Invalidate, Self::AllocatedZero]
+            .into_iter()
+            .find(|kind| *kind as u64 == code)
     }
 }
 

@@ -124,7 +124,10 @@ mod tests {
     fn a_write_counts_for_its_host_and_its_disk_and_a_read_for_its_host() {
         let (mut stopwatch, disk) = (Stopwatch::new(), DiskId(4));
         stopwatch.add_disk(disk);
-        let ops = [GuestOp::Zero { offset: 0, len: 512 }, GuestOp::Read { offset: 0, len: 512 }];
+        let ops = [
+            GuestOp::Zero { offset: 0, len: 512, unmap: true },
+            GuestOp::Read { offset: 0, len: 512 },
+        ];
         for (id, op) in [GuestId(1), GuestId(2)].into_iter().zip(ops) {
             stopwatch.start(&GuestRequest { id, disk, generation: Generation(1), op }, Time(100));
         }

@@ -2,9 +2,11 @@
 
 use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 
 use anyhow::Result;
-use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, wait_until};
+use rustix::fs::{SeekFrom, seek};
+use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, run_tool, wait_until};
 use tandem_guest::{Client, Stamp};
 
 const DISK_BYTES: usize = 16 << 20;
@@ -324,4 +326,45 @@ fn a_lun_that_is_put_back_to_a_snapshot_stops_its_disk_until_that_is_accepted() 
     let mut guest = Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert!(reads_as(&mut guest, 1)?);
     Ok(())
+}
+
+/// The takeover rebuilds the index from the records, so those must tell the two kinds of zeros apart.
+#[test]
+fn trims_free_a_thin_luns_space_and_zeros_with_no_hole_take_it() -> Result<()> {
+    const MIB: u64 = 1 << 20;
+    for policy in ["write-back", "write-through"] {
+        let san = San::tgt(LUN_BYTES)?;
+        let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("128M");
+        let cluster = builder.set("hold", "1h").up()?;
+        OpenOptions::new()
+            .write(true)
+            .open(san.lun_path())?
+            .write_all_at(&image(1)[..8 << 20], 0)?;
+        cluster.run(&add(&san.uri(), &[WITHOUT_ABORT, "--policy", policy]))?;
+        let mut io = Command::new("qemu-io");
+        io.args(["-f", "raw", "-d", "unmap", &cluster.attach("vm", "h1")?.nbd]);
+        io.args(["-c", "discard 0 4M", "-c", "write -z -u 4M 4M", "-c", "write -z 8M 2M"]);
+        io.args(["-c", "write 10M 4K", "-c", "discard 10244K 1M"]);
+        // Short trims of space that was never used.
+        io.args((0..32).map(|n| format!("-cdiscard {} 16K", 12 * MIB + n * 32768)));
+        run_tool(&mut io)?;
+
+        cluster.kill("h1")?;
+        cluster.force_attach("vm", "h2")?;
+        cluster.drain("vm")?;
+        assert_eq!(allocated_ranges(&san)?, [(8 * MIB, 10 * MIB + 4096)], "{policy}");
+    }
+    Ok(())
+}
+
+/// The parts of the disk that have space in the file behind the LUN.
+fn allocated_ranges(san: &San) -> Result<Vec<(u64, u64)>> {
+    let (lun, mut ranges, mut end) = (fs::File::open(san.lun_path())?, Vec::new(), 0);
+    while let Some(start) =
+        seek(&lun, SeekFrom::Data(end)).ok().filter(|at| *at < DISK_BYTES as u64)
+    {
+        end = seek(&lun, SeekFrom::Hole(start))?;
+        ranges.push((start, end));
+    }
+    Ok(ranges)
 }

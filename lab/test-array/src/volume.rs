@@ -106,7 +106,8 @@ impl Volume {
                 tenure.file.read_exact_at(&mut read, offset)
             }
             ArrayOp::Write { offset, ref data, .. } => write_sparse(&tenure.file, data, offset),
-            ArrayOp::Zero { offset, len, .. } => zero(&tenure.file, offset, len),
+            ArrayOp::Zero { offset, len, unmap, .. } => zero(&tenure.file, offset, len)
+                .and_then(|()| if unmap { Ok(()) } else { allocate(&tenure.file, offset, len) }),
         }
         .map_err(|error| match Errno::from_io_error(&error) {
             Some(Errno::NOSPC | Errno::DQUOT) => ArrayError::NoSpace,
@@ -265,6 +266,14 @@ fn zero(file: &File, offset: u64, len: u64) -> io::Result<()> {
                 file.write_all_at(&zeros[..step], offset + done)
             })
         }
+        result => Ok(result?),
+    }
+}
+
+fn allocate(file: &File, offset: u64, len: u64) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::KEEP_SIZE, offset, len) {
+        // Where `zero` had to write zeros, they are allocated already.
+        Err(Errno::OPNOTSUPP | Errno::INVAL) => Ok(()),
         result => Ok(result?),
     }
 }

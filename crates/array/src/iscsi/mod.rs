@@ -12,6 +12,7 @@ mod reservation;
 mod scsi;
 mod session;
 mod tenure;
+mod thin;
 mod uri;
 
 use std::ops::Range;

@@ -159,10 +159,10 @@ impl Command {
         Self::on_range(0x8a, flags, offset, data.len() as u64, Transfer::Out(data))
     }
 
-    /// WRITE SAME. Its UNMAP bit stays off: not every target zeroes the ragged ends of a range.
-    pub(super) fn write_zeros(offset: u64, len: u64) -> Self {
+    /// WRITE SAME.
+    pub(super) fn write_zeros(offset: u64, len: u64, unmap: bool) -> Self {
         let sector = Bytes::from_static(&[0; SECTOR_BYTES as usize]);
-        Self::on_range(0x93, 0, offset, len, Transfer::Out(sector))
+        Self::on_range(0x93, u8::from(unmap) << 3, offset, len, Transfer::Out(sector))
     }
 
     pub(super) fn synchronize_cache() -> Self {

@@ -1,6 +1,7 @@
 //! One token's use of a LUN, over one session.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -12,13 +13,17 @@ use tokio::time::sleep;
 use super::reservation::{self, Key, Registrar};
 use super::scsi::{Command, Fault, Query, field};
 use super::session::{LOOK_EVERY, MAX_ATTENTIONS, Session};
+use super::thin::Granules;
 use super::uri::Lun;
 use super::{identity, initiator, mark};
+use crate::journal_area::is_zeros;
 use crate::wire::RequestClass;
 
 /// Operations in the target from each class. The rest wait here, where urgent ones can pass them.
 const CLASS_DEPTH: usize = 32;
 const MAX_WRITE_SAME_BYTES: u64 = 16 << 20;
+/// How much is read back at each end of a range that has been unmapped.
+const UNMAP_CHECK_BYTES: u64 = 64 << 10;
 /// The family of events that say that the LUN was reset, and may have lost its cache.
 const RESET_EVENTS: u16 = 0x29;
 /// The family that says that the target's LUNs, or their identities, have changed.
@@ -35,6 +40,8 @@ pub(super) struct Tenure {
     confirmed_at: Cell<Instant>,
     idle_check: Mutex<()>,
     has_write_same: Cell<bool>,
+    /// `None` unless the LUN is thin, and its unmapped sectors can be trusted to read as zeros.
+    granules: Cell<Option<Granules>>,
 }
 
 /// What a LUN says of itself.
@@ -43,6 +50,7 @@ pub(super) struct Limits {
     pub size_bytes: u64,
     pub transfer_bytes: u64,
     write_same_bytes: u64,
+    granules: Option<Granules>,
 }
 
 impl Limits {
@@ -66,6 +74,7 @@ impl Limits {
             size_bytes: field(&capacity, 0, 8)?.saturating_add(1).saturating_mul(SECTOR_BYTES),
             transfer_bytes: limit(8, 4, MAX_ARRAY_BYTES),
             write_same_bytes: limit(36, 8, MAX_WRITE_SAME_BYTES),
+            granules: Granules::decode(&capacity, &page),
         })
     }
 }
@@ -88,6 +97,7 @@ impl Tenure {
             confirmed_at: Instant::now().into(),
             idle_check: Mutex::default(),
             has_write_same,
+            granules: limits.granules.filter(|_| lun.unmap).into(),
         };
         if let Some(sector) = lun.mark_sector {
             let offset = sector.saturating_mul(SECTOR_BYTES);
@@ -101,7 +111,7 @@ impl Tenure {
     /// Carries out an operation whose range has been checked.
     pub(super) async fn apply(&self, op: ArrayOp) -> Result<Bytes, Fault> {
         let _turn = self.classes[RequestClass::of(&op) as usize].acquire().await;
-        let mut read = Vec::new();
+        let mut read = Bytes::new();
         match op {
             ArrayOp::Write { offset, data, durable } => {
                 self.confirm_if_idle().await?;
@@ -111,17 +121,16 @@ impl Tenure {
                     return Ok(Bytes::new());
                 }
             }
-            ArrayOp::Read { offset, len } => {
-                for (at, step) in pieces(len, self.limits.transfer_bytes) {
-                    read.extend(self.run(&Command::read(offset + at, step)).await?);
-                }
-                if read.len() as u64 != len {
-                    return Err(Fault::Short);
-                }
-            }
-            ArrayOp::Zero { offset, len, durable } => {
+            ArrayOp::Read { offset, len } => read = self.read(offset, len).await?,
+            ArrayOp::Zero { offset, len, unmap, durable } => {
                 self.confirm_if_idle().await?;
-                self.zero(offset, len, durable).await?;
+                match self.granules.get().filter(|_| unmap) {
+                    Some(granules) => self.unmap(offset..offset + len, granules).await?,
+                    None => self.zero(offset, len).await?,
+                }
+                if durable {
+                    self.run(&Command::synchronize_cache()).await?;
+                }
             }
             ArrayOp::Flush => drop(self.run(&Command::synchronize_cache()).await?),
             ArrayOp::Fence | ArrayOp::Probe => {}
@@ -129,7 +138,15 @@ impl Tenure {
         // A reservation stops only writes, and a LUN that has been swapped in has none. Holding it
         // now proves that we held it all along.
         self.confirm().await?;
-        Ok(read.into())
+        Ok(read)
+    }
+
+    async fn read(&self, offset: u64, len: u64) -> Result<Bytes, Fault> {
+        let mut read = Vec::new();
+        for (at, step) in pieces(len, self.limits.transfer_bytes) {
+            read.extend(self.run(&Command::read(offset + at, step)).await?);
+        }
+        if read.len() as u64 == len { Ok(read.into()) } else { Err(Fault::Short) }
     }
 
     async fn write(&self, offset: u64, data: Bytes, durable: bool) -> Result<(), Fault> {
@@ -140,10 +157,10 @@ impl Tenure {
         Ok(())
     }
 
-    async fn zero(&self, offset: u64, len: u64, durable: bool) -> Result<(), Fault> {
+    async fn zero(&self, offset: u64, len: u64) -> Result<(), Fault> {
         for (at, step) in pieces(len, self.limits.write_same_bytes) {
             if self.has_write_same.get() {
-                match self.run(&Command::write_zeros(offset + at, step)).await {
+                match self.run(&Command::write_zeros(offset + at, step, false)).await {
                     Ok(_) => continue,
                     Err(Fault::Unsupported(_)) => self.has_write_same.set(false),
                     Err(fault) => return Err(fault),
@@ -151,10 +168,57 @@ impl Tenure {
             }
             self.write(offset + at, vec![0; step as usize].into(), false).await?;
         }
-        if durable {
-            self.run(&Command::synchronize_cache()).await?;
+        Ok(())
+    }
+
+    /// Unmaps the whole granules in a range, and makes sure that the rest reads as zeros. SBC says that
+    /// WRITE SAME zeroes all that it is given, but LIO passes it on as a discard, which need not.
+    async fn unmap(&self, range: Range<u64>, granules: Granules) -> Result<(), Fault> {
+        let whole = granules.whole_in(&range);
+        for (at, step) in pieces(whole.end - whole.start, granules.bytes_per_command) {
+            if !self.try_unmap(whole.start + at, step).await? {
+                self.zero(whole.start + at, step).await?;
+            }
+        }
+        // Writing to a granule that is not mapped would allocate it.
+        for edge in [range.start..whole.start, whole.end..range.end] {
+            if !self.reads_as_zeros(edge.clone()).await? {
+                self.zero(edge.start, edge.end - edge.start).await?;
+            }
         }
         Ok(())
+    }
+
+    /// Returns whether it worked. Once it has not, this session unmaps no more.
+    async fn try_unmap(&self, offset: u64, len: u64) -> Result<bool, Fault> {
+        if self.granules.get().is_none() {
+            return Ok(false);
+        }
+        let (end, checked) = (offset + len, len.min(UNMAP_CHECK_BYTES));
+        let (head, tail) = (offset..offset + checked, (end - checked).max(offset + checked)..end);
+        let why = match self.run(&Command::write_zeros(offset, len, true)).await {
+            Err(Fault::Unsupported(_)) => "it rejects WRITE SAME with the UNMAP bit",
+            Err(fault) => return Err(fault),
+            Ok(_) if self.reads_as_zeros(head).await? && self.reads_as_zeros(tail).await? => {
+                return Ok(true);
+            }
+            Ok(_) => "sectors that it has unmapped do not read as zeros",
+        };
+        if self.granules.take().is_some() {
+            tracing::warn!(lun = ?self.identity, "trims will not give space back to a thin LUN: {why}");
+        }
+        Ok(false)
+    }
+
+    async fn reads_as_zeros(&self, range: Range<u64>) -> Result<bool, Fault> {
+        for (at, step) in pieces(range.end - range.start, self.limits.transfer_bytes) {
+            match self.read(range.start + at, step).await {
+                Ok(data) if is_zeros(&data) => {}
+                Ok(_) | Err(Fault::Medium(_)) => return Ok(false),
+                Err(fault) => return Err(fault),
+            }
+        }
+        Ok(true)
     }
 
     /// Runs a command, and never sends it again without knowing that the reservation is still ours.

@@ -19,6 +19,8 @@ pub(crate) struct Lun {
     pub(super) number: u8,
     /// `abort=no` turns it off, for a target that has only plain PREEMPT.
     pub(super) abort: bool,
+    /// `unmap=no` turns it off, for a target whose unmapped sectors may not read as zeros.
+    pub(super) unmap: bool,
     /// `mark=SECTOR`: where the fence is copied to. `disk add` sets it.
     pub(super) mark_sector: Option<u64>,
     /// What every login must find there. It is kept beside the URI, and not in it.
@@ -74,12 +76,14 @@ impl Lun {
             target: target.to_owned(),
             number: number.parse().map_err(|_| BadUri("needs a LUN from 0 to 255"))?,
             abort: true,
+            unmap: true,
             mark_sector: None,
             identity,
         };
         for option in options.split_terminator('&') {
             match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
                 Some(("abort", "no", _)) => lun.abort = false,
+                Some(("unmap", "no", _)) => lun.unmap = false,
                 Some(("mark", _, Ok(sector))) => lun.mark_sector = Some(sector),
                 _ => return Err(BadUri("has an unknown option")),
             }
@@ -90,8 +94,9 @@ impl Lun {
     pub(super) fn to_stored(&self) -> String {
         let chap = self.chap.as_ref().map(|chap| format!("{}%{}@", chap.user, chap.password));
         let abort = (!self.abort).then(|| "abort=no".to_owned());
+        let unmap = (!self.unmap).then(|| "unmap=no".to_owned());
         let mark = self.mark_sector.map(|sector| format!("mark={sector}"));
-        let options = abort.into_iter().chain(mark).collect::<Vec<_>>().join("&");
+        let options = abort.into_iter().chain(unmap).chain(mark).collect::<Vec<_>>().join("&");
         let Self { portal, target, number, .. } = self;
         let uri =
             format!("iscsi://{}{portal}/{target}/{number}?{options}", chap.unwrap_or_default());

@@ -1,5 +1,7 @@
 //! What [`ArrayOp`] promises, for any kind of array. Each check starts on an unfenced volume.
 
+use std::ops::Range;
+
 use tandem_cluster::harness::{Valve, wait_until};
 use tandem_protocol::{ArrayError, ArrayOp};
 
@@ -15,14 +17,43 @@ pub fn reads_return_what_was_written_or_zeroed(array: &impl Array) {
     let request = ArrayOp::Write { offset: 512, data: data.clone().into(), durable: true };
     host.run(token, request).unwrap();
     host.run(token, write(20 * MIB - 512, 1, 1024)).unwrap();
-    host.run(token, ArrayOp::Zero { offset: 1024, len: 512, durable: true }).unwrap();
-    host.run(token, ArrayOp::Zero { offset: MIB, len: 19 * MIB, durable: false }).unwrap();
+    host.run(token, ArrayOp::Zero { offset: 1024, len: 512, unmap: true, durable: true }).unwrap();
+    host.run(token, ArrayOp::Zero { offset: MIB, len: 19 * MIB, unmap: true, durable: false })
+        .unwrap();
     host.run(token, ArrayOp::Flush).unwrap();
 
     data[512..1024].fill(0);
     data[MIB as usize - 512..].fill(0);
     assert!(host.read(token, 512, MIB) == data);
     assert!(host.read(token, 20 * MIB - 512, 1024) == [[0; 512], [1; 512]].concat());
+}
+
+pub fn a_trim_gives_space_back_and_zeroes_its_ragged_edges(array: &impl Array) {
+    let (mut host, token) = (array.host(), token(1, 0));
+    host.fence(token);
+    (0..16).for_each(|n| drop(host.run(token, write(n * MIB, 1, MIB as usize)).unwrap()));
+    host.run(token, ArrayOp::Flush).unwrap();
+    let before = array.allocated_bytes();
+    // The last was never written, and must not be allocated.
+    let trims = [512..1024, MIB - 1536..15 * MIB + 512, 16 * MIB + 512..32 * MIB - 512];
+    for Range { start, end } in trims.clone() {
+        let trim = ArrayOp::Zero { offset: start, len: end - start, unmap: true, durable: true };
+        host.run(token, trim).unwrap();
+    }
+    assert!(array.allocated_bytes() <= before - 13 * MIB);
+    let mut expected = [vec![1; 16 << 20], vec![0; 16 << 20]].concat();
+    trims.iter().for_each(|trim| expected[trim.start as usize..trim.end as usize].fill(0));
+    assert!((0..32).flat_map(|n| host.read(token, n * MIB, MIB)).eq(expected));
+}
+
+pub fn zeros_that_may_not_be_unmapped_are_allocated(array: &impl Array) {
+    let (mut host, token) = (array.host(), token(1, 0));
+    host.fence(token);
+    host.run(token, write(MIB, 1, 4096)).unwrap();
+    host.run(token, ArrayOp::Zero { offset: 512, len: 8 * MIB, unmap: false, durable: true })
+        .unwrap();
+    assert!(array.allocated_bytes() >= 8 * MIB);
+    assert!(host.read(token, MIB, 4096) == [0; 4096][..]);
 }
 
 pub fn invalid_requests_fail_and_harm_nothing(array: &impl Array) {
@@ -34,7 +65,7 @@ pub fn invalid_requests_fail_and_harm_nothing(array: &impl Array) {
         write(0, 1, MIB as usize + 512),
         write(1 << 50, 1, 512),
         ArrayOp::Read { offset: u64::MAX - 511, len: 1024 },
-        ArrayOp::Zero { offset: 0, len: u64::MAX - 511, durable: false },
+        ArrayOp::Zero { offset: 0, len: u64::MAX - 511, unmap: true, durable: false },
     ] {
         assert!(is_broken(&host.run(token, request)));
     }
@@ -58,7 +89,7 @@ pub fn a_fenced_host_can_do_nothing(array: &impl Array) {
         write(0, 1, 512),
         ArrayOp::Probe,
         ArrayOp::Read { offset: 0, len: 512 },
-        ArrayOp::Zero { offset: 0, len: 512, durable: false },
+        ArrayOp::Zero { offset: 0, len: 512, unmap: true, durable: false },
         ArrayOp::Flush,
         ArrayOp::Fence,
     ] {
@@ -162,6 +193,8 @@ macro_rules! contract_tests {
     ($start:expr) => {
         $crate::contract_tests!($start =>
             reads_return_what_was_written_or_zeroed
+            a_trim_gives_space_back_and_zeroes_its_ragged_edges
+            zeros_that_may_not_be_unmapped_are_allocated
             invalid_requests_fail_and_harm_nothing
             nothing_works_before_a_fence
             a_fenced_host_can_do_nothing

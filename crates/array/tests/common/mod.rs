@@ -5,6 +5,7 @@ pub mod contract;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -40,6 +41,9 @@ pub fn block_on<T>(future: impl Future<Output = T> + Send) -> T {
 /// Any kind of array, with one volume.
 pub trait Array {
     fn socket(&self) -> SocketAddr;
+
+    /// How much space the volume takes.
+    fn allocated_bytes(&self) -> u64;
 
     /// A new host, which reaches the array at `address`.
     fn host_via(&self, address: SocketAddr) -> Host;
@@ -176,6 +180,10 @@ impl TestArray {
 impl Array for TestArray {
     fn socket(&self) -> SocketAddr {
         self.config.listen
+    }
+
+    fn allocated_bytes(&self) -> u64 {
+        self.file("v.raw").metadata().unwrap().blocks() * 512
     }
 
     fn host_via(&self, address: SocketAddr) -> Host {

@@ -35,7 +35,7 @@ impl From<GuestError> for Errno {
 pub enum Command {
     Read { offset: u64, len: u64 },
     Write { offset: u64 },
-    Zero { offset: u64, len: u64 },
+    Zero { offset: u64, len: u64, unmap: bool },
     Flush,
     Disconnect,
 }
@@ -74,14 +74,15 @@ impl Request {
         };
         let zero_flags =
             if kind == CMD_WRITE_ZEROES { CMD_FLAG_NO_HOLE | CMD_FLAG_FAST_ZERO } else { 0 };
+        let unmap = flags & CMD_FLAG_NO_HOLE == 0;
         let command = match kind {
             CMD_DISC => Ok(Command::Disconnect),
             _ if flags & !(CMD_FLAG_FUA | zero_flags) != 0 => Err(Errno::Invalid),
             CMD_READ | CMD_WRITE if len > MAX_REQUEST_BYTES => Err(Errno::Invalid),
             CMD_READ => in_range(Command::Read { offset, len }, Errno::Invalid),
             CMD_WRITE => in_range(Command::Write { offset }, Errno::NoSpace),
-            CMD_TRIM => in_range(Command::Zero { offset, len }, Errno::Invalid),
-            CMD_WRITE_ZEROES => in_range(Command::Zero { offset, len }, Errno::NoSpace),
+            CMD_TRIM => in_range(Command::Zero { offset, len, unmap }, Errno::Invalid),
+            CMD_WRITE_ZEROES => in_range(Command::Zero { offset, len, unmap }, Errno::NoSpace),
             CMD_FLUSH => Ok(Command::Flush),
             _ => Err(Errno::Invalid),
         };

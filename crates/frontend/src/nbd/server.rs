@@ -218,8 +218,8 @@ impl Server {
             Ok(Command::Read { offset, len }) => {
                 self.enqueue(cookie, permit, GuestOp::Read { offset, len });
             }
-            Ok(Command::Zero { offset, len }) => {
-                self.enqueue(cookie, permit, GuestOp::Zero { offset, len });
+            Ok(Command::Zero { offset, len, unmap }) => {
+                self.enqueue(cookie, permit, GuestOp::Zero { offset, len, unmap });
             }
             Ok(Command::Flush) => self.enqueue(cookie, permit, GuestOp::Flush),
             Ok(Command::Write { offset }) => {

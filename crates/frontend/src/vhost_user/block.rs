@@ -92,6 +92,7 @@ pub enum Command {
     Zero {
         offset: u64,
         len: u64,
+        unmap: bool,
     },
     Flush,
     /// Nothing is left but to report this.
@@ -171,5 +172,6 @@ fn parse_zero(kind: u32, mut range: &[u8], export: &Export) -> Option<Command> {
         return Some(Command::Finish(Status::Unsupported));
     }
     let len = u64::from(sectors) * SECTOR_BYTES;
-    locate(sector, len, export).map(|offset| Command::Zero { offset, len })
+    let unmap = kind == VIRTIO_BLK_T_DISCARD || flags & VIRTIO_BLK_WRITE_ZEROES_FLAG_UNMAP != 0;
+    locate(sector, len, export).map(|offset| Command::Zero { offset, len, unmap })
 }

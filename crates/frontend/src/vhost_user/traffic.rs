@@ -121,7 +121,7 @@ impl Traffic {
     ) -> Result<usize, Fault> {
         let (op, copied_bytes) = match request.command {
             Command::Read { offset, len } => (GuestOp::Read { offset, len }, 0),
-            Command::Zero { offset, len } => (GuestOp::Zero { offset, len }, 0),
+            Command::Zero { offset, len, unmap } => (GuestOp::Zero { offset, len, unmap }, 0),
             Command::Flush => (GuestOp::Flush, 0),
             Command::Finish(status) => return device.complete(request, status).map(|()| 0),
             Command::Write { offset, len } => {

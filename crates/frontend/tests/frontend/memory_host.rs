@@ -64,7 +64,7 @@ impl State {
             GuestOp::Write { offset, data } => {
                 disk[range(*offset, data.len() as u64)].copy_from_slice(data);
             }
-            GuestOp::Zero { offset, len } => disk[range(*offset, *len)].fill(0),
+            GuestOp::Zero { offset, len, .. } => disk[range(*offset, *len)].fill(0),
             GuestOp::Flush => {}
             GuestOp::Arrive => self.arrivals += 1,
         }

@@ -37,6 +37,8 @@ const CHANGE_STEP_BLOCKS: usize = 4096;
 /// ```text
 /// | zero: 1 | dirty: 1 | the record's first block, modulo 8: 3 | sequence number: 48 |
 /// ```
+///
+/// Zeros have no first block, and use its lowest bit to say that they must be allocated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version(u64);
 
@@ -47,6 +49,7 @@ impl Version {
     const RECORD_BLOCKS: u64 = MAX_DATA_SECTORS / BLOCK_SECTORS;
     const DIRTY: u64 = 1 << 51;
     const ZERO: u64 = 1 << 52;
+    const ALLOCATED: u64 = 1 << Self::START_SHIFT;
 
     /// An invalidation record has none.
     fn of(meta: &RecordMeta) -> Option<Self> {
@@ -57,6 +60,7 @@ impl Version {
                 (range.start.0 / BLOCK_SECTORS % Self::RECORD_BLOCKS) << Self::START_SHIFT
             }
             Kind::Zero => Self::ZERO,
+            Kind::AllocatedZero => Self::ZERO | Self::ALLOCATED,
             Kind::Invalidate => return None,
         };
         Some(Self(seqs.start.0 | shape | dirty))
@@ -75,6 +79,15 @@ impl Version {
     /// Whether it reads as zeros, so that there is no need to fetch the record.
     pub fn is_zero(self) -> bool {
         self.0 & Self::ZERO != 0
+    }
+
+    /// The kind of its record.
+    pub fn kind(self) -> Kind {
+        match (self.is_zero(), self.0 & Self::ALLOCATED != 0) {
+            (false, _) => Kind::Data,
+            (true, false) => Kind::Zero,
+            (true, true) => Kind::AllocatedZero,
+        }
     }
 
     /// The bytes of the record in which to look for `part` of the disk. They are the right ones if
@@ -216,12 +229,14 @@ impl Index {
         range.start..block.map_or(end, |(block, _)| Sector(block * BLOCK_SECTORS))
     }
 
-    /// Where the dirty zeros at the start of a range end, whichever records they are from. It
-    /// looks no further than one step of a search does.
+    /// Where the dirty zeros of one kind at the start of a range end, whichever records they are
+    /// from. It looks no further than one step of a search does.
     pub fn end_of_dirty_zeros(&self, range: Range<Sector>) -> Sector {
-        let mut end = range.start;
+        let (mut end, mut kind) = (range.start, None);
         for Piece { range, version } in self.pieces(range).take(SEARCH_STEP_EXTENTS) {
-            if range.start != end || !version.is_zero() || !version.is_dirty() {
+            let is_alike =
+                version.is_zero() && *kind.get_or_insert(version.kind()) == version.kind();
+            if range.start != end || !is_alike || !version.is_dirty() {
                 break;
             }
             end = range.end;

@@ -61,8 +61,9 @@ pub enum ArrayOp {
     Read { offset: u64, len: u64 },
     /// Write. Unless `durable`, a power loss may undo it until the next flush.
     Write { offset: u64, data: Bytes, durable: bool },
-    /// Write up to 1 GiB of zeros, on the same terms.
-    Zero { offset: u64, len: u64, durable: bool },
+    /// Write up to 1 GiB of zeros, on the same terms. With `unmap` a thin volume gives back what
+    /// space it can. Either way every sector then reads as zeros.
+    Zero { offset: u64, len: u64, unmap: bool, durable: bool },
     /// Make durable every write to the volume that completed before this was sent, and every
     /// write that landed under an earlier fence.
     Flush,

@@ -69,8 +69,9 @@ pub enum GuestOp {
     Read { offset: u64, len: u64 },
     /// Write. It is durable when answered, so FUA adds nothing.
     Write { offset: u64, data: Bytes },
-    /// Trim or write zeros, of any length. Either way the range then reads as zeros.
-    Zero { offset: u64, len: u64 },
+    /// Trim or write zeros, of any length. Either way the range then reads as zeros. Unless
+    /// `unmap`, the guest wants it to have space on the array.
+    Zero { offset: u64, len: u64, unmap: bool },
     /// Always succeeds, at once: every answered write is already durable.
     Flush,
     /// The guest has started to run here. Finishes a migration to this host, as a write would.

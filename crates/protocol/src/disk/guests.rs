@@ -18,7 +18,7 @@ fn sectors(op: &GuestOp, size_bytes: u64) -> Option<Range<Sector>> {
     let (offset, len, limit) = match op {
         GuestOp::Read { offset, len } => (*offset, *len, MAX_REQUEST_BYTES),
         GuestOp::Write { offset, data } => (*offset, data.len() as u64, MAX_REQUEST_BYTES),
-        GuestOp::Zero { offset, len } => (*offset, *len, u64::MAX),
+        GuestOp::Zero { offset, len, .. } => (*offset, *len, u64::MAX),
         GuestOp::Flush | GuestOp::Arrive => (0, 0, 0),
     };
     let end = offset.checked_add(len).filter(|end| *end <= size_bytes && len <= limit)?;

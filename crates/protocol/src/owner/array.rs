@@ -39,15 +39,6 @@ impl ArrayOp {
         Self::Read { offset: range.start.0 * SECTOR_BYTES, len: range.bytes() }
     }
 
-    /// Without data, it writes zeros.
-    pub(super) fn write(range: &Range<Sector>, data: Option<Bytes>, durable: bool) -> Self {
-        let offset = range.start.0 * SECTOR_BYTES;
-        match data {
-            Some(data) => Self::Write { offset, data, durable },
-            None => Self::Zero { offset, len: range.bytes(), durable },
-        }
-    }
-
     /// What it does and where, for the operator.
     fn describe(&self) -> String {
         match self {

@@ -4,6 +4,9 @@
 //! it can reach. Gaps are bridged with cached clean data or, when the array has reads to spare,
 //! with what the array already has there.
 //!
+//! Trims go to the array as trims, however short, so that they allocate nothing on a thin volume.
+//! Only one that lies between the dirty data of one write is written as zeros.
+//!
 //! A write that meets a bad sector is halved until the blocks that the array will not take are
 //! known. Those are appended to the log again, so they stay dirty and protected, but do not hold
 //! the watermark back.
@@ -15,12 +18,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tandem_log::index::{BLOCK_SECTORS, Piece, Search, Version};
-use tandem_log::record::MAX_RANGE_SECTORS;
+use tandem_log::record::{Kind, MAX_RANGE_SECTORS};
 use tandem_log::{Sector, Seq, Span};
 
 use super::array::{Failure, OPERATION_SECTORS};
 use super::fetch::{Part, join};
 use super::locks::Mode;
+use super::payload::Payload;
 use super::{Owner, Phase};
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, Steps, yield_now};
@@ -64,7 +68,7 @@ struct Written {
 }
 
 enum Plan {
-    Zeros,
+    Zeros(Kind),
     /// Clean parts come from flash.
     Merge(Vec<Part>),
     /// Clean parts come from the array.
@@ -155,12 +159,13 @@ impl Owner {
             return None;
         }
         let zeros = reach.start..self.loaded_index().end_of_dirty_zeros(reach.clone());
-        if zeros.sectors() >= OPERATION_SECTORS {
-            return Some((zeros, Plan::Zeros));
+        if version.kind() == Kind::Zero || zeros.sectors() >= OPERATION_SECTORS {
+            return Some((zeros, Plan::Zeros(version.kind())));
         }
         let mut parts = self.parts(&(reach.start..reach.start + OPERATION_SECTORS));
-        let dirty_end =
-            |parts: &[Part]| parts.iter().rposition(Part::is_dirty).map_or(0, |at| at + 1);
+        let needs_space =
+            |part: &Part| part.version.is_some_and(|it| it.is_dirty() && it.kind() != Kind::Zero);
+        let dirty_end = |parts: &[Part]| parts.iter().rposition(needs_space).map_or(0, |at| at + 1);
         let at_hand =
             |part: &Part| part.is_dirty() || part.version.is_some_and(|it| self.is_local(it));
         let bridged = dirty_end(&parts[..parts.iter().take_while(|part| at_hand(part)).count()]);
@@ -180,10 +185,11 @@ impl Owner {
         before: Seq,
         pass: &Pass,
     ) -> Option<()> {
-        let write =
-            async |range, data| self.write_around_bad_sectors(range, data, before, pass).await;
+        let write = async |range, kind, data| {
+            self.write_around_bad_sectors(Payload { range, kind, data }, before, pass).await
+        };
         let parts = match plan {
-            Plan::Zeros => return write(range, None).await,
+            Plan::Zeros(kind) => return write(range, kind, Bytes::new()).await,
             Plan::Merge(mut parts) => {
                 self.gather(&mut parts, Urgency::Background).await;
                 parts
@@ -208,28 +214,23 @@ impl Owner {
         for run in
             parts.split(|part| part.data.is_none()).filter(|run| run.iter().any(Part::is_dirty))
         {
-            write(run[0].range.start..run[run.len() - 1].range.end, Some(join(run))).await?;
+            write(run[0].range.start..run[run.len() - 1].range.end, Kind::Data, join(run)).await?;
         }
         parts.iter().all(|part| part.data.is_some() || !part.is_dirty()).then_some(())
     }
 
-    /// Writes data, or else zeros, that was chosen at the commit point `before`.
+    /// Writes what was chosen at the commit point `before`.
     async fn write_around_bad_sectors(
         &self,
-        range: Range<Sector>,
-        data: Option<Bytes>,
+        payload: Payload,
         before: Seq,
         pass: &Pass,
     ) -> Option<()> {
-        let slice = |part: &Range<Sector>| {
-            let skip = (range.start..part.start).bytes() as usize;
-            data.as_ref().map(|data| data.slice(skip..skip + part.bytes() as usize))
-        };
-        let (mut next, mut later) = (Some(range.clone()), Vec::new());
+        let (mut next, mut later) = (Some(payload.range.clone()), Vec::new());
         while let Some(part) = next.take().or_else(|| later.pop()) {
             self.fenced().await;
             let asked = self.node.now();
-            match self.attempt(ArrayOp::write(&part, slice(&part), false)).await {
+            match self.attempt(payload.slice(part.clone()).to_request(false)).await {
                 Ok((_, token)) => {
                     self.node.share.wrote_in(self.node.now() - asked);
                     pass.unflushed.borrow_mut().push(Written { range: part, before, token });
@@ -238,7 +239,7 @@ impl Owner {
                 Err(Failure::Medium) if pass.unwritable_blocks.get() < MAX_UNWRITABLE_BLOCKS => {
                     if let Some(middle) = middle_block_boundary(&part) {
                         later.extend([middle..part.end, part.start..middle]);
-                    } else if self.relog(&part, slice, before, pass).await.is_none() {
+                    } else if self.relog(payload.slice(part), before, pass).await.is_none() {
                         pass.rejected.set(true);
                     }
                 }
@@ -253,13 +254,8 @@ impl Owner {
 
     /// Gives new records to what is dirty in an unwritable block and older than `before`. The
     /// caller's lock keeps write-throughs out.
-    async fn relog(
-        &self,
-        block: &Range<Sector>,
-        data_of: impl Fn(&Range<Sector>) -> Option<Bytes>,
-        before: Seq,
-        pass: &Pass,
-    ) -> Option<()> {
+    async fn relog(&self, payload: Payload, before: Seq, pass: &Pass) -> Option<()> {
+        let block = &payload.range;
         let oldest_piece = || {
             let index = self.loaded_index();
             index
@@ -280,7 +276,7 @@ impl Owner {
             if self.phase() != Phase::Serving || !self.can_commit() {
                 return None;
             }
-            self.log_and_commit(range.clone(), data_of(&range)).await;
+            self.log_and_commit(payload.slice(range)).await;
         }
     }
 

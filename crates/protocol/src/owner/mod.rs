@@ -14,6 +14,7 @@ mod lease;
 mod load;
 mod locks;
 mod membership;
+mod payload;
 mod read;
 mod reopen;
 mod repair;

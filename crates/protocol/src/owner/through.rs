@@ -10,20 +10,20 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use bytes::Bytes;
 use futures_channel::oneshot;
 use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
-use tandem_log::{SECTOR_BYTES, Sector, Span};
+use tandem_log::{SECTOR_BYTES, Sector};
 
 use super::array::{Backoff, MediumError, OPERATION_SECTORS};
 use super::locks::{Lock, Mode};
+use super::payload::Payload;
 use super::write::Waiter;
 use super::{NotLoaded, Owner, Phase};
 use crate::rules::{Rule, holds};
 use crate::task::yield_now;
 use crate::write::admission::WritePart;
 use crate::write::cut;
-use crate::{ArrayOp, MAX_ARRAY_BYTES, Policy};
+use crate::{MAX_ARRAY_BYTES, Policy};
 
 /// How a write-through shares the array with destage.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,25 +42,23 @@ enum Stored {
 }
 
 impl Owner {
-    /// Writes a guest's data in place, or zeros if there is none, and then answers the guest.
+    /// Writes a guest's data or zeros in place, and then answers the guest.
     pub(super) async fn write_through(
         self: Rc<Self>,
         whole: WritePart,
-        data: Option<Bytes>,
+        payload: Payload,
         priority: Priority,
     ) {
         self.progress.until(|| self.writes.borrow().admission.is_next_to_finish(&whole)).await;
         self.node.counters.borrow_mut().write_throughs += 1;
-        let limit = match (&data, priority) {
-            (None, _) => MAX_RANGE_SECTORS,
-            (Some(_), Priority::AheadOfDestage) => MAX_ARRAY_BYTES / SECTOR_BYTES,
-            (Some(_), Priority::BesideDestage) => OPERATION_SECTORS,
+        let limit = match (payload.has_data(), priority) {
+            (false, _) => MAX_RANGE_SECTORS,
+            (true, Priority::AheadOfDestage) => MAX_ARRAY_BYTES / SECTOR_BYTES,
+            (true, Priority::BesideDestage) => OPERATION_SECTORS,
         };
-        let mut rest = data;
         for part in cut(whole.range.clone(), limit) {
-            let data = rest.as_mut().map(|rest| rest.split_to(part.bytes() as usize));
             let _lock = self.lock_for_write_through(&part).await;
-            let write = self.write_in_place(&part, data);
+            let write = self.write_in_place(payload.slice(part.clone()));
             let stored = if priority == Priority::BesideDestage {
                 let timed = async {
                     let asked = self.node.now();
@@ -110,18 +108,16 @@ impl Owner {
 
     /// Writes durably to the array. A failed write may have landed in part, so the caller keeps its
     /// lock until this returns.
-    async fn write_in_place(&self, range: &Range<Sector>, data: Option<Bytes>) -> Stored {
-        let write = ArrayOp::write(range, data.clone(), true);
+    async fn write_in_place(&self, payload: Payload) -> Stored {
+        let write = payload.to_request(true);
         let mut backoff = Backoff::default();
         while let Err(MediumError) = self.retry_unless_medium_error(write.clone()).await {
             // A disk with the write-through policy promises that the volume has what it acknowledges.
             if self.entry().spec.policy == Policy::WriteBack && self.can_commit() {
-                let limit = if data.is_some() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS };
-                let mut rest = data;
-                for part in cut(range.clone(), limit) {
-                    let data = rest.as_mut().map(|rest| rest.split_to(part.bytes() as usize));
+                let limit = if payload.has_data() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS };
+                for part in cut(payload.range.clone(), limit) {
                     self.progress.until(|| self.write_path().has_room_to_append()).await;
-                    self.log_and_commit(part, data).await;
+                    self.log_and_commit(payload.slice(part)).await;
                 }
                 return Stored::InLog;
             }
@@ -131,10 +127,9 @@ impl Owner {
         Stored::InPlace
     }
 
-    /// Appends a record of data, or else of zeros, and waits until it commits.
-    pub(super) async fn log_and_commit(&self, range: Range<Sector>, data: Option<Bytes>) {
-        let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
-        self.append_and_commit(kind, range, &data.unwrap_or_default()).await;
+    /// Appends a record of data or zeros, and waits until it commits.
+    pub(super) async fn log_and_commit(&self, Payload { range, kind, data }: Payload) {
+        self.append_and_commit(kind, range, &data).await;
     }
 
     /// Callers go on to acknowledge a write, so this must never return without the commit. If the

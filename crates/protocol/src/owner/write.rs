@@ -21,6 +21,7 @@ use tandem_log::draft::MAX_DRAFT_SECTORS;
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span};
 
+use super::payload::Payload;
 use super::send_window::{SendWindow, Traffic};
 use super::through::Priority;
 use super::{Owner, Phase};
@@ -224,8 +225,7 @@ impl WritePath<'_> {
         self.probe(|| Probe::Appended { write: admission.id(key), seq: commits.next(), copies });
         let first_step = |range| self.owner.index.borrow().first_step(range);
         let (part, data) = self.state.admission.take_record(key, first_step);
-        let kind = if data.is_some() { Kind::Data } else { Kind::Zero };
-        let header = self.next_header(kind, part.range.clone());
+        let header = self.next_header(self.state.admission.kind(key), part.range.clone());
         let log_bytes = header.meta.seqs.bytes();
         let (record, staged) = match self.state.staging.next_of(key) {
             Some(staged) => {
@@ -249,7 +249,9 @@ impl WritePath<'_> {
             0,
         );
         let owner = self.owner.disk.claim().expect("a claim that serves is its disk's claim");
-        owner.spawn(Urgency::Guest, |owner| owner.write_through(part, data, priority));
+        let kind = self.state.admission.kind(key);
+        let payload = Payload { range: part.range.clone(), kind, data: data.unwrap_or_default() };
+        owner.spawn(Urgency::Guest, |owner| owner.write_through(part, payload, priority));
     }
 
     fn charge(&mut self, writes: u64, log_bytes: u64) {

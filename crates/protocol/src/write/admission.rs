@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use slab::Slab;
 use tandem_log::draft::{Draft, MAX_DRAFT_SECTORS};
-use tandem_log::record::MAX_DATA_SECTORS;
+use tandem_log::record::{Kind, MAX_DATA_SECTORS};
 use tandem_log::{Sector, Span};
 
 use super::cut;
@@ -192,6 +192,15 @@ impl Admission {
         }
         let data = write.data(&range);
         (WritePart { key, range, window_bytes: 0 }, data)
+    }
+
+    /// The kind of record that a write makes.
+    pub fn kind(&self, key: WriteKey) -> Kind {
+        match self.writes[key.0].request.op {
+            GuestOp::Zero { unmap: true, .. } => Kind::Zero,
+            GuestOp::Zero { unmap: false, .. } => Kind::AllocatedZero,
+            _ => Kind::Data,
+        }
     }
 
     /// The request that a write came as.

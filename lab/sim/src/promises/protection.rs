@@ -89,7 +89,7 @@ impl Protection {
                 write.mark(sector..sector + 1, mark);
             }
         } else if let Ok(Header { disk, meta, .. }) = Header::peek(bytes)
-            && meta.kind == Kind::Zero
+            && matches!(meta.kind, Kind::Zero | Kind::AllocatedZero)
         {
             self.mark_zeros(disk, meta.range.start.0..meta.range.end.0, mark);
         }

@@ -129,7 +129,9 @@ impl World {
             Ask::Write(at) => {
                 GuestOp::Write { offset: offset(&at), data: Stamp::fill(disk, id, at) }
             }
-            Ask::Zero(at) => GuestOp::Zero { offset: offset(&at), len: len(&at) },
+            Ask::Zero(at) => {
+                GuestOp::Zero { offset: offset(&at), len: len(&at), unmap: !id.0.is_multiple_of(3) }
+            }
             Ask::Flush => GuestOp::Flush,
             Ask::Arrive => GuestOp::Arrive,
         };

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -93,6 +94,11 @@ impl San {
     /// The file behind the LUN.
     pub fn lun_path(&self) -> PathBuf {
         self.dir.path().join("lun.raw")
+    }
+
+    /// How much space the LUN takes. It is thin.
+    pub fn allocated_bytes(&self) -> Result<u64> {
+        Ok(self.lun_path().metadata()?.blocks() * 512)
     }
 
     fn kill(&mut self) {
