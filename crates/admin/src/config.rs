@@ -166,6 +166,8 @@ pub enum ConfigError {
     NoSuchHost(HostId),
     #[error("the config has no [array] section: add one, or use `disk add` for a SAN's volume")]
     NoArray,
+    #[error("the config has tls = false, so this cluster has no keys")]
+    NoTls,
 }
 
 impl Config {

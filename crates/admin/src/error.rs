@@ -7,6 +7,7 @@ use tandem_log::HostId;
 use tandem_protocol::VolumeId;
 
 use crate::config::ConfigError;
+use crate::operations::Finding;
 
 /// Why an operation failed.
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +85,19 @@ pub enum Error {
     Refused { host: HostId, message: String },
     #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]
     StillRunning(HostId),
+    #[error(
+        "{host}'s key is revoked, but not yet everywhere. Mend this, and repeat the command:{}",
+        lines(findings)
+    )]
+    StillAdmitted { host: HostId, findings: Vec<Finding> },
+    #[error(
+        "{host}'s flash is retired, but its key cannot be revoked: {cause}. To leave the key valid, pass --keep-key"
+    )]
+    KeyNotRevoked { host: HostId, cause: tandem_tls::TlsError },
+    #[error("that step is not the next: run `tandem certs rotate {0}` first")]
+    RotationStep(&'static str),
+    #[error("this step would cut machines off. Mend them first; --force passes over those that do not answer:{}", lines(.0))]
+    NotReadyToRotate(Vec<Finding>),
     #[error("{0} was retired: choose another host, or start it with new flash")]
     Retired(HostId),
     #[error(
@@ -94,6 +108,10 @@ pub enum Error {
     StillAttached { host: HostId, disks: Vec<String> },
     #[error("gave up after {}: {waiting}. What was started goes on. Look at `tandem status`, and repeat the command to go on waiting", format_duration(*after))]
     TimedOut { after: Duration, waiting: String },
+}
+
+fn lines(findings: &[Finding]) -> String {
+    findings.iter().map(|finding| format!("\n  {finding}")).collect()
 }
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -2,6 +2,7 @@
 //! that the command line is made of.
 
 pub mod api;
+pub mod certificates;
 pub mod config;
 mod error;
 pub mod operations;

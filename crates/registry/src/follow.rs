@@ -89,6 +89,22 @@ pub(crate) async fn next_response(stream: &mut WatchResponseStream) -> Result<Wa
 }
 
 impl Registry {
+    /// Calls `look` on each new connection and after each change of `key`, for as long as this is
+    /// polled.
+    pub(crate) async fn follow_key(&self, key: String, look: impl AsyncFn() -> Result<()>) {
+        let session = async |link: EtcdConnection| {
+            let mut client = link.client.clone();
+            let (_requests, mut responses) =
+                link.expect(TIMEOUT, client.watch(&*key, None)).await?.split();
+            // The first response confirms the watch, so no change falls before the first look.
+            while !next_response(&mut responses).await?.canceled() {
+                look().await?;
+            }
+            Ok(())
+        };
+        self.persist(&key, |link| Box::pin(session(link))).await;
+    }
+
     /// Reports the entries of `watches` for as long as this is polled. Each new connection reports
     /// them all again, and then their changes in rising order.
     pub async fn follow_disks(&self, watches: &Watches, report: impl Fn(Stored)) {

@@ -4,6 +4,7 @@
 //! cluster/ids/ID        empty; a host uses no etcd that lacks the id on its flash
 //! cluster/admission     the era whose entries may change, or why none may
 //! last-recovery         the era of the last recovery that began
+//! revoked-keys          the revocation list, in PEM
 //! disks/ID              the entry, or a removed disk's tombstone
 //! names/NAME            ID; made and removed with the entry
 //! volumes/PLACE         NAME; likewise, so that no volume serves two disks
@@ -42,6 +43,10 @@ impl Keys {
 
     pub fn last_recovery(&self) -> String {
         format!("{}/last-recovery", self.prefix)
+    }
+
+    pub fn revocations(&self) -> String {
+        format!("{}/revoked-keys", self.prefix)
     }
 
     pub fn disks(&self) -> String {

@@ -15,6 +15,7 @@ mod link;
 mod liveness;
 mod members;
 mod rebuild;
+mod revocations;
 mod scan;
 
 use tandem_log::{ClusterId, FlashId, HostId};
@@ -25,6 +26,7 @@ pub use follow::Watches;
 pub use hosts::{Fleet, HostRecord, Member};
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};
+pub use revocations::PublishedList;
 
 /// Why the registry could not do as it was asked.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +45,11 @@ pub enum Error {
     Unreadable { key: String, cause: String },
     #[error("{host}'s flash {flash} was retired: erase it, and {host} will join as an empty host")]
     Retired { host: HostId, flash: FlashId },
+    #[error(
+        "{0}'s key was retired or revoked: make a new one with `tandem host bundle {0}`, and unpack \
+         it on this machine. If {0} was retired, erase its flash too"
+    )]
+    Revoked(HostId),
     #[error(
         "another daemon is running as {host}, at {peer}, and is renewing its lease in etcd: stop \
          that one first, or give this machine a name of its own"

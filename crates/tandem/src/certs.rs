@@ -1,34 +1,116 @@
 //! `tandem certs`.
 
 use serde_json::json;
-use tandem_tls::{Authority, Role};
+use tandem_admin::operations::{Finding, RotationStep};
+use tandem_log::HostId;
 
 use crate::global::Global;
+use crate::operate::{CHANGE_LIMIT, act, look};
 use crate::tables;
 
-pub fn run(global: &Global) -> anyhow::Result<()> {
-    let config = global.load_config()?;
-    let mut wanted = vec![(Role::Admin, vec![]), (Role::Monitor, vec![])];
-    wanted.push((Role::Etcd, config.etcd.addresses().collect()));
-    wanted.extend(config.array.iter().map(|array| (Role::Array, vec![&*array.address])));
-    wanted.extend(config.hosts.iter().map(|(name, host)| (Role::Host(*name), vec![&*host.admin])));
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+}
 
-    let authority = Authority::open(&config.certs)?;
-    let mut issued = Vec::new();
-    for (role, addresses) in wanted {
-        let names: Vec<_> = addresses.into_iter().map(without_port).collect();
-        issued.push((role.to_string(), authority.issue(role, &names)?));
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Try every port with keys that it must admit, and with keys that it must refuse
+    Check,
+    /// Revoke a host's key, and keep its flash. Its daemon stops until it has a new bundle
+    Revoke {
+        /// The host
+        host: HostId,
+    },
+    /// Replace the authority and every key, in three steps, while the cluster runs
+    Rotate {
+        step: Step,
+        /// Go on without machines that do not answer. They are shut out until they have a new bundle
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Step {
+    /// Make a new authority, and trust it beside the old one
+    Begin,
+    /// Replace every key by one from the new authority
+    Switch,
+    /// Stop trusting the old authority
+    Finish,
+}
+
+pub fn run(global: &Global, Args { command }: Args) -> anyhow::Result<()> {
+    match command {
+        None => issue(global),
+        Some(Command::Check) => check(global),
+        Some(Command::Revoke { host }) => {
+            let silent = act(global, CHANGE_LIMIT, async |it| it.revoke_key(host).await)?;
+            global
+                .confirm(host.as_str(), &format!("has had {}", describe_revocation(host, &silent)))
+        }
+        Some(Command::Rotate { step, force }) => rotate(global, step, force),
     }
+}
+
+pub fn describe_revocation(host: HostId, silent: &[Finding]) -> String {
+    let unchecked: String = silent.iter().map(|it| format!("Not checked: {it}.\n")).collect();
+    format!(
+        "its key revoked; `tandem host bundle {host}` makes a new one.\n{unchecked}\
+         etcd keeps connections that are open: if the key may be in other hands, restart its members in turn"
+    )
+}
+
+fn issue(global: &Global) -> anyhow::Result<()> {
+    let config = global.load_config()?;
+    let issued = config.issue_certificates(&config.authority()?)?;
     let documents = issued.iter().map(|(role, paths)| {
-        json!({ "role": role, "ca": paths.ca, "cert": paths.cert, "key": paths.key })
+        json!({ "role": role.to_string(), "ca": paths.ca, "cert": paths.cert, "key": paths.key })
     });
     global.print(&json!({ "certificates": documents.collect::<Vec<_>>() }), |_| {
-        let rows = issued.iter().map(|(role, it)| [role.clone(), it.cert.display().to_string()]);
-        let advice = "Give each machine ca.crt and its own .crt and .key. Keep ca.key here.";
+        let rows =
+            issued.iter().map(|(role, it)| [role.to_string(), it.cert.display().to_string()]);
+        let advice =
+            "`tandem host bundle` packs each machine's files. Keep ca.key and admin.key here.";
         format!("{}\n{advice}", tables::align(rows))
     })
 }
 
-fn without_port(address: &str) -> String {
-    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']).to_owned()
+fn check(global: &Global) -> anyhow::Result<()> {
+    let findings = look(global, async |it| it.check_keys().await)?;
+    global.print(&json!({ "findings": findings }), |_| match &findings[..] {
+        [] => "Every port admits the keys that it should, and no others.".into(),
+        _ => findings.iter().map(|finding| format!("{finding}\n")).collect(),
+    })?;
+    anyhow::ensure!(findings.is_empty(), "mend those ports, and check again");
+    Ok(())
+}
+
+fn rotate(global: &Global, step: Step, force: bool) -> anyhow::Result<()> {
+    let (step, done, more, next) = match step {
+        Step::Begin => (
+            RotationStep::Begin,
+            "The new authority is in ca.crt.",
+            "give Prometheus that file, and restart etcd's members in turn",
+            "tandem certs rotate switch",
+        ),
+        Step::Switch => (
+            RotationStep::Switch,
+            "Every key has been replaced.",
+            "and give Prometheus the new monitor.crt and monitor.key",
+            "tandem certs rotate finish",
+        ),
+        Step::Finish => (
+            RotationStep::Finish,
+            "The old authority is no longer in ca.crt.",
+            "give Prometheus that file, and restart etcd's members in turn",
+            "tandem certs check",
+        ),
+    };
+    act(global, CHANGE_LIMIT, async |it| it.rotate(step, force).await)?;
+    global.print(&json!({ "next": next }), |_| {
+        format!("{done} Give every machine a new bundle, {more}. Then run `{next}`.")
+    })
 }

@@ -10,7 +10,7 @@ use tandem_log::HostId;
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act};
 use crate::tables::{align, known};
-use crate::{daemon, trace};
+use crate::{bundle, certs, daemon, trace};
 
 /// How long a host has to answer once its trace is over.
 const TRACE_SLACK: Duration = Duration::from_secs(20);
@@ -23,6 +23,8 @@ pub enum Command {
         #[arg(env = "TANDEM_HOST")]
         name: Option<HostId>,
     },
+    /// Pack a machine's config and keys into a tar archive, to be unpacked in its /etc/tandem
+    Bundle(bundle::Args),
     /// Watch a host's writes for a while, and say where the slowest waited
     Trace {
         /// The host
@@ -49,16 +51,20 @@ pub enum Command {
         /// The host
         name: HostId,
     },
-    /// Declare that a host and its flash are gone for good
+    /// Declare that a host and its flash are gone for good, and revoke its key
     Retire {
         /// The host
         name: HostId,
+        /// Give up only its flash, because the machine stays in service
+        #[arg(long)]
+        keep_key: bool,
     },
 }
 
 pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run { name } => daemon::run(global, name.map_or_else(machine_name, Ok)?),
+        Command::Bundle(args) => bundle::run(global, args),
         Command::Trace { name, span } => {
             let report = act(global, span + TRACE_SLACK, async |it| it.trace(name, span).await)?;
             global.print(&report, trace::text)
@@ -73,9 +79,15 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             act(global, CHANGE_LIMIT, async |it| it.resume(name).await)?;
             global.confirm(name.as_str(), "is in service")
         }
-        Command::Retire { name } => {
-            act(global, CHANGE_LIMIT, async |it| it.retire(name).await)?;
-            global.confirm(name.as_str(), "is retired; it can join again only with new flash")
+        Command::Retire { name, keep_key } => {
+            let revoked = act(global, CHANGE_LIMIT, async |it| match keep_key {
+                true => it.retire_flash(name).await.map(|()| None),
+                false => it.retire(name).await,
+            })?;
+            let key = revoked.map(|silent| certs::describe_revocation(name, &silent));
+            let key = key.map(|it| format!(".\nIt has had {it}")).unwrap_or_default();
+            let outcome = format!("is retired; it can join again only with new flash{key}");
+            global.confirm(name.as_str(), &outcome)
         }
     }
 }

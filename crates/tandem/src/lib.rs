@@ -3,6 +3,7 @@
 //! It is a library so that `tandem-lab` can share its options, and so that the end-to-end tests can
 //! have Cargo build it for them.
 
+mod bundle;
 mod certs;
 mod daemon;
 mod disk;
@@ -51,8 +52,8 @@ enum Command {
     Host(host::Command),
     /// Rebuild etcd from the hosts' flash and the array, after it was lost or restored
     Recover(recover::Args),
-    /// Make or renew the certificates of everything in the config
-    Certs,
+    /// Make or renew the certificates of everything in the config; check, revoke or rotate them
+    Certs(certs::Args),
     /// Check the config, and print it with its defaults filled in
     Config,
     /// Verify every record on a host's flash, and list what is there
@@ -77,7 +78,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Recover(args) => recover::run(&global, args),
         Command::Top => top::run(&global),
         Command::Manual(command) => manual::run::<Cli>(command),
-        Command::Certs => certs::run(&global),
+        Command::Certs(args) => certs::run(&global, args),
         Command::Inspect(args) => inspect::run(&global, &args),
         Command::LibvirtHook(args) => libvirt::run(&global, args),
         Command::VhostRelay => daemon::relay::run(&global),

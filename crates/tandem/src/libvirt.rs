@@ -13,7 +13,7 @@ use tandem_log::HostId;
 
 use crate::global::Global;
 use crate::host::machine_name;
-use crate::operate::{CHANGE_LIMIT, act};
+use crate::operate::act_as_host;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,7 +60,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 
     let disks = sockets.iter().filter_map(|socket| disk_at(socket_dir, Path::new(socket)));
     let follow_one = |disk| {
-        act(global, CHANGE_LIMIT, async |operator| follow(operator, disk, host, moment).await)
+        act_as_host(global, host, async |operator| follow(operator, disk, host, moment).await)
             .with_context(|| format!("disk {disk} of guest {}", args.guest))
     };
     // One disk's failure must not leave the others half moved.

@@ -1,11 +1,14 @@
 //! Runs one operation for the command line: bounded by `--timeout`, with progress on stderr.
 
 use std::convert::Infallible;
+use std::ffi::OsString;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tandem_admin::operations::Progress;
 use tandem_admin::{Error, Operator};
+use tandem_log::HostId;
+use tandem_tls::Role;
 use tokio::sync::watch;
 use tokio::time::{interval, sleep};
 
@@ -40,20 +43,61 @@ pub fn look<T>(
     Ok(block_on(operator.within(global.timeout.unwrap_or(LOOK_LIMIT), operation(&operator)))??)
 }
 
-/// Runs an operation that may be slow.
+/// Runs an operation that may change something, with the admin's key, and puts it on record.
 pub fn act<T>(
     global: &Global,
     default_limit: Duration,
     operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
 ) -> anyhow::Result<T> {
-    let operator = Operator::new(global.load_config()?)?;
+    let config = global.load_config()?;
+    anyhow::ensure!(
+        !config.tls || config.own_role() == Role::Admin,
+        "this machine has only a host's key: run this where admin.key is kept"
+    );
+    let operator = Operator::with_role(Role::Admin, config)?;
+    let command = command_line(std::env::args_os().skip(1));
+    let operation = wait_for(global, &operator, default_limit, operation);
+    let (outcome, is_logged) = block_on(operator.on_record(&command, operation))?;
+    if outcome.is_ok() && !is_logged {
+        eprintln!("tandem: no host answered, so this command is in no host's log");
+    }
+    Ok(outcome?)
+}
+
+/// Runs an operation with a host's own key. The daemons that it asks put it on record.
+pub fn act_as_host<T>(
+    global: &Global,
+    host: HostId,
+    operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
+) -> anyhow::Result<T> {
+    let operator = Operator::with_role(Role::Host(host), global.load_config()?)?;
+    Ok(block_on(wait_for(global, &operator, CHANGE_LIMIT, operation))??)
+}
+
+async fn wait_for<T>(
+    global: &Global,
+    operator: &Operator,
+    default_limit: Duration,
+    operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
+) -> Result<T, Error> {
     let limit = global.timeout.unwrap_or(default_limit);
-    Ok(block_on(async {
-        tokio::select! {
-            result = operator.within(limit, operation(&operator)) => result,
-            never = draw(operator.progress()), if !global.json => match never {},
-        }
-    })??)
+    tokio::select! {
+        result = operator.within(limit, operation(operator)) => result,
+        never = draw(operator.progress()), if !global.json => match never {},
+    }
+}
+
+/// The words of a command, without the passwords that a volume's URI may have.
+fn command_line(words: impl Iterator<Item = OsString>) -> String {
+    let without_secrets = |word: OsString| {
+        let word = word.to_string_lossy();
+        let Some((scheme, rest)) = word.split_once("://") else { return word.into_owned() };
+        let (before_query, query) = rest.split_once('?').unwrap_or((rest, ""));
+        // With an `@` after the `?`, either side may be part of a password.
+        let place = before_query.rsplit('@').next().filter(|_| !query.contains('@'));
+        format!("{scheme}://{}", place.unwrap_or("..."))
+    };
+    words.map(without_secrets).collect::<Vec<_>>().join(" ")
 }
 
 /// Draws nothing unless stderr is a terminal, and clears its line when dropped.

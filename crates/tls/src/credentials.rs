@@ -1,57 +1,182 @@
-//! One process's certificate, ready for rustls.
+//! One process's certificate, ready for rustls, and whom that process admits.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{
+    ClientConfig, ClientConnection, CommonState, RootCertStore, ServerConfig, ServerConnection,
+};
+use tokio::sync::watch;
 
-use crate::{PemPaths, Role, TlsError};
+use crate::files::{read, read_certificates};
+use crate::{Certificate, PemPaths, RevocationList, Role, TlsError};
 
-/// A role's certificate and key, and the authority that it trusts. Cheap to clone.
+/// How often a daemon looks at its files.
+const RELOAD_PERIOD: Duration = Duration::from_millis(500);
+/// Files that differ after this long are still being copied.
+const SETTLING_TIME: Duration = Duration::from_millis(100);
+
+/// A role's certificate and key, the authorities that it trusts, and the keys that it refuses.
+/// Clones share them, and see them change.
 #[derive(Clone, Debug)]
 pub struct Credentials {
     role: Role,
-    paths: PemPaths,
+    dir: PathBuf,
+    current: Arc<watch::Sender<Loaded>>,
+}
+
+/// What a role's files hold.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Contents {
+    pub authorities: Vec<Certificate>,
+    pub own: Certificate,
+    pub key: PrivateKeyDer<'static>,
+    pub revoked: RevocationList,
+}
+
+#[derive(Debug)]
+struct Loaded {
+    contents: Contents,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+}
+
+impl Contents {
+    fn read(dir: &Path, role: Role) -> Result<Self, TlsError> {
+        let paths = PemPaths::new(dir, role);
+        let authorities = read_certificates(&paths.ca)?;
+        let own = read_certificates(&paths.cert)?.remove(0);
+        if own.role != Some(role) {
+            return Err(TlsError::WrongRole { path: paths.cert, expected: role });
+        }
+        let key = PrivateKeyDer::from_pem_slice(&read(&paths.key)?)
+            .map_err(|error| TlsError::file(&paths.key, error))?;
+        Ok(Self { authorities, own, key, revoked: RevocationList::read(dir)? })
+    }
+
+    fn revokes(&self, certificate: &Certificate) -> bool {
+        matches!(certificate.role, Some(Role::Host(_)))
+            && self.revoked.contains(&certificate.serial)
+    }
+
+    fn load(self) -> Result<Loaded, TlsError> {
+        let mut roots = RootCertStore::empty();
+        self.authorities.iter().try_for_each(|it| roots.add(it.der.clone()))?;
+        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
+        let chain = vec![self.own.der.clone()];
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), self.key.clone_key())?;
+        client.resumption = rustls::client::Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .build()
+            .expect("there is an authority, and rustls is given no revocation list");
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, self.key.clone_key())?;
+        server.ignore_client_order = true;
+        // Connections are long-lived, and without resumption each one shows a certificate.
+        server.send_tls13_tickets = 0;
+        Ok(Loaded { contents: self, client: Arc::new(client), server: Arc::new(server) })
+    }
 }
 
 impl Credentials {
     /// Reads the files of `role` from a directory that an [`Authority`](crate::Authority) filled.
     pub fn load(dir: &Path, role: Role) -> Result<Self, TlsError> {
-        install_provider();
-        let paths = PemPaths::new(dir, role);
-        let mut roots = RootCertStore::empty();
-        for ca in read_certificates(&paths.ca)? {
-            roots.add(ca)?;
-        }
-        let chain = read_certificates(&paths.cert)?;
-        if Role::of_chain(&chain) != Some(role) {
-            return Err(TlsError::WrongRole { path: paths.cert, expected: role });
-        }
-        let key = PrivateKeyDer::from_pem_file(&paths.key)
-            .map_err(|error| TlsError::file(&paths.key, error))?;
+        Self::new(dir, role, Contents::read(dir, role)?)
+    }
 
-        let (roots, provider) = (Arc::new(roots), Arc::new(provider()));
-        let client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
-            .build()
-            .map_err(|error| TlsError::file(&paths.ca, error))?;
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(chain, key)?;
-        server.ignore_client_order = true;
-        // Connections are long-lived, and without resumption each one shows a certificate.
-        server.send_tls13_tickets = 0;
-        Ok(Self { role, paths, client: Arc::new(client), server: Arc::new(server) })
+    pub(crate) fn new(dir: &Path, role: Role, contents: Contents) -> Result<Self, TlsError> {
+        install_provider();
+        let current = Arc::new(watch::Sender::new(contents.load()?));
+        Ok(Self { role, dir: dir.to_owned(), current })
+    }
+
+    /// Starts a thread that reads the files again whenever they change, for as long as the process
+    /// lives. Files that cannot be used are passed over.
+    pub fn follow_files(&self) -> io::Result<()> {
+        let this = self.clone();
+        let follow = move || {
+            let mut last_trouble = None;
+            loop {
+                std::thread::sleep(RELOAD_PERIOD);
+                let trouble = this.reload().err().map(|error| error.to_string());
+                if let Some(error) = trouble.as_ref().filter(|_| trouble != last_trouble) {
+                    tracing::warn!(error, "going on with the certificates that are in memory");
+                }
+                last_trouble = trouble;
+            }
+        };
+        std::thread::Builder::new().name("certificates".into()).spawn(follow).map(drop)
+    }
+
+    /// Takes in any change to the files. A revocation list that is older than the one in force, as
+    /// from an old bundle, is replaced by that one.
+    pub fn reload(&self) -> Result<(), TlsError> {
+        let mut found = Contents::read(&self.dir, self.role)?;
+        if found == self.current.borrow().contents {
+            return Ok(());
+        }
+        std::thread::sleep(SETTLING_TIME);
+        if found != Contents::read(&self.dir, self.role)? {
+            return Ok(());
+        }
+        let (in_force, mut stored) = (self.revocations(), Ok(()));
+        if in_force.supersedes(&found.revoked) {
+            stored = in_force.store(&self.dir);
+            found.revoked = in_force;
+        }
+        let mut loaded = found.load()?;
+        self.current.send_if_modified(|current| {
+            // A list may have been learned meanwhile.
+            if current.contents.revoked.supersedes(&loaded.contents.revoked) {
+                loaded.contents.revoked = current.contents.revoked.clone();
+            }
+            let is_new = current.contents != loaded.contents;
+            is_new.then(|| tracing::info!("the certificates have changed"));
+            *current = loaded;
+            is_new
+        });
+        stored
+    }
+
+    /// The revocation list in force.
+    pub fn revocations(&self) -> RevocationList {
+        self.current.borrow().contents.revoked.clone()
+    }
+
+    /// Whether an authority that this process trusts has signed `list`.
+    pub fn believes(&self, list: &RevocationList) -> bool {
+        list.is_signed_by(&self.current.borrow().contents.authorities)
+    }
+
+    /// Puts a list in force, if it is authentic and adds to the present one. It does no I/O: the next
+    /// [reload](Self::reload) stores it.
+    pub fn learn(&self, list: RevocationList) {
+        let is_authentic = self.believes(&list);
+        self.current.send_if_modified(|Loaded { contents, .. }| {
+            let is_news = is_authentic && list.supersedes(&contents.revoked);
+            if is_news {
+                tracing::info!("a host's key has been revoked");
+                contents.revoked = list;
+            }
+            is_news
+        });
+    }
+
+    /// Signals every change to these credentials, after which a connection may no longer be
+    /// [admitted](Self::admits).
+    pub fn changes(&self) -> Changes {
+        Changes(self.current.subscribe())
     }
 
     /// Whose these are.
@@ -60,18 +185,52 @@ impl Credentials {
     }
 
     /// The files that these came from.
-    pub fn paths(&self) -> &PemPaths {
-        &self.paths
+    pub fn paths(&self) -> PemPaths {
+        PemPaths::new(&self.dir, self.role)
+    }
+
+    /// Whether this process's own key has been revoked.
+    pub fn is_revoked(&self) -> bool {
+        let contents = &self.current.borrow().contents;
+        contents.revokes(&contents.own)
+    }
+
+    /// When the certificate ends, or its authority if that is sooner.
+    pub fn expires_at(&self) -> SystemTime {
+        let Contents { own, authorities, .. } = &self.current.borrow().contents;
+        let issuers = authorities.iter().filter(|authority| own.is_from(authority));
+        issuers.map(|it| it.expires_at).fold(own.expires_at, SystemTime::min)
     }
 
     /// Settings for calling out. Use them with the expected peer's [`Role::server_name`].
     pub fn client_config(&self) -> Arc<ClientConfig> {
-        self.client.clone()
+        self.current.borrow().client.clone()
     }
 
-    /// Settings that admit any certificate of the cluster. Check [`Role::of_peer`] afterwards.
+    /// Settings that let in any certificate of the cluster. Call [`Self::admit`] afterwards.
     pub fn server_config(&self) -> Arc<ServerConfig> {
-        self.server.clone()
+        self.current.borrow().server.clone()
+    }
+
+    /// The certificate of the other end of a connection whose handshake is complete, unless it has
+    /// been revoked.
+    pub fn admit(&self, connection: &CommonState) -> io::Result<Certificate> {
+        let refusal = |reason| io::Error::new(io::ErrorKind::PermissionDenied, reason);
+        let chain = connection.peer_certificates().filter(|_| !connection.is_handshaking());
+        let leaf = chain.and_then(<[_]>::first).ok_or_else(|| "it shows no certificate".into());
+        let peer = leaf.and_then(Certificate::parse).map_err(refusal)?;
+        if self.admits(&peer) { Ok(peer) } else { Err(refusal("its key has been revoked".into())) }
+    }
+
+    /// Whether a certificate that was once admitted still would be.
+    pub fn admits(&self, peer: &Certificate) -> bool {
+        let contents = &self.current.borrow().contents;
+        !contents.revokes(peer) && contents.authorities.iter().any(|it| peer.is_from(it))
+    }
+
+    /// Whether one authority has issued both this process's certificate and `other`.
+    pub fn shares_authority_with(&self, other: &Certificate) -> bool {
+        self.current.borrow().contents.own.issuer == other.issuer
     }
 
     /// Starts a handshake that only `peer` can complete.
@@ -82,6 +241,18 @@ impl Credentials {
     /// Starts a handshake with a caller.
     pub fn accept(&self) -> Result<ServerConnection, TlsError> {
         Ok(ServerConnection::new(self.server_config())?)
+    }
+}
+
+/// See [`Credentials::changes`].
+pub struct Changes(watch::Receiver<Loaded>);
+
+impl Changes {
+    /// Waits for a change that this has not yet reported.
+    pub async fn next(&mut self) {
+        if self.0.changed().await.is_err() {
+            std::future::pending().await
+        }
     }
 }
 
@@ -98,10 +269,4 @@ pub(crate) fn provider() -> CryptoProvider {
         vec![TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256];
     let kx_groups = vec![aws_lc_rs::kx_group::X25519, aws_lc_rs::kx_group::SECP256R1];
     CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() }
-}
-
-pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error| TlsError::file(path, error))
 }

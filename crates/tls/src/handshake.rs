@@ -11,40 +11,41 @@ use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::records::{HEADER_BYTES, KeySchedule, record_bytes};
-use crate::{Credentials, Role, Session, Stream};
+use crate::{Certificate, Credentials, Role, Session, Stream};
 
 /// The most that a peer may send in a handshake, which usually takes under 2 KiB.
 const MAX_HANDSHAKE_BYTES: usize = 64 << 10;
 
 impl Session {
-    /// Makes a handshake that only `peer` can complete.
+    /// Makes a handshake that only `peer` can complete, and returns its certificate.
     pub async fn connect(
         stream: &mut impl Stream,
         credentials: &Credentials,
         peer: Role,
-    ) -> io::Result<Self> {
+    ) -> io::Result<(Self, Certificate)> {
         let mut config = Arc::unwrap_or_clone(credentials.client_config());
         config.enable_secret_extraction = true;
         let name = peer.server_name().map_err(io::Error::other)?;
         let mut tls = UnbufferedClientConnection::new(config.into(), name).map_err(refusal)?;
         drive(stream, |input, output| step(tls.process_tls_records(input), output)).await?;
+        let certificate = credentials.admit(&tls)?;
         let (secrets, schedule) = tls.dangerous_into_kernel_connection().map_err(refusal)?;
-        Ok(Self::new(secrets, KeySchedule::Client(schedule))?)
+        Ok((Self::new(secrets, KeySchedule::Client(schedule))?, certificate))
     }
 
-    /// Makes a handshake with a caller, and says what role its certificate names.
+    /// Makes a handshake with a caller, and returns its certificate.
     pub async fn accept(
         stream: &mut impl Stream,
         credentials: &Credentials,
-    ) -> io::Result<(Self, Option<Role>)> {
+    ) -> io::Result<(Self, Certificate)> {
         let mut config = Arc::unwrap_or_clone(credentials.server_config());
         config.enable_secret_extraction = true;
         let mut tls = UnbufferedServerConnection::new(config.into()).map_err(refusal)?;
         drive(stream, |input, output| step(tls.process_tls_records(input), output)).await?;
-        let role = Role::of_peer(&tls);
+        let certificate = credentials.admit(&tls)?;
         // This refuses a handshake that is not complete.
         let (secrets, schedule) = tls.dangerous_into_kernel_connection().map_err(refusal)?;
-        Ok((Self::new(secrets, KeySchedule::Server(schedule))?, role))
+        Ok((Self::new(secrets, KeySchedule::Server(schedule))?, certificate))
     }
 
     /// Reads one record and no more, and returns its plaintext.

@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! ca.crt  ca.key          the authority; only the machine that issues needs ca.key
+//! revoked/keys.crl        the keys that are refused
 //! host-h1.crt  .key       h1.host.tandem
 //! array.crt  .key         array.tandem
 //! etcd.crt  .key          etcd.tandem
@@ -13,20 +14,25 @@
 //! ```
 
 mod authority;
+mod certificate;
 mod credentials;
+mod files;
 mod handshake;
 mod records;
+mod revocation;
 mod role;
 mod stream;
 
 use std::io;
 use std::path::{Path, PathBuf};
 
-pub use authority::Authority;
-pub use credentials::{Credentials, install_provider};
+pub use authority::{Authority, Rotation, Trial};
+pub use certificate::{Certificate, Serial};
+pub use credentials::{Changes, Credentials, install_provider};
 pub use records::{MAX_RECORD_BYTES, Opened, RecordError, Session};
+pub use revocation::RevocationList;
 pub use role::Role;
-pub use stream::{Stream, avoid_pacing, dial, prepare_socket, root_cause};
+pub use stream::{Knock, Stream, avoid_pacing, dial, knock, prepare_socket, root_cause};
 
 /// Why certificates could not be made or used.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +40,8 @@ pub use stream::{Stream, avoid_pacing, dial, prepare_socket, root_cause};
 pub enum TlsError {
     #[error("cannot use {}: {reason}; copy it from where the certificates were issued", path.display())]
     File { path: PathBuf, reason: String },
+    #[error("there is no {}: run this on the machine that has the authority's key", .0.display())]
+    NoAuthority(PathBuf),
     #[error("cannot write {}: {source}", path.display())]
     Write { path: PathBuf, source: io::Error },
     #[error("{} is not a certificate for {expected}; issue one for it", path.display())]

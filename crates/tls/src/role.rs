@@ -29,17 +29,9 @@ pub enum Role {
 }
 
 impl Role {
-    /// The role of the other end of a connection whose handshake is complete.
-    pub fn of_peer(connection: &rustls::CommonState) -> Option<Self> {
-        if connection.is_handshaking() {
-            return None;
-        }
-        Self::of_chain(connection.peer_certificates()?)
-    }
-
-    /// The role in a chain that has **already been verified**.
-    pub fn of_chain(chain: &[CertificateDer<'_>]) -> Option<Self> {
-        let leaf = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
+    /// The role that a certificate claims.
+    pub(crate) fn of_certificate(certificate: &CertificateDer<'_>) -> Option<Self> {
+        let leaf = webpki::EndEntityCert::try_from(certificate).ok()?;
         let mut roles = leaf.valid_dns_names().filter_map(|name| name.strip_suffix(ROLE_DOMAIN));
         match (roles.next()?, roles.next()) {
             (_, Some(_)) => None,

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use rustls::{AlertDescription, CertificateError};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 
-use crate::{Credentials, Role};
+use crate::{Certificate, Credentials, Role};
 
 /// A connection, encrypted or not.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -29,10 +30,52 @@ pub async fn dial(
     let socket = TcpStream::connect(address).await?;
     prepare_socket(&socket)?;
     let Some(credentials) = credentials else { return Ok(Box::new(socket)) };
+    let stream = shake_hands(socket, credentials, peer, protocol).await?;
+    credentials.admit(stream.get_ref().1)?;
+    Ok(Box::new(stream))
+}
+
+async fn shake_hands(
+    socket: TcpStream,
+    credentials: &Credentials,
+    peer: Role,
+    protocol: &str,
+) -> io::Result<TlsStream<TcpStream>> {
     let mut config = Arc::unwrap_or_clone(credentials.client_config());
     config.alpn_protocols = vec![protocol.into()];
     let name = peer.server_name().map_err(io::Error::other)?;
-    Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(name, socket).await?))
+    TlsConnector::from(Arc::new(config)).connect(name, socket).await
+}
+
+/// What a port made of a key.
+#[derive(Clone, Debug)]
+pub enum Knock {
+    /// It answered, and this is its own certificate.
+    Admitted(Box<Certificate>),
+    /// It took the connection, and ended it without an answer.
+    Refused,
+}
+
+/// Finds out whether `peer` answers `request` when it comes with this key. In TLS 1.3 the caller's
+/// handshake ends before the other side has judged its certificate, so only an answer tells.
+pub async fn knock(
+    address: &str,
+    credentials: &Credentials,
+    peer: Role,
+    request: &[u8],
+) -> io::Result<Knock> {
+    let socket = TcpStream::connect(address).await?;
+    prepare_socket(&socket)?;
+    let asking = async {
+        let mut stream = shake_hands(socket, credentials, peer, "http/1.1").await?;
+        stream.write_all(request).await?;
+        stream.read_u8().await?;
+        credentials.admit(stream.get_ref().1)
+    };
+    Ok(match asking.await {
+        Ok(certificate) => Knock::Admitted(Box::new(certificate)),
+        Err(_) => Knock::Refused,
+    })
 }
 
 /// Why a connection failed. HTTP libraries say only "connection error", and keep the reason in a

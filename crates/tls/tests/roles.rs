@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use rustls::Connection;
-use tandem_tls::{Authority, Credentials, Role, TlsError};
+use tandem_tls::{Authority, Credentials, RevocationList, Role, TlsError};
 use tempfile::tempdir;
 
 fn host(name: &str) -> Role {
@@ -37,7 +37,7 @@ fn handshake(
             ends[1 - turn % 2].process_new_packets()?;
         }
     }
-    Ok(Role::of_peer(&ends[1]))
+    Ok(server.admit(&ends[1]).ok().and_then(|caller| caller.role()))
 }
 
 #[test]
@@ -87,4 +87,57 @@ fn issuing_again_changes_nothing_until_an_address_is_added() {
     let first = issue(&["127.0.0.1".into()]);
     assert_eq!(issue(&["127.0.0.1".into()]), first);
     assert_ne!(issue(&["127.0.0.1".into(), "etcd.example".into()]), first);
+}
+
+fn revoke(dir: &Path, name: &str) -> RevocationList {
+    let mut authority = Authority::open(dir).unwrap();
+    authority.revoke(name.parse().unwrap()).unwrap();
+    authority.revocations().clone()
+}
+
+#[test]
+fn revoking_a_host_covers_every_key_that_it_has_had_and_not_its_next() {
+    let dir = tempdir().unwrap();
+    let server = credentials(dir.path(), Role::Array);
+    let first = credentials(dir.path(), host("h1"));
+    fs::remove_file(first.paths().key).unwrap();
+    let second = credentials(dir.path(), host("h1"));
+    server.learn(revoke(dir.path(), "h1"));
+    let next = credentials(dir.path(), host("h1"));
+    for (client, seen) in [(first, None), (second, None), (next, Some(host("h1")))] {
+        assert_eq!(handshake(&client, Role::Array, &server), Ok(seen));
+    }
+}
+
+#[test]
+fn a_list_from_another_authority_is_not_believed() {
+    let (ours, theirs) = (tempdir().unwrap(), tempdir().unwrap());
+    let h1 = credentials(ours.path(), host("h1"));
+    h1.learn(revoke(theirs.path(), "h1"));
+    assert!(!h1.is_revoked());
+    h1.learn(revoke(ours.path(), "h1"));
+    assert!(h1.is_revoked());
+}
+
+#[test]
+fn an_older_list_undoes_no_revocation_and_is_replaced() {
+    let dir = tempdir().unwrap();
+    let h1 = credentials(dir.path(), host("h1"));
+    let (older, newer) = (revoke(dir.path(), "h2"), revoke(dir.path(), "h1"));
+    h1.reload().unwrap();
+    h1.learn(older.clone());
+    fs::write(RevocationList::path(dir.path()), older.pem()).unwrap();
+    h1.reload().unwrap();
+    assert!(h1.is_revoked());
+    assert_eq!(fs::read(RevocationList::path(dir.path())).unwrap(), newer.pem());
+}
+
+#[test]
+fn files_that_do_not_belong_together_leave_the_credentials_as_they_were() {
+    let dir = tempdir().unwrap();
+    let (server, client) =
+        (credentials(dir.path(), Role::Array), credentials(dir.path(), Role::Admin));
+    fs::copy(server.paths().key, client.paths().key).unwrap();
+    assert!(client.reload().is_err());
+    assert_eq!(handshake(&client, Role::Array, &server), Ok(Some(Role::Admin)));
 }

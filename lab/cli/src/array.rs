@@ -3,7 +3,7 @@
 use tandem::Global;
 use tandem_admin::config::listen_address;
 use tandem_test_array::ServerConfig;
-use tandem_tls::Role;
+use tandem_tls::{Credentials, Role};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -15,12 +15,14 @@ pub fn run(global: &Global, Command::Run: Command) -> anyhow::Result<()> {
     let config = global.load_config()?;
     let array = config.array()?;
     let _logs = tandem::prepare_process(global)?;
+    let credentials = config.credentials(Role::Array)?;
+    credentials.iter().try_for_each(Credentials::follow_files)?;
     match tandem_test_array::serve(ServerConfig {
         listen: listen_address(&array.address, array.listen),
         dir: array.dir.clone(),
         iops: array.iops,
         write_early: array.write_early,
         latency: array.latency,
-        credentials: config.credentials(Role::Array)?,
+        credentials,
     })? {}
 }

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::Command;
 
-use tandem_tls::{PemPaths, Role};
+use tandem_tls::{PemPaths, RevocationList, Role};
 
 /// Where one member of an etcd cluster listens and keeps its data. Addresses are `HOST:PORT`.
 #[derive(Clone, Debug)]
@@ -59,6 +59,8 @@ impl Ensemble {
                 add_path(format!("{side}cert-file"), pem.cert.clone());
                 add_path(format!("{side}key-file"), pem.key.clone());
             }
+            add_path("--client-crl-file".into(), RevocationList::path(certs));
+            words.push(format!("--peer-cert-allowed-cn={}", Role::Etcd.dns_name()).into());
             words.extend(["--client-cert-auth", "--peer-client-cert-auth"].map(Into::into));
         }
         words

@@ -33,9 +33,15 @@ fn hook(cluster: &Cluster, host: &str, calls: &[&str]) -> Result<bool> {
            <disk type='file'><source file='/var/lib/install.iso'/></disk>
          </devices></domain>"
     );
+    // It has no key but the host's.
+    let config = cluster.unpack_bundle(host)?;
     for call in calls {
         let mut command = cluster.command(&["libvirt-hook", "guest"]);
-        command.args(call.split(' ')).arg("-").env("TANDEM_HOST", host);
+        command
+            .args(call.split(' '))
+            .arg("-")
+            .env("TANDEM_HOST", host)
+            .env("TANDEM_CONFIG", &config);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         child.stdin.take().expect("it is piped").write_all(domain.as_bytes())?;
         let output = child.wait_with_output()?;

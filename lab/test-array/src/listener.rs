@@ -71,7 +71,7 @@ async fn handshake(tcp: TcpStream, array: &Array) -> io::Result<(FrameReader, Fr
         None => Box::new(tcp),
         Some(credentials) => {
             let tls = TlsAcceptor::from(credentials.server_config()).accept(tcp).await?;
-            match Role::of_peer(tls.get_ref().1) {
+            match credentials.admit(tls.get_ref().1)?.role() {
                 Some(Role::Host(_) | Role::Admin) => Box::new(tls),
                 _ => return Err(wire::invalid("it is neither a host nor an admin")),
             }

@@ -1,5 +1,6 @@
 //! Calling one host.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use http_body_util::{BodyExt, Full, Limited};
@@ -12,12 +13,19 @@ use tandem_protocol::{Doubt, Era, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
+use super::access::USER_HEADER;
 use super::{
     HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Sockets, TraceReport, Verb,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ANSWER_BYTES: usize = 32 << 20;
+
+/// Who runs this process, for the hosts' logs.
+static USER: LazyLock<String> = LazyLock::new(|| {
+    let name = ["SUDO_USER", "LOGNAME", "USER"].iter().find_map(|it| std::env::var(it).ok());
+    name.unwrap_or_default().escape_default().to_string()
+});
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -85,6 +93,12 @@ impl HostClient {
         self.call::<serde::de::IgnoredAny>(Method::POST, &path).await.map(drop)
     }
 
+    /// Has the host log that the caller runs this command line.
+    pub async fn log_command(&self, command: &str) -> Result<(), CallError> {
+        let body = Bytes::copy_from_slice(command.as_bytes());
+        self.send::<serde::de::IgnoredAny>(Method::POST, "/v1/commands", body).await.map(drop)
+    }
+
     /// Has the host carry out a command, however long that takes.
     pub async fn command<T: DeserializeOwned>(
         &self,
@@ -129,7 +143,7 @@ impl HostClient {
         let stream = timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| "timed out")??;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        let request = Request::builder().method(method).uri(path);
+        let request = Request::builder().method(method).uri(path).header(USER_HEADER, &*USER);
         let request = request.header(header::HOST, &self.address).body(Full::new(body))?;
         let conversation = async move {
             let (head, body) = sender.send_request(request).await?.into_parts();

@@ -8,7 +8,7 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tandem_tls::{Credentials, Role, Stream, prepare_socket};
+use tandem_tls::{Certificate, Credentials, Role, Stream, prepare_socket};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -20,19 +20,18 @@ use super::routes::{Daemon, router};
 /// Beyond this the oldest handshake is dropped, so that idle clients cannot shut anyone out.
 const MAX_HANDSHAKES: usize = 128;
 const MAX_CONNECTIONS: usize = 256;
-/// For the handshake, and then for each request's head. No request has a body.
+/// For the handshake, and then for each request's head.
 const INPUT_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_HEAD_BYTES: usize = 16 << 10;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Serves a host's admin API for as long as this is polled. Without TLS, everyone is an operator.
 pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, daemon: Arc<Daemon>) {
-    let acceptor = credentials.map(|it| TlsAcceptor::from(it.server_config()));
     let router = router(daemon);
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let mut handshakes = VecDeque::<JoinHandle<_>>::new();
     loop {
-        let Ok((socket, _)) = listener.accept().await else {
+        let Ok((socket, address)) = listener.accept().await else {
             // Out of descriptors, most likely, and so it would fail again at once.
             sleep(ACCEPT_PAUSE).await;
             continue;
@@ -41,12 +40,18 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
         if handshakes.len() == MAX_HANDSHAKES {
             handshakes.pop_front().inspect(JoinHandle::abort);
         }
-        let (acceptor, router, places) = (acceptor.clone(), router.clone(), places.clone());
+        let (credentials, router, places) = (credentials.cloned(), router.clone(), places.clone());
         handshakes.push_back(tokio::spawn(timeout(INPUT_TIMEOUT, async move {
-            let (stream, role) = authenticate(socket, acceptor).await?;
+            let (stream, certificate) = authenticate(socket, credentials.as_ref()).await?;
+            let role = certificate.as_ref().map_or(Some(Role::Admin), Certificate::role)?;
+            let router = router.layer(Extension(role)).layer(Extension(address));
             let place = places.acquire_owned().await.ok()?;
             tokio::spawn(async move {
-                converse(stream, router.layer(Extension(role))).await;
+                tokio::select! {
+                    biased;
+                    () = until_revoked(credentials.zip(certificate)) => {}
+                    () = converse(stream, router) => {}
+                }
                 drop(place);
             });
             Some(())
@@ -56,13 +61,21 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
 
 async fn authenticate(
     socket: TcpStream,
-    acceptor: Option<TlsAcceptor>,
-) -> Option<(Box<dyn Stream>, Role)> {
+    credentials: Option<&Credentials>,
+) -> Option<(Box<dyn Stream>, Option<Certificate>)> {
     prepare_socket(&socket).ok()?;
-    let Some(acceptor) = acceptor else { return Some((Box::new(socket), Role::Admin)) };
-    let stream = acceptor.accept(socket).await.ok()?;
-    let role = Role::of_peer(stream.get_ref().1)?;
-    Some((Box::new(stream), role))
+    let Some(credentials) = credentials else { return Some((Box::new(socket), None)) };
+    let stream = TlsAcceptor::from(credentials.server_config()).accept(socket).await.ok()?;
+    let certificate = credentials.admit(stream.get_ref().1).ok()?;
+    Some((Box::new(stream), Some(certificate)))
+}
+
+async fn until_revoked(caller: Option<(Credentials, Certificate)>) {
+    let Some((credentials, certificate)) = caller else { return std::future::pending().await };
+    let mut changes = credentials.changes();
+    while credentials.admits(&certificate) {
+        changes.next().await;
+    }
 }
 
 /// A caller that hangs up drops its request's future, which abandons its command.

@@ -1,6 +1,7 @@
 //! Each host's admin API: HTTP and JSON over mutual TLS. `docs/openapi.json` describes it,
 //! and `make openapi` generates that from the handlers and types here.
 
+mod access;
 mod client;
 mod latency;
 mod listener;

@@ -9,7 +9,7 @@ use super::Verb;
 #[openapi(
     info(
         title = "Tandem host admin API",
-        description = "Every host serves this at its `admin` address, over HTTP/1.1 and mutual TLS. Any certificate of the cluster may read; only the admin certificate may command. No request has a body.",
+        description = "Every host serves this at its `admin` address, over HTTP/1.1 and mutual TLS. Any certificate of the cluster may read; only the admin certificate may command, except that a host may attach and migrate disks to itself. Every request but a GET is logged, with the `Tandem-User` header if it has one.",
     ),
     servers((
         url = "https://{host}:{port}",

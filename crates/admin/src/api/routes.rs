@@ -13,7 +13,7 @@ use serde::Serialize;
 use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Command, Era, HostReport, Outcome, Refusal, Witness};
+use tandem_protocol::{Command, Entry, Era, HostReport, Outcome, Refusal, Witness};
 use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{Handle, Stopped};
 use tandem_tls::Role;
@@ -23,6 +23,7 @@ use utoipa::{OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::access::{forbidden, guard, host_may_command};
 use super::openapi::Preamble;
 use super::{
     HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, Overrides, Problem, ProblemCode,
@@ -31,6 +32,7 @@ use super::{
 
 const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
 const MAX_DOUBTS_BYTES: usize = 32 << 20;
+const MAX_COMMAND_BYTES: usize = 16 << 10;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The running host that the API speaks for.
@@ -86,13 +88,14 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(trace))
         .routes(routes!(ledger))
         .routes(routes!(note_removal))
+        .routes(routes!(log_command))
         .routes(routes!(command))
         .routes(routes!(witness))
         .routes(routes!(take_from))
 }
 
 pub(super) fn router(daemon: Arc<Daemon>) -> Router {
-    documented_routes().with_state(daemon).into()
+    Router::from(documented_routes().with_state(daemon)).layer(axum::middleware::from_fn(guard))
 }
 
 /// The OpenAPI document, as JSON. It is made from the same definitions as the routes.
@@ -144,17 +147,11 @@ async fn latencies(State(daemon): State<Arc<Daemon>>) -> Answer<Json<LatencyRepo
 )]
 async fn trace(
     State(daemon): State<Arc<Daemon>>,
-    Extension(caller): Extension<Role>,
     Query(TraceQuery { milliseconds }): Query<TraceQuery>,
 ) -> Answer<Json<TraceReport>> {
-    if caller != Role::Admin {
-        tracing::warn!(%caller, "refused a trace to a caller who is not an operator");
-        return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
-    }
     let busy = "too many traces of this host are running: try again when one has ended";
     let trace = daemon.handle.trace().ok_or_else(|| Problem::new(ProblemCode::Conflict, busy))?;
     let span = Duration::from_millis(milliseconds).min(LONGEST_TRACE);
-    tracing::info!(?span, "an operator traces writes");
     sleep(span).await;
     let summary = daemon.ask(trace.finish()).await?.unwrap_or_default();
     Ok(Json(TraceReport::new(daemon.host, span, &summary, &daemon.status().await?.report)))
@@ -190,15 +187,9 @@ async fn scrape(State(daemon): State<Arc<Daemon>>) -> Answer<Response> {
 )]
 async fn ledger(
     State(daemon): State<Arc<Daemon>>,
-    Extension(caller): Extension<Role>,
     Query(LedgerQuery { freeze }): Query<LedgerQuery>,
     body: Body,
 ) -> Answer<Json<LedgerAnswer>> {
-    // Entries hold the volumes' passwords.
-    if caller != Role::Admin {
-        tracing::warn!(%caller, "refused the ledger to a caller who is not an operator");
-        return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
-    }
     let bad = |cause: String| {
         Problem::new(ProblemCode::Conflict, format!("the doubts cannot be read: {cause}"))
     };
@@ -236,6 +227,25 @@ async fn note_removal(
     Ok(Json(serde_json::json!({})))
 }
 
+/// Log that the caller runs a command
+///
+/// `tandem` sends this for every command that may change something, since many go straight to etcd.
+#[utoipa::path(
+    post,
+    path = "/v1/commands",
+    request_body(content = String, description = "The command line."),
+    responses(
+        (status = OK, description = "It is logged.", body = Object),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+    ),
+)]
+async fn log_command(body: Body) -> Answer<Json<Empty>> {
+    let body = to_bytes(body, MAX_COMMAND_BYTES).await;
+    let body = body.map_err(|error| Problem::new(ProblemCode::Conflict, error))?;
+    tracing::info!(command = &*String::from_utf8_lossy(&body), "an operator runs a command");
+    Ok(Json(Empty {}))
+}
+
 /// Have this host carry out a command
 ///
 /// The answer comes when the command is done and durable, which for a drain may take hours. Hanging
@@ -263,9 +273,13 @@ async fn command(
     Path((name, verb)): Path<(String, Verb)>,
     Query(overrides): Query<Overrides>,
 ) -> Answer<Response> {
-    let disk = daemon.disk_to_command(caller, &name).await?;
-    let Overrides { force, accept_loss, accept_restore } = overrides;
-    tracing::info!(disk = name, ?verb, force, accept_loss, accept_restore, "an operator asks");
+    let entry = daemon.entry_of(&name).await?;
+    if let Role::Host(host) = caller
+        && !host_may_command(host, daemon.host, (verb, overrides), &entry)
+    {
+        return Err(forbidden());
+    }
+    let disk = entry.spec.id;
     daemon.carry_out(verb.command(disk, overrides), &name, disk).await
 }
 
@@ -311,22 +325,16 @@ async fn witness(
 )]
 async fn take_from(
     State(daemon): State<Arc<Daemon>>,
-    Extension(caller): Extension<Role>,
     Path((name, from)): Path<(String, HostId)>,
 ) -> Answer<Response> {
-    let disk = daemon.disk_to_command(caller, &name).await?;
-    tracing::info!(disk = name, %from, "an operator fails a disk over");
+    let disk = daemon.entry_of(&name).await?.spec.id;
     daemon.carry_out(Command::TakeFrom { disk, from }, &name, disk).await
 }
 
 impl Daemon {
-    async fn disk_to_command(&self, caller: Role, name: &str) -> Answer<DiskId> {
-        if caller != Role::Admin {
-            tracing::warn!(%caller, disk = name, "refused a command from a caller who is not an operator");
-            return Err(Problem::new(ProblemCode::Forbidden, "call with the admin certificate"));
-        }
+    async fn entry_of(&self, name: &str) -> Answer<Entry> {
         let found = self.registry.find(name).await.map_err(Problem::unavailable)?;
-        Ok(found.ok_or(Refusal::NoSuchDisk)?.entry.spec.id)
+        Ok(found.ok_or(Refusal::NoSuchDisk)?.entry)
     }
 
     async fn carry_out(&self, command: Command, name: &str, disk: DiskId) -> Answer<Response> {
@@ -378,7 +386,7 @@ impl Daemon {
 }
 
 impl Problem {
-    fn new(code: ProblemCode, message: impl ToString) -> Self {
+    pub(super) fn new(code: ProblemCode, message: impl ToString) -> Self {
         Self { code, message: message.to_string() }
     }
 

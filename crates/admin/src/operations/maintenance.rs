@@ -10,7 +10,7 @@ use tandem_registry::HostRecord;
 use tokio::time::sleep;
 
 use super::survey::{Answers, newest_claims};
-use super::{Operator, POLL, Progress};
+use super::{Finding, Operator, POLL, Progress};
 use crate::Error;
 use crate::api::CallError;
 use crate::error::Result;
@@ -78,9 +78,23 @@ impl Operator {
         if record.is_retired() { Err(Error::Retired(host)) } else { Ok(()) }
     }
 
-    /// Declares that a host is gone for good, with every flash that it has had, so that no takeover
-    /// waits for it.
-    pub async fn retire(&self, host: HostId) -> Result<()> {
+    /// Declares that a host is gone for good, with its flash and its key. Returns the ports that could
+    /// not be asked whether they refuse the key, or `None` if the cluster has no keys.
+    pub async fn retire(&self, host: HostId) -> Result<Option<Vec<Finding>>> {
+        // Disks may be waiting for this, so nothing about the key holds it up.
+        self.retire_flash(host).await?;
+        if !self.config.tls {
+            return Ok(None);
+        }
+        match self.revoke_key(host).await {
+            Err(Error::Tls(cause)) => Err(Error::KeyNotRevoked { host, cause }),
+            outcome => outcome.map(Some),
+        }
+    }
+
+    /// Declares that every flash which a host has had is gone for good, so that no takeover waits
+    /// for it.
+    pub async fn retire_flash(&self, host: HostId) -> Result<()> {
         // Read first, so that flash which joins after the last call is not the one retired.
         let record = self.amend(host, |_| {}).await?;
         // Entries can list flash from before the record kept a history.

@@ -4,9 +4,11 @@
 mod attachment;
 mod catalog;
 mod failover;
+mod keys;
 mod maintenance;
 mod migration;
 mod owner_routing;
+mod record;
 mod recovery;
 mod survey;
 
@@ -15,6 +17,7 @@ use std::time::Duration;
 
 pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
 pub use failover::{Failover, MovedDisk};
+pub use keys::{Finding, Flaw, RotationStep};
 use tandem_log::HostId;
 use tandem_registry::{Disk, Registry};
 use tandem_tls::{Credentials, Role};
@@ -50,9 +53,14 @@ pub struct Progress {
 }
 
 impl Operator {
-    /// Loads the admin certificate. Connections are made as they are needed.
+    /// Loads the admin's certificate or, on a machine that lacks it, the host's.
     pub fn new(config: Config) -> Result<Self> {
-        let credentials = config.credentials(Role::Admin)?;
+        Self::with_role(config.own_role(), config)
+    }
+
+    /// Loads the certificate of `role`. Connections are made as they are needed.
+    pub fn with_role(role: Role, config: Config) -> Result<Self> {
+        let credentials = config.credentials(role)?;
         let registry = config.registry(credentials.clone());
         Ok(Self {
             config,

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use mio::event::Event;
 use mio::net::TcpStream;
 use tandem_protocol::{Identity, Lane};
-use tandem_tls::{MAX_RECORD_BYTES, RecordError, Session};
+use tandem_tls::{Certificate, Credentials, MAX_RECORD_BYTES, RecordError, Session};
 
 use super::frame::{self, Output, Payload};
 use super::handshake::ShardIndex;
@@ -96,6 +96,8 @@ pub struct Connection {
     pub caller: ShardIndex,
     pub lane: Lane,
     pub socket: TcpStream,
+    /// What the peer showed, which may yet be revoked.
+    pub certificate: Option<Box<Certificate>>,
     tls: Option<Session>,
     reader: frame::Reader,
     /// The start of a TLS record whose end has not arrived.
@@ -122,6 +124,7 @@ impl Connection {
             caller,
             lane,
             socket,
+            certificate: None,
             tls,
             reader: frame::Reader::default(),
             partial_record: Vec::new(),
@@ -130,6 +133,10 @@ impl Connection {
             writable: true,
             short_sends_left: 0,
         }
+    }
+
+    pub fn is_admitted_by(&self, credentials: &Credentials) -> bool {
+        self.certificate.as_ref().is_some_and(|it| credentials.admits(it))
     }
 
     /// Takes note of an event for its socket. Returns whether there may be something to receive.

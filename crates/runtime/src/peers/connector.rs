@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tandem_log::HostId;
 use tandem_protocol::{Identity, Lane};
+use tandem_tls::{Changes, Credentials};
 use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
@@ -40,6 +41,8 @@ pub enum Report {
     Accepted(Box<Connection>),
     /// Another shard has been connected to this run of a peer.
     Running(Identity),
+    /// A certificate that was admitted may no longer be.
+    Reconsider(Credentials),
     /// Answers [`Dialler::dial`].
     Dialled {
         to: HostId,
@@ -139,6 +142,7 @@ pub fn listen(
             (Endpoint { host: local.identity.host, dialler, attach }, attachment)
         })
         .unzip();
+    let changes = local.credentials.as_ref().map(|it| (it.clone(), it.changes()));
     std::thread::Builder::new().name("connector".into()).spawn(move || {
         runtime.block_on(async {
             let mut reports = Vec::new();
@@ -148,6 +152,9 @@ pub fn listen(
             }
             let connector = Arc::new(Connector { local, addresses, threads, reports });
             tokio::spawn(connector.clone().accept(listener));
+            if let Some((credentials, changes)) = changes {
+                tokio::spawn(connector.clone().follow(credentials, changes));
+            }
             while let Some(dial) = requests.recv().await {
                 tokio::spawn(connector.clone().dial(dial));
             }
@@ -163,14 +170,33 @@ impl Connector {
         }
         let address = self.addresses.borrow().get(&to).copied();
         let result = match address {
-            Some(address) => self.local.dial(shard, to, lane, address).await.map(Box::new),
+            Some(address) => self.local.dial(shard, to, lane, address).await,
             None => Err(HandshakeError::NoAddress),
         };
+        let result = result.and_then(|it| self.readmit(it)).map(Box::new);
         let place = self.threads.place_of(shard);
         if let Ok(connection) = &result {
             self.tell_other_shards(place, connection.peer);
         }
         self.reports[place].send(Report::Dialled { to, lane, result });
+    }
+
+    async fn follow(self: Arc<Self>, credentials: Credentials, mut changes: Changes) {
+        loop {
+            changes.next().await;
+            self.reports.iter().for_each(|it| it.send(Report::Reconsider(credentials.clone())));
+        }
+    }
+
+    /// A certificate may be revoked between the handshake and the hello. This thread also tells the
+    /// shards of revocations, so one that comes after this check reaches them after the connection.
+    fn readmit(&self, connection: Connection) -> Result<Connection, HandshakeError> {
+        match &self.local.credentials {
+            Some(credentials) if !connection.is_admitted_by(credentials) => {
+                Err(HandshakeError::Revoked)
+            }
+            _ => Ok(connection),
+        }
     }
 
     fn hand_over(&self, connection: Connection) {
@@ -198,7 +224,7 @@ impl Connector {
             }
             let this = self.clone();
             strangers.push_back(tokio::spawn(async move {
-                match this.local.accept(socket).await {
+                match this.local.accept(socket).await.and_then(|it| this.readmit(it)) {
                     Ok(connection) => this.hand_over(connection),
                     // Anybody can cause these, and must not be able to fill the log.
                     Err(

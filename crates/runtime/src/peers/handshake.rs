@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tandem_log::HostId;
 use tandem_protocol::{Identity, Lane, WIRE_VERSION};
-use tandem_tls::{Credentials, Role, Session};
+use tandem_tls::{Certificate, Credentials, Role, Session};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
@@ -48,6 +48,8 @@ pub enum HandshakeError {
     WrongHost(HostId),
     #[error("it says that it is {0}, but has no certificate for that host")]
     Impostor(HostId),
+    #[error("its key has been revoked")]
+    Revoked,
     #[error("it is {from}, calling {to}: check the hosts' names and addresses")]
     Misdirected { from: HostId, to: HostId },
 }
@@ -90,11 +92,11 @@ impl Local {
         let mut socket = timeout(CONNECT_TIMEOUT, socket.connect(address)).await??;
         configure(&socket)?;
         let handshake = async {
-            let mut tls = None;
+            let mut secured = None;
             if let Some(credentials) = &self.credentials {
-                tls = Some(Session::connect(&mut socket, credentials, Role::Host(to)).await?);
+                secured = Some(Session::connect(&mut socket, credentials, Role::Host(to)).await?);
             }
-            let mut channel = Channel { socket, tls };
+            let mut channel = Channel::new(socket, secured);
             channel.write(&self.hello(caller, to, lane)?).await?;
             let Hello { from, .. } = self.read_hello(&mut channel).await?;
             if from.host != to {
@@ -109,14 +111,17 @@ impl Local {
     pub async fn accept(&self, mut socket: TcpStream) -> Result<Connection, HandshakeError> {
         configure(&socket)?;
         let handshake = async {
-            let (mut tls, mut role) = (None, None);
+            let mut secured = None;
             if let Some(credentials) = &self.credentials {
-                let (session, certified) = Session::accept(&mut socket, credentials).await?;
-                (tls, role) = (Some(session), certified);
+                secured = Some(Session::accept(&mut socket, credentials).await?);
             }
-            let mut channel = Channel { socket, tls };
+            let mut channel = Channel::new(socket, secured);
             let Hello { from, lane, caller, .. } = self.read_hello(&mut channel).await?;
-            if self.credentials.is_some() && role != Some(Role::Host(from.host)) {
+            if channel
+                .certificate
+                .as_ref()
+                .is_some_and(|it| it.role() != Some(Role::Host(from.host)))
+            {
                 return Err(HandshakeError::Impostor(from.host));
             }
             channel.write(&self.hello(caller, from.host, lane)?).await?;
@@ -182,9 +187,15 @@ fn configure(socket: &TcpStream) -> io::Result<()> {
 struct Channel {
     socket: TcpStream,
     tls: Option<Session>,
+    certificate: Option<Certificate>,
 }
 
 impl Channel {
+    fn new(socket: TcpStream, secured: Option<(Session, Certificate)>) -> Self {
+        let (tls, certificate) = secured.unzip();
+        Self { socket, tls, certificate }
+    }
+
     async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         let Some(tls) = &mut self.tls else { return self.socket.write_all(bytes).await };
         let mut record = Vec::new();
@@ -204,6 +215,8 @@ impl Channel {
             SockRef::from(&self.socket).set_tcp_notsent_lowat(SEND_BYTES as u32)?;
         }
         let socket = mio::net::TcpStream::from_std(self.socket.into_std()?);
-        Ok(Connection::new(peer, caller, lane, socket, self.tls))
+        let mut connection = Connection::new(peer, caller, lane, socket, self.tls);
+        connection.certificate = self.certificate.map(Box::new);
+        Ok(connection)
     }
 }

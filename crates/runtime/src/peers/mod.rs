@@ -220,6 +220,10 @@ impl<M: Payload> Peers<M> {
                 return self.adopt(*connection, origin);
             }
             Report::Running(peer) => return self.close_earlier_runs(peer),
+            Report::Reconsider(credentials) => {
+                let is_barred = |it: &Connection| !it.is_admitted_by(&credentials);
+                return self.close_all(is_barred, "its certificate is no longer trusted");
+            }
             Report::Dialled { to, lane, result } => (to, lane, result),
         };
         let link = self.links.entry((to, lane)).or_default();
@@ -261,11 +265,14 @@ impl<M: Payload> Peers<M> {
 
     /// What led to an earlier run of `peer` is dead, even if the network has not said so.
     fn close_earlier_runs(&mut self, peer: Identity) {
-        let is_stale =
-            |(_, old): &(usize, &Connection)| old.peer.host == peer.host && old.peer != peer;
-        let stale: Vec<_> = self.connections.iter().filter(is_stale).map(|(key, _)| key).collect();
-        for key in stale {
-            self.close(key, "the peer has restarted");
+        let is_stale = |old: &Connection| old.peer.host == peer.host && old.peer != peer;
+        self.close_all(is_stale, "the peer has restarted");
+    }
+
+    fn close_all(&mut self, must_go: impl Fn(&Connection) -> bool, reason: &str) {
+        let doomed = self.connections.iter().filter(|(_, it)| must_go(it));
+        for key in doomed.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.close(key, reason);
         }
     }
 

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
 use tandem_log::HostId;
@@ -101,6 +102,7 @@ impl Control {
         };
         let outcome = tokio::select! {
             outcome = membership => outcome,
+            revoked = control.until_revoked() => Err(revoked),
             () = services => Ok(()),
             () = shutdown => Ok(()),
         };
@@ -122,6 +124,7 @@ impl Control {
                 addresses.resolve_names(latest.subscribe()),
                 watchdog::supervise(async || self.handle.probe().await, &data_path, notify),
                 self.registry.audit_member(),
+                join_all(self.credentials.iter().map(|it| self.registry.follow_revocations(it))),
                 self.registry.follow_fleet(&latest),
                 self.registry.follow_disks(&self.watches, deliver),
             )
@@ -133,6 +136,15 @@ impl Control {
             () = self.tell_of_fleet(latest.subscribe(), &addresses, told) => {}
         }
         Err(tandem_registry::Error::Retired { host: self.host, flash: self.record.flash })
+    }
+
+    async fn until_revoked(&self) -> tandem_registry::Error {
+        let Some(credentials) = &self.credentials else { return std::future::pending().await };
+        let mut changes = credentials.changes();
+        while !credentials.is_revoked() {
+            changes.next().await;
+        }
+        tandem_registry::Error::Revoked(self.host)
     }
 
     async fn tell_of_fleet(

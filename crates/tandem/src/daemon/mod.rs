@@ -20,7 +20,7 @@ use tandem_admin::config::listen_address;
 use tandem_log::HostId;
 use tandem_registry::{Run, Watches};
 use tandem_runtime::{FlashSettings, Runtime, Settings};
-use tandem_tls::Role;
+use tandem_tls::{Credentials, Role};
 
 use self::control::Control;
 use crate::global::Global;
@@ -30,6 +30,9 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let config = global.load_config()?;
     let section = config.host(host)?;
     let credentials = config.credentials(Role::Host(host))?;
+    if credentials.as_ref().is_some_and(Credentials::is_revoked) {
+        return Err(tandem_registry::Error::Revoked(host).into());
+    }
     // A thread inherits its cores from the one that starts it.
     let confine_to =
         |cores| cores::confine_to(cores).with_context(|| format!("correct hosts.{host}.cores"));
@@ -40,6 +43,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let placement = cores::Placement::new(&section.cores, config.tuning.shards, machine);
     confine_to(&placement.others)?;
     let _logs = prepare_process(global)?;
+    credentials.iter().try_for_each(Credentials::follow_files)?;
     memory::prepare(section.flash_size).context("cannot set memory aside")?;
     // Formatting the flash can use every core.
     confine_to(&section.cores)?;

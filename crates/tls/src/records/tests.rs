@@ -10,7 +10,8 @@ use rustls::{Connection, ServerConfig, SupportedCipherSuite};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::*;
-use crate::credentials::{provider, read_certificates};
+use crate::credentials::provider;
+use crate::files::read_certificates;
 use crate::{Authority, Credentials, Role};
 
 fn credentials() -> (tempfile::TempDir, Credentials) {
@@ -22,8 +23,8 @@ fn credentials() -> (tempfile::TempDir, Credentials) {
 
 async fn as_client(suite: SupportedCipherSuite) -> (Session, Connection) {
     let (_dir, credentials) = credentials();
-    let chain = read_certificates(&credentials.paths().cert).unwrap();
-    let key = PrivateKeyDer::from_pem_file(&credentials.paths().key).unwrap();
+    let chain = vec![read_certificates(&credentials.paths().cert).unwrap().remove(0).der];
+    let key = PrivateKeyDer::from_pem_file(credentials.paths().key).unwrap();
     let provider = CryptoProvider { cipher_suites: vec![suite], ..provider() };
     let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -37,7 +38,7 @@ async fn as_client(suite: SupportedCipherSuite) -> (Session, Connection) {
         Session::connect(&mut ours, &credentials, Role::Array),
         TlsAcceptor::from(Arc::new(config)).accept(theirs),
     );
-    (session.unwrap(), stream.unwrap().into_inner().1.into())
+    (session.unwrap().0, stream.unwrap().into_inner().1.into())
 }
 
 async fn as_server() -> (Session, Connection) {
@@ -48,8 +49,8 @@ async fn as_server() -> (Session, Connection) {
         Session::accept(&mut ours, &credentials),
         TlsConnector::from(credentials.client_config()).connect(name, theirs),
     );
-    let (session, role) = accepted.unwrap();
-    assert_eq!(role, Some(Role::Array));
+    let (session, caller) = accepted.unwrap();
+    assert_eq!(caller.role(), Some(Role::Array));
     (session, stream.unwrap().into_inner().1.into())
 }
 

@@ -98,6 +98,16 @@ impl Cluster {
         serde_json::from_str(&text).with_context(|| format!("{args:?} printed {text}"))
     }
 
+    /// Unpacks a host's bundle in a folder of that host's own, and returns the config there.
+    pub fn unpack_bundle(&self, host: &str) -> Result<PathBuf> {
+        let folder = self.dir.join("machines").join(host);
+        let archive = folder.with_extension("tar");
+        std::fs::create_dir_all(&folder)?;
+        run_tool(self.command(&["host", "bundle", host, "--output"]).arg(&archive))?;
+        run_tool(Command::new("tar").arg("-xf").arg(&archive).current_dir(&folder))?;
+        Ok(folder.join("tandem.toml"))
+    }
+
     /// Runs a command that must fail without crashing, and returns its message.
     pub fn refusal(&self, args: &[&str]) -> Result<String> {
         refusal_of(self.command(args))

@@ -1,11 +1,13 @@
 //! A local cluster's `tandem.toml`, and its certificates.
 
+use std::fs::File;
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tandem_admin::Config;
-use tandem_tls::{Authority, Role};
+use tandem_tls::Role;
 use toml::{Table, Value};
 
 use super::dir::{ClusterDir, replace};
@@ -84,18 +86,27 @@ fn set_given(table: &mut Table, path: &[&str], value: Option<impl Serialize>) ->
 }
 
 /// Gives every process, and the operator, a certificate for its present address.
-pub(super) fn issue_certificates(dir: &ClusterDir, shape: &Shape, network: Network) -> Result<()> {
-    let authority = Authority::open(&dir.certs())?;
-    authority.issue(Role::Admin, &[])?;
-    authority.issue(Role::Monitor, &[])?;
-    authority.issue(Role::Monitor, &[])?;
-    for service in shape.services() {
-        let role = match service {
-            Service::Etcd => Role::Etcd,
-            Service::Array => Role::Array,
-            Service::Host(_) => Role::Host(service.to_string().parse()?),
-        };
-        authority.issue(role, &[network.address(service).to_string()])?;
+pub(super) fn issue_certificates(dir: &ClusterDir) -> Result<()> {
+    let config = Config::load(&dir.config())?;
+    config.issue_certificates(&config.authority()?)?;
+    Ok(())
+}
+
+/// Gives a retired host that is about to start without its flash a new key, as its operator would.
+/// A real one gets it from `tandem host bundle`.
+pub(super) fn enrol_again(dir: &ClusterDir, service: Service) -> Result<()> {
+    let config = Config::load(&dir.config())?;
+    if !config.tls || !matches!(service, Service::Host(_)) {
+        return Ok(());
+    }
+    let (authority, host) = (config.authority()?, service.to_string().parse()?);
+    if authority.is_revoked(host) && !looks_formatted(&config.host(host)?.flash) {
+        config.issue(&authority, Role::Host(host))?;
     }
     Ok(())
+}
+
+fn looks_formatted(flash: &Path) -> bool {
+    let mut magic = [0; 8];
+    File::open(flash).and_then(|mut it| it.read_exact(&mut magic)).is_ok() && magic == *b"TANDEMFL"
 }

@@ -9,7 +9,7 @@ use tandem_admin::Config;
 
 use super::dir::{ClusterDir, State};
 use super::service::{ETCD_PEER_PORT, ETCD_PORT};
-use super::{Deadline, Service, namespaces};
+use super::{Deadline, Service, config, namespaces};
 use crate::process::spawn_detached;
 use crate::roster::{Member, Roster};
 use crate::{binaries, cores, etcd};
@@ -32,6 +32,7 @@ pub(super) fn launch(
     roster: &mut Roster,
     service: Service,
 ) -> Result<Launched> {
+    config::enrol_again(dir, service)?;
     let netns = namespaces::name(state.network(), service);
     let mut words: Vec<OsString> = Vec::new();
     if let Some(netns) = &netns {

@@ -73,7 +73,7 @@ fn prepare(dir: &ClusterDir, flags: Shape, is_running: bool) -> Result<State> {
 fn start_all(dir: &ClusterDir, state: &State, deadline: Deadline) -> Result<()> {
     let (shape, network) = (&state.shape, state.network());
     if !shape.no_tls {
-        config::issue_certificates(dir, shape, network)?;
+        config::issue_certificates(dir)?;
     }
     if shape.netns && !namespaces::exist(network) {
         namespaces::create(network, shape.services())?;

@@ -1,0 +1,57 @@
+//! Which certificates a cluster needs, and which of them this machine has.
+
+use tandem_log::HostId;
+use tandem_tls::{Authority, PemPaths, Role, TlsError};
+
+use crate::Config;
+use crate::config::ConfigError;
+use crate::error::Result;
+
+impl Config {
+    /// Opens the cluster's authority, and makes one if this machine has no certificates at all.
+    pub fn authority(&self) -> Result<Authority> {
+        if !self.tls {
+            return Err(ConfigError::NoTls.into());
+        }
+        Ok(Authority::open(&self.certs)?)
+    }
+
+    /// The members of etcd and the test array, each with its `HOST:PORT`.
+    pub fn services(&self) -> impl Iterator<Item = (Role, &str)> {
+        let array = self.array.iter().map(|array| (Role::Array, array.address.as_str()));
+        self.etcd.addresses().map(|address| (Role::Etcd, address)).chain(array)
+    }
+
+    /// Makes or renews the certificate of one role.
+    pub fn issue(
+        &self,
+        authority: &Authority,
+        role: Role,
+    ) -> std::result::Result<PemPaths, TlsError> {
+        let hosts = self.hosts.iter().map(|(host, it)| (Role::Host(*host), it.admin.as_str()));
+        let ports = self.services().chain(hosts).filter(|(owner, _)| *owner == role);
+        let machines: Vec<_> = ports.map(|(_, address)| machine_of(address).to_owned()).collect();
+        authority.issue(role, &machines)
+    }
+
+    /// Makes or renews every certificate, except those of hosts that have been revoked.
+    pub fn issue_certificates(&self, authority: &Authority) -> Result<Vec<(Role, PemPaths)>> {
+        let mut roles = vec![Role::Admin, Role::Monitor, Role::Etcd];
+        roles.extend(self.array.as_ref().map(|_| Role::Array));
+        let hosts = self.hosts.keys().copied().filter(|host| !authority.is_revoked(*host));
+        roles.extend(hosts.map(Role::Host));
+        roles.into_iter().map(|role| Ok((role, self.issue(authority, role)?))).collect()
+    }
+
+    /// The role in which this machine looks at the cluster: the admin, or else the host that it is.
+    pub fn own_role(&self) -> Role {
+        let has_key = |role: &Role| PemPaths::new(&self.certs, *role).key.exists();
+        let hosts = self.hosts.keys().map(|host: &HostId| Role::Host(*host));
+        [Role::Admin].into_iter().chain(hosts).find(has_key).unwrap_or(Role::Admin)
+    }
+}
+
+/// The `HOST` of `HOST:PORT`.
+pub fn machine_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+}

@@ -1,0 +1,213 @@
+//! Revoking a host's key, and replacing the authority. Neither is taken on trust: each port is tried
+//! with keys that it must admit, and with keys that it must refuse.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use serde::Serialize;
+use tandem_log::HostId;
+use tandem_tls::{Authority, Credentials, Knock, Role, Rotation, Trial, knock};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Operator, POLL};
+use crate::Error;
+use crate::error::Result;
+
+/// How long a revocation may take to reach every daemon, and the files of etcd's machines.
+const SPREADING_TIME: Duration = Duration::from_secs(10);
+/// A whole fleet's handshakes share one thread.
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// etcd answers this without a quorum, and a host without its data path.
+const HTTP_REQUEST: &[u8] = b"GET /version HTTP/1.1\r\nHost: tandem\r\nConnection: close\r\n\r\n";
+
+/// One step of a rotation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum RotationStep {
+    Begin,
+    Switch,
+    Finish,
+}
+
+/// What is wrong with one port's certificates.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Finding {
+    /// What listens there, such as `host h1` or `etcd`.
+    pub role: String,
+    /// Its `HOST:PORT`.
+    pub address: String,
+    /// What is wrong.
+    pub flaw: Flaw,
+}
+
+/// See [`Finding`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum Flaw {
+    Silent,
+    RefusesAdmin,
+    RefusesNextAuthority,
+    ShowsOldCertificate,
+    AdmitsOldAuthority,
+    AdmitsRevokedKey,
+    AdmitsMonitor,
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { role, address, flaw } = self;
+        let what = match flaw {
+            Flaw::Silent => return write!(f, "{role} at {address} does not answer"),
+            Flaw::RefusesAdmin => "does not share this machine's authority",
+            Flaw::RefusesNextAuthority => "does not trust the new authority",
+            Flaw::ShowsOldCertificate => "still has a certificate from the old authority",
+            Flaw::AdmitsOldAuthority => "still trusts the old authority",
+            Flaw::AdmitsRevokedKey => "still admits a revoked key",
+            Flaw::AdmitsMonitor => "admits the monitor's key",
+        };
+        let restart = match flaw {
+            _ if *role != Role::Etcd.to_string() => "",
+            Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => {
+                ", and check that etcd runs with the --client-crl-file of its etcd.env"
+            }
+            _ => ", and restart etcd there",
+        };
+        write!(f, "{role} at {address} {what}: give that machine a new bundle{restart}")
+    }
+}
+
+/// The keys with which ports are tried.
+struct TrialKeys {
+    admin: Credentials,
+    /// Each with whether it must be admitted, and the flaw if it is otherwise.
+    others: Vec<(Credentials, bool, Flaw)>,
+}
+
+impl TrialKeys {
+    fn new(authority: &Authority) -> Result<Self> {
+        let mut others = Vec::new();
+        for (trial, must_admit, flaw) in [
+            (Trial::NextAuthority, true, Flaw::RefusesNextAuthority),
+            (Trial::OldAuthority, false, Flaw::AdmitsOldAuthority),
+            (Trial::Revoked, false, Flaw::AdmitsRevokedKey),
+            (Trial::Monitor, false, Flaw::AdmitsMonitor),
+        ] {
+            others.extend(authority.trial_key(trial)?.map(|key| (key, must_admit, flaw)));
+        }
+        let admin = authority.trial_key(Trial::Admin)?.expect("there is always an admin");
+        Ok(Self { admin, others })
+    }
+
+    async fn flaws_of(&self, role: Role, address: &str) -> Vec<Flaw> {
+        let request = if role == Role::Array { &tandem_array::wire::HELLO } else { HTTP_REQUEST };
+        let try_key =
+            async |key| timeout(KNOCK_TIMEOUT, knock(address, key, role, request)).await.ok()?.ok();
+        let mut flaws = Vec::new();
+        for (key, must_admit, flaw) in &self.others {
+            if *flaw == Flaw::AdmitsMonitor && role != Role::Etcd {
+                continue;
+            }
+            let Some(answer) = try_key(key).await else { return vec![Flaw::Silent] };
+            flaws.extend((matches!(answer, Knock::Admitted(_)) != *must_admit).then_some(*flaw));
+        }
+        // This goes last, to show that the refusals were not those of a process on its way out.
+        match try_key(&self.admin).await {
+            None => return vec![Flaw::Silent],
+            Some(Knock::Refused) => return vec![Flaw::RefusesAdmin],
+            Some(Knock::Admitted(shown)) if self.admin.shares_authority_with(&shown) => {}
+            Some(Knock::Admitted(_)) => flaws.push(Flaw::ShowsOldCertificate),
+        }
+        flaws
+    }
+}
+
+impl Operator {
+    /// Tries every port, and says what is not as the authority's folder has it.
+    pub async fn check_keys(&self) -> Result<Vec<Finding>> {
+        let fleet = timeout(self.time_limit.get(), self.registry.fleet()).await;
+        let fleet = fleet.ok().and_then(|it| it.ok()).unwrap_or_default();
+        let in_service = fleet.into_iter().filter(|(_, it)| !it.record.is_retired());
+        let mut hosts: BTreeMap<_, _> =
+            in_service.map(|(host, it)| (host, it.record.admin)).collect();
+        hosts.extend(self.config.hosts.iter().map(|(host, it)| (*host, it.admin.clone())));
+        let keys = {
+            let authority = self.config.authority()?;
+            hosts.retain(|host, _| !authority.is_revoked(*host));
+            TrialKeys::new(&authority)?
+        };
+        let hosts = hosts.iter().map(|(host, address)| (Role::Host(*host), address.as_str()));
+        self.note("some ports have not answered");
+        let examine = async |(role, address): (Role, &str)| {
+            let finding = |flaw| Finding { role: role.to_string(), address: address.into(), flaw };
+            keys.flaws_of(role, address).await.into_iter().map(finding).collect::<Vec<_>>()
+        };
+        Ok(join_all(self.config.services().chain(hosts).map(examine)).await.concat())
+    }
+
+    /// Revokes every key that `host` has had, and returns when each port that answers refuses them.
+    /// Returns the ports that are silent. Their machines learn of it from etcd.
+    pub async fn revoke_key(&self, host: HostId) -> Result<Vec<Finding>> {
+        self.client(host).await?;
+        loop {
+            let published = self.with_retries(|| self.registry.revocations()).await?;
+            let list = {
+                let mut authority = self.config.authority()?;
+                authority.merge(&published.list)?;
+                authority.revoke(host)?;
+                authority.revocations().clone()
+            };
+            if self.with_retries(|| self.registry.publish(&list, &published)).await? {
+                break;
+            }
+        }
+        let give_up_at = Instant::now() + SPREADING_TIME;
+        loop {
+            let findings = self.check_keys().await?.into_iter();
+            let (open, mut others): (Vec<_>, Vec<_>) =
+                findings.partition(|it| it.flaw == Flaw::AdmitsRevokedKey);
+            if open.is_empty() {
+                others.retain(|it| it.flaw == Flaw::Silent);
+                return Ok(others);
+            }
+            if Instant::now() >= give_up_at {
+                return Err(Error::StillAdmitted { host, findings: open });
+            }
+            sleep(3 * POLL).await;
+        }
+    }
+
+    /// Takes one step of a rotation in the authority's folder, once every machine has had the last.
+    /// With `force`, ports that are silent are not waited for.
+    pub async fn rotate(&self, step: RotationStep, force: bool) -> Result<()> {
+        let is_due = match (step, self.config.authority()?.rotation()) {
+            (RotationStep::Switch, Rotation::None) => return Err(Error::RotationStep("begin")),
+            (RotationStep::Finish, Rotation::Begun) => return Err(Error::RotationStep("switch")),
+            (RotationStep::Begin, Rotation::Switched) => return Err(Error::RotationStep("finish")),
+            (RotationStep::Switch, now) => now == Rotation::Begun,
+            (RotationStep::Finish, now) => now == Rotation::Switched,
+            (RotationStep::Begin, _) => false,
+        };
+        if is_due {
+            let mut findings = self.check_keys().await?;
+            findings.retain(|it| match it.flaw {
+                Flaw::Silent => !force,
+                Flaw::RefusesAdmin | Flaw::RefusesNextAuthority | Flaw::ShowsOldCertificate => true,
+                Flaw::AdmitsOldAuthority | Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => false,
+            });
+            if !findings.is_empty() {
+                return Err(Error::NotReadyToRotate(findings));
+            }
+        }
+        let mut authority = self.config.authority()?;
+        match step {
+            RotationStep::Begin => authority.begin_rotation()?,
+            RotationStep::Switch => authority.switch_authority()?,
+            RotationStep::Finish => authority.finish_rotation()?,
+        }
+        self.config.issue_certificates(&authority)?;
+        Ok(())
+    }
+}

@@ -1,0 +1,189 @@
+//! Issuing certificates, and revoking them.
+
+mod rotation;
+mod signer;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
+use tandem_log::HostId;
+
+pub use self::rotation::{Rotation, Trial};
+use self::signer::{DAY, Signer, new_key, read_key};
+use crate::credentials::Contents;
+use crate::files::{PUBLIC, SECRET, read_certificates, replace_file};
+use crate::role::ROLE_DOMAIN;
+use crate::{Certificate, Credentials, PemPaths, RevocationList, Role, Serial, TlsError};
+
+/// The certificates of the authorities that are trusted: one, or two during a rotation.
+pub(crate) const CA_CERT: &str = "ca.crt";
+/// The key of the one that signs.
+const CA_KEY: &str = "ca.key";
+
+const LEAF_DAYS: u32 = 5 * 365;
+const RENEW_WITHIN_DAYS: u32 = 365;
+/// These are on every revocation list, which keeps them out of etcd.
+const BARRED_FROM_ETCD: [Role; 2] = [Role::Monitor, Role::Array];
+
+/// A cluster's certificate authority, kept in a directory. It locks the directory while it lives.
+pub struct Authority {
+    dir: PathBuf,
+    trusted: Vec<Certificate>,
+    signer: Signer,
+    revoked: RevocationList,
+    _lock: File,
+}
+
+impl Authority {
+    /// Opens the authority in `dir`, and makes one if there is none.
+    pub fn open(dir: &Path) -> Result<Self, TlsError> {
+        let lock = fs::create_dir_all(dir)
+            .and_then(|()| File::open(dir))
+            .and_then(|file| file.lock().map(|()| file))
+            .map_err(|source| TlsError::Write { path: dir.to_owned(), source })?;
+        let (cert_path, key_path) = (dir.join(CA_CERT), dir.join(CA_KEY));
+        if !cert_path.exists() {
+            let signer = Signer::generate()?;
+            write_pair((&key_path, signer.key_pem()), (&cert_path, &signer.certificate))?;
+        } else if !key_path.exists() {
+            return Err(TlsError::NoAuthority(key_path));
+        }
+        let trusted = read_certificates(&cert_path)?;
+        let signer = Signer::read(&key_path, &trusted)?
+            .ok_or_else(|| TlsError::file(&key_path, "it does not belong to ca.crt"))?;
+        let revoked = RevocationList::read(dir)?;
+        let mut authority = Self { dir: dir.to_owned(), trusted, signer, revoked, _lock: lock };
+        authority.add_to_list(BARRED_FROM_ETCD.map(|role| Serial::of(role, 0)))?;
+        Ok(authority)
+    }
+
+    /// Makes sure that `role` has a certificate that also covers `addresses`: IP addresses or DNS
+    /// names, without ports, for clients such as etcd's and curl that check the address they dial.
+    ///
+    /// One that is already there is kept, unless it lacks an address or ends within a year. One that
+    /// has been revoked, or is another authority's, is replaced together with its key.
+    pub fn issue(&self, role: Role, addresses: &[String]) -> Result<PemPaths, TlsError> {
+        let mut names = vec![role.server_name()?];
+        for address in addresses {
+            let is_role = address.to_ascii_lowercase().trim_end_matches('.').ends_with(ROLE_DOMAIN);
+            let name = ServerName::try_from(address.clone()).ok().filter(|_| !is_role);
+            names.push(name.ok_or_else(|| TlsError::Name(address.clone()))?);
+        }
+        let (paths, serial) = (PemPaths::new(&self.dir, role), self.serial_for(role));
+        let old = self
+            .issued(role)
+            .filter(|it| it.serial == serial && it.is_from(&self.signer.certificate));
+        let kept = old.zip(read_key(&paths.key).ok());
+        // Keeping the key means that a crash between the two files leaves a matching pair.
+        let key = match kept.filter(|(old, key)| old.public_key == key.public_key_raw()) {
+            Some((old, _)) if is_current(&old, &names) => return Ok(paths),
+            Some((_, key)) => key,
+            None => new_key()?,
+        };
+        let certificate = self.signer.certify(&key, (role, &serial), addresses, LEAF_DAYS)?;
+        write_pair((&paths.key, key.serialize_pem()), (&paths.cert, &certificate))?;
+        Ok(paths)
+    }
+
+    /// Revokes every certificate that `host` has been given.
+    pub fn revoke(&mut self, host: HostId) -> Result<(), TlsError> {
+        if self.is_revoked(host) {
+            return Ok(());
+        }
+        let role = Role::Host(host);
+        // One that release 0.2 issued has a serial number of another kind.
+        let last_issued = self.issued(role).map(|certificate| certificate.serial);
+        self.add_to_list([self.serial_for(role)].into_iter().chain(last_issued))
+    }
+
+    /// Whether the last certificate that `host` was given has been revoked.
+    pub fn is_revoked(&self, host: HostId) -> bool {
+        self.issued(Role::Host(host)).is_some_and(|it| self.revoked.contains(&it.serial))
+    }
+
+    /// Takes in a list that has come from elsewhere, if it is authentic. This folder may have been
+    /// restored from a backup.
+    pub fn merge(&mut self, list: &RevocationList) -> Result<(), TlsError> {
+        let is_authentic = list.is_signed_by(&self.trusted);
+        self.add_to_list(list.serials.iter().filter(|_| is_authentic).cloned())
+    }
+
+    /// The signed list.
+    pub fn revocations(&self) -> &RevocationList {
+        &self.revoked
+    }
+
+    fn add_to_list(&mut self, more: impl IntoIterator<Item = Serial>) -> Result<(), TlsError> {
+        let mut serials = self.revoked.serials.clone();
+        for serial in more {
+            if !serials.contains(&serial) {
+                serials.push(serial);
+            }
+        }
+        let signer = std::slice::from_ref(&self.signer.certificate);
+        if serials != self.revoked.serials || !self.revoked.is_signed_by(signer) {
+            self.revoked = self.signer.sign_list(&serials)?;
+            self.revoked.store(&self.dir)?;
+        }
+        Ok(())
+    }
+
+    fn serial_for(&self, role: Role) -> Serial {
+        let is_free = |it: &Serial| !matches!(role, Role::Host(_)) || !self.revoked.contains(it);
+        (0..).map(|count| Serial::of(role, count)).find(is_free).expect("the list is finite")
+    }
+
+    fn issued(&self, role: Role) -> Option<Certificate> {
+        read_certificates(&PemPaths::new(&self.dir, role).cert).ok()?.into_iter().next()
+    }
+
+    /// Credentials that exist only in memory.
+    fn mint(&self, signer: &Signer, role: Role, serial: &Serial) -> Result<Credentials, TlsError> {
+        let key = new_key()?;
+        let contents = Contents {
+            authorities: self.trusted.clone(),
+            own: signer.certify(&key, (role, serial), &[], 1)?,
+            key: PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
+            revoked: RevocationList::default(),
+        };
+        Credentials::new(&self.dir, role, contents)
+    }
+}
+
+fn is_current(certificate: &Certificate, names: &[ServerName<'_>]) -> bool {
+    let Ok(leaf) = webpki::EndEntityCert::try_from(&certificate.der) else { return false };
+    certificate.expires_at > SystemTime::now() + DAY * RENEW_WITHIN_DAYS
+        && names.iter().all(|name| leaf.verify_is_valid_for_subject_name(name).is_ok())
+}
+
+/// The certificate goes last, so that its presence vouches for the key.
+fn write_pair(
+    (key_path, key_pem): (&Path, String),
+    (cert_path, certificate): (&Path, &Certificate),
+) -> Result<(), TlsError> {
+    replace_file(key_path, key_pem.as_bytes(), SECRET)?;
+    replace_file(cert_path, certificate.to_pem().as_bytes(), PUBLIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_certificate_is_renewed_only_in_its_last_year() {
+        for (days_left, renewed) in [(360, true), (370, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let authority = Authority::open(dir.path()).unwrap();
+            let paths = authority.issue(Role::Admin, &[]).unwrap();
+            let (key, serial) = (read_key(&paths.key).unwrap(), Serial::of(Role::Admin, 0));
+            let aged = authority.signer.certify(&key, (Role::Admin, &serial), &[], days_left);
+            let aged = aged.unwrap().to_pem();
+            fs::write(&paths.cert, &aged).unwrap();
+
+            authority.issue(Role::Admin, &[]).unwrap();
+            assert_eq!(fs::read_to_string(&paths.cert).unwrap() != aged, renewed, "{days_left}");
+        }
+    }
+}

@@ -1,0 +1,377 @@
+//! What each key can do, revoking one, and replacing them all.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::{Context, Result, ensure};
+use rustls::{ClientConnection, StreamOwned};
+use serde_json::Value;
+use tandem_admin::Config;
+use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until};
+use tandem_guest::Client;
+use tandem_log::{FlashId, HostId};
+use tandem_protocol::{Identity, Incarnation, Lane, WIRE_VERSION};
+use tandem_tls::{Credentials, Knock, PemPaths, RevocationList, Role, knock};
+
+type Tls = StreamOwned<ClientConnection, TcpStream>;
+
+fn cluster() -> Result<Cluster> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("32M").up()?;
+    cluster.create_disk("vm", "16M")?;
+    Ok(cluster)
+}
+
+fn host(name: &str) -> HostId {
+    name.parse().expect("it is a host's name")
+}
+
+fn block_on<T>(future: impl Future<Output = T>) -> Result<T> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future))
+}
+
+/// Somebody who has copied a key, and pays no heed to the revocation list.
+struct Thief {
+    config: Config,
+    key: Credentials,
+}
+
+impl Thief {
+    fn of(cluster: &Cluster, role: Role) -> Result<Self> {
+        let config = Config::load(&cluster.config_path())?;
+        let loot = tempfile::tempdir_in(cluster.dir())?.keep();
+        let [from, to] = [&config.certs, &loot].map(|dir| PemPaths::new(dir, role));
+        for (from, to) in [(from.ca, to.ca), (from.cert, to.cert), (from.key, to.key)] {
+            fs::copy(from, to)?;
+        }
+        Ok(Self { key: Credentials::load(&loot, role)?, config })
+    }
+
+    fn trusting(self, authority: &Path) -> Result<Self> {
+        fs::copy(authority, self.key.paths().ca)?;
+        self.key.reload()?;
+        Ok(self)
+    }
+
+    fn connect(&self, address: &str, server: Role) -> Result<Tls> {
+        let socket = TcpStream::connect(address)?;
+        socket.set_read_timeout(Some(TIMEOUT))?;
+        Ok(StreamOwned::new(self.key.connect(server)?, socket))
+    }
+
+    /// The status of the answer, or `None` if the host hangs up.
+    fn post(&self, to: &str, path: &str) -> Result<Option<u16>> {
+        let mut stream = self.connect(&self.config.host(host(to))?.admin, Role::Host(host(to)))?;
+        let mut line = [0; 12];
+        let asked = write!(stream, "POST {path} HTTP/1.1\r\nHost: h\r\n\r\n");
+        let answered = asked.and_then(|()| stream.read_exact(&mut line)).ok();
+        Ok(answered.map(|()| String::from_utf8_lossy(&line[9..]).parse()).transpose()?)
+    }
+
+    fn can_write_etcd(&self) -> Result<bool> {
+        let record = self.config.host(host("h1"))?.record(host("h1"), FlashId(fastrand::u64(..)));
+        let registry = self.config.registry(Some(self.key.clone()));
+        block_on(async { registry.update_host(host("planted"), |_| Some(record.clone())).await })
+            .map(|written| written.is_ok())
+    }
+
+    /// A connection to a host's peer port, if the hello of `name` is answered there.
+    fn call_as(&self, name: &str, to: &str) -> Result<Option<Tls>> {
+        let mut stream = self.connect(&self.config.host(host(to))?.peer, Role::Host(host(to)))?;
+        let from = Identity { host: host(name), incarnation: Incarnation(1), flash: FlashId(1) };
+        let rest = postcard::to_stdvec(&(from, host(to), Lane::Fast, 512u64, 0u8))?;
+        let hello =
+            [&b"TANDEM"[..], &WIRE_VERSION.to_le_bytes(), &[rest.len() as u8], &rest].concat();
+        let answered = stream.write_all(&hello).and_then(|()| stream.read(&mut [0; 512]));
+        Ok(answered.is_ok_and(|len| len > 0).then_some(stream))
+    }
+
+    fn is_answered_by(&self, address: &str, server: Role, request: &[u8]) -> Result<bool> {
+        Ok(matches!(block_on(knock(address, &self.key, server, request))??, Knock::Admitted(_)))
+    }
+
+    fn can_use_array(&self) -> Result<bool> {
+        self.is_answered_by(&self.config.array()?.address, Role::Array, &tandem_array::wire::HELLO)
+    }
+
+    /// Tries every port of the cluster, and every route of the admin API that is not a `GET`.
+    fn assert_powerless(&self) -> Result<()> {
+        let (address, port) = self.config.etcd.endpoints[0].rsplit_once(':').context("a port")?;
+        let raft = format!("{address}:{}", port.parse::<u16>()? + 1);
+        assert!(!self.is_answered_by(&raft, Role::Etcd, b"GET /version HTTP/1.0\r\n\r\n")?);
+        assert!(!self.can_write_etcd()?);
+        assert!(!self.can_use_array()?);
+        assert!(self.call_as("h3", "h1")?.is_none());
+        let document: Value = serde_json::from_str(&tandem_admin::api::openapi())?;
+        let paths = document["paths"].as_object().context("it has paths")?;
+        let changes: Vec<_> = paths.iter().filter(|(_, it)| it.get("post").is_some()).collect();
+        assert!(changes.len() >= 6);
+        for (path, _) in changes {
+            let path = path.replace("{name}", "vm").replace("{verb}", "abort-migration");
+            let status = self.post("h1", &path.replace("{host}", "h2").replace("{id}", "1"))?;
+            assert!(matches!(status, None | Some(403)), "{path} answered {status:?}");
+        }
+        Ok(())
+    }
+}
+
+/// A daemon that has only what its bundle holds, as on a machine of its own.
+struct Machine {
+    config: PathBuf,
+    daemon: KillOnDrop,
+}
+
+impl Machine {
+    fn start(cluster: &Cluster, name: &str) -> Result<Self> {
+        if cluster.is_alive(name) {
+            cluster.stop(name)?;
+        }
+        let config = cluster.unpack_bundle(name)?;
+        let log = config.with_file_name("log");
+        let mut command = cluster.command(&["host", "run", name, "--config"]);
+        let daemon = KillOnDrop(command.arg(&config).stderr(File::create(&log)?).spawn()?);
+        wait_until("the daemon", || {
+            fs::read_to_string(&log).is_ok_and(|it| it.contains(" ready "))
+        })?;
+        Ok(Self { config, daemon })
+    }
+
+    fn revocations(&self) -> Result<Vec<u8>> {
+        Ok(fs::read(RevocationList::path(&self.config.with_file_name("certs")))?)
+    }
+}
+
+fn restart_etcd(cluster: &Cluster) -> Result<()> {
+    cluster.kill("etcd")?;
+    cluster.start("etcd")
+}
+
+fn assert_serves(cluster: &Cluster, host: &str) -> Result<()> {
+    let mut guest = Client::connect(&cluster.force_attach("vm", host)?.nbd, TIMEOUT)?;
+    guest.write(0, &[7; 4096])?;
+    cluster.drain("vm")
+}
+
+#[test]
+fn the_monitors_key_can_change_nothing() -> Result<()> {
+    let cluster = cluster()?;
+    let thief = Thief::of(&cluster, Role::Monitor)?;
+    thief.assert_powerless()?;
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    thief.assert_powerless()
+}
+
+#[test]
+fn a_retired_hosts_key_can_change_nothing_even_after_the_name_is_used_again() -> Result<()> {
+    let cluster = cluster()?;
+    let _h1 = Machine::start(&cluster, "h1")?;
+    let thief = Thief::of(&cluster, Role::Host(host("h3")))?;
+    cluster.kill("h3")?;
+    assert!(thief.can_use_array()?);
+    assert_eq!(thief.post("h1", "/v1/disks/vm/abort-migration")?, Some(200));
+    let mut open = thief.call_as("h3", "h1")?.context("its hello is answered")?;
+
+    cluster.run(&["host", "retire", "h3"])?;
+    thief.assert_powerless()?;
+    let ended = open.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+    assert_ne!(ended, Err(std::io::ErrorKind::WouldBlock), "its connection was left open");
+
+    cluster.wipe_flash("h3")?;
+    assert!(cluster.refusal(&["host", "run", "h3"])?.contains("tandem host bundle h3"));
+    cluster.start("h3")?;
+    assert_serves(&cluster, "h3")?;
+    thief.assert_powerless()?;
+    assert!(Thief::of(&cluster, Role::Host(host("h3")))?.can_write_etcd()?);
+    Ok(())
+}
+
+#[test]
+fn a_revocation_outlasts_etcds_data_and_reaches_a_host_that_was_down() -> Result<()> {
+    let cluster = cluster()?;
+    assert_serves(&cluster, "h2")?;
+    let mut h1 = Machine::start(&cluster, "h1")?;
+    let thief = Thief::of(&cluster, Role::Host(host("h3")))?;
+    h1.daemon.kill()?;
+    cluster.kill("h3")?;
+    assert!(cluster.run(&["host", "retire", "h3"])?.contains("Not checked: host h1"));
+
+    cluster.kill("etcd")?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    assert!(!thief.can_write_etcd()?);
+    let mut command = cluster.command(&["host", "run", "h1", "--config"]);
+    h1.daemon = KillOnDrop(command.arg(&h1.config).stderr(std::process::Stdio::null()).spawn()?);
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--gone", "h3"]))?;
+    let current = fs::read(RevocationList::path(&thief.config.certs))?;
+    wait_until("h1 to store the list", || h1.revocations().is_ok_and(|list| list == current))?;
+    thief.assert_powerless()
+}
+
+#[test]
+fn a_host_whose_key_alone_is_revoked_stops_and_comes_back_with_its_flash() -> Result<()> {
+    let cluster = cluster()?;
+    let mut h1 = Machine::start(&cluster, "h1")?;
+    assert_serves(&cluster, "h1")?;
+    cluster.run(&["certs", "revoke", "h1"])?;
+    wait_until("h1 to stop", || matches!(h1.daemon.try_wait(), Ok(Some(_))))?;
+    let _h1 = Machine::start(&cluster, "h1")?;
+    assert_serves(&cluster, "h1")
+}
+
+#[test]
+fn retiring_says_so_if_etcd_has_not_been_given_the_list() -> Result<()> {
+    let cluster = cluster()?;
+    let elsewhere = cluster.dir().join("elsewhere");
+    fs::create_dir(&elsewhere)?;
+    run_tool(
+        std::process::Command::new("cp").arg("-a").args([&cluster.dir().join("certs"), &elsewhere]),
+    )?;
+    let mut config: toml::Table = fs::read_to_string(cluster.config_path())?.parse()?;
+    config.remove("certs");
+    let path = elsewhere.join("tandem.toml");
+    fs::write(&path, config.to_string())?;
+    let retire = ["host", "retire", "h3", "--config", path.to_str().context("a path")?];
+
+    cluster.kill_together(&["h1", "h2", "h3"])?;
+    let refusal = cluster.refusal(&retire)?;
+    assert!(refusal.contains("etcd at") && refusal.contains("still admits"), "{refusal}");
+    // A daemon on etcd's machine is enough.
+    cluster.start("h1")?;
+    cluster.run(&retire).map(drop)
+}
+
+#[test]
+fn a_hosts_key_may_bring_a_disk_to_that_host_and_never_by_force() -> Result<()> {
+    let cluster = cluster()?;
+    let [h1, h2, h3] = ["h1", "h2", "h3"].map(|it| Thief::of(&cluster, Role::Host(host(it))));
+    let (h1, h2, h3) = (h1?, h2?, h3?);
+    for (caller, to, request, expected) in [
+        (&h2, "h1", "attach", 403),
+        (&h1, "h1", "attach", 200),
+        (&h2, "h2", "attach", 409),
+        (&h2, "h2", "attach?force=true", 403),
+        (&h1, "h1", "attach?accept_loss=true", 403),
+        (&h1, "h1", "attach?accept_restore=true", 403),
+        (&h2, "h2", "take-from/h1", 403),
+        (&h1, "h1", "detach", 403),
+        (&h3, "h2", "prepare-migration", 403),
+        (&h2, "h2", "prepare-migration", 200),
+        (&h3, "h3", "abort-migration", 403),
+        (&h3, "h2", "finish-migration", 403),
+        (&h1, "h2", "finish-migration", 200),
+    ] {
+        let status = caller.post(to, &format!("/v1/disks/vm/{request}"))?;
+        assert_eq!(status, Some(expected), "{} asks {to} for {request}", caller.key.role());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bundle_has_one_hosts_key_which_can_look_but_not_operate() -> Result<()> {
+    let cluster = cluster()?;
+    let config = cluster.unpack_bundle("h2")?;
+    let certs = fs::read_dir(config.with_file_name("certs"))?.flatten().map(|it| it.path());
+    let keys: Vec<_> = certs.filter(|it| it.extension().is_some_and(|it| it == "key")).collect();
+    assert_eq!(keys, [config.with_file_name("certs/host-h2.key")]);
+    let config = config.to_str().context("a path")?;
+    assert!(cluster.run(&["disk", "show", "vm", "--config", config])?.contains("vm"));
+    assert!(cluster.refusal(&["disk", "remove", "vm", "--config", config])?.contains("admin.key"));
+    assert!(cluster.refusal(&["host", "bundle", "h1", "--config", config])?.contains("ca.key"));
+    assert!(cluster.refusal(&["host", "bundle", "h9"])?.contains("[hosts.h9]"));
+    Ok(())
+}
+
+#[test]
+fn each_change_is_logged_with_who_asked_and_without_passwords() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.kill("h1")?;
+    let volume = "iscsi://chap%hunter2@127.0.0.1:1/iqn.2000-01.test:t/1?target_password=hunter3";
+    for (words, logged) in [
+        (&["disk", "set", "vm", "--weight", "3"][..], "disk set vm --weight 3"),
+        (&["disk", "attach", "vm", "--host", "h2"], "uri=\"/v1/disks/vm/attach"),
+        (&["disk", "add", "x", "--volume", volume, "--timeout", "2s"], "iscsi://127.0.0.1:1/iqn"),
+    ] {
+        cluster.command(words).env("SUDO_USER", "alice").output()?;
+        wait_for(logged, || {
+            let log = cluster.log("h2")? + &cluster.log("h3")?;
+            assert!(!log.contains("hunter"));
+            let line = log.lines().find(|line| line.contains(logged)).context(log.clone())?;
+            let who = ["key=\"admin.tandem\"", "from=127.", "user=\"alice\""];
+            ensure!(who.iter().all(|part| line.contains(part)), "{line}");
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
+/// Writes and reads back until `is_over`.
+fn work(uri: &str, is_over: &AtomicBool) -> Result<()> {
+    let mut guest = Client::connect(uri, TIMEOUT)?;
+    for round in (0..=u8::MAX).cycle().take_while(|_| !is_over.load(Ordering::Relaxed)) {
+        let offset = u64::from(round % 7) << 12;
+        guest.write(offset, &[round; 4096])?;
+        ensure!(guest.read(offset, 4096)? == [round; 4096], "a wrong read");
+        std::thread::sleep(std::time::Duration::from_millis(2));
+    }
+    Ok(())
+}
+
+fn rotate(cluster: &Cluster) -> Result<()> {
+    let step = |name| wait_for(name, || cluster.run(&["certs", "rotate", name]));
+    let refusal = |words: &[&str]| -> Result<_> {
+        Ok(String::from_utf8(
+            cluster.command(words).output().map(|it| [it.stdout, it.stderr].concat())?,
+        )?)
+    };
+    let distribute =
+        || cluster.hosts().iter().try_for_each(|it| cluster.unpack_bundle(it).map(drop));
+
+    ensure!(refusal(&["certs", "rotate", "switch"])?.contains("rotate begin"));
+    step("begin")?;
+    step("begin")?;
+    let early = refusal(&["certs", "rotate", "switch"])?;
+    ensure!(early.contains("host h2 at") && early.contains("restart etcd"), "{early}");
+    distribute()?;
+    restart_etcd(cluster)?;
+
+    step("switch")?;
+    step("switch")?;
+    ensure!(refusal(&["certs", "rotate", "finish"])?.contains("certificate from the old"));
+    distribute()?;
+
+    step("finish")?;
+    step("finish")?;
+    ensure!(refusal(&["certs", "check"])?.contains("still trusts the old"));
+    distribute()?;
+    restart_etcd(cluster)?;
+    wait_for("a clean check", || cluster.run(&["certs", "check"])).map(drop)
+}
+
+#[test]
+fn the_authority_is_replaced_under_a_running_guest_with_no_daemon_restarted() -> Result<()> {
+    let cluster = cluster()?;
+    let hosts = cluster.hosts().into_iter().map(|name| Machine::start(&cluster, &name));
+    let mut hosts = hosts.collect::<Result<Vec<_>>>()?;
+    let old_key = fs::read(cluster.dir().join("certs/host-h3.key"))?;
+    let thieves = [Role::Admin, Role::Host(host("h3"))].map(|role| Thief::of(&cluster, role));
+    let (uri, is_over) = (cluster.attach("vm", "h1")?.nbd, AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        let guest = scope.spawn(|| work(&uri, &is_over));
+        let rotated = rotate(&cluster).and_then(|()| cluster.drain("vm"));
+        is_over.store(true, Ordering::Relaxed);
+        rotated.and(guest.join().expect("it does not panic"))
+    })?;
+
+    assert!(hosts.iter_mut().all(|it| matches!(it.daemon.try_wait(), Ok(None))));
+    assert_ne!(fs::read(cluster.dir().join("certs/host-h3.key"))?, old_key);
+    cluster.wait_for_disk("vm", "its mirrors", |it| it.holders.len() > 1)?;
+    for thief in thieves {
+        // It would have refused the new certificates itself, which proves nothing.
+        thief?.trusting(&cluster.dir().join("certs/ca.crt"))?.assert_powerless()?;
+    }
+    Thief::of(&cluster, Role::Monitor)?.assert_powerless()
+}
