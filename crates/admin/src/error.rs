@@ -63,6 +63,10 @@ pub enum Error {
         "disk {0} is attached, or has data that is not on the array: run `tandem disk detach {0}` first"
     )]
     InUse(String),
+    #[error(
+        "disk {0} is not attached, so nothing writes to it and it needs no checkpoint: once `tandem disk drain {0}` succeeds, its volume is the image"
+    )]
+    NothingToCheckpoint(String),
     #[error("disk {0} is not migrating: run `tandem disk migrate {0} --to HOST` first")]
     NotMigrating(String),
     #[error(

@@ -89,6 +89,41 @@ pub struct DiskView {
     /// What makes it slow, the weightiest first.
     pub slow: Vec<Slowdown>,
     pub timings: Option<Timings>,
+    /// Its checkpoint, until that is released.
+    pub checkpoint: Option<CheckpointView>,
+}
+
+/// A checkpoint that has not been released.
+#[derive(Clone, Debug, Serialize)]
+pub struct CheckpointView {
+    /// Why it could not be kept, or `None` while it is.
+    pub broken: Option<String>,
+    /// Whether the volume is exactly its image.
+    pub on_array: bool,
+    /// When it expires, to within a minute. `None` if it is broken.
+    pub seconds_left: Option<u64>,
+}
+
+impl CheckpointView {
+    fn of(entry: &Entry) -> Option<Self> {
+        let checkpoint = entry.checkpoint.filter(|it| !it.released)?;
+        Some(Self {
+            broken: checkpoint.broken.map(|why| why.to_string()),
+            on_array: checkpoint.is_held() && entry.watermark >= checkpoint.position,
+            seconds_left: checkpoint.is_held().then_some(checkpoint.seconds_left),
+        })
+    }
+}
+
+impl fmt::Display for CheckpointView {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(why) = &self.broken {
+            return write!(f, "broken, because {why}");
+        }
+        let place = if self.on_array { "on the array" } else { "not yet on the array" };
+        let left = std::time::Duration::from_secs(self.seconds_left.unwrap_or_default());
+        write!(f, "held, {place}, for {} more", humantime::format_duration(left))
+    }
 }
 
 /// A host's word on a disk.
@@ -127,6 +162,7 @@ impl DiskView {
             volume: spec.volume.uri.parse::<VolumeUri>().ok().map(|uri| uri.to_string()),
             write_limit: spec.write_limit,
             weight: Some(spec.weight),
+            checkpoint: CheckpointView::of(entry),
             ..Self::default()
         };
         if !spec.has_journal() {

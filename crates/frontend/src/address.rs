@@ -19,6 +19,8 @@ const MAX_STEM_BYTES: usize = 70;
 /// How much of a disk's name is in an attachment's address. It is there only for people to read.
 const LABEL_BYTES: usize = 32;
 
+const CHECKPOINT_SUFFIX: &str = "-checkpoint";
+
 /// What a guest connects to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Addresses {
@@ -31,7 +33,7 @@ pub struct Addresses {
 }
 
 impl Addresses {
-    /// The addresses of one attachment, on a host whose sockets are in `socket_dir`, which should
+    /// The addresses of one attachment or checkpoint, on a host whose sockets are in `socket_dir`, which should
     /// be absolute. A path too long for a socket goes through the directory's [`shortcut`].
     pub fn of_attachment(
         socket_dir: &Path,
@@ -72,13 +74,22 @@ pub fn shortcut(socket_dir: &Path) -> PathBuf {
 /// `NAME@GENERATION-TAG`. No [`stem`] has an `@`, so this is never another disk's fixed address.
 ///
 /// The tag tells a disk from an earlier one of the same name. It is a one-way hash, because the
-/// disk's id must stay secret from guests.
+/// disk's id must stay secret from guests. A checkpoint's id is random, and needs no tag.
 pub(crate) fn attachment_stem(name: &str, disk: DiskId, generation: Generation) -> String {
     let mut label = stem(name);
     label.truncate(LABEL_BYTES);
     let hash = aws_lc_rs::digest::digest(&SHA256, &disk.0.to_le_bytes());
     let tag: String = hash.as_ref()[..8].iter().map(|byte| format!("{byte:02x}")).collect();
-    format!("{label}@{}-{tag}", generation.0)
+    match generation.is_checkpoint() {
+        true => format!("{label}@{:x}{CHECKPOINT_SUFFIX}", generation.0),
+        false => format!("{label}@{}-{tag}", generation.0),
+    }
+}
+
+/// Whether a file in the socket directory is a checkpoint's socket.
+pub(crate) fn is_checkpoint_socket(file_name: &str) -> bool {
+    let stem = file_name.strip_suffix(".nbd").unwrap_or_default();
+    stem.contains('@') && stem.ends_with(CHECKPOINT_SUFFIX)
 }
 
 /// The name itself, if it makes a good file name.

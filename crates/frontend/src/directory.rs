@@ -13,6 +13,7 @@ use rustix::event::{EventfdFlags, eventfd};
 use tandem_log::DiskId;
 use tandem_protocol::Export;
 
+use crate::address::is_checkpoint_socket;
 use crate::listener;
 use crate::offer_log::OfferLog;
 use crate::store::SocketStore;
@@ -31,6 +32,12 @@ impl SocketDirectory {
     pub fn open(path: PathBuf, store: SocketStore, shards: usize) -> io::Result<Self> {
         assert!(shards > 0);
         listener::create_directory(&path)?;
+        for file in fs::read_dir(&path)?.flatten() {
+            // The checkpoint may have ended while no daemon ran. If not, it is offered again.
+            if file.file_name().to_str().is_some_and(is_checkpoint_socket) {
+                let _ = fs::remove_file(file.path());
+            }
+        }
         let directory = Directory {
             log: OfferLog::open(&path)?,
             path,

@@ -42,6 +42,8 @@ enum Traffic {
     Records(Urgency),
     /// These may wait for the array.
     ForwardedReads,
+    /// Reads of checkpoints. They wait for the array too, and no guest may wait behind them.
+    Checkpoints,
 }
 
 /// How many bytes of data a request carries or asks for, and as what traffic, if there are any.
@@ -61,6 +63,7 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
         Request::Source(_, SourceRequest::Read(range)) => {
             Some((Traffic::ForwardedReads, range.bytes()))
         }
+        Request::Checkpoint(_, range) => Some((Traffic::Checkpoints, range.bytes())),
         // Each reply is one page, and its caller asks for the next only when it has that.
         Request::Holder(_, HolderRequest::Seal(_) | HolderRequest::RecordMetas(_))
         | Request::Source(_, SourceRequest::Follow { .. }) => None,

@@ -13,10 +13,10 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 use utoipa::ToSchema;
 
-use crate::Doubt;
 use crate::limits::{JOURNAL_SUPERBLOCK_BYTES, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
 use crate::stamp::Stamp;
+use crate::{Checkpoint, Doubt};
 
 /// The fields of a stored value that this release does not know.
 pub type UnknownFields = serde_json::Map<String, serde_json::Value>;
@@ -256,7 +256,10 @@ pub struct Entry {
     /// The read cache that the last clean shutdown saved, which may be out of date.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved_cache: Option<SavedCache>,
-    /// The version of the fields from `owner` to `saved_cache`.
+    /// The last checkpoint that was made.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<Checkpoint>,
+    /// The version of the fields from `owner` to `checkpoint`.
     #[serde(default)]
     pub log: LogVersion,
     /// The registry's era when the entry was made or rebuilt. It can be swapped only in that era.
@@ -300,6 +303,7 @@ impl Entry {
             journal_head: 0,
             stamp: Stamp::default(),
             saved_cache: None,
+            checkpoint: None,
             log: LogVersion::default(),
             era: Era::default(),
             rebuilt: false,
@@ -315,6 +319,7 @@ impl Entry {
         let has_role =
             self.attachment.iter().chain(&self.migration).any(|right| right.host == host)
                 || self.taker == Some(host)
+                || self.held_checkpoint().is_some_and(|it| it.host == host)
                 || self.holders.iter().any(|holder| holder.host == host);
         has_role && !self.removed
     }
@@ -455,6 +460,7 @@ impl Entry {
             self.skip(SKIP_AFTER_LOSS_SECTORS);
         }
         self.saved_cache = None;
+        self.pass_on_checkpoint();
         self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });
         self.set_write_set(write_set);
     }

@@ -350,7 +350,7 @@ pub async fn heartbeat(node: Rc<Node>) {
         for owner in node.claims() {
             totals.disks += 1;
             totals.weight += owner.weight();
-            totals.index_bytes += owner.index.borrow().memory_bytes();
+            totals.index_bytes += owner.index_bytes();
             need = need.max(if owner.exposed.get() {
                 Fullness::FULL
             } else {

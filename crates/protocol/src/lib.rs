@@ -18,6 +18,7 @@
 
 mod boundary;
 mod calls;
+mod checkpoint;
 mod disk;
 mod doubt;
 mod drain_rate;
@@ -51,6 +52,7 @@ mod tuning;
 mod write;
 
 pub use boundary::*;
+pub use checkpoint::{Breakage, Checkpoint};
 pub use doubt::{Doubt, Floor, Unproved};
 pub use entry::*;
 pub use host::{Host, HostConfig};

@@ -285,6 +285,9 @@ const _: () = {
 impl Fullness {
     /// From here sweeps are kept short, so that space comes back within seconds.
     pub const SHORT: Self = Self(550);
+    /// From here a disk that is near its fair share gives up its checkpoint, so that destage has
+    /// freed some space by the time that its guest would be slowed.
+    pub const NEARLY_SLOW: Self = Self(700);
     /// From here disks over their fair share are slowed.
     pub const SLOW: Self = Self(800);
     /// From here no new write is taken. The rest is for writes in flight, and for repair.
@@ -309,5 +312,6 @@ const _: () = {
         ROOM_ENDS.0 - slow == stop - ROOM_ENDS.0,
         "the throttle's allowances must reach zero exactly where write-back stops"
     );
+    assert!(short < Fullness::NEARLY_SLOW.0 && Fullness::NEARLY_SLOW.0 < slow);
     assert!(WORTH_REPLACING.0 <= slow, "a new mirror must not slow its disk from the start");
 };

@@ -249,6 +249,8 @@ pub(crate) enum Request {
     Source(Generation, SourceRequest),
     /// From a holder that has been told to copy the records in this range.
     Lend(Range<Seq>),
+    /// From a host that exports this checkpoint, to the disk's owner: read its image.
+    Checkpoint(Generation, Range<Sector>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

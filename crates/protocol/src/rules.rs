@@ -104,6 +104,16 @@ pub enum Rule {
     CheckStamp,
     /// A claim that the array refuses, while it is the newest, is not followed by a higher one.
     NeverClimbFence,
+    /// While a checkpoint is held, destage writes only the checkpoint's image.
+    DestageOnlyTheImage,
+    /// A pass of destage ends when a checkpoint is made or ends, and moves no watermark.
+    EndPassAtCheckpoint,
+    /// A write-through waits until the entry says that the checkpoint is broken.
+    BreakBeforeWritingPast,
+    /// The superblock says so too, before anything newer than the checkpoint reaches the volume.
+    SuperblockBeforeWritingPast,
+    /// A read of a checkpoint counts only if the checkpoint is still held when it ends.
+    CheckAfterReadingImage,
 }
 
 #[cfg(feature = "sabotage")]

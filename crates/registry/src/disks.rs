@@ -78,6 +78,7 @@ pub(crate) fn unchanged(key: &str, revision: Revision) -> Compare {
 /// Every host that the entry [concerns](Entry::concerns).
 fn hosts_with_a_role(entry: &Entry) -> BTreeSet<HostId> {
     let rights = entry.attachment.iter().chain(&entry.migration).map(|right| right.host);
+    let rights = rights.chain(entry.held_checkpoint().map(|it| it.host));
     rights.chain(entry.taker).chain(entry.holders.iter().map(|holder| holder.host)).collect()
 }
 

@@ -314,6 +314,7 @@ impl EventLoop {
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
+            Action::WithdrawCheckpoint(disk) => self.guests.withdraw_checkpoint(disk),
             Action::Array { op, volume, token, request } => {
                 self.control.defer(DeferredCall::Array { op, volume, token, request });
             }

@@ -18,8 +18,9 @@ pub struct Guests {
     pub tracer: Tracer,
     stopwatch: Stopwatch,
     requests: Vec<GuestRequest>,
-    /// Disks whose sockets could not be made, and when to try again.
-    unexported: BTreeMap<DiskId, (Export, Time)>,
+    /// The exports whose sockets could not be made, by disk and whether each is a checkpoint's, and
+    /// when to try again.
+    unexported: BTreeMap<(DiskId, bool), (Export, Time)>,
 }
 
 impl Guests {
@@ -29,18 +30,26 @@ impl Guests {
     }
 
     pub fn export(&mut self, export: Export) {
-        self.stopwatch.add_disk(export.disk);
-        self.unexported.remove(&export.disk);
+        let key = (export.disk, export.is_read_only());
+        if !export.is_read_only() {
+            self.stopwatch.add_disk(export.disk);
+        }
+        self.unexported.remove(&key);
         if let Err(error) = self.frontends.export(&export) {
             tracing::error!(disk = export.name, %error, "cannot make the disk's sockets");
-            self.unexported.insert(export.disk, (export, clock::now() + EXPORT_RETRY));
+            self.unexported.insert(key, (export, clock::now() + EXPORT_RETRY));
         }
     }
 
     pub fn withdraw(&mut self, disk: DiskId) {
         self.stopwatch.remove_disk(disk);
-        self.unexported.remove(&disk);
+        self.unexported.remove(&(disk, false));
         self.frontends.withdraw(disk);
+    }
+
+    pub fn withdraw_checkpoint(&mut self, disk: DiskId) {
+        self.unexported.remove(&(disk, true));
+        self.frontends.withdraw_checkpoint(disk);
     }
 
     /// Tells `take` of guests' comings, goings and requests. Returns whether the front ends are busy.

@@ -83,6 +83,8 @@ impl Stopwatch {
 
     pub fn start(&mut self, request: &GuestRequest, now: Time) {
         let kind = match request.op {
+            // A backup's reads are no guest's.
+            GuestOp::Read { .. } if request.generation.is_checkpoint() => return,
             GuestOp::Read { .. } => Kind::Read,
             GuestOp::Write { .. } | GuestOp::Zero { .. } => Kind::Write(request.disk),
             GuestOp::Flush => Kind::Flush,

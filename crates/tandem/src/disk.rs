@@ -1,10 +1,12 @@
 //! `tandem disk`.
 
+use std::time::Duration;
+
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
-use tandem_admin::api::{Overrides, Sockets};
+use tandem_admin::api::{CHECKPOINT_LIFETIME, Overrides, Sockets};
 use tandem_admin::operations::{AddRisks, ForgottenDisk, Limits, NewDisk};
-use tandem_admin::units::{format_size, parse_size};
+use tandem_admin::units::{format_size, parse_duration, parse_size};
 use tandem_log::HostId;
 use tandem_protocol::{DiskSpec, Policy};
 
@@ -73,6 +75,20 @@ pub enum Command {
     Drain {
         /// The disk
         name: String,
+    },
+    /// Fix a disk as it is at this instant, and print a read-only NBD export of that image
+    Checkpoint {
+        /// The disk
+        name: String,
+        /// Return only when the volume is exactly that image, as it then stays until --release
+        #[arg(long)]
+        to_array: bool,
+        /// Let the checkpoint go. This fails if it had broken
+        #[arg(long, conflicts_with_all = ["to_array", "keep_for"])]
+        release: bool,
+        /// How long to keep it if nobody releases it [default: 6h]
+        #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+        keep_for: Option<Duration>,
     },
     /// Drain a disk, then close it
     Detach {
@@ -171,7 +187,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             print_spec(global, &spec)
         }
         Command::Attach { name, host, force, accept_loss, accept_restore } => {
-            let how = Overrides { force, accept_loss, accept_restore };
+            let how = Overrides { force, accept_loss, accept_restore, ..Overrides::default() };
             let sockets = act(global, CHANGE_LIMIT, async |it| it.attach(&name, host, how).await)?;
             global.print(&sockets, describe_sockets)
         }
@@ -179,6 +195,17 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
         Command::Drain { name } => {
             act(global, MOVE_LIMIT, async |it| it.drain(&name).await)?;
             global.confirm(&name, "is drained")
+        }
+        Command::Checkpoint { name, release: true, .. } => {
+            act(global, CHANGE_LIMIT, async |it| it.release_checkpoint(&name).await)?;
+            global.confirm(&name, "has no checkpoint now")
+        }
+        Command::Checkpoint { name, to_array, keep_for, .. } => {
+            let limit = if to_array { MOVE_LIMIT } else { CHANGE_LIMIT };
+            let keep_for = keep_for.unwrap_or(CHECKPOINT_LIFETIME);
+            let nbd =
+                act(global, limit, async |it| it.checkpoint(&name, keep_for, to_array).await)?;
+            global.print(&json!({ "nbd": nbd }), |_| tables::align([["nbd".into(), nbd.clone()]]))
         }
         Command::Detach { name, force } => {
             act(global, MOVE_LIMIT, async |it| it.detach(&name, force).await)?;

@@ -135,6 +135,7 @@ pub fn disk(disk: &DiskView) -> String {
     ];
     let sometimes = [
         ("write limit", disk.write_limit.map(|iops| format!("{iops} a second"))),
+        ("checkpoint", disk.checkpoint.as_ref().map(ToString::to_string)),
         ("migrating to", disk.migrating_to.map(|host| host.to_string())),
         ("waiting for", disk.waiting_for.first().map(|_| list(&disk.waiting_for))),
         ("note", disk.detail.clone()),

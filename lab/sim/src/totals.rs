@@ -19,6 +19,10 @@ pub struct Totals {
     pub requests: u64,
     /// Drains and detaches after which the volume was checked.
     pub barriers: u64,
+    /// Reads that checkpoints' exports answered with data.
+    pub image_reads: u64,
+    /// Times that a volume was checked against the checkpoint that it was said to hold.
+    pub images_on_array: u64,
     /// Losses that a host reported and the operator accepted.
     pub accepted_losses: u64,
     /// Write operations that the array charged.
@@ -48,6 +52,8 @@ impl Totals {
         self.steps += other.steps;
         self.requests += other.requests;
         self.barriers += other.barriers;
+        self.image_reads += other.image_reads;
+        self.images_on_array += other.images_on_array;
         self.accepted_losses += other.accepted_losses;
         self.array_write_ops += other.array_write_ops;
         self.guest_flash_reads += other.guest_flash_reads;
@@ -68,6 +74,8 @@ impl fmt::Display for Totals {
             ("steps", self.steps),
             ("requests checked", self.requests),
             ("barriers checked", self.barriers),
+            ("checkpoint reads", self.image_reads),
+            ("images on the array", self.images_on_array),
             ("losses accepted", self.accepted_losses),
             ("entry changes", self.registry_swaps),
             ("faults injected", self.faults.values().sum()),

@@ -104,13 +104,16 @@ impl HostClient {
         &self,
         disk: &str,
         verb: Verb,
-        Overrides { force, accept_loss, accept_restore }: Overrides,
+        Overrides { force, accept_loss, accept_restore, to_array, keep_for_seconds }: Overrides,
     ) -> Result<T, CallError> {
         let verb = serde_json::json!(verb);
         let verb = verb.as_str().unwrap_or_default();
-        let path = format!(
+        let mut path = format!(
             "/v1/disks/{disk}/{verb}?force={force}&accept_loss={accept_loss}&accept_restore={accept_restore}"
         );
+        // A host of an earlier release refuses a query that it does not know.
+        path.extend(to_array.then_some("&to_array=true"));
+        path.extend(keep_for_seconds.map(|seconds| format!("&keep_for_seconds={seconds}")));
         self.call(Method::POST, &path).await
     }
 

@@ -12,6 +12,7 @@ mod trace;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub use client::{CallError, HostClient};
 pub use latency::{Buckets, LatencyReport};
@@ -58,7 +59,7 @@ pub struct LedgerAnswer {
 pub struct Sockets {
     /// An `nbd+unix://` URI.
     pub nbd: String,
-    /// The vhost-user-blk socket.
+    /// The vhost-user-blk socket. A checkpoint has none.
     #[schema(value_type = Option<String>)]
     pub vhost_user: Option<PathBuf>,
 }
@@ -74,9 +75,11 @@ pub enum Verb {
     AbortMigration,
     Drain,
     Detach,
+    Checkpoint,
+    ReleaseCheckpoint,
 }
 
-/// The query of an attach or a detach.
+/// The query of an attach, a detach or a checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -87,17 +90,30 @@ pub struct Overrides {
     pub accept_loss: bool,
     /// If its volume has gone back in time, open it as the volume has it, and give up every later write.
     pub accept_restore: bool,
+    /// Answer only when the volume is exactly the checkpoint's image.
+    pub to_array: bool,
+    /// Keep the checkpoint for at least this many seconds from now. The default is six hours.
+    pub keep_for_seconds: Option<u64>,
 }
+
+/// How long a checkpoint is kept if nobody releases it, or says otherwise.
+pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 impl Verb {
     fn command(self, disk: DiskId, overrides: Overrides) -> Command {
-        let Overrides { force, accept_loss, accept_restore } = overrides;
+        let Overrides { force, accept_loss, accept_restore, to_array, keep_for_seconds } =
+            overrides;
         match self {
             Self::Attach if accept_restore => Command::AttachRestored { disk, force },
             Self::Attach => Command::Attach { disk, force, accept_loss },
             Self::PrepareMigration => Command::PrepareMigration(disk),
             Self::FinishMigration => Command::FinishMigration(disk),
             Self::AbortMigration => Command::AbortMigration(disk),
+            Self::Checkpoint => {
+                let keep_for_seconds = keep_for_seconds.unwrap_or(CHECKPOINT_LIFETIME.as_secs());
+                Command::Checkpoint { disk, keep_for_seconds, to_array }
+            }
+            Self::ReleaseCheckpoint => Command::ReleaseCheckpoint(disk),
             Self::Drain => Command::Drain(disk),
             Self::Detach => Command::Detach { disk, force },
         }

@@ -67,7 +67,7 @@ struct TraceQuery {
 
 type Answer<T> = Result<T, Problem>;
 
-/// `attach` and `prepare-migration` answer with the disk's sockets, and the rest with an empty object.
+/// `attach`, `prepare-migration` and `checkpoint` answer with sockets, and the rest with an empty object.
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 enum Done {
@@ -252,8 +252,8 @@ async fn log_command(body: Body) -> Answer<Json<Empty>> {
 /// up abandons the wait, not the work. Every command can be repeated.
 ///
 /// Send `attach`, `prepare-migration` and `finish-migration` to the host that is to have the disk;
-/// `abort-migration` to the destination or, if that is down, to any host; `drain` to the owner;
-/// `detach` to the attached host or, if that is down, to the owner.
+/// `abort-migration` to the destination or, if that is down, to any host; `drain`, `checkpoint` and
+/// `release-checkpoint` to the owner; `detach` to the attached host or, if that is down, to the owner.
 #[utoipa::path(
     post,
     path = "/v1/disks/{name}/{verb}",
@@ -345,8 +345,8 @@ impl Daemon {
         sleep(until_next_tick()).await;
         let Addresses { nbd_uri, vhost_user, .. } =
             Addresses::of_attachment(&self.socket_dir, name, disk, generation);
-        Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user: Some(vhost_user) }))
-            .into_response())
+        let vhost_user = (!generation.is_checkpoint()).then_some(vhost_user);
+        Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user })).into_response())
     }
 
     /// The host's view of itself.

@@ -85,6 +85,6 @@ impl Operator {
     }
 }
 
-fn ask_the_owner(entry: &Entry) -> Step {
+pub(super) fn ask_the_owner(entry: &Entry) -> Step {
     claimant(entry).or(entry.attachment.map(|right| right.host)).map_or(Step::Wait, Step::Ask)
 }

@@ -3,6 +3,7 @@
 
 mod attachment;
 mod catalog;
+mod checkpoint;
 mod failover;
 mod keys;
 mod maintenance;

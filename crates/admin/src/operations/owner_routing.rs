@@ -41,6 +41,17 @@ impl Operator {
         overrides: Overrides,
         route: impl AsyncFn(&Disk) -> Result<Step>,
     ) -> Result<()> {
+        let ask = async |host| self.retry::<IgnoredAny>(host, name, verb, overrides).await;
+        self.route(name, route, ask).await.map(drop)
+    }
+
+    /// The same for any request. Returns the host's answer, unless `route` said that it is done.
+    pub(super) async fn route<T>(
+        &self,
+        name: &str,
+        route: impl AsyncFn(&Disk) -> Result<Step>,
+        ask: impl AsyncFn(HostId) -> Result<T>,
+    ) -> Result<Option<T>> {
         // A restored entry may say that the disk is drained when it is not.
         self.with_retries(|| self.registry.cluster()).await?.era()?;
         let entry = self.disk(name).await?.entry;
@@ -55,7 +66,7 @@ impl Operator {
         while step != Step::Done {
             let asking = async {
                 let Step::Ask(host) = step else { match self.narrate(name, None).await {} };
-                self.retry::<IgnoredAny>(host, name, verb, overrides).await
+                ask(host).await
             };
             let rerouted = async {
                 loop {
@@ -68,11 +79,11 @@ impl Operator {
             };
             step = tokio::select! {
                 biased;
-                answer = asking => answer.map(|_| Step::Done)?,
+                answer = asking => return answer.map(Some),
                 next = rerouted => next?,
             };
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Asks one host until it does as asked, or refuses for a reason that waiting will not mend.

@@ -5,7 +5,6 @@ use std::rc::Rc;
 
 use mio::Interest;
 use mio::net::UnixStream;
-use rustix::net::sockopt::set_socket_oobinline;
 use rustix::process::{Resource, getrlimit};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
@@ -76,22 +75,21 @@ impl Frontends {
 
     fn admit(
         &mut self,
-        mut socket: Guarded<UnixStream>,
+        socket: Guarded<UnixStream>,
         disk: DiskId,
         scope: Scope,
         protocol: Protocol,
     ) -> io::Result<()> {
+        if matches!(scope, Scope::Attachment(generation) if generation.is_checkpoint()) {
+            return self.admit_to_checkpoint(socket, disk);
+        }
         let generation = self.stamp(&socket, disk, scope)?;
         self.make_room(disk, generation, protocol)?;
         let export = Export { generation, ..self.offers[&disk].export.clone() };
         let key = self.endpoints.vacant_key();
         let (registry, token) = (Rc::clone(&self.registry), self.token(key));
         let (connection, _relayed): (Box<dyn Connection>, _) = match protocol {
-            Protocol::Nbd => {
-                set_socket_oobinline(&*socket, true)?;
-                registry.register(&mut *socket, token, Interest::READABLE)?;
-                (Box::new(nbd::Server::new(socket, registry, token)), None)
-            }
+            Protocol::Nbd => (Box::new(nbd::Server::accept(socket, registry, token)?), None),
             Protocol::VhostUser => {
                 let (mut socket, relayed) = match self.interpose_relay(&export, &socket)? {
                     Some(to_relay) => (to_relay, Some(socket)),

@@ -50,7 +50,7 @@ impl Offer {
 
 pub(super) struct Listener {
     pub socket: Guarded<UnixListener>,
-    path: PathBuf,
+    pub path: PathBuf,
     pub disk: DiskId,
     pub scope: Scope,
     pub protocol: Protocol,
@@ -65,10 +65,13 @@ impl Frontends {
         own.map(|export| (export.disk, export.generation)).collect()
     }
 
-    /// Offers an attachment. The connections and addresses of earlier ones keep their generation.
-    /// After an error, call it again.
+    /// Offers an attachment, or a checkpoint. The connections and addresses of earlier attachments
+    /// keep their generation. After an error, call it again.
     pub fn export(&mut self, export: &Export) -> io::Result<()> {
         assert!((self.serves)(export.disk), "the disk is another shard's");
+        if export.generation.is_checkpoint() {
+            return self.export_checkpoint(export);
+        }
         self.with_directory(|this, dir| {
             listener::create_directory(&dir.path)?;
             let noted = dir.log.note(export, Tick::now());

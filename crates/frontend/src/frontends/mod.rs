@@ -1,6 +1,7 @@
 //! The table of sockets, and whose turn it is.
 
 mod admission;
+mod checkpoints;
 mod exports;
 mod run_queue;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use std::time::Instant;
 use std::{io, mem};
 
+use checkpoints::CheckpointOffer;
 use exports::{Listener, Offer};
 use mio::net::UnixStream;
 use mio::unix::SourceFd;
@@ -44,6 +46,7 @@ pub struct Frontends {
     serves: Box<dyn Fn(DiskId) -> bool>,
     budget: HostBudget,
     offers: BTreeMap<DiskId, Offer>,
+    checkpoints: BTreeMap<DiskId, CheckpointOffer>,
     /// The disks whose clients have come or gone since the host was last told.
     recount: BTreeSet<DiskId>,
     endpoints: Slab<Role>,
@@ -98,6 +101,7 @@ impl Frontends {
             directory,
             serves: Box::new(serves),
             offers: BTreeMap::new(),
+            checkpoints: BTreeMap::new(),
             recount: BTreeSet::new(),
             endpoints: Slab::new(),
             to_poll: RunQueue::default(),

@@ -2,11 +2,11 @@
 
 use bytes::{Buf, BufMut};
 use tandem_nbd::{
-    FLAG_CAN_MULTI_CONN, FLAG_FIXED_NEWSTYLE, FLAG_HAS_FLAGS, FLAG_NO_ZEROES, FLAG_SEND_FAST_ZERO,
-    FLAG_SEND_FLUSH, FLAG_SEND_FUA, FLAG_SEND_TRIM, FLAG_SEND_WRITE_ZEROES, INFO_BLOCK_SIZE,
-    INFO_EXPORT, OPT_ABORT, OPT_EXPORT_NAME, OPT_GO, OPT_INFO, OPT_LIST, OPTION_HEADER_BYTES,
-    OPTION_MAGIC, OPTION_REPLY_MAGIC, REP_ACK, REP_ERR_INVALID, REP_ERR_UNKNOWN, REP_ERR_UNSUP,
-    REP_INFO, REP_SERVER,
+    FLAG_CAN_MULTI_CONN, FLAG_FIXED_NEWSTYLE, FLAG_HAS_FLAGS, FLAG_NO_ZEROES, FLAG_READ_ONLY,
+    FLAG_SEND_FAST_ZERO, FLAG_SEND_FLUSH, FLAG_SEND_FUA, FLAG_SEND_TRIM, FLAG_SEND_WRITE_ZEROES,
+    INFO_BLOCK_SIZE, INFO_EXPORT, OPT_ABORT, OPT_EXPORT_NAME, OPT_GO, OPT_INFO, OPT_LIST,
+    OPTION_HEADER_BYTES, OPTION_MAGIC, OPTION_REPLY_MAGIC, REP_ACK, REP_ERR_INVALID,
+    REP_ERR_UNKNOWN, REP_ERR_UNSUP, REP_INFO, REP_SERVER,
 };
 use tandem_protocol::{Export, MAX_REQUEST_BYTES};
 
@@ -24,6 +24,8 @@ const TRANSMISSION_FLAGS: u16 = FLAG_HAS_FLAGS
     | FLAG_SEND_WRITE_ZEROES
     | FLAG_CAN_MULTI_CONN
     | FLAG_SEND_FAST_ZERO;
+const READ_ONLY_FLAGS: u16 =
+    FLAG_HAS_FLAGS | FLAG_READ_ONLY | FLAG_SEND_FLUSH | FLAG_CAN_MULTI_CONN;
 
 /// What follows a step of the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +93,7 @@ impl Answer<'_> {
             OPT_EXPORT_NAME if !self.is_ours(data) => return Err(Violation::UnknownExport),
             OPT_EXPORT_NAME => {
                 self.reply.put_u64(self.export.size_bytes);
-                self.reply.put_u16(TRANSMISSION_FLAGS);
+                self.reply.put_u16(self.flags());
                 self.reply.put_bytes(0, if client_flags & FLAG_NO_ZEROES == 0 { 124 } else { 0 });
                 return Ok(Step::Transmit);
             }
@@ -120,14 +122,17 @@ impl Answer<'_> {
             self.put(REP_ERR_UNKNOWN, &[b"this socket serves only ", self.export.name.as_bytes()]);
             return Step::Negotiate;
         }
-        let (size, flags) =
-            (self.export.size_bytes.to_be_bytes(), TRANSMISSION_FLAGS.to_be_bytes());
+        let (size, flags) = (self.export.size_bytes.to_be_bytes(), self.flags().to_be_bytes());
         self.put(REP_INFO, &[&INFO_EXPORT.to_be_bytes(), &size, &flags]);
         let limits = [SECTOR_BYTES as u32, PREFERRED_BLOCK_BYTES, MAX_REQUEST_BYTES as u32];
         let limits = limits.map(u32::to_be_bytes);
         self.put(REP_INFO, &[&INFO_BLOCK_SIZE.to_be_bytes(), limits.as_flattened()]);
         self.put(REP_ACK, &[]);
         if self.option == OPT_GO { Step::Transmit } else { Step::Negotiate }
+    }
+
+    fn flags(&self) -> u16 {
+        if self.export.is_read_only() { READ_ONLY_FLAGS } else { TRANSMISSION_FLAGS }
     }
 
     /// The empty name means the default export.

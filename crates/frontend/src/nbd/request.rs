@@ -15,6 +15,7 @@ use crate::connection::{BadRange, check_range};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs)]
 pub enum Errno {
+    NotPermitted = 1,
     Io = 5,
     Invalid = 22,
     NoSpace = 28,

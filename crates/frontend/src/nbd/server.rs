@@ -90,12 +90,19 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(socket: Guarded<UnixStream>, registry: Rc<Registry>, token: Token) -> Self {
+    /// Registers a new client's socket, and greets it.
+    pub fn accept(
+        mut socket: Guarded<UnixStream>,
+        registry: Rc<Registry>,
+        token: Token,
+    ) -> std::io::Result<Self> {
+        rustix::net::sockopt::set_socket_oobinline(&*socket, true)?;
+        registry.register(&mut *socket, token, mio::Interest::READABLE)?;
         let mut outbox = Outbox::new(Rc::clone(&registry), token);
         outbox.push_raw(Bytes::from_static(Handshake::GREETING));
         let expect = Expect::Option(Handshake::default());
         let progress = Progress::NeedsInput;
-        Self {
+        Ok(Self {
             socket: socket.into(),
             registry,
             inbox: Inbox::new(),
@@ -104,7 +111,7 @@ impl Server {
             progress,
             waiting: Default::default(),
             abandoned: false,
-        }
+        })
     }
 
     fn enqueue(&mut self, cookie: u64, permit: Permit, op: GuestOp) {
@@ -201,6 +208,12 @@ impl Server {
             Request::decode(self.inbox.unread(), session.export.size_bytes)?
         else {
             return Ok(Progress::NeedsInput);
+        };
+        let command = match command {
+            Ok(Command::Write { .. } | Command::Zero { .. }) if session.export.is_read_only() => {
+                Err(Errno::NotPermitted)
+            }
+            other => other,
         };
         let (class, data_bytes) = match command {
             Ok(Command::Read { len, .. }) => (Class::of_read(len), len),

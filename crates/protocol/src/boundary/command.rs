@@ -5,7 +5,7 @@ use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
 use crate::recovery::HostLedger;
-use crate::{Doubt, Era, FlashState, Generation, Policy, Slowdown, Stamp, Timings};
+use crate::{Breakage, Doubt, Era, FlashState, Generation, Policy, Slowdown, Stamp, Timings};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +34,11 @@ pub enum Command {
     Drain(DiskId),
     /// For the owner: drain, then end the attachment. Only `force` does so under a client.
     Detach { disk: DiskId, force: bool },
+    /// For the owner: make a checkpoint unless one is held, and keep it for this long at least.
+    /// Done when it is exported here and, with `to_array`, when the volume is exactly its image.
+    Checkpoint { disk: DiskId, keep_for_seconds: u64, to_array: bool },
+    /// For the owner: let the checkpoint go. It is refused if that had broken, and is gone all the same.
+    ReleaseCheckpoint(DiskId),
     /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
     NoteRemoval(DiskId),
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
@@ -64,6 +69,8 @@ impl Command {
             | Self::AbortMigration(disk)
             | Self::Drain(disk)
             | Self::NoteRemoval(disk)
+            | Self::Checkpoint { disk, .. }
+            | Self::ReleaseCheckpoint(disk)
             | Self::Detach { disk, .. } => Some(*disk),
             Self::ProbeReplicas
             | Self::Witness(_)
@@ -79,7 +86,7 @@ impl Command {
 pub enum Outcome {
     /// It is done and durable.
     Done,
-    /// The same, for an attach or a prepared migration, whose addresses follow from this.
+    /// The same, for an attach, a prepared migration or a checkpoint, whose addresses follow from this.
     Exported(Generation),
     /// The answer to [`Command::Witness`].
     Witness(Witness),
@@ -130,6 +137,25 @@ pub enum Refusal {
         "the disk has {0} open connection(s), on which every read and write would fail from then on: stop its guest, or pass --force"
     )]
     ClientsConnected(usize),
+    /// It would change the volume, which must stay as it is.
+    #[error("the disk has a checkpoint: run `tandem disk checkpoint` with --release first")]
+    CheckpointHeld,
+    /// A checkpoint would break at once.
+    #[error("no checkpoint can be kept now, because {0}: try again when that has changed")]
+    NoCheckpoint(Breakage),
+    /// The last checkpoint has broken, and has yet to be released.
+    #[error(
+        "the disk's checkpoint broke, because {0}: run `tandem disk checkpoint` with --release, and then make another"
+    )]
+    CheckpointBroken(Breakage),
+    /// The checkpoint had broken before it was released.
+    #[error(
+        "the checkpoint is released, but it had broken, because {0}: discard any snapshot of the volume that was taken for it, and make another"
+    )]
+    ReleasedBroken(Breakage),
+    /// Somebody released the checkpoint while this command waited.
+    #[error("the checkpoint was released meanwhile: make another")]
+    CheckpointReleased,
     /// Waiting will not bring the data back.
     #[error("acknowledged data is lost ({0}): attach with --accept-loss to open what is left")]
     DataLost(String),

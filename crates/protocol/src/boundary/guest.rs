@@ -25,11 +25,16 @@ pub struct Export {
     pub size_bytes: u64,
     /// The attachment. It has addresses of its own, and every connection to those is stamped with
     /// it for life. So a guest dies with its attachment, however often it reconnects, even if the
-    /// disk later returns to this host.
+    /// disk later returns to this host. A checkpoint's export has the checkpoint's id here.
     pub generation: Generation,
 }
 
 impl Export {
+    /// Whether it is a checkpoint's, and not an attachment's.
+    pub fn is_read_only(&self) -> bool {
+        self.generation.is_checkpoint()
+    }
+
     /// What a connection is stamped with if it comes to the address of the attachment `address`,
     /// while this is the disk's latest export.
     pub fn stamp_at(&self, address: Generation) -> Generation {
@@ -86,7 +91,7 @@ pub enum GuestError {
     /// It is misaligned, too large or out of range.
     #[error("the request is misaligned, too large or out of range")]
     Invalid,
-    /// Its connection's attachment is over.
+    /// Its connection's attachment, or checkpoint, is over.
     #[error("the disk is no longer attached here")]
     Moved,
     /// Every copy of the data is damaged.

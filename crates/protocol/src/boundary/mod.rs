@@ -179,9 +179,12 @@ pub enum Action {
     /// Stop reporting it.
     Unwatch(DiskId),
     /// Offer an attachment to guests. The addresses of earlier ones keep their own generation.
+    /// If the generation is a checkpoint's, offer that over NBD, read-only, beside the attachment.
     Export(Export),
     /// No attachment of this disk is here any more. Guests that remain may be kept, to get errors.
     Withdraw(DiskId),
+    /// The disk's checkpoint has ended. Its clients may be kept, to get errors.
+    WithdrawCheckpoint(DiskId),
     /// Completes [`Event::Command`].
     CommandDone { id: CommandId, result: Result<Outcome, Refusal> },
     /// Give every other shard of this host [`Event::ShardsChanged`], soon and without fail.

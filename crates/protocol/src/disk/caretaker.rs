@@ -21,10 +21,10 @@ const TURN: Duration = Duration::from_secs(1);
 const MONITORS: usize = 2;
 const SCAN_INTERVALS: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(60);
 
-/// Whether the disk needs an owner: it has a log to drain, or a migration's destination has reads
-/// to forward.
+/// Whether the disk needs an owner: it has a log to drain, or a migration's destination or a
+/// checkpoint's export has reads to forward.
 fn needs_owner(entry: &Entry) -> bool {
-    !entry.is_at_rest() || entry.migration.is_some()
+    !entry.is_at_rest() || entry.migration.is_some() || entry.held_checkpoint().is_some()
 }
 
 impl Disk {

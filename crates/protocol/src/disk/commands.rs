@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use tandem_log::{DiskId, HostId};
 
-use super::Disk;
+use super::{Disk, checkpoints};
 use crate::fullness::Fullness;
 use crate::node::{Node, Stage};
 use crate::owner::Owner;
@@ -37,6 +37,8 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         | Command::FinishMigration(disk)
         | Command::AbortMigration(disk)
         | Command::Drain(disk)
+        | Command::Checkpoint { disk, .. }
+        | Command::ReleaseCheckpoint(disk)
         | Command::Detach { disk, .. } => disk,
     };
     node.reached(Stage::Running).await;
@@ -64,6 +66,12 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
             prepare_migration(&disk).await?;
             return exported(&disk);
         }
+        Command::Checkpoint { keep_for_seconds, to_array, .. } => {
+            return checkpoints::make(&disk, keep_for_seconds, to_array)
+                .await
+                .map(Outcome::Exported);
+        }
+        Command::ReleaseCheckpoint(_) => checkpoints::release(&disk).await,
         Command::FinishMigration(_) => finish_migration(&disk).await,
         Command::AbortMigration(_) => {
             disk.update(|entry| Ok(entry.migration.take())).await.map(drop)
@@ -87,7 +95,7 @@ fn exported(disk: &Disk) -> Result<Outcome, Refusal> {
 
 /// Waits until this host serves the disk. Fails if it has neither the attachment nor a claim, or if
 /// its takeover finds data lost or the volume rolled back.
-async fn owner(disk: &Disk) -> Result<Rc<Owner>, Refusal> {
+pub(super) async fn owner(disk: &Disk) -> Result<Rc<Owner>, Refusal> {
     loop {
         let changed = disk.changed.next();
         let claim = disk.claim();
@@ -212,6 +220,9 @@ async fn finish_migration(disk: &Disk) -> Result<(), Refusal> {
 async fn drain(disk: &Disk) -> Result<(), Refusal> {
     while !disk.entry().ok_or(Refusal::NoSuchDisk)?.is_at_rest() {
         let owner = owner(disk).await?;
+        if owner.is_past_checkpoint() && owner.entry().held_checkpoint().is_some() {
+            return Err(Refusal::CheckpointHeld);
+        }
         if unless(owner.ended(), owner.drain()).await.is_some() {
             break;
         }
@@ -226,6 +237,9 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
     }
     let unused = || match disk.connected_clients() {
         count @ 1.. if !force => Err(Refusal::ClientsConnected(count)),
+        _ if !force && disk.entry().is_some_and(|it| it.held_checkpoint().is_some()) => {
+            Err(Refusal::CheckpointHeld)
+        }
         _ => Ok(()),
     };
     let release = |entry: &mut Entry| {
@@ -237,6 +251,8 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
         if entry.is_at_rest() && (entry.attachment.take().is_some() || entry.taker.is_some()) {
             entry.claim(disk.node.me.host);
             (entry.taker, entry.holders) = (None, Vec::new());
+            entry.break_checkpoint(Breakage::Drain);
+            entry.checkpoint.iter_mut().for_each(|it| it.released = true);
         }
         Ok(entry.is_at_rest())
     };
@@ -318,7 +334,7 @@ fn report(node: &Node) -> HostReport {
         flash_bytes: node.geometry.bytes(),
         held_bytes: readable * store.held_bytes(),
         cached_bytes: readable * store.cached_bytes(),
-        index_bytes: claims.iter().map(|owner| owner.index.borrow().memory_bytes()).sum(),
+        index_bytes: claims.iter().map(|owner| owner.index_bytes()).sum(),
         seconds_to_full: node.held_trend.seconds_for(slow_from.saturating_sub(store.held_bytes())),
         seconds_to_drain: drains.into_iter().try_fold(0.0, |all, one| Some(one?.max(all))),
         array_window: node.share.window(),

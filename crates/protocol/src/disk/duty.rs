@@ -69,6 +69,7 @@ impl Disk {
         self.entry().is_some_and(|entry| entry.concerns(self.node.me.host))
             || self.is_stopped()
             || self.export.borrow().is_some()
+            || self.exported_checkpoint.get().is_some()
             || self.node.store.borrow().holds_any(self.id)
             || self.is_orphan()
             || self.stalled_taker().is_some()

@@ -199,6 +199,7 @@ impl Disk {
         }
         self.resubmit();
         self.update_export();
+        self.update_checkpoint_export();
         self.ledger_advanced();
         self.changed.notify();
     }

@@ -69,6 +69,8 @@ impl Disk {
                 self.hold(request, doubt);
                 self.arrive(intent);
             }
+        } else if request.generation.is_checkpoint() {
+            self.read_checkpoint(request, range);
         } else if request.generation > entry.generation {
             // The entry is older than the guest's attachment, so the registry has gone back in time.
             self.hold(request, doubt);

@@ -1,6 +1,7 @@
 //! A disk as one host knows it: its entry, and whatever role that gives this host.
 
 mod caretaker;
+mod checkpoints;
 mod clients;
 mod commands;
 mod duty;
@@ -22,7 +23,7 @@ pub use self::removals::find_removals;
 pub use self::roles::{find_roles, find_roles_after_recovery};
 use crate::holder::{Drafts, ReadWindows};
 use crate::node::Node;
-use crate::owner::{Owner, Phase};
+use crate::owner::{Image, Owner, Phase};
 use crate::takeover::{ClaimRate, LastCommit};
 use crate::task::Signal;
 use crate::write::admission::InDoubt;
@@ -44,6 +45,8 @@ pub struct Disk {
     users: Cell<u32>,
     pub read_windows: ReadWindows,
     pub claim: RefCell<Option<Rc<Owner>>>,
+    /// The checkpoint that the claim obeys.
+    pub image: RefCell<Option<Rc<Image>>>,
     pub claim_rate: RefCell<ClaimRate>,
     pub last_commit: LastCommit,
     /// A claim of this host that the array has shown to be behind, and how.
@@ -55,6 +58,7 @@ pub struct Disk {
     orphan_since: Cell<Option<(Option<Epoch>, Time)>>,
 
     export: RefCell<Option<Export>>,
+    exported_checkpoint: Cell<Option<Generation>>,
     /// The generation that an earlier run of this host exported.
     pub former_export: Cell<Generation>,
     clients: Cell<Option<Clients>>,
@@ -102,12 +106,14 @@ impl Disk {
             users: Cell::default(),
             read_windows: ReadWindows::new(&node.batches.borrow().large_read_window),
             claim: RefCell::default(),
+            image: RefCell::default(),
             claim_rate: RefCell::default(),
             last_commit: LastCommit::default(),
             outdated_claim: RefCell::default(),
             drafts: RefCell::default(),
             orphan_since: Cell::default(),
             export: RefCell::default(),
+            exported_checkpoint: Cell::default(),
             former_export: Cell::default(),
             clients: Cell::default(),
             clients_back_by: Cell::default(),

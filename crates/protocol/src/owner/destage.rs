@@ -10,22 +10,24 @@
 //! A write that meets a bad sector is halved until the blocks that the array will not take are
 //! known. Those are appended to the log again, so they stay dirty and protected, but do not hold
 //! the watermark back.
+//!
+//! A pass walks either the live index or a checkpoint's, and ends if that stops being the right one.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tandem_log::index::{BLOCK_SECTORS, Piece, Search, Version};
+use tandem_log::index::{BLOCK_SECTORS, Index, Piece, Search};
 use tandem_log::record::{Kind, MAX_RANGE_SECTORS};
 use tandem_log::{Sector, Seq, Span};
 
 use super::array::{Failure, OPERATION_SECTORS};
-use super::fetch::{Part, join};
+use super::fetch::{Part, join, parts_in};
 use super::locks::Mode;
 use super::payload::Payload;
-use super::{Owner, Phase};
+use super::{Image, Owner, OwnerIndex, Phase};
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, Steps, yield_now};
 use crate::{ArrayOp, Token, Urgency};
@@ -52,12 +54,30 @@ pub(super) enum PassOutcome {
 
 #[derive(Default)]
 struct Pass {
+    /// The checkpoint whose image it writes, if it does not write the live disk.
+    image: Option<Rc<Image>>,
     tasks: Cell<u32>,
     task_ended: Signal,
     unflushed: RefCell<Vec<Written>>,
     failed: Cell<bool>,
     rejected: Cell<bool>,
     unwritable_blocks: Cell<u32>,
+}
+
+impl Pass {
+    fn index<'a>(&'a self, owner: &'a Owner) -> Ref<'a, OwnerIndex> {
+        self.image.as_ref().map_or(&owner.index, |image| &image.index).borrow()
+    }
+
+    fn loaded_index<'a>(&'a self, owner: &'a Owner) -> Ref<'a, Index> {
+        Ref::map(self.index(owner), |it| it.whole().expect("a sweep waits for its index to load"))
+    }
+
+    /// Whether a checkpoint has been made or has ended since it began. The live index then has
+    /// data that must not be written, and an image has data that a write-through may have replaced.
+    fn is_overtaken(&self, owner: &Owner) -> bool {
+        !owner.sweeps_walk(self.image.as_ref()) && holds(Rule::EndPassAtCheckpoint)
+    }
 }
 
 struct Written {
@@ -79,23 +99,27 @@ impl Owner {
     /// Destages every dirty sector whose record is before `due`.
     pub(super) async fn destage(
         self: &Rc<Self>,
+        image: Option<Rc<Image>>,
         due: Seq,
         give_up: impl Fn() -> bool,
     ) -> PassOutcome {
-        let pass = Rc::new(Pass::default());
+        let pass = Rc::new(Pass { image, ..Pass::default() });
         let (mut from, mut flushed_at) = (Sector(0), self.node.now());
-        while let Some(start) = self.next_due(from, due).await {
+        while let Some(start) = self.next_due(&pass, from, due).await {
             if give_up() {
                 pass.failed.set(true);
                 break;
             }
-            let reach = self.reach(start);
+            let reach = self.reach(&pass, start);
             let lock = self.lock(reach.clone(), Mode::Shared).await;
             let permit = self.array_turn().await;
-            let Some((range, plan)) = self.plan(&reach, due) else { continue };
+            if pass.is_overtaken(self) {
+                break;
+            }
+            let Some((range, plan)) = self.plan(&pass, &reach, due) else { continue };
             from = range.end;
 
-            let before = self.committed();
+            let before = pass.image.as_ref().map_or(self.committed(), |image| image.position);
             self.spawn_in(&pass, async move |owner, pass| {
                 let _lock = lock;
                 owner.on_permit(permit, owner.carry_out(range, plan, before, pass)).await
@@ -106,7 +130,7 @@ impl Owner {
             }
         }
         pass.task_ended.until(|| pass.tasks.get() == 0).await;
-        match self.flush(&pass).await.is_some() && !pass.failed.get() {
+        match self.flush(&pass).await.is_some() && !pass.failed.get() && !pass.is_overtaken(self) {
             true if pass.rejected.get() => PassOutcome::Pinned,
             true if pass.unwritable_blocks.get() == 0 => PassOutcome::Complete,
             true => PassOutcome::Relogged,
@@ -131,10 +155,10 @@ impl Owner {
         });
     }
 
-    async fn next_due(&self, mut from: Sector, due: Seq) -> Option<Sector> {
+    async fn next_due(&self, pass: &Pass, mut from: Sector, due: Seq) -> Option<Sector> {
         loop {
             yield_now().await;
-            let index = self.loaded_index();
+            let index = pass.loaded_index(self);
             if index.dirty_sectors() == 0 {
                 return None;
             }
@@ -147,22 +171,24 @@ impl Owner {
     }
 
     /// The most that one operation from `start` could cover.
-    fn reach(&self, start: Sector) -> Range<Sector> {
-        let zeros_end = self.loaded_index().end_of_dirty_zeros(start..start + MAX_RANGE_SECTORS);
+    fn reach(&self, pass: &Pass, start: Sector) -> Range<Sector> {
+        let zeros_end =
+            pass.loaded_index(self).end_of_dirty_zeros(start..start + MAX_RANGE_SECTORS);
         start..zeros_end.max(start + OPERATION_SECTORS)
     }
 
     /// Chooses what to write, unless what was due has been overwritten during the wait.
-    fn plan(&self, reach: &Range<Sector>, due: Seq) -> Option<(Range<Sector>, Plan)> {
-        let Piece { range, version } = self.loaded_index().pieces(reach.clone()).next()?;
+    fn plan(&self, pass: &Pass, reach: &Range<Sector>, due: Seq) -> Option<(Range<Sector>, Plan)> {
+        let Piece { range, version } = pass.loaded_index(self).pieces(reach.clone()).next()?;
         if range.start != reach.start || !version.is_dirty() || version.seq() >= due {
             return None;
         }
-        let zeros = reach.start..self.loaded_index().end_of_dirty_zeros(reach.clone());
+        let zeros = reach.start..pass.loaded_index(self).end_of_dirty_zeros(reach.clone());
         if version.kind() == Kind::Zero || zeros.sectors() >= OPERATION_SECTORS {
             return Some((zeros, Plan::Zeros(version.kind())));
         }
-        let mut parts = self.parts(&(reach.start..reach.start + OPERATION_SECTORS));
+        let mut parts =
+            parts_in(&pass.index(self), &(reach.start..reach.start + OPERATION_SECTORS));
         let needs_space =
             |part: &Part| part.version.is_some_and(|it| it.is_dirty() && it.kind() != Kind::Zero);
         let dirty_end = |parts: &[Part]| parts.iter().rposition(needs_space).map_or(0, |at| at + 1);
@@ -256,6 +282,11 @@ impl Owner {
     /// caller's lock keeps write-throughs out.
     async fn relog(&self, payload: Payload, before: Seq, pass: &Pass) -> Option<()> {
         let block = &payload.range;
+        // A new record would lie past the checkpoint, and so be no part of the image.
+        if pass.image.is_some() {
+            pass.unwritable_blocks.set(pass.unwritable_blocks.get() + 1);
+            return None;
+        }
         let oldest_piece = || {
             let index = self.loaded_index();
             index
@@ -293,21 +324,30 @@ impl Owner {
         for written in written.iter().filter(|it| it.token == flushed) {
             // Settling a block in the index takes about as long as copying it does.
             steps.make_room_for(written.range.bytes()).await;
-            self.settle(written);
+            self.settle(pass, written);
         }
         written.iter().all(|it| it.token == flushed).then_some(())
     }
 
-    fn settle(&self, written: &Written) {
-        let is_written = |version: Version| version.is_dirty() && version.seq() < written.before;
-        let pieces: Vec<_> = self
-            .loaded_index()
-            .pieces(written.range.clone())
-            .filter(|it| is_written(it.version))
-            .collect();
-        for Piece { range, version } in pieces {
-            self.sweeps.borrow_mut().count_settled(range.bytes());
-            self.change_index(&range, |index| index.set(range.clone(), Some(version.settled())));
+    /// What the live index has from before a checkpoint is in the image too, so both are settled.
+    fn settle(&self, pass: &Pass, written: &Written) {
+        let is_written = |it: &Piece| it.version.is_dirty() && it.version.seq() < written.before;
+        let written_of = |index: &Index| -> Vec<_> {
+            index.pieces(written.range.clone()).filter(is_written).collect()
+        };
+        let settle = |index: &mut Index, it: &Piece| {
+            index.set(it.range.clone(), Some(it.version.settled()));
+        };
+        let live = written_of(&self.loaded_index());
+        for piece in live {
+            self.sweeps.borrow_mut().count_settled(piece.range.bytes());
+            self.change_index(&piece.range, |index| settle(index, &piece));
+        }
+        if let Some(image) = &pass.image {
+            let pieces = written_of(&pass.loaded_index(self));
+            for piece in pieces {
+                image.index.borrow_mut().change(&piece.range, |index| settle(index, &piece));
+            }
         }
     }
 }

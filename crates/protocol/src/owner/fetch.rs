@@ -10,8 +10,8 @@ use tandem_log::index::{Piece, Version};
 use tandem_log::record::{BLOCK_BYTES, Header, MAX_RECORD_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span, buffer};
 
-use super::Owner;
 use super::read::SLICE_SECTORS;
+use super::{Owner, OwnerIndex};
 use crate::Urgency;
 use crate::calls::Answer;
 use crate::limits::FETCH_TIMEOUT;
@@ -80,6 +80,22 @@ pub fn zeros(range: &Range<Sector>) -> Bytes {
     Bytes::from_static(&ZEROS[..range.bytes() as usize])
 }
 
+/// What an index says of a range that it knows, with the gaps made explicit.
+pub fn parts_in(index: &OwnerIndex, range: &Range<Sector>) -> Vec<Part> {
+    let mut parts = Vec::new();
+    let mut push = |range: Range<Sector>, version| {
+        parts.extend(Some(Part { range, version, data: None }).filter(|it| !it.range.is_empty()));
+    };
+    let mut reached = range.start;
+    for piece in index.look_up(range).expect("the caller has waited for it") {
+        push(reached..piece.range.start, None);
+        reached = piece.range.end;
+        push(piece.range, Some(piece.version));
+    }
+    push(reached..range.end, None);
+    parts
+}
+
 impl Owner {
     pub(super) async fn ask(
         &self,
@@ -91,23 +107,9 @@ impl Owner {
         self.disk.ask_holder(host, self.epoch, urgency, time_limit, request).await
     }
 
-    /// What the index says of a range now, with the gaps made explicit. The caller has waited until
-    /// the index knows the range.
+    /// What the index says of a range now. The caller has waited until the index knows the range.
     pub(super) fn parts(&self, range: &Range<Sector>) -> Vec<Part> {
-        let mut parts = Vec::new();
-        let mut push = |range: Range<Sector>, version| {
-            parts.extend(
-                Some(Part { range, version, data: None }).filter(|it| !it.range.is_empty()),
-            );
-        };
-        let mut reached = range.start;
-        for piece in self.index.borrow().look_up(range).expect("the caller has waited for it") {
-            push(reached..piece.range.start, None);
-            reached = piece.range.end;
-            push(piece.range, Some(piece.version));
-        }
-        push(reached..range.end, None);
-        parts
+        parts_in(&self.index.borrow(), range)
     }
 
     /// Whether a version can be read without leaving this host.

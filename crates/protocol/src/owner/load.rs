@@ -15,6 +15,7 @@ use tandem_log::record::RecordMeta;
 
 use super::{Owner, OwnerIndex};
 use crate::Urgency;
+use crate::node::Node;
 use crate::task::yield_now;
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -122,6 +123,15 @@ impl Owner {
         tracing::info!(disk, dirty_sectors, took = ?self.node.now() - began, "loaded the index");
     }
 
+    /// The index of a part of the log, however long its holders take to give their summaries.
+    pub(super) async fn replay(&self, log: &RangeSet<Seq>) -> Index {
+        let mut load = Load::new(log, &[]);
+        while load.read_summaries(self).await.is_err() {
+            self.node.clock.sleep(RETRY).await;
+        }
+        load.replay.finish(yield_now).await
+    }
+
     /// The takeover may have copied the tail to the journal, and its holders may be gone since.
     async fn metas_from_anywhere(&self, seqs: Range<Seq>) -> Vec<RecordMeta> {
         let metas = self.fetch_metas(seqs.clone(), Urgency::GuestBulk).await;
@@ -144,13 +154,17 @@ impl Owner {
         Ref::map(self.index.borrow(), |it| it.whole().expect("the caller has waited for the load"))
     }
 
-    /// Freeing a large index in one go would hold up every guest.
     pub(super) fn discard(&self, index: OwnerIndex) {
-        let mut steps = index.dismantle();
-        self.node.spawn(Urgency::Background, async move {
-            while steps.nth(DISMANTLING_STEPS_AT_A_TIME).is_some() {
-                yield_now().await;
-            }
-        });
+        discard(&self.node, index);
     }
+}
+
+/// Freeing a large index in one go would hold up every guest.
+pub(super) fn discard(node: &Node, index: OwnerIndex) {
+    let mut steps = index.dismantle();
+    node.spawn(Urgency::Background, async move {
+        while steps.nth(DISMANTLING_STEPS_AT_A_TIME).is_some() {
+            yield_now().await;
+        }
+    });
 }

@@ -4,6 +4,7 @@
 //! tasks, which end with the claim.
 
 mod array;
+mod checkpoint;
 mod clean;
 mod destage;
 mod fetch;
@@ -33,10 +34,11 @@ use std::rc::Rc;
 use tandem_log::index::Index;
 use tandem_log::{Epoch, HostId, Sector, Seq};
 
+pub use self::checkpoint::Image;
 pub use self::index::{NotLoaded, OwnerIndex};
 pub use self::inventory::SealReply;
 pub use self::journal::JournalDamage;
-pub use self::read::read_urgency;
+pub use self::read::{SLICE_SECTORS, read_urgency};
 pub use self::superblock::JournalSuperblock;
 use crate::disk::Disk;
 use crate::journal::Journal;
@@ -148,6 +150,7 @@ impl Owner {
         disk.node.probe_unknown_peers();
         owner.spawn(Urgency::Guest, Self::keep_fenced);
         owner.spawn(Urgency::Guest, Self::keep_superblock);
+        owner.entry().held_checkpoint().into_iter().for_each(|it| owner.hold(it));
         Some(owner)
     }
 
@@ -262,6 +265,7 @@ impl Owner {
         }
         tracing::info!(disk = self.entry().spec.name, epoch = %self.epoch, reason, "claim ended");
         self.disk.claim.take();
+        self.disk.image.take();
         if self.phase() > Phase::Opening {
             self.disk.last_commit.note(self.epoch, self.committed());
         }

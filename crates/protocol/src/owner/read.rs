@@ -24,7 +24,7 @@ use crate::write::cut;
 use crate::{Action, ArrayOp, GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
 
 /// A large read is done in slices, each by a task of its own, so that a poll advances only one.
-pub(super) const SLICE_SECTORS: u64 = 256;
+pub const SLICE_SECTORS: u64 = 256;
 const SLICES_AT_ONCE: usize = 8;
 const RETRY: Duration = Duration::from_millis(10);
 
@@ -214,7 +214,7 @@ impl Owner {
 
     /// Reads from the array what no flash had, in as few operations as can be. A part with a bad
     /// sector is left without data. Returns whether any part needed the array.
-    async fn read_misses(&self, parts: &mut [Part]) -> bool {
+    pub(super) async fn read_misses(&self, parts: &mut [Part]) -> bool {
         let mut spans: Vec<Range<Sector>> = Vec::new();
         for part in parts.iter().filter(|part| part.data.is_none()) {
             match spans.last_mut() {

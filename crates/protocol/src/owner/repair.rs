@@ -20,7 +20,7 @@ use crate::limits::COPY_TIMEOUT;
 use crate::message::{HolderRequest, Reply};
 use crate::replica_map::ReplicaState;
 use crate::task::{either, unless};
-use crate::{Time, Urgency};
+use crate::{Breakage, Time, Urgency};
 
 /// Repair is planned afresh after this long, or when the fleet changes. Short rounds waste time,
 /// because at the end of each every target waits for the slowest.
@@ -96,6 +96,9 @@ impl Owner {
                 // A short stall is usual while a mirror is being replaced.
                 if pause == BACK_OFF.end && logged.replace(why) != Some(why) {
                     tracing::warn!(disk = self.entry().spec.name, %why, "repair is stalled");
+                }
+                if pause == BACK_OFF.end && self.is_past_checkpoint() {
+                    self.give_up_checkpoint(Breakage::Underprotected);
                 }
             }
             either(self.node.clock.sleep(pause), self.node.fleet_changed.next()).await;

@@ -8,11 +8,11 @@ use tandem_log::{SECTOR_BYTES, Seq, Span};
 
 use super::Owner;
 use super::destage::PassOutcome;
-use crate::Urgency;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
 use crate::sweeps::Conditions;
 use crate::write::commit_queue::CommitQueue;
+use crate::{Breakage, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// The pause after the array has rejected a write. It is long, because each failed try still uses
@@ -25,7 +25,15 @@ const URGENT_WEIGHT: u64 = 8;
 impl Owner {
     /// Returns when everything committed so far is in place on the array, and the registry knows.
     pub async fn drain(&self) {
-        let (request, target) = (self.sweeps.borrow_mut().request_drain(), self.committed());
+        if self.is_past_checkpoint() {
+            self.break_checkpoint(Breakage::Drain).await;
+        }
+        self.drain_to(self.committed()).await;
+    }
+
+    /// The same for the log before `target`, which sweeps must be free to reach.
+    pub(super) async fn drain_to(&self, target: Seq) {
+        let request = self.sweeps.borrow_mut().request_drain();
         self.changed.notify();
         self.changed
             .until(|| self.sweeps.borrow().is_drained(request) && self.watermark() >= target)
@@ -37,9 +45,10 @@ impl Owner {
     /// array has flushed it.
     pub async fn destage_adopted(self: &Rc<Self>, end: Seq, give_up: impl Fn() -> bool) -> bool {
         self.writes.borrow_mut().commits = CommitQueue::new(end);
+        self.break_checkpoint(Breakage::Space).await;
         loop {
             let dirty_sectors = self.loaded_index().dirty_sectors();
-            match self.destage(end, &give_up).await {
+            match self.destage(None, end, &give_up).await {
                 PassOutcome::Complete => return true,
                 PassOutcome::Pinned | PassOutcome::Rejected => {
                     self.node.clock.sleep(RETRY_REJECTED).await
@@ -65,8 +74,13 @@ impl Owner {
         self.node.share.permit(&self.destage_turn, (weight as f64 * heaviness) as u64).await
     }
 
-    fn swept(&self) -> Seq {
+    pub(super) fn swept(&self) -> Seq {
         self.sweeps.borrow().swept().max(self.watermark())
+    }
+
+    /// How far sweeps may go: to the checkpoint if one is held, and otherwise to the commit point.
+    fn sweep_limit(&self) -> Seq {
+        self.image_to_sweep().map_or(self.committed(), |image| image.position.max(self.swept()))
     }
 
     fn sweep_conditions(&self) -> Conditions {
@@ -74,7 +88,7 @@ impl Owner {
         Conditions {
             usage,
             journal_is_filling: self.journal.borrow().is_filling(),
-            backlog_sectors: self.committed() - self.swept(),
+            backlog_sectors: self.sweep_limit() - self.swept(),
             disks: self.node.totals.get().disks,
             segment_bytes: self.node.geometry.segment_bytes,
         }
@@ -90,13 +104,14 @@ impl Owner {
             self.rest().await;
             let drains = sweeps.borrow_mut().start(self.node.now());
 
+            let image = self.image_to_sweep();
             let (from, conditions) = (self.swept(), self.sweep_conditions());
             let draining = sweeps.borrow().is_draining();
             let short = conditions.space_is_short() && !draining;
             let to = if short {
                 self.boundary_after(from.max(reached) + conditions.short_sweep_sectors()).await
             } else {
-                self.committed()
+                self.sweep_limit()
             };
             // An ordinary sweep skips a block that is overwritten while it runs, and leaves the new
             // version to the next sweep. A drain must not, or the volume would have neither
@@ -117,7 +132,7 @@ impl Owner {
                 let drain_waits = sweeps.borrow().is_draining();
                 !draining && (drain_waits || (!short && is_too_long(self.sweep_conditions())))
             };
-            let outcome = self.destage(due, give_up).await;
+            let outcome = self.destage(image, due, give_up).await;
             if let PassOutcome::Complete | PassOutcome::Relogged = outcome {
                 sweeps.borrow_mut().advance(to, log_bytes);
                 self.changed.notify();
@@ -150,15 +165,20 @@ impl Owner {
         self.sweeps.borrow_mut().rest(&conditions);
         let is_due = || {
             let conditions = self.sweep_conditions();
-            self.sweeps.borrow_mut().is_due(self.node.now(), self.node.tuning.hold, &conditions)
+            self.image_to_sweep().is_none_or(|image| image.index.borrow().whole().is_ok())
+                && self.sweeps.borrow_mut().is_due(
+                    self.node.now(),
+                    self.node.tuning.hold,
+                    &conditions,
+                )
         };
         self.changed.until(is_due).await;
     }
 
-    /// The start of a record soon after `seq`, or else the commit point.
+    /// The start of a record soon after `seq`, or else as far as sweeps may go.
     async fn boundary_after(&self, seq: Seq) -> Seq {
-        let log = self.entry().log_until(self.committed());
-        let Some(run) = log.iter().find(|run| run.end > seq) else { return self.committed() };
+        let log = self.entry().log_until(self.sweep_limit());
+        let Some(run) = log.iter().find(|run| run.end > seq) else { return self.sweep_limit() };
         let nearby = seq.max(run.start)..seq.max(run.start) + MAX_RECORD_SECTORS;
         if nearby.end >= run.end {
             return run.end;

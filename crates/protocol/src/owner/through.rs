@@ -23,7 +23,7 @@ use crate::rules::{Rule, holds};
 use crate::task::yield_now;
 use crate::write::admission::WritePart;
 use crate::write::cut;
-use crate::{MAX_ARRAY_BYTES, Policy};
+use crate::{Breakage, MAX_ARRAY_BYTES, Policy};
 
 /// How a write-through shares the array with destage.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -147,14 +147,19 @@ impl Owner {
 
     /// Locks the range. If an invalidation record would be needed and could not commit, this waits
     /// without the lock: a sweep of the range removes the need, and the lock would block that
-    /// sweep.
+    /// sweep. It also waits until a checkpoint has been broken.
     async fn lock_for_write_through(self: &Rc<Self>, range: &Range<Sector>) -> Lock {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;
-            if self.phase() == Phase::Serving && (self.can_commit() || !self.is_logged(range)) {
+            let may_go =
+                self.phase() == Phase::Serving && (self.can_commit() || !self.is_logged(range));
+            if may_go && (self.image().is_none() || !holds(Rule::BreakBeforeWritingPast)) {
                 return lock;
             }
             drop(lock);
+            if self.phase() == Phase::Serving {
+                self.give_up_checkpoint(Breakage::WriteThrough);
+            }
             self.sweeps.borrow_mut().hurry();
             self.changed.next().await;
         }

@@ -7,7 +7,8 @@ use tandem_log::{DiskId, Epoch, FlashId, HostId};
 use super::VolumeFacts;
 use super::survey::Survey;
 use crate::{
-    Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord, Revision, Token, Unproved,
+    Breakage, Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord, Revision,
+    Token, Unproved,
 };
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
@@ -176,6 +177,8 @@ impl<'a> Survey<'a> {
         }
         entry.log.changes = all.iter().map(|it| it.log.changes).fold(0, u64::max) + 1;
         (entry.taker, entry.rebuilt) = (None, true);
+        // The change that ended it may be lost.
+        entry.break_checkpoint(Breakage::Recovery);
         // A claim that is forgotten may also have forced this guest out. And a host would go on to fence
         // the volume, which must wait for the operator if nothing has ever shown it to be this disk's.
         if all.iter().all(|it| it.epoch < fence) || fence == Epoch(0) {

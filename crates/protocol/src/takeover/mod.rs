@@ -33,7 +33,7 @@ use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHU
 use crate::owner::{JournalDamage, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless};
-use crate::{Identity, Refusal, SavedCache, Urgency};
+use crate::{Breakage, Identity, Refusal, SavedCache, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// Once it has heard from enough holders, a takeover still waits this long for the rest. If the old
@@ -180,6 +180,7 @@ async fn attempt(
             }
             if adoption.lost.is_some() || owner.journal_damage.get() == JournalDamage::CutShort {
                 entry.skip(SKIP_AFTER_LOSS_SECTORS);
+                entry.break_checkpoint(Breakage::Loss);
             }
             if !protected {
                 entry.raise_watermark(entry.committed);

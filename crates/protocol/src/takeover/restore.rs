@@ -11,7 +11,7 @@ use super::verdict::Evidence;
 use super::{RETRY, seal};
 use crate::limits::{LEASE_WAIT, SKIP_AFTER_LOSS_SECTORS};
 use crate::owner::Owner;
-use crate::{Refusal, Stamp};
+use crate::{Breakage, Refusal, Stamp};
 
 /// Leaves the disk detached and at rest, unless the claim is superseded or the volume that the entry
 /// knows comes back first.
@@ -37,6 +37,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         entry.skip(SKIP_AFTER_LOSS_SECTORS);
         entry.raise_watermark(entry.committed);
         entry.stamp = Stamp::default();
+        entry.break_checkpoint(Breakage::Loss);
         entry.claim(owner.node.me.host);
         (entry.attachment, entry.migration) = (None, None);
         Ok(())

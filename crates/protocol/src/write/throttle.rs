@@ -75,6 +75,13 @@ impl Usage {
         self.fair_share_bytes * ((2.0 - used) / used).clamp(0.0, 1.0)
     }
 
+    /// Whether the disk will soon be slowed, if its log goes on growing.
+    pub fn is_nearly_slowed(&self) -> bool {
+        let nearly = Fullness::NEARLY_SLOW.fraction() / Fullness::SLOW.fraction();
+        self.pressure >= Fullness::NEARLY_SLOW
+            && self.log_bytes as f64 > self.allowance_bytes() * nearly
+    }
+
     /// How fast the disk may log, if it is being slowed.
     pub fn allowed_bytes_per_second(&self) -> Option<f64> {
         let pressure = Some(self.pressure).filter(|it| *it > Fullness::SLOW)?;

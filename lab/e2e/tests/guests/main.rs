@@ -9,11 +9,13 @@ mod random_migrations;
 mod stale;
 mod vm;
 
+use std::process::Command;
+
 use anyhow::{Context, Result};
 use image::Image;
 use stale::*;
 use tandem_admin::{Config, Operator};
-use tandem_cluster::harness::{Attachment, Cluster};
+use tandem_cluster::harness::{Attachment, Cluster, run_tool};
 use vm::{FrontEnd, Machine, Vm};
 
 const DISK: &str = "vm";
@@ -43,6 +45,7 @@ over_each_front_end! {
     a_guest_sees_no_error_when_every_daemon_is_restarted_in_turn,
     a_write_with_fdatasync_reaches_the_daemon_as_one_request,
     a_database_that_loses_its_host_has_every_commit_on_another,
+    a_databases_checkpoint_checks_clean_from_its_export_and_from_the_volume,
     a_forced_out_guest_gets_errors_at_its_printed_address_when_the_disk_returns,
     a_forced_out_guest_gets_errors_at_the_fixed_address_when_the_disk_returns,
 }
@@ -136,6 +139,33 @@ fn a_database_that_loses_its_host_has_every_commit_on_another(site: &Site) -> Re
     let vm = site.machine("audit").boot(&site.cluster.force_attach(DISK, "h2")?)?;
     let found = vm.wait_for_progress(0)?;
     assert!(found >= committed, "{committed} rows were committed, and {found} are left");
+    Ok(())
+}
+
+fn a_databases_checkpoint_checks_clean_from_its_export_and_from_the_volume(
+    site: &Site,
+) -> Result<()> {
+    let (cluster, vm) = (&site.cluster, site.machine("ledger").boot(&site.at_h1)?);
+    let committed = vm.wait_for_progress(100)?;
+    site.expect_dirty_data()?;
+    let export: Attachment = cluster.json(&["disk", "checkpoint", DISK])?;
+    let later = vm.wait_for_progress(0)? + 10;
+    vm.wait_for_progress(later)?;
+    cluster.create_disk("restored", "128M")?;
+    let restored = cluster.attach("restored", "h2")?;
+    run_tool(Command::new("nbdcopy").args([&export.nbd, &restored.nbd]))?;
+
+    cluster.run(&["disk", "checkpoint", DISK, "--to-array"])?;
+    vm.expect_work()?;
+    let mut volume = std::fs::read(cluster.array_path(DISK))?;
+    let copy = Command::new("nbdcopy").args([&restored.nbd, "-"]).output()?.stdout;
+    volume.truncate(128 << 20);
+    assert!(volume == copy, "the volume is not the export");
+    cluster.run(&["disk", "checkpoint", DISK, "--release"])?;
+    vm.kill()?;
+
+    let found = site.machine("audit").boot(&restored)?.wait_for_progress(0)?;
+    assert!((committed..later).contains(&found), "{found} rows are not {committed} to {later}");
     Ok(())
 }
 

@@ -36,6 +36,9 @@ impl World {
             return Ok(Some(format!("command {} to {node:?} is not done: {command:?}", id.0)));
         }
         for disk in self.disks() {
+            if self.entry(disk).held_checkpoint().is_some() {
+                return Ok(Some(format!("d{}'s checkpoint has not expired", disk.0)));
+            }
             if !self.is_clean(disk)? {
                 return Ok(Some(format!("d{} is not clean", disk.0)));
             }

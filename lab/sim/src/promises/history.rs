@@ -90,6 +90,11 @@ impl History {
         self.sectors.len() as u64
     }
 
+    /// What a sector held before anything was written to it.
+    pub fn initial_content(&self, _sector: u64) -> Content {
+        self.initial.content.expect("no loss precedes a disk")
+    }
+
     pub fn begin_look(&mut self, began: Tick) {
         self.looks.insert(began);
     }

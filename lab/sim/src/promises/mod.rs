@@ -3,6 +3,7 @@
 mod drain;
 mod fallback;
 mod history;
+mod images;
 mod ownership;
 mod protection;
 
@@ -34,6 +35,8 @@ pub enum Promise {
     Fallback,
     /// 5. Once failures stop, every request is answered and all data reaches the array.
     Drain,
+    /// A checkpoint is one state of its disk, for as long as it answers.
+    Checkpoint,
     /// A host panicked, or asked its driver for something that the boundary forbids.
     Boundary,
 }
@@ -89,6 +92,7 @@ pub(crate) struct Request {
 pub(crate) struct Promises {
     pub protection: protection::Protection,
     pub ownership: ownership::Ownership,
+    pub images: images::Images,
     /// The disks that have lost more than the promises cover, so that hosts may admit to a loss.
     pub loss_possible: BTreeSet<DiskId>,
     /// Flash that is gone, and that a disk was seen to do without, so that it may suffer another loss.
@@ -115,6 +119,7 @@ impl Promises {
         Self {
             protection: protection::Protection::new(layout),
             ownership: ownership::Ownership::default(),
+            images: images::Images::default(),
             loss_possible: BTreeSet::new(),
             written_off: BTreeSet::new(),
             unreadable_journals: BTreeMap::new(),
@@ -146,7 +151,9 @@ impl Promises {
     pub fn asked(&mut self, connection: Connection, ask: Ask, now: Time) -> GuestId {
         let (id, began, disk) =
             (GuestId(self.requests.len() as u64 + 1), self.tick(), connection.disk);
-        let stale = self.ownership.is_superseded(connection);
+        // No write at a checkpoint's export may take effect.
+        let stale =
+            self.ownership.is_superseded(connection) || connection.generation.is_checkpoint();
         match &ask {
             Ask::Read(_) => self.history(disk).begin_look(began),
             // A stale write stays out of the history, so a read that shows it is wrong.
@@ -186,6 +193,10 @@ impl Promises {
         request.answer =
             Some((result.as_ref().map(|_| ()).map_err(|error| *error), now - request.asked));
         request.succeeded = result.is_ok().then_some(ended);
+        if request.connection.generation.is_checkpoint() {
+            self.close(id);
+            return self.image_answered(id, result);
+        }
         self.ownership.check_answer(id, request, result.as_ref().err())?;
         let (Connection { disk, generation, .. }, began) = (request.connection, request.began);
         match (request.ask.clone(), result) {
@@ -264,6 +275,7 @@ impl Promises {
 
     pub fn entry_changed(&mut self, old: &Entry, new: &Entry) {
         self.ownership.entry_changed(new);
+        self.images.stored(old, new);
         let (disk, Some(right), Some(owner)) = (new.spec.id, new.attachment, new.owner) else {
             return;
         };
@@ -308,7 +320,9 @@ impl Promises {
             let Request { connection, ask, began, .. } = self.request(id);
             let covers = matches!(ask, Ask::Read(sectors) if sectors.contains(&sector));
             let (covers, began) = (covers && connection.disk == disk, *began);
-            if covers && self.history(disk).allows(sector, content, began).is_ok() {
+            let is_of_image = connection.generation.is_checkpoint();
+            if covers && (is_of_image || self.history(disk).allows(sector, content, began).is_ok())
+            {
                 self.requests[id.0 as usize - 1].met_bad_sector = true;
             }
         }

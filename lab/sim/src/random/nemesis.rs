@@ -149,6 +149,8 @@ pub struct Nemesis {
     harries_loads: bool,
     /// The same, for clean restarts of a disk's host.
     restarts_cleanly: bool,
+    /// The same, for an operator who makes checkpoints and backs them up.
+    makes_checkpoints: bool,
     pub harms: Harms,
     commands: Vec<CommandId>,
 }
@@ -165,6 +167,7 @@ impl Nemesis {
             rolls_volumes_back: rng.one_in(8),
             harries_loads: rng.one_in(4),
             restarts_cleanly: rng.one_in(4),
+            makes_checkpoints: rng.one_in(3),
             rng,
             moves,
             longest_gap,
@@ -189,6 +192,9 @@ impl Nemesis {
         }
         let disk = self.rng.pick(&world.disks());
         self.tend(world, disk);
+        if self.makes_checkpoints {
+            self.use_checkpoint(world, disk)?;
+        }
         if self.rng.bool() {
             world.stir(self.rng.scaled(1..16) as usize);
             world.run_for(self.rng.span(us(1)..ms(5)))?;
@@ -328,6 +334,33 @@ impl Nemesis {
         if let Some(&command) = self.commands.last().filter(|_| self.rng.one_in(6)) {
             world.abandon(command);
         }
+    }
+
+    /// Every checkpoint expires within the calm, and some during the storm.
+    fn use_checkpoint(&mut self, world: &mut World, disk: DiskId) -> Verdict {
+        world.check_checkpoint_on_array(disk)?;
+        let entry = world.entry(disk);
+        let (Some(owner), last) = (entry.taker.map(Node::of), entry.checkpoint) else {
+            return Ok(());
+        };
+        let make = Command::Checkpoint {
+            disk,
+            keep_for_seconds: self.rng.pick(&[1, 5, 20, 20]),
+            to_array: self.rng.one_in(3),
+        };
+        match (last.filter(|it| !it.released), self.rng.u32(..6)) {
+            (Some(held), 0..4) if held.is_held() => {
+                let exporter = self.rng.pick(&[owner, Node::of(held.host)]);
+                world.start_backup(exporter, disk);
+            }
+            (None, _) | (_, 4) => {
+                world.stir(self.rng.scaled(1..16) as usize);
+                world.run_for(self.rng.span(us(1)..ms(2)))?;
+                self.give(world, owner, make);
+            }
+            _ => self.give(world, owner, Command::ReleaseCheckpoint(disk)),
+        }
+        Ok(())
     }
 
     /// Only a roll-back past the entry's stamp must be noticed, and a damaged registry may have lost that.

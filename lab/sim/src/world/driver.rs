@@ -7,7 +7,7 @@ use std::time::Duration;
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
     Action, Event, Export, FlashFailure, FlashOp, Generation, HostConfig, Identity, Incarnation,
-    ReadData, Time, Urgency,
+    ReadData, RegistryOp, Time, Urgency,
 };
 use tracing::info;
 
@@ -68,6 +68,7 @@ pub(crate) struct Daemon {
     pub process: Process,
     pub identity: Identity,
     pub exports: BTreeMap<DiskId, Generation>,
+    pub checkpoints: BTreeMap<DiskId, Export>,
     /// The disks whose addresses are open: those that this run has exported or withdrawn.
     pub listening: BTreeSet<DiskId>,
     host: Shards,
@@ -122,6 +123,7 @@ impl World {
             process,
             identity,
             exports: BTreeMap::new(),
+            checkpoints: BTreeMap::new(),
             listening: BTreeSet::new(),
             host: Shards::new(&config, layout.shards, clock.read(self.agenda.now)),
             clock,
@@ -280,9 +282,17 @@ impl World {
             Action::ReleaseVolume { volume, token } => {
                 self.array.release(self.array.disk_at(&volume.uri), token, agenda);
             }
-            Action::Registry { op, request } => self.registry.submit(by, op, request, agenda),
+            Action::Registry { op, request } => {
+                if let RegistryOp::CompareAndSwap { entry, .. } = &request {
+                    let now = self.promises.tick();
+                    self.promises.images.proposed(by, entry, now);
+                }
+                self.registry.submit(by, op, request, agenda);
+            }
             Action::Watch(disk) => self.registry.watch(by, disk, agenda),
             Action::Unwatch(disk) => self.registry.unwatch(by, disk),
+            Action::Export(export) if export.is_read_only() => self.export_checkpoint(by, export),
+            Action::WithdrawCheckpoint(disk) => drop(daemon.checkpoints.remove(&disk)),
             Action::Export(export) => {
                 info!("{by:?} exports {} as g{}", export.name, export.generation.0);
                 let Export { disk, generation, .. } = export;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{
-    Clients, Event, Generation, GuestError, GuestId, GuestOp, GuestRequest, Time,
+    Clients, Event, Export, Generation, GuestError, GuestId, GuestOp, GuestRequest, Time,
 };
 use tracing::debug;
 
@@ -31,6 +31,12 @@ pub struct Connection {
     pub(crate) generation: Generation,
     /// The attachment that the host takes it for.
     stamp: Generation,
+}
+
+impl Connection {
+    pub(super) fn to_checkpoint(process: Process, export: &Export) -> Self {
+        Self { process, disk: export.disk, generation: export.generation, stamp: export.generation }
+    }
 }
 
 /// What a guest asks for, in sectors.
@@ -68,6 +74,8 @@ pub(crate) struct Guests {
 
 struct Vm {
     connection: Connection,
+    /// The size of the disk, as its export has told it.
+    disk_sectors: u64,
     /// At a migration's destination, a VM only reads until it has been switched over.
     writes_from: Time,
     in_flight: usize,
@@ -157,7 +165,7 @@ impl World {
     /// Starts one more VM on a disk, if the host exports it.
     pub fn boot_vm(&mut self, node: Node, disk: DiskId) {
         if let Some(connection) = self.connect(node, disk) {
-            self.start_vm(connection);
+            self.start_guest(connection);
         }
     }
 
@@ -172,12 +180,18 @@ impl World {
             let generation = self.agenda.rng.pick(&ended);
             // If `by` has been displaced by a twin, that one may not be listening yet.
             if let Some(connection) = self.connect_at(by.node, disk, generation) {
-                self.start_vm(connection);
+                self.start_guest(connection);
             }
         }
     }
 
-    fn start_vm(&mut self, connection: Connection) {
+    fn start_guest(&mut self, connection: Connection) {
+        let Connection { process, disk, generation, .. } = connection;
+        let export = &self.machines[process.node.0].offered[&(disk, generation)];
+        self.start_vm(connection, export.size_bytes / SECTOR_BYTES);
+    }
+
+    pub(super) fn start_vm(&mut self, connection: Connection, disk_sectors: u64) {
         let intent = self.entry(connection.disk).migration.map(|intent| intent.generation);
         let mut writes_from = self.agenda.now;
         if intent == Some(connection.generation) {
@@ -185,8 +199,14 @@ impl World {
         }
         let delay = self.agenda.rng.span(us(10)..ms(200));
         self.agenda.after(delay, Step::Guest(self.guests.vms.len()));
-        let vm =
-            Vm { connection, writes_from, in_flight: 0, errors_left: ERRORS_BORNE, blocked: false };
+        let vm = Vm {
+            connection,
+            disk_sectors,
+            writes_from,
+            in_flight: 0,
+            errors_left: ERRORS_BORNE,
+            blocked: false,
+        };
         self.guests.vms.push(vm);
     }
 
@@ -216,9 +236,8 @@ impl World {
         if !connected || vm.in_flight >= workload.depth(disk) {
             return None;
         }
-        let disk_sectors = self.array.volumes[&disk].disk_sectors;
-        let (mut ask, pause) = workload.next(disk, disk_sectors, &mut self.agenda.rng);
-        if self.agenda.now < vm.writes_from {
+        let (mut ask, pause) = workload.next(disk, vm.disk_sectors, &mut self.agenda.rng);
+        if self.agenda.now < vm.writes_from || connection.generation.is_checkpoint() {
             ask = match ask {
                 Ask::Read(at) | Ask::Write(at) | Ask::Zero(at) => Ask::Read(at),
                 Ask::Flush | Ask::Arrive => Ask::Flush,
@@ -233,6 +252,8 @@ impl World {
     pub(super) fn answered(&mut self, id: GuestId, result: Result<Bytes, GuestError>) -> Verdict {
         debug!("guest: #{} is answered: {:?}", id.0, result.as_ref().map(|_| ()));
         self.totals.requests += 1;
+        let is_of_image = self.promises.request(id).connection.generation.is_checkpoint();
+        self.totals.image_reads += u64::from(is_of_image && result.is_ok());
         self.guests.answered.iter_mut().for_each(|all| all.push((id, self.agenda.now)));
         self.promises.answered(id, &result, self.agenda.now)?;
         let Some(index) = self.guests.askers.remove(&id) else { return Ok(()) };

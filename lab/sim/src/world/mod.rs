@@ -4,6 +4,7 @@ mod agenda;
 mod array;
 mod bad_sectors;
 mod census;
+mod checkpoints;
 mod driver;
 mod fault;
 mod flash;

@@ -63,6 +63,9 @@ impl World {
         }
         self.operator.issued += 1;
         let id = CommandId(self.operator.issued);
+        if let Command::Checkpoint { disk, .. } = pending.command {
+            self.promises.images.ordered(id, to, disk, pending.began);
+        }
         self.operator.pending.insert(id, pending);
         Some((id, to))
     }
@@ -247,12 +250,13 @@ impl World {
             Promise::Boundary,
             "{id:?} was done twice"
         );
+        self.promises.images.order_done(id);
         let Some(pending) = self.close(id) else { return Ok(()) };
         if !matches!(pending.command, Command::Report | Command::ReadLedger { .. }) {
             info!("operator: command {}: {result:?}", id.0);
         }
         match &result {
-            Ok(_) => self.carried_out(&pending)?,
+            Ok(outcome) => self.carried_out(&pending, outcome)?,
             Err(refusal @ Refusal::DataLost(reason)) => {
                 let disk = pending.command.disk().expect("only a disk can be lost");
                 if !self.is_only_unprovable(disk, reason) {
@@ -265,7 +269,7 @@ impl World {
         Ok(())
     }
 
-    fn carried_out(&mut self, pending: &Pending) -> Verdict {
+    fn carried_out(&mut self, pending: &Pending, outcome: &Outcome) -> Verdict {
         let node = pending.to.node;
         if let Some(disk) = pending.barrier().filter(|_| !pending.is_misled) {
             self.totals.barriers += 1;
@@ -279,6 +283,15 @@ impl World {
                 if let Some(connection) = self.connect(node, disk) {
                     self.promises.serves(disk, connection.generation);
                 }
+            }
+            Command::Checkpoint { disk, to_array: true, .. } if !self.needs_recovery() => {
+                // Its owner may have been superseded, and the checkpoint ended, without its knowing.
+                let entry = self.entry(disk);
+                let held =
+                    entry.held_checkpoint().filter(|it| Outcome::Exported(it.id) == *outcome);
+                let is_early = held.is_some_and(|it| entry.watermark < it.position);
+                ensure!(!is_early, Promise::Checkpoint, "d{}'s image is not on the array", disk.0);
+                self.check_checkpoint_on_array(disk)?;
             }
             // A daemon that a twin has displaced takes only itself down.
             Command::Shutdown if self.daemon(node).is_some_and(|it| it.process == pending.to) => {

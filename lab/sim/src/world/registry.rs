@@ -479,7 +479,7 @@ pub(crate) fn describe(entry: &Entry) -> String {
     let voids: Vec<_> = entry.voids.iter().map(|void| void.start.0..void.end.0).collect();
     format!(
         "{} attached={} migration={} epoch={} taker={} owner={} write_set={:?} holders={:?} \
-         watermark={} committed={} voids={voids:?} journal_head={}",
+         watermark={} committed={} voids={voids:?} journal_head={}{}",
         entry.spec.name,
         right(entry.attachment),
         right(entry.migration),
@@ -491,5 +491,6 @@ pub(crate) fn describe(entry: &Entry) -> String {
         entry.watermark,
         entry.committed,
         entry.journal_head,
+        entry.checkpoint.map(|it| format!(" {it:?}")).unwrap_or_default(),
     )
 }

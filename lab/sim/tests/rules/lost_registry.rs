@@ -140,3 +140,27 @@ pub fn an_old_owner_finds_its_entry_restored(seed: u64) -> Verdict {
     assert_eq!(world.recover(false)?, []);
     world.read_back(third, DISK)
 }
+
+/// The mirror misses the release. The owner destages a later write, and then has no time to stamp
+/// the volume or to raise the watermark.
+pub fn a_released_checkpoint_is_restored(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 2)?;
+    world.require(
+        OWNER,
+        Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: true },
+    )?;
+    world.write(OWNER, DISK, 8..16)?;
+    world.snapshot_registry();
+    world.inject(Fault::Down(mirror));
+    let flushes = |action: &Action| matches!(action, Action::Array { request: ArrayOp::Flush, .. });
+    world.command(OWNER, Command::ReleaseCheckpoint(DISK));
+    world.set_trap(Trap { bait: flushes, before: false, fault: Fault::Destroyed, lasts: ms(1) });
+    world.run_for(secs(5))?;
+    world.inject(Fault::RegistryRestored);
+    world.heal();
+    world.retire(OWNER);
+    world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(5))?;
+    world.start_backup(mirror, DISK);
+    world.run_for(secs(1))
+}

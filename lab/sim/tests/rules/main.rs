@@ -108,4 +108,11 @@ needed! {
         CheckSuperblock, a_mirror_that_was_away_takes_a_restored_entry => OneOwner;
     a_volume_that_goes_back_in_time_is_believed: CheckStamp, random_run => LatestRead;
     claims_climb_over_the_fence: NeverClimbFence, an_old_owner_finds_its_entry_restored => OneOwner;
+    a_sweep_writes_past_a_checkpoint: DestageOnlyTheImage, random_run => Checkpoint;
+    a_sweep_that_is_under_way_writes_past_a_checkpoint: EndPassAtCheckpoint, a_checkpoint_is_made_during_a_sweep => Checkpoint;
+    a_write_through_changes_a_checkpoint: BreakBeforeWritingPast, random_run => Checkpoint;
+    a_restored_checkpoint_shows_later_writes:
+        SuperblockBeforeWritingPast, a_released_checkpoint_is_restored => Checkpoint;
+    a_slow_read_of_a_checkpoint_sees_what_came_after_its_end:
+        CheckAfterReadingImage, random_run => Checkpoint;
 }

@@ -318,3 +318,21 @@ pub fn a_write_through_precedes_the_load(seed: u64) -> Verdict {
     world.attach(OWNER, DISK)?;
     world.read_back(OWNER, DISK)
 }
+
+/// A drain's sweep is held up at the array, and a write after a checkpoint lies ahead of it.
+pub fn a_checkpoint_is_made_during_a_sweep(seed: u64) -> Verdict {
+    let Scene { mut world, .. } = scene(seed, 1)?;
+    for first in (0..2048).step_by(256) {
+        world.write(OWNER, DISK, first..first + 8)?;
+    }
+    world.inject_for(Fault::ArrayStalls(OWNER), ms(100));
+    world.command(OWNER, Command::Drain(DISK));
+    world.run_for(ms(20))?;
+    world.require(
+        OWNER,
+        Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: false },
+    )?;
+    world.write(OWNER, DISK, 1792..1808)?;
+    world.run_for(secs(1))?;
+    world.back_up(OWNER, DISK)
+}

@@ -1,0 +1,119 @@
+//! A checkpoint, as a disk's entry has it: a position in the log, over the volume as it then was.
+//!
+//! It holds for as long as nothing newer reaches the volume, and every owner obeys it
+//! (`owner/checkpoint.rs`). One that has ended stays in the entry until the next is made, so that a
+//! release which is repeated gets the same answer.
+
+use serde::{Deserialize, Serialize};
+use tandem_log::{Epoch, HostId, Seq};
+
+use crate::{Entry, Generation, Refusal};
+
+/// A crash-consistent image of a disk at one instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    /// What connections to its export are stamped with. It is random, so that no other image has
+    /// it, even after the registry has gone back in time.
+    pub id: Generation,
+    /// The image has the records before this, and none from it on.
+    pub position: Seq,
+    /// The size of the image.
+    pub size_bytes: u64,
+    /// The host that made it, whose export goes on working wherever the disk moves.
+    pub host: HostId,
+    /// The last epoch whose owner is known to have obeyed it.
+    pub obeyed_in: Epoch,
+    /// The time until it expires. Hosts share no clock, so each owner counts this down.
+    pub seconds_left: u64,
+    /// Why it could not be kept, if it could not.
+    pub broken: Option<Breakage>,
+    /// The operator has let it go.
+    pub released: bool,
+}
+
+/// Why a checkpoint could not be kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum Breakage {
+    #[error("the disk's log is about to fill the flash, the index or the array journal")]
+    Space,
+    #[error("the disk's writes go through to the array")]
+    WriteThrough,
+    #[error("some of the log has too few copies, and only the array can protect it")]
+    Underprotected,
+    #[error("the disk had to be drained")]
+    Drain,
+    #[error("nobody released it in time")]
+    Expired,
+    #[error("a loss of data, or a restore of the volume, was accepted")]
+    Loss,
+    #[error("etcd was recovered")]
+    Recovery,
+    #[error("a release of Tandem that has no checkpoints owned the disk")]
+    OlderRelease,
+}
+
+impl Checkpoint {
+    /// Whether owners must still obey it.
+    pub fn is_held(&self) -> bool {
+        self.broken.is_none() && !self.released
+    }
+
+    /// Why no other may be made yet. Whoever relies on a checkpoint that broke must hear of that,
+    /// and not be given a later image in its place. Nobody is left to hear of one that expired.
+    pub(crate) fn unreported_breakage(&self) -> Option<Breakage> {
+        self.broken.filter(|why| !self.released && *why != Breakage::Expired)
+    }
+}
+
+impl Generation {
+    /// Attachments are counted from one, and never get this far.
+    const FIRST_CHECKPOINT: u64 = 1 << 63;
+
+    pub(crate) fn of_checkpoint(random: u64) -> Self {
+        Self(random | Self::FIRST_CHECKPOINT)
+    }
+
+    /// Whether it stamps connections to a checkpoint's export, and not to an attachment.
+    pub fn is_checkpoint(self) -> bool {
+        self.0 >= Self::FIRST_CHECKPOINT
+    }
+}
+
+impl Entry {
+    /// The checkpoint that owners must obey, if there is one.
+    pub fn held_checkpoint(&self) -> Option<Checkpoint> {
+        self.checkpoint.filter(Checkpoint::is_held)
+    }
+
+    /// What a release comes to, unless an owner has yet to carry it out. A detach releases the
+    /// checkpoint, so only a loss or a recovery leaves a broken one with no owner to ask.
+    pub fn outcome_of_release(&self) -> Option<Result<(), Refusal>> {
+        let Some(last) = self.checkpoint else { return Some(Ok(())) };
+        let is_over = last.released || (self.attachment.is_none() && !last.is_held());
+        is_over.then(|| last.broken.map_or(Ok(()), |why| Err(Refusal::ReleasedBroken(why))))
+    }
+
+    /// Whether the checkpoint with this id is held.
+    pub(crate) fn holds_checkpoint(&self, id: Generation) -> bool {
+        self.held_checkpoint().is_some_and(|it| it.id == id)
+    }
+
+    /// Marks the checkpoint as broken, unless it has ended already.
+    pub(crate) fn break_checkpoint(&mut self, why: Breakage) {
+        if let Some(checkpoint) = self.checkpoint.as_mut().filter(|it| it.is_held()) {
+            checkpoint.broken = Some(why);
+        }
+    }
+
+    /// Passes the checkpoint on to the epoch that is being opened. A release that does not know
+    /// the field keeps it, and destages past it all the same.
+    pub(crate) fn pass_on_checkpoint(&mut self) {
+        match self.checkpoint.as_mut().filter(|it| it.is_held()) {
+            Some(held) if held.obeyed_in == self.log.opened => held.obeyed_in = self.epoch,
+            _ => self.break_checkpoint(Breakage::OlderRelease),
+        }
+    }
+}

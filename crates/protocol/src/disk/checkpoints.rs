@@ -1,0 +1,152 @@
+//! A checkpoint's commands, and its export.
+//!
+//! The image is read at the disk's owner. A host that has offered it goes on doing so after the disk
+//! has moved, and forwards the reads, so a backup need not notice a migration or a fail-over.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tandem_log::{SECTOR_BYTES, Sector, Span};
+
+use super::Disk;
+use super::commands::owner;
+use crate::message::{Reply, Request};
+use crate::owner::{Phase, SLICE_SECTORS};
+use crate::task::{either, unless};
+use crate::write::cut;
+use crate::*;
+
+const SLICES_AT_ONCE: usize = 8;
+/// How long the owner has to answer a read. It may have to load the image's index first.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY: Duration = Duration::from_millis(20);
+
+/// Returns the checkpoint's id. If the claim ends meanwhile, it goes on with the same checkpoint.
+pub async fn make(disk: &Rc<Disk>, seconds: u64, to_array: bool) -> Result<Generation, Refusal> {
+    let checkpoint = loop {
+        disk.usable_entry()?.attachment.ok_or(Refusal::NotAttached)?;
+        let owner = owner(disk).await?;
+        match unless(owner.ended(), owner.checkpoint(seconds)).await {
+            Some(Err(Refusal::NotOwner)) if owner.phase() != Phase::Serving => {}
+            Some(result) => break result?,
+            None => {}
+        }
+    };
+    let mut is_done = !to_array;
+    while !is_done {
+        let owner = owner(disk).await?;
+        let destaged = unless(owner.ended(), owner.destage_checkpoint(checkpoint)).await;
+        is_done = destaged.transpose()?.is_some();
+    }
+    Ok(checkpoint.id)
+}
+
+pub async fn release(disk: &Rc<Disk>) -> Result<(), Refusal> {
+    let id_in = |entry: &Entry| entry.checkpoint.map(|it| it.id);
+    let id = id_in(&*disk.usable_entry()?);
+    loop {
+        let entry = disk.usable_entry()?;
+        // If another has been made since, somebody else has released this one and heard the answer.
+        if id_in(&entry) != id {
+            return Err(Refusal::CheckpointReleased);
+        }
+        if let Some(outcome) = entry.outcome_of_release() {
+            return outcome;
+        }
+        let owner = owner(disk).await?;
+        unless(owner.ended(), owner.release_checkpoint(id)).await;
+    }
+}
+
+impl Disk {
+    /// Offers the checkpoint on the host that made it, and on each that has had the disk since.
+    pub(super) fn update_checkpoint_export(&self) {
+        let (entry, me) = (self.entry(), self.node.me.host);
+        let is_still_held = |id| entry.as_ref().is_some_and(|entry| entry.holds_checkpoint(id));
+        match self.exported_checkpoint.get() {
+            Some(id) if is_still_held(id) => return,
+            Some(_) => self.node.act(Action::WithdrawCheckpoint(self.id)),
+            None => {}
+        }
+        let export = entry.and_then(|entry| {
+            let Checkpoint { id, size_bytes, host, .. } = entry.held_checkpoint()?;
+            let name = entry.spec.name.clone();
+            let is_here = host == me || entry.owner.is_some_and(|it| it.host == me);
+            is_here.then_some(Export { disk: self.id, name, size_bytes, generation: id })
+        });
+        self.exported_checkpoint.set(export.as_ref().map(|it| it.generation));
+        export.into_iter().for_each(|export| self.node.act(Action::Export(export)));
+    }
+
+    /// Checks that the entry has this checkpoint as held, and that its image has the range.
+    fn check_held(&self, id: Generation, range: &Range<Sector>) -> Result<(), GuestError> {
+        let held = self.entry().and_then(|entry| entry.held_checkpoint()).filter(|it| it.id == id);
+        let fits = range.end.0 <= held.ok_or(GuestError::Moved)?.size_bytes / SECTOR_BYTES;
+        fits.then_some(()).ok_or(GuestError::Invalid)
+    }
+
+    /// Answers a request that came to a checkpoint's export.
+    pub(super) fn read_checkpoint(self: &Rc<Self>, request: GuestRequest, range: Range<Sector>) {
+        let GuestRequest { id, generation, op, .. } = request;
+        let disk = self.clone();
+        self.node.spawn(Urgency::Background, async move {
+            let read = async {
+                matches!(op, GuestOp::Read { .. }).then_some(()).ok_or(GuestError::Invalid)?;
+                let slices = cut(range, SLICE_SECTORS).map(|it| disk.read_slice(generation, it));
+                let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
+                let mut data = ReadData::default();
+                while let Some(slice) = slices.try_next().await? {
+                    data.push(slice);
+                }
+                Ok(data)
+            };
+            let result = read.await;
+            disk.node.act(Action::Answer { id, result });
+        });
+    }
+
+    /// Reads from whichever host owns the disk, for as long as the checkpoint is held.
+    async fn read_slice(&self, id: Generation, range: Range<Sector>) -> Result<Bytes, GuestError> {
+        let node = &self.node;
+        let owner = || self.entry().and_then(|entry| entry.owner);
+        loop {
+            self.check_held(id, &range)?;
+            let (asked, changed) = (owner(), self.changed.next());
+            let reply = match asked.map(|it| it.host).filter(|host| *host != node.me.host) {
+                None => self.read_checkpoint_here(id, range.clone()).await,
+                Some(host) => {
+                    let request = Request::Checkpoint(id, range.clone());
+                    let call =
+                        node.call(host, Urgency::Background, FORWARD_TIMEOUT, self.id, request);
+                    let moved = self.changed.until(|| owner() != asked);
+                    unless(moved, call).await.flatten().map(|answer| answer.reply)
+                }
+            };
+            match reply {
+                Some(Reply::Bytes(data)) if data.len() as u64 == range.bytes() => return Ok(data),
+                Some(Reply::Damaged) => return Err(GuestError::Damaged),
+                _ => either(changed, node.clock.sleep(RETRY)).await,
+            }
+        }
+    }
+
+    /// Reads a slice of the image, if this host owns the disk and holds that checkpoint. It gives up
+    /// when the caller will have, so that repeated requests cannot pile up.
+    pub async fn read_checkpoint_here(
+        &self,
+        id: Generation,
+        range: Range<Sector>,
+    ) -> Option<Reply> {
+        self.check_held(id, &range).ok()?;
+        let owner = self.serving().filter(|_| (1..=SLICE_SECTORS).contains(&range.sectors()))?;
+        let read = unless(owner.ended(), owner.read_image(id, range));
+        match self.node.clock.within(FORWARD_TIMEOUT, read).await?? {
+            Ok(data) => Some(Reply::Bytes(data)),
+            Err(GuestError::Damaged) => Some(Reply::Damaged),
+            Err(GuestError::Moved | GuestError::Invalid) => None,
+        }
+    }
+}

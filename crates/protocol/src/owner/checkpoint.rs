@@ -1,0 +1,298 @@
+//! Keeping a checkpoint: the image of the disk at one position in its log.
+//!
+//! The image is the volume with the log replayed up to that position, so it has an index of its
+//! own, which is built from summaries as a takeover's is. While it is held, sweeps walk that index
+//! in place of the live one. The volume therefore only comes closer to the image, and is the image
+//! once the watermark reaches the position. A guest's write knows nothing of all this.
+//!
+//! Whoever must put anything newer on the volume first has the checkpoint marked as broken, in the
+//! entry and in the superblock.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tandem_log::{Sector, Seq};
+
+use super::fetch::{Part, join, parts_in};
+use super::{Owner, OwnerIndex, Phase};
+use crate::node::Node;
+use crate::rules::{Rule, holds};
+use crate::task::{Window, unless};
+use crate::{Breakage, Checkpoint, Entry, Generation, GuestError, Policy, Refusal, Urgency};
+
+/// How often the time that a checkpoint has left is written to the entry. Each change of owner may
+/// make the checkpoint last this much longer.
+const COUNTDOWN_SECONDS: u64 = 60;
+/// Reads of an image take at most half of the disk's window for misses, so a guest's never wait.
+const READS_AT_ONCE: u64 = 16;
+const RETRY: Duration = Duration::from_millis(100);
+
+/// What a claim keeps of a checkpoint. From when this is made until it is dropped from
+/// [`Disk::image`](crate::disk::Disk::image), nothing newer than `position` goes to the volume.
+pub struct Image {
+    node: Rc<Node>,
+    id: Generation,
+    pub(super) position: Seq,
+    pub(super) index: RefCell<OwnerIndex>,
+    /// Why somebody waits for it to be broken.
+    in_the_way: Cell<Option<Breakage>>,
+    reads: Window,
+}
+
+impl Drop for Image {
+    fn drop(&mut self) {
+        super::load::discard(&self.node, self.index.take());
+    }
+}
+
+impl Owner {
+    pub(super) fn image(&self) -> Option<Rc<Image>> {
+        self.disk.image.borrow().clone()
+    }
+
+    /// The RAM in the live index and in the checkpoint's.
+    pub fn index_bytes(&self) -> u64 {
+        let of_image = self.image().map_or(0, |image| image.index.borrow().memory_bytes());
+        self.index.borrow().memory_bytes() + of_image
+    }
+
+    /// Starts to obey a checkpoint, and stores it if the entry does not have it yet.
+    pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint) {
+        let image = Rc::new(Image {
+            node: self.node.clone(),
+            id: checkpoint.id,
+            position: checkpoint.position,
+            index: RefCell::default(),
+            in_the_way: Cell::default(),
+            reads: Window::new(READS_AT_ONCE),
+        });
+        self.disk.image.replace(Some(image.clone()));
+        self.spawn(Urgency::Background, |owner| owner.load_image(image.clone()));
+        self.spawn(Urgency::Guest, async move |owner| {
+            // Otherwise the claim is over.
+            if owner.keep_checkpoint(checkpoint, &image).await.is_ok() {
+                owner.disk.image.take();
+                owner.sweeps.borrow_mut().hurry();
+                owner.changed.notify();
+            }
+        });
+    }
+
+    /// Returns the checkpoint that is held, and makes one at the commit point if there is none.
+    pub async fn checkpoint(self: &Rc<Self>, seconds: u64) -> Result<Checkpoint, Refusal> {
+        // One may be on its way into the entry, or out of it.
+        let is_settled = || self.image().is_some() == self.entry().held_checkpoint().is_some();
+        self.changed.until(is_settled).await;
+        let id = match self.image() {
+            Some(image) => image.id,
+            None => self.make_checkpoint(seconds)?,
+        };
+        let stored = || self.entry().checkpoint.filter(|it| it.id == id);
+        self.changed.until(|| stored().is_some()).await;
+        self.change_entry(|entry| {
+            let checkpoint = entry.checkpoint.as_mut().filter(|it| it.id == id && it.is_held());
+            checkpoint.into_iter().for_each(|it| it.seconds_left = it.seconds_left.max(seconds));
+        })
+        .await?;
+        self.held(id)
+    }
+
+    fn make_checkpoint(self: &Rc<Self>, seconds_left: u64) -> Result<Generation, Refusal> {
+        let entry = self.entry();
+        if self.phase() != Phase::Serving {
+            return Err(Refusal::NotOwner);
+        }
+        if let Some(why) = entry.checkpoint.and_then(|it| it.unreported_breakage()) {
+            return Err(Refusal::CheckpointBroken(why));
+        }
+        // A write-through that has begun has no position in the log, and is still changing the volume.
+        if entry.spec.policy == Policy::WriteThrough || !self.locks.borrow().is_quiet() {
+            return Err(Refusal::NoCheckpoint(Breakage::WriteThrough));
+        }
+        if self.is_short_of_space() {
+            return Err(Refusal::NoCheckpoint(Breakage::Space));
+        }
+        let id = Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..));
+        self.hold(Checkpoint {
+            id,
+            position: self.committed(),
+            size_bytes: entry.spec.size_bytes,
+            host: self.node.me.host,
+            obeyed_in: self.epoch,
+            seconds_left,
+            broken: None,
+            released: false,
+        });
+        Ok(id)
+    }
+
+    /// The checkpoint with this id, or else what has become of it.
+    fn held(&self, id: Generation) -> Result<Checkpoint, Refusal> {
+        match self.entry().checkpoint.filter(|it| it.id == id && !it.released) {
+            Some(Checkpoint { broken: Some(why), .. }) => Err(Refusal::CheckpointBroken(why)),
+            other => other.ok_or(Refusal::CheckpointReleased),
+        }
+    }
+
+    /// Returns once the volume is exactly the checkpoint's image.
+    pub async fn destage_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), Refusal> {
+        let ended = self.changed.until(|| self.held(checkpoint.id).is_err());
+        unless(ended, self.drain_to(checkpoint.position)).await;
+        self.held(checkpoint.id).map(drop)
+    }
+
+    /// Lets a checkpoint go, unless another has taken its place.
+    pub async fn release_checkpoint(&self, id: Option<Generation>) -> Result<(), Refusal> {
+        self.change_entry(|entry| {
+            let checkpoint = entry.checkpoint.as_mut().filter(|it| Some(it.id) == id);
+            checkpoint.into_iter().for_each(|it| it.released = true);
+        })
+        .await
+    }
+
+    /// Whether a drain would have to write past a checkpoint.
+    pub fn is_past_checkpoint(&self) -> bool {
+        let log = self.entry().log_until(self.committed());
+        self.image().is_some_and(|image| log.overlaps(&(image.position..Seq::LIMIT)))
+    }
+
+    /// Has the checkpoint broken, if there is one, and does not wait for that.
+    pub(super) fn give_up_checkpoint(&self, why: Breakage) {
+        if let Some(image) = self.image().filter(|it| it.in_the_way.get().is_none()) {
+            image.in_the_way.set(Some(why));
+            self.changed.notify();
+        }
+    }
+
+    /// Returns when no checkpoint keeps anything from the volume.
+    pub(super) async fn break_checkpoint(&self, why: Breakage) {
+        let is_gone = || {
+            self.give_up_checkpoint(why);
+            self.image().is_none()
+        };
+        while !is_gone() {
+            self.changed.next().await;
+        }
+    }
+
+    fn is_short_of_space(&self) -> bool {
+        self.write_path().usage().is_nearly_slowed() || self.journal.borrow().is_filling()
+    }
+
+    /// Changes the entry, unless a newer claim has been made.
+    async fn change_entry(&self, mut change: impl FnMut(&mut Entry)) -> Result<(), Refusal> {
+        let mut ours = |entry: &mut Entry| (entry.epoch == self.epoch).then(|| change(entry));
+        self.disk.update(|entry| ours(entry).ok_or(Refusal::NotOwner)).await
+    }
+
+    /// Returns when the checkpoint has ended, and no later owner can take it for held.
+    async fn keep_checkpoint(&self, checkpoint: Checkpoint, image: &Image) -> Result<(), Refusal> {
+        self.change_entry(|entry| {
+            if entry.checkpoint.is_none_or(|it| it.id != checkpoint.id) {
+                entry.checkpoint = Some(checkpoint);
+                entry.committed = entry.committed.max(checkpoint.position);
+            }
+        })
+        .await?;
+        // A takeover must not change the log before it has checked the entry against the volume.
+        let is_open = || self.phase() > Phase::Opening;
+        self.changed.until(|| is_open() || image.in_the_way.get().is_some()).await;
+
+        let threat = || {
+            image.in_the_way.get().or_else(|| self.is_short_of_space().then_some(Breakage::Space))
+        };
+        while let Ok(held) = self.held(image.id) {
+            let step = held.seconds_left.min(COUNTDOWN_SECONDS);
+            let news = self.changed.until(|| threat().is_some() || self.held(image.id) != Ok(held));
+            let is_due = self.node.clock.within(Duration::from_secs(step), news).await.is_none();
+            let expired = (is_due && step == held.seconds_left).then_some(Breakage::Expired);
+            let threat = threat();
+            self.change_entry(|entry| match threat {
+                Some(why) => entry.break_checkpoint(why),
+                None if is_due && entry.checkpoint == Some(held) => {
+                    let seconds_left = held.seconds_left - step;
+                    entry.checkpoint = Some(Checkpoint { seconds_left, broken: expired, ..held });
+                }
+                None => {}
+            })
+            .await?;
+        }
+        if let Err(Refusal::CheckpointBroken(why)) = self.held(image.id) {
+            tracing::warn!(disk = self.entry().spec.name, "the checkpoint broke, because {why}");
+        }
+        // A registry that is restored may have it as held again. A takeover from that entry must
+        // find that the volume is ahead.
+        if holds(Rule::SuperblockBeforeWritingPast) {
+            self.write_superblock().await;
+        }
+        Ok(())
+    }
+
+    async fn load_image(self: Rc<Self>, image: Rc<Image>) {
+        let load = async {
+            // Guests' reads wait for the live index, so that has the summaries to itself first.
+            self.changed.until(|| self.phase() > Phase::Opening && self.is_index_loaded()).await;
+            let mut log = self.entry().log_until(image.position);
+            // No sweep moves the watermark until this is loaded, but an earlier one may be about to.
+            if self.swept() > Seq(0) {
+                log.remove(Seq(0)..self.swept());
+            }
+            image.index.replace(self.replay(&log).await.into());
+            self.changed.notify();
+        };
+        unless(self.changed.until(|| self.image().is_none_or(|it| it.id != image.id)), load).await;
+    }
+
+    /// Whether this is the image that is held or, for `None`, whether none is.
+    pub(super) fn sweeps_walk(&self, image: Option<&Rc<Image>>) -> bool {
+        self.image_to_sweep().map(|it| it.id) == image.map(|it| it.id)
+    }
+
+    pub(super) fn image_to_sweep(&self) -> Option<Rc<Image>> {
+        self.image().filter(|_| holds(Rule::DestageOnlyTheImage))
+    }
+
+    /// Reads at most a slice of a checkpoint's image. It needs no lease: records never change, and
+    /// the array answers no owner that a later one has fenced in order to write.
+    pub async fn read_image(
+        &self,
+        id: Generation,
+        range: Range<Sector>,
+    ) -> Result<Bytes, GuestError> {
+        let is_held = || self.held(id).is_ok();
+        let image = self.image().filter(|_| is_held()).ok_or(GuestError::Moved)?;
+        // This looks at the checkpoint whenever the read has got further, and so after its last step.
+        let ended = self.changed.until(|| !is_held() && holds(Rule::CheckAfterReadingImage));
+        unless(ended, self.read_held(&image, range)).await.ok_or(GuestError::Moved)?
+    }
+
+    async fn read_held(&self, image: &Image, range: Range<Sector>) -> Result<Bytes, GuestError> {
+        self.changed.until(|| image.index.borrow().whole().is_ok()).await;
+        loop {
+            let room = image.reads.take(1).await;
+            let mut parts = parts_in(&image.index.borrow(), &range);
+            self.gather(&mut parts, Urgency::Background).await;
+            let is_stranded = |part: &Part| part.is_dirty() && part.data.is_none();
+            if !parts.iter().any(is_stranded) {
+                self.read_misses(&mut parts).await;
+                parts
+                    .iter()
+                    .all(|part| part.data.is_some())
+                    .then_some(())
+                    .ok_or(GuestError::Damaged)?;
+                return Ok(join(&parts));
+            }
+            // Its holders may come back, or it may have been destaged meanwhile.
+            drop(room);
+            let (holes, now) = (self.holes(), parts_in(&image.index.borrow(), &range));
+            let mut dirty = now.iter().filter(|it| it.is_dirty()).filter_map(|it| it.version);
+            if dirty.any(|version| holes.contains(&version.seq())) {
+                return Err(GuestError::Damaged);
+            }
+            self.node.clock.sleep(RETRY).await;
+        }
+    }
+}

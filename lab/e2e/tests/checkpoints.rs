@@ -1,0 +1,188 @@
+//! `disk checkpoint` on real processes, under a guest that is faster than the array.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tandem_cluster::harness::{Attachment, Builder, Cluster, TIMEOUT, run_tool, wait_until};
+use tandem_guest::stamp::versions;
+use tandem_guest::{Client, Stamp};
+
+const BLOCKS: u64 = 4096;
+const BLOCK_BYTES: u64 = 4096;
+const DISK_BYTES: usize = (BLOCKS * BLOCK_BYTES) as usize;
+
+fn builder() -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"))
+}
+
+fn open_disk(cluster: &Cluster) -> Result<Client> {
+    cluster.create_disk("vm", &DISK_BYTES.to_string())?;
+    Ok(Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?)
+}
+
+fn checkpoint(cluster: &Cluster, flags: &[&str]) -> Result<String> {
+    Ok(cluster.json::<Attachment>(&[&["disk", "checkpoint", "vm"], flags].concat())?.nbd)
+}
+
+/// The guest's writes are numbered from one, and each has its place. Half go to a few hot blocks.
+fn block_of(number: u64) -> u64 {
+    fastrand::Rng::with_seed(number).u64(..if number.is_multiple_of(2) { 64 } else { BLOCKS })
+}
+
+fn write(disk: &mut Client, version: u64) -> Result<()> {
+    let offset = block_of(version) * BLOCK_BYTES;
+    Ok(disk.write(offset, &Stamp { run: 1, disk: 0, sector: offset / 512, version }.sectors(8))?)
+}
+
+/// After how many writes the disk was exactly `image`. It fails if the disk never was.
+fn moment_of(image: &[u8]) -> Result<u64> {
+    let found = versions(image, 1, 0, 0)?;
+    let (last, mut expected) = (found.iter().copied().max().unwrap_or(0), vec![0; found.len()]);
+    (1..=last).for_each(|number| expected[block_of(number) as usize * 8..][..8].fill(number));
+    ensure!(found == expected, "the image has write {last}, and is not the disk as it was then");
+    Ok(last)
+}
+
+/// Copies an export as a backup program would.
+fn back_up(cluster: &Cluster, uri: &str) -> Result<Vec<u8>> {
+    let path = cluster.dir().join("backup");
+    run_tool(std::process::Command::new("nbdcopy").arg(uri).arg(&path))?;
+    Ok(fs::read(path)?)
+}
+
+/// One guest, which writes one block at a time, on whichever host it is.
+#[derive(Default)]
+struct Guest {
+    acknowledged: AtomicU64,
+}
+
+impl Guest {
+    fn run_during<T>(&self, disk: &mut Client, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let is_done = AtomicBool::new(false);
+        thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                while !is_done.load(SeqCst) {
+                    write(disk, self.acknowledged.load(SeqCst) + 1)?;
+                    self.acknowledged.fetch_add(1, SeqCst);
+                    thread::sleep(Duration::from_micros(500));
+                }
+                anyhow::Ok(())
+            });
+            let result = self.wait_for_writes(200).and_then(|_| work());
+            is_done.store(true, SeqCst);
+            writer.join().expect("the guest does not panic").and(result)
+        })
+    }
+
+    fn wait_for_writes(&self, count: u64) -> Result<u64> {
+        let target = self.acknowledged.load(SeqCst) + count;
+        wait_until("the guest's writes", || self.acknowledged.load(SeqCst) >= target)?;
+        Ok(target)
+    }
+}
+
+#[test]
+fn the_export_and_then_the_volume_are_one_instant_through_a_migration_and_a_mirrors_death()
+-> Result<()> {
+    let cluster = builder().hosts(4).array_iops(100).up()?;
+    let (mut disk, guest) = (open_disk(&cluster)?, Guest::default());
+    let (uri, image) = guest.run_during(&mut disk, || {
+        let before = guest.wait_for_writes(500)?;
+        let uri = checkpoint(&cluster, &[])?;
+        let after = guest.acknowledged.load(SeqCst) + 1;
+        guest.wait_for_writes(200)?;
+        let image = back_up(&cluster, &uri)?;
+        let moment = moment_of(&image)?;
+        ensure!((before..=after).contains(&moment), "{moment} is not within {before}..={after}");
+        ensure!(checkpoint(&cluster, &[])? == uri, "repeating the command made another");
+        Ok((uri, image))
+    })?;
+
+    let mut disk = Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?;
+    guest.run_during(&mut disk, || {
+        let holders = cluster.show("vm")?.holders;
+        let mirror = holders.iter().find(|it| !["h1", "h2"].contains(&it.as_str()));
+        cluster.kill(mirror.expect("there are a mirror and a standby"))?;
+        guest.wait_for_writes(200)?;
+        ensure!(back_up(&cluster, &uri)? == image, "the first export has changed");
+
+        let second_uri = checkpoint(&cluster, &["--to-array"])?;
+        guest.wait_for_writes(200)?;
+        ensure!(fs::read(cluster.array_path("vm"))?[..DISK_BYTES] == image, "the volume differs");
+        ensure!(back_up(&cluster, &second_uri)? == image, "the new owner's export differs");
+        Ok(())
+    })?;
+
+    let shown: Value = cluster.json(&["disk", "show", "vm"])?;
+    assert_eq!(shown["checkpoint"]["on_array"], true, "{shown}");
+    assert!(cluster.refusal(&["disk", "drain", "vm"])?.contains("--release"));
+    for _ in 0..2 {
+        cluster.run(&["disk", "checkpoint", "vm", "--release"])?;
+    }
+    cluster.drain("vm")?;
+    let volume = fs::read(cluster.array_path("vm"))?;
+    assert_eq!(moment_of(&volume[..DISK_BYTES])?, guest.acknowledged.load(SeqCst));
+    Ok(())
+}
+
+#[test]
+fn the_export_is_read_only_is_no_client_of_the_disk_and_returns_after_a_crash() -> Result<()> {
+    let cluster = builder().up()?;
+    let mut disk = open_disk(&cluster)?;
+    (1..=100).try_for_each(|number| write(&mut disk, number))?;
+    let uri = checkpoint(&cluster, &[])?;
+    (101..=200).try_for_each(|number| write(&mut disk, number))?;
+    drop(disk);
+
+    let mut backup = Client::connect(&uri, TIMEOUT)?;
+    for refusal in [write(&mut backup, 201), backup.trim(0, 4096).map_err(Into::into)] {
+        assert!(refusal.is_err_and(|it| it.to_string().contains("not permitted")));
+    }
+    run_tool(std::process::Command::new("nbdinfo").args(["--is", "read-only", &uri]))?;
+    assert!(cluster.refusal(&["disk", "detach", "vm"])?.contains("has a checkpoint"));
+
+    cluster.kill("h1")?;
+    cluster.start("h1")?;
+    wait_until("the export to return", || Client::connect(&uri, TIMEOUT).is_ok())?;
+    assert_eq!(moment_of(&back_up(&cluster, &uri)?)?, 100);
+    cluster.run(&["disk", "checkpoint", "vm", "--release"])?;
+    assert!(Client::connect(&uri, TIMEOUT).is_err());
+    cluster.detach("vm")?;
+    assert!(cluster.refusal(&["disk", "checkpoint", "vm"])?.contains("not attached"));
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_that_would_fill_the_flash_breaks_and_its_export_and_release_fail() -> Result<()> {
+    let cluster = builder().flash_size("32M").up()?;
+    let mut disk = open_disk(&cluster)?;
+    let mut backup = Client::connect(&checkpoint(&cluster, &[])?, TIMEOUT)?;
+    backup.read(0, 4096)?;
+    (0..64).try_for_each(|_| disk.write(0, &[7; 1 << 20]))?;
+
+    assert!(backup.read(0, 4096).is_err());
+    assert!(cluster.run(&["disk", "show", "vm"])?.contains("broken, because"));
+    assert!(cluster.refusal(&["disk", "checkpoint", "vm", "--to-array"])?.contains("broke"));
+    for _ in 0..2 {
+        assert!(
+            cluster.refusal(&["disk", "checkpoint", "vm", "--release"])?.contains("had broken")
+        );
+    }
+    cluster.drain("vm")?;
+    assert_eq!(Client::connect(&checkpoint(&cluster, &[])?, TIMEOUT)?.read(0, 512)?, [7; 512]);
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_that_is_forgotten_expires_and_the_disk_drains() -> Result<()> {
+    let cluster = builder().up()?;
+    let mut disk = open_disk(&cluster)?;
+    checkpoint(&cluster, &["--keep-for", "2s"])?;
+    write(&mut disk, 1)?;
+    cluster.wait_for_disk("vm", "a clean disk", |view| view.dirty_bytes == Some(0))?;
+    assert!(cluster.refusal(&["disk", "checkpoint", "vm", "--release"])?.contains("in time"));
+    Ok(())
+}

@@ -1,0 +1,63 @@
+//! Checkpoints' exports, and the backup programs that read them.
+
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Export, GuestId};
+use tracing::info;
+
+use super::{Connection, Process, World};
+use crate::promises::{Promise, Verdict};
+use crate::{Ask, Node, TIMEOUT};
+
+const BACKUP_READ_SECTORS: u64 = 700;
+
+impl World {
+    /// A backup program starts wherever a checkpoint is exported, if any VM would.
+    pub(super) fn export_checkpoint(&mut self, by: Process, export: Export) {
+        info!("{by:?} exports a checkpoint of {} as {:x}", export.name, export.generation.0);
+        let (daemon, _) = self.machines[by.node.0].running(by).expect("only a running host acts");
+        daemon.checkpoints.insert(export.disk, export.clone());
+        self.start_vm(Connection::to_checkpoint(by, &export), export.size_bytes / SECTOR_BYTES);
+    }
+
+    /// Connects to a disk's checkpoint, if the host exports one.
+    pub fn connect_to_checkpoint(&self, node: Node, disk: DiskId) -> Option<Connection> {
+        let daemon = self.daemon(node)?;
+        Some(Connection::to_checkpoint(daemon.process, daemon.checkpoints.get(&disk)?))
+    }
+
+    /// Starts to read all of the checkpoint that a host exports, if there is one.
+    pub fn start_backup(&mut self, node: Node, disk: DiskId) -> Vec<GuestId> {
+        let Some(connection) = self.connect_to_checkpoint(node, disk) else { return Vec::new() };
+        let daemon = self.daemon(node).expect("it has taken a connection");
+        let end = daemon.checkpoints[&disk].size_bytes / SECTOR_BYTES;
+        let starts = (0..end).step_by(BACKUP_READ_SECTORS as usize);
+        starts
+            .map(|at| self.ask(connection, Ask::Read(at..end.min(at + BACKUP_READ_SECTORS))))
+            .collect()
+    }
+
+    /// Reads all of the checkpoint that a host must be exporting.
+    pub fn back_up(&mut self, node: Node, disk: DiskId) -> Verdict {
+        let reads = self.start_backup(node, disk);
+        let mut is_whole = !reads.is_empty();
+        for read in reads {
+            is_whole &= self.succeeds(read, TIMEOUT)?;
+        }
+        match is_whole {
+            true => Ok(()),
+            false => Err(self.stuck(Promise::Drain, &format!("{node:?} gives no backup"))),
+        }
+    }
+
+    /// Checks that the volume is the checkpoint's image, power loss or not, if the entry says so.
+    pub(crate) fn check_checkpoint_on_array(&mut self, disk: DiskId) -> Verdict {
+        let entry = self.entry(disk);
+        let on_array = entry.held_checkpoint().filter(|it| entry.watermark >= it.position);
+        // A restored entry may have a checkpoint that has ended since.
+        let Some(checkpoint) = on_array.filter(|_| !self.needs_recovery()) else { return Ok(()) };
+        self.totals.images_on_array += 1;
+        let volume = &self.array.volumes[&disk];
+        self.promises.check_volume_is_image(checkpoint, &volume.durable)?;
+        self.promises.check_volume_is_image(checkpoint, &volume.visible)
+    }
+}

@@ -1,0 +1,203 @@
+//! A checkpoint outlives changes of owner and mirror, and breaks before a guest waits for it.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use tandem_log::DiskId;
+use tandem_protocol::{Breakage, Command, DiskState, GuestError, Policy, Refusal};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, Workload, World, ms, secs, us};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+const RELEASE: Command = Command::ReleaseCheckpoint(DISK);
+
+fn checkpoint(to_array: bool) -> Command {
+    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array }
+}
+
+/// The image has dirty data, some of which has been overwritten since, and data on the array alone.
+fn scene_of(mut layout: Layout) -> Verdict<World> {
+    layout.disks[0].prefilled = true;
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..64)?;
+    world.require(OWNER, checkpoint(false))?;
+    world.write(OWNER, DISK, 32..128)?;
+    Ok(world)
+}
+
+fn scene() -> Verdict<World> {
+    scene_of(Layout::plain(4))
+}
+
+fn breakage(world: &World) -> Option<Breakage> {
+    world.entry(DISK).checkpoint.expect("a checkpoint was made").broken
+}
+
+/// Writes 4 KiB at random, once in each such period.
+struct Steady(Duration);
+
+impl Workload for Steady {
+    fn depth(&self, _: DiskId) -> usize {
+        8
+    }
+
+    fn next(&mut self, _: DiskId, sectors: u64, rng: &mut Rng) -> (Ask, Duration) {
+        let first = rng.u64(..sectors / 8) * 8;
+        (Ask::Write(first..first + 8), self.0)
+    }
+}
+
+#[test]
+fn the_first_export_goes_on_through_a_migration_a_mirrors_death_and_a_restart() -> Verdict {
+    let mut world = scene()?;
+    let made = world.order(OWNER, checkpoint(false))?;
+    let heir = Node(3);
+    world.require(heir, Command::PrepareMigration(DISK))?;
+    world.write(heir, DISK, 0..16)?;
+    world.back_up(OWNER, DISK)?;
+
+    let members = world.entry(DISK).write_set.iter().map(|it| Node::of(it.host));
+    let mirror = members.rev().find(|it| *it != OWNER).expect("the disk has a standby");
+    world.inject(Fault::Destroyed(mirror));
+    world.write(heir, DISK, 8..40)?;
+    world.inject_for(Fault::Down(OWNER), ms(100));
+    world.run_for(secs(10))?;
+    world.back_up(OWNER, DISK)?;
+    assert_eq!(world.order(heir, checkpoint(true))?, made);
+    world.back_up(heir, DISK)?;
+    world.require(heir, RELEASE)?;
+    world.require(heir, Command::Drain(DISK))
+}
+
+#[test]
+fn a_caretaker_and_then_a_new_host_obey_the_checkpoint_of_an_owner_that_died() -> Verdict {
+    let mut world = scene()?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.run_for(secs(900))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Caretaker));
+    world.attach(Node(3), DISK)?;
+    world.back_up(Node(3), DISK)?;
+    world.require(Node(3), checkpoint(true))?;
+    world.require(Node(3), RELEASE)
+}
+
+#[test]
+fn a_checkpoint_breaks_before_its_guest_is_slowed_and_says_so_until_it_is_released() -> Verdict {
+    let mut world = scene()?;
+    let backup = world.connect_to_checkpoint(OWNER, DISK).expect("it is exported");
+    world.set_workload(Some(Box::new(Steady(us(2000)))));
+    world.boot_vm(OWNER, DISK);
+    for _ in 0..1000 {
+        world.run_for(ms(20))?;
+        assert_eq!(world.state(DISK)?, Some(DiskState::WriteBack));
+    }
+    assert_eq!(breakage(&world), Some(Breakage::Space));
+    let read = world.ask(backup, Ask::Read(0..8));
+    assert!(!world.succeeds(read, TIMEOUT)?);
+    assert_eq!(world.answer(read).map(|it| it.0), Some(Err(GuestError::Moved)));
+
+    let refusal = world.order(OWNER, checkpoint(true))?;
+    assert_eq!(refusal, Err(Refusal::CheckpointBroken(Breakage::Space)));
+    for _ in 0..2 {
+        assert_eq!(world.order(OWNER, RELEASE)?, Err(Refusal::ReleasedBroken(Breakage::Space)));
+    }
+    world.require(OWNER, checkpoint(false))
+}
+
+#[test]
+fn it_delays_no_write_of_a_guest_that_is_ten_times_faster_than_the_array() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.speeds.array_ops_per_second = 100;
+    layout.disks[0].spec.size_bytes = 64 << 20;
+    layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 1024);
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    let (guest, mut rng) = (world.connect(OWNER, DISK).expect("it is attached"), Rng::with_seed(1));
+    let mut order = None;
+    for count in 0..10_000 {
+        let write = world.ask(guest, Steady(ms(1)).next(DISK, 128 << 10, &mut rng).0);
+        world.run_for(ms(1))?;
+        assert!(world.answer(write).is_some(), "write {count} has taken over 1 ms");
+        if count == 500 {
+            order = world.command(OWNER, checkpoint(true));
+        }
+    }
+    assert!(order.and_then(|it| world.result(it)).is_some_and(Result::is_ok));
+    world.back_up(OWNER, DISK)?;
+    world.require(OWNER, RELEASE)
+}
+
+#[test]
+fn a_write_through_breaks_it_and_is_not_kept_waiting() -> Verdict {
+    let mut world = scene()?;
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(2))?;
+    let write = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+    assert!(world.succeeds(write, ms(100))?);
+    assert_eq!(breakage(&world), Some(Breakage::WriteThrough));
+    Ok(())
+}
+
+#[test]
+fn it_breaks_when_only_the_array_can_protect_the_writes_after_it() -> Verdict {
+    let mut world = scene_of(Layout::plain(2))?;
+    world.inject(Fault::Destroyed(Node(1)));
+    world.run_for(secs(20))?;
+    assert_eq!(breakage(&world), Some(Breakage::Underprotected));
+    world.check_drain()
+}
+
+#[test]
+fn one_that_is_forgotten_expires_however_often_its_owner_restarts() -> Verdict {
+    let mut world = scene()?;
+    for _ in 0..11 {
+        world.run_for(secs(320))?;
+        assert_eq!(breakage(&world), None);
+        world.inject_for(Fault::Down(OWNER), ms(100));
+    }
+    world.run_for(secs(320))?;
+    assert_eq!(breakage(&world), Some(Breakage::Expired));
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.require(OWNER, checkpoint(false))
+}
+
+#[test]
+fn only_a_forced_detach_changes_the_volume_under_a_checkpoint() -> Verdict {
+    let mut world = scene()?;
+    for command in [Command::Drain(DISK), Command::Detach { disk: DISK, force: false }] {
+        assert_eq!(world.order(OWNER, command)?, Err(Refusal::CheckpointHeld));
+    }
+    world.back_up(OWNER, DISK)?;
+    let write = world.connect_to_checkpoint(OWNER, DISK).map(|it| world.ask(it, Ask::Write(0..8)));
+    assert!(!world.succeeds(write.expect("it is exported"), TIMEOUT)?);
+
+    world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+    assert_eq!(world.order(OWNER, RELEASE)?, Err(Refusal::ReleasedBroken(Breakage::Drain)));
+    assert_eq!(world.order(OWNER, checkpoint(false))?, Err(Refusal::NotAttached));
+    Ok(())
+}
+
+#[test]
+fn a_recovery_of_the_registry_breaks_it() -> Verdict {
+    let mut world = scene()?;
+    world.inject(Fault::RegistryEmptied);
+    assert_eq!(world.recover(false)?, []);
+    assert_eq!(world.order(OWNER, RELEASE)?, Err(Refusal::ReleasedBroken(Breakage::Recovery)));
+    assert!(world.connect_to_checkpoint(OWNER, DISK).is_none());
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_writes_through_gets_none() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    let refusal = world.order(OWNER, checkpoint(false))?;
+    assert_eq!(refusal, Err(Refusal::NoCheckpoint(Breakage::WriteThrough)));
+    Ok(())
+}
