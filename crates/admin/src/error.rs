@@ -6,11 +6,13 @@ use humantime::format_duration;
 use tandem_log::HostId;
 use tandem_protocol::VolumeId;
 
+use crate::api::Problem;
 use crate::config::ConfigError;
 use crate::operations::Finding;
 
-/// Why an operation failed.
-#[derive(Debug, thiserror::Error)]
+/// Why an operation failed. A variant's name is its [code](Self::code), so it must not change.
+#[derive(Debug, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
+#[strum(serialize_all = "kebab-case")]
 #[allow(missing_docs)]
 pub enum Error {
     #[error(transparent)]
@@ -19,9 +21,11 @@ pub enum Error {
     Tls(#[from] tandem_tls::TlsError),
     #[error(transparent)]
     Registry(#[from] tandem_registry::Error),
-    #[error("there is no disk {0}: `tandem status` lists them, and `tandem disk create` makes one")]
+    #[error(
+        "there is no disk {0}: `tandem disk list` lists them, and `tandem disk create` makes one"
+    )]
     NoSuchDisk(String),
-    #[error("there is no host {0}: `tandem status` lists them")]
+    #[error("there is no host {0}: `tandem host list` lists them")]
     NoSuchHost(HostId),
     #[error(
         "{0:?} is not a disk name: use 1 to 64 letters, digits, dots, hyphens and underscores, starting with a letter or digit"
@@ -85,8 +89,8 @@ pub enum Error {
         "{host} is not dead: it has just answered {asker}. Migrate its guests, or pass --force to take its disks all the same, which fails every request of the guests that run there"
     )]
     NotDead { host: HostId, asker: String },
-    #[error("{host} refuses: {message}")]
-    Refused { host: HostId, message: String },
+    #[error("{host} refuses: {}", problem.message)]
+    Refused { host: HostId, problem: Problem },
     #[error("{0} is still running: evacuate it and stop its daemon before retiring it")]
     StillRunning(HostId),
     #[error(
@@ -98,6 +102,8 @@ pub enum Error {
         "{host}'s flash is retired, but its key cannot be revoked: {cause}. To leave the key valid, pass --keep-key"
     )]
     KeyNotRevoked { host: HostId, cause: tandem_tls::TlsError },
+    #[error("this machine has only a host's key: run this where admin.key is kept")]
+    Forbidden,
     #[error("that step is not the next: run `tandem certs rotate {0}` first")]
     RotationStep(&'static str),
     #[error("this step would cut machines off. Mend them first; --force passes over those that do not answer:{}", lines(.0))]
@@ -116,6 +122,34 @@ pub enum Error {
 
 fn lines(findings: &[Finding]) -> String {
     findings.iter().map(|finding| format!("\n  {finding}")).collect()
+}
+
+impl Error {
+    /// A stable name for what went wrong. `docs/scripting.md` lists them.
+    pub fn code(&self) -> &str {
+        match self {
+            Self::Registry(error) => registry_code(error),
+            Self::Unusable(refusal) => refusal.into(),
+            Self::Refused { problem, .. } => {
+                problem.reason.as_deref().unwrap_or(problem.code.into())
+            }
+            _ => self.into(),
+        }
+    }
+}
+
+/// The same for an error of the registry.
+pub fn registry_code(error: &tandem_registry::Error) -> &'static str {
+    use tandem_registry::Error::*;
+    match error {
+        Unavailable(_) => "etcd-unavailable",
+        Full => "etcd-full",
+        Halted(_) => "etcd-halted",
+        NoCluster => "etcd-empty",
+        NameInUse { .. } | Displaced(_) => "name-in-use",
+        Retired { .. } | Revoked(_) => "retired",
+        _ => "registry",
+    }
 }
 
 pub(crate) type Result<T> = std::result::Result<T, Error>;

@@ -7,9 +7,10 @@ pub mod config;
 mod error;
 pub mod operations;
 mod placement;
+pub mod problems;
 pub mod units;
 pub mod view;
 
 pub use config::Config;
-pub use error::Error;
+pub use error::{Error, registry_code};
 pub use operations::Operator;

@@ -5,6 +5,7 @@
 use std::fmt;
 
 use serde::Serialize;
+use strum::VariantNames;
 use tandem_array::VolumeUri;
 use tandem_log::{Epoch, HostId};
 use tandem_protocol::{
@@ -13,6 +14,7 @@ use tandem_protocol::{
 use tandem_registry::Member;
 
 use crate::api::{CallError, HostStatus};
+use crate::problems::{self, Kind, Problem};
 
 /// The whole cluster.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -25,6 +27,15 @@ pub struct ClusterView {
     pub etcd_trouble: Option<String>,
     /// Why etcd takes no changes until `tandem recover` has run, if that is so.
     pub halted: Option<String>,
+    /// What is wrong, by cause, the most severe first.
+    pub problems: Vec<Problem>,
+}
+
+impl ClusterView {
+    /// Works out its problems from the rest.
+    pub fn with_problems(self) -> Self {
+        Self { problems: problems::find(&self), ..self }
+    }
 }
 
 /// What a disk is doing.
@@ -41,6 +52,13 @@ pub enum State {
     /// As its owner or taker says.
     #[serde(untagged)]
     Reported(DiskState),
+}
+
+impl State {
+    /// Every state's name.
+    pub fn names() -> impl Iterator<Item = &'static str> {
+        DiskState::VARIANTS.iter().copied().chain(["closed", "detached", "unknown"])
+    }
 }
 
 impl fmt::Display for State {
@@ -246,6 +264,27 @@ impl DiskView {
     }
 }
 
+/// What a host is doing.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::IntoStaticStr, strum::VariantArray,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum HostState {
+    /// It serves, and is in service.
+    Up,
+    /// It serves, but takes no new duty.
+    Evacuating,
+    /// It answers, and is reading its flash or waiting for etcd.
+    Starting,
+    /// It is in service, and does not answer.
+    Down,
+    /// It was evacuated, and does not answer.
+    Maintenance,
+    /// It and its flash are gone for good.
+    Retired,
+}
+
 /// One host. The figures mean what they do in [`tandem_protocol::HostReport`].
 #[derive(Clone, Debug, Serialize)]
 #[allow(missing_docs)]
@@ -253,6 +292,7 @@ pub struct HostView {
     pub name: HostId,
     /// Whether it answers, and has finished starting.
     pub up: bool,
+    pub state: HostState,
     /// Whether its lease in etcd is current.
     pub registered: Option<bool>,
     pub domain: Option<String>,
@@ -261,6 +301,9 @@ pub struct HostView {
     pub version: Option<String>,
     /// What is wrong with it.
     pub detail: Option<String>,
+    /// The kind of problem that `detail` tells of.
+    #[serde(skip)]
+    pub trouble: Option<Kind>,
     /// How many disks it owns.
     pub disks: Option<usize>,
     pub flash_bytes: Option<u64>,
@@ -279,6 +322,7 @@ impl HostView {
         let stopped = claims.filter(|(by, it)| *by == self.name && it.state == DiskState::Stopped);
         let disks: Vec<_> = stopped.map(|(_, it)| format!("{} ({})", it.name, it.disk)).collect();
         if self.detail.is_none() && !disks.is_empty() {
+            self.trouble = Some(Kind::UnknownDisks);
             self.detail = Some(format!(
                 "{}'s flash has disks that etcd lacks, from before it was last recovered: {}. \
                  Only those are stopped, and their data is kept: see `tandem recover`",
@@ -286,6 +330,11 @@ impl HostView {
                 disks.join(", ")
             ));
         }
+    }
+
+    /// A host of which only the name is known.
+    pub fn unheard(name: HostId) -> Self {
+        Self::new(name, None, &Err(CallError::Silent(format!("{name} does not answer"))))
     }
 
     pub(crate) fn new(
@@ -296,26 +345,28 @@ impl HostView {
         let status = answer.as_ref().ok();
         let report = status.map(|it| &it.report).filter(|it| it.ready);
         let owned = report.map(|it| it.disks.iter().filter_map(|disk| disk.figures.as_ref()));
-        let detail = match answer {
-            Err(error) => Some(error.to_string()),
-            Ok(HostStatus { etcd_trouble: Some(why), .. }) => {
-                Some(format!("{name} cannot use etcd ({why})"))
-            }
-            Ok(it) if !it.report.ready => Some(format!("{name} is starting")),
-            Ok(it) if it.report.flash_failing => {
-                Some(format!("{name}'s flash {}", it.report.flash_state))
-            }
-            Ok(_) => None,
+        let record = member.map(|it| &it.record);
+        let state = match (status, record.is_some_and(|it| it.evacuating)) {
+            _ if record.is_some_and(|it| it.is_retired()) => HostState::Retired,
+            (Some(_), _) if report.is_none() => HostState::Starting,
+            (Some(_), true) => HostState::Evacuating,
+            (Some(_), false) => HostState::Up,
+            (None, true) => HostState::Maintenance,
+            (None, false) => HostState::Down,
         };
+        let (trouble, detail) = trouble_of(name, answer).unzip();
+        let trouble = trouble.filter(|_| status.is_some() || state == HostState::Down);
         Self {
             name,
             up: report.is_some(),
+            state,
             registered: member.map(|it| it.live),
             domain: member.map(|it| it.record.domain.clone()),
             evacuating: member.map(|it| it.record.evacuating),
             retired: member.map(|it| it.record.is_retired()),
             version: status.map(|it| it.version.clone()),
             detail,
+            trouble,
             disks: owned.clone().map(Iterator::count),
             flash_bytes: report.map(|it| it.flash_bytes),
             held_bytes: report.map(|it| it.held_bytes),
@@ -327,4 +378,26 @@ impl HostView {
             seconds_to_drain: report.and_then(|it| it.seconds_to_drain),
         }
     }
+}
+
+fn trouble_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Option<(Kind, String)> {
+    let HostStatus { etcd_trouble, report, .. } = match answer {
+        Ok(status) => status,
+        Err(error) => return Some((Kind::HostDown, error.to_string())),
+    };
+    Some(match etcd_trouble {
+        Some(why) if !report.ready => (
+            Kind::WaitingForEtcd,
+            format!(
+                "{name} has started and cannot use etcd ({why}). Its guests wait, without errors, \
+                 until it can: only etcd can tell it that its disks have not moved meanwhile"
+            ),
+        ),
+        Some(why) => (Kind::EtcdUnreachable, format!("{name} cannot use etcd ({why})")),
+        None if !report.ready => (Kind::HostStarting, format!("{name} is starting")),
+        None if report.flash_failing => {
+            (Kind::FlashFailing, format!("{name}'s flash {}", report.flash_state))
+        }
+        None => return None,
+    })
 }

@@ -12,7 +12,7 @@ use tandem_protocol::{DiskSpec, Policy};
 
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act, look};
-use crate::tables;
+use crate::{list, tables};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -98,7 +98,9 @@ pub enum Command {
         #[arg(long)]
         force: bool,
     },
-    /// Show who has a disk, and how much of it is not on the array
+    /// List disks, all of them or those that pass the filters
+    List(list::DiskFilters),
+    /// Show who has a disk, how much of it is not on the array, and why it is slow
     Show {
         /// The disk
         name: String,
@@ -211,6 +213,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             act(global, MOVE_LIMIT, async |it| it.detach(&name, force).await)?;
             global.confirm(&name, "is drained and detached")
         }
+        Command::List(filters) => list::disks(global, &filters),
         Command::Show { name } => {
             global.print(&look(global, async |it| it.show(&name).await)?, tables::disk)
         }

@@ -2,11 +2,19 @@
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::Serialize;
 use tandem_admin::Config;
 use tandem_admin::units::parse_duration;
+
+static HAS_PRINTED: AtomicBool = AtomicBool::new(false);
+
+/// Whether the command has printed its result.
+pub(crate) fn has_printed() -> bool {
+    HAS_PRINTED.load(Ordering::Relaxed)
+}
 
 #[derive(clap::Args)]
 #[allow(missing_docs)] // A doc comment here would replace the program's own in `--help`.
@@ -42,6 +50,10 @@ impl Global {
         text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
         let output = if self.json { serde_json::to_string(result)? } else { text(result) };
+        HAS_PRINTED.store(true, Ordering::Relaxed);
+        if output.is_empty() {
+            return Ok(());
+        }
         match writeln!(std::io::stdout().lock(), "{}", output.trim_end()) {
             // A reader such as `head` has seen enough.
             Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),

@@ -10,7 +10,7 @@ use tandem_log::HostId;
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act};
 use crate::tables::{align, known};
-use crate::{bundle, certs, daemon, trace};
+use crate::{bundle, certs, daemon, list, trace};
 
 /// How long a host has to answer once its trace is over.
 const TRACE_SLACK: Duration = Duration::from_secs(20);
@@ -25,6 +25,8 @@ pub enum Command {
     },
     /// Pack a machine's config and keys into a tar archive, to be unpacked in its /etc/tandem
     Bundle(bundle::Args),
+    /// List hosts, all of them or those that pass the filters
+    List(list::HostFilters),
     /// Watch a host's writes for a while, and say where the slowest waited
     Trace {
         /// The host
@@ -65,6 +67,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run { name } => daemon::run(global, name.map_or_else(machine_name, Ok)?),
         Command::Bundle(args) => bundle::run(global, args),
+        Command::List(filters) => list::hosts(global, &filters),
         Command::Trace { name, span } => {
             let report = act(global, span + TRACE_SLACK, async |it| it.trace(name, span).await)?;
             global.print(&report, trace::text)

@@ -7,13 +7,16 @@ mod bundle;
 mod certs;
 mod daemon;
 mod disk;
+mod failure;
 mod global;
 mod host;
 mod inspect;
 mod libvirt;
+mod list;
 pub mod manual;
 mod operate;
 mod recover;
+mod status;
 mod tables;
 mod top;
 mod trace;
@@ -40,8 +43,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Show every host and disk
-    Status,
+    /// Say what is wrong with the cluster, and sum it up
+    Status(status::Args),
     /// Watch latency, dirty data, repair and migrations, by host and by disk
     Top,
     /// Make, attach, move and drain disks
@@ -67,12 +70,9 @@ enum Command {
     Manual(manual::Command),
 }
 
-fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
+fn run(Cli { global, command }: Cli) -> anyhow::Result<ExitCode> {
     match command {
-        Command::Status => {
-            let view = operate::look(&global, async |operator| operator.status().await)?;
-            global.print(&view, tables::cluster)
-        }
+        Command::Status(args) => return status::run(&global, &args),
         Command::Disk(command) => disk::run(&global, command),
         Command::Host(command) => host::run(&global, command),
         Command::Recover(args) => recover::run(&global, args),
@@ -85,16 +85,25 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<()> {
         Command::Config => global.print(&global.load_config()?, |config| {
             toml::to_string(config).unwrap_or_else(|error| error.to_string())
         }),
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> ExitCode {
-    match run(Cli::parse()) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("tandem: {error:#}");
-            daemon::exit_code(&error)
+    let cli = Cli::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr() && std::env::args_os().any(|word| word == "--json") {
+            failure::print_json(failure::USAGE, error.to_string().trim_end());
         }
-    }
+        error.exit()
+    });
+    let (json, is_check) =
+        (cli.global.json, matches!(&cli.command, Command::Status(args) if args.check));
+    run(cli).unwrap_or_else(|error| {
+        eprintln!("tandem: {error:#}");
+        if json {
+            failure::print_json(failure::code(&error), &format!("{error:#}"));
+        }
+        if is_check { status::UNKNOWN.into() } else { daemon::exit_code(&error) }
+    })
 }

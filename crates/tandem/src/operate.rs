@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use tandem_admin::operations::Progress;
+use tandem_admin::units::format_seconds;
 use tandem_admin::{Error, Operator};
 use tandem_log::HostId;
 use tandem_tls::Role;
@@ -23,7 +24,7 @@ pub const MOVE_LIMIT: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 const QUIET_START: Duration = Duration::from_millis(700);
 const REDRAW_PERIOD: Duration = Duration::from_millis(120);
-const BAR: &str = "{spinner} {elapsed:>3} [{bar:24}] {percent:>3}% {eta:>3} left: {wide_msg}";
+const BAR: &str = "{spinner} {elapsed:>3} [{bar:24}] {percent:>3}% {prefix}{wide_msg}";
 const SPINNER: &str = "{spinner} {elapsed:>3} {wide_msg}";
 
 /// Runs a future on this thread, without waiting afterwards for a DNS look-up that hangs.
@@ -50,10 +51,7 @@ pub fn act<T>(
     operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
 ) -> anyhow::Result<T> {
     let config = global.load_config()?;
-    anyhow::ensure!(
-        !config.tls || config.own_role() == Role::Admin,
-        "this machine has only a host's key: run this where admin.key is kept"
-    );
+    anyhow::ensure!(!config.tls || config.own_role() == Role::Admin, Error::Forbidden);
     let operator = Operator::with_role(Role::Admin, config)?;
     let command = command_line(std::env::args_os().skip(1));
     let operation = wait_for(global, &operator, default_limit, operation);
@@ -106,7 +104,7 @@ async fn draw(progress: watch::Receiver<Progress>) -> Infallible {
     let bar = ProgressBar::no_length();
     let mut redraws = interval(REDRAW_PERIOD);
     loop {
-        let Progress { waiting, remaining_bytes } = progress.borrow().clone();
+        let Progress { waiting, remaining_bytes, remaining_seconds } = progress.borrow().clone();
         let total = bar.length().max(remaining_bytes).filter(|bytes| *bytes > 0);
         if let Ok(style) = ProgressStyle::with_template(total.map_or(SPINNER, |_| BAR)) {
             bar.set_style(style.progress_chars("=> "));
@@ -115,8 +113,18 @@ async fn draw(progress: watch::Receiver<Progress>) -> Infallible {
             bar.set_length(total);
             bar.set_position(total - remaining);
         }
+        let left = remaining_seconds.or_else(|| at_the_rate_so_far(&bar));
+        let left = left.map(|it| format!("{} left: ", format_seconds(it.ceil())));
+        bar.set_prefix(left.unwrap_or_default());
         bar.set_message(waiting);
         bar.tick();
         redraws.tick().await;
     }
+}
+
+/// The seconds that are left, once enough is done to tell.
+fn at_the_rate_so_far(bar: &ProgressBar) -> Option<f64> {
+    const ENOUGH: f64 = 0.02;
+    let done = bar.position() as f64 / bar.length()? as f64;
+    (done >= ENOUGH).then(|| bar.elapsed().as_secs_f64() * (1.0 - done) / done)
 }

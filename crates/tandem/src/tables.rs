@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use tandem_admin::units::{format_seconds, format_size};
 pub use tandem_admin::view::word;
-use tandem_admin::view::{ClusterView, DiskView, HostView};
+use tandem_admin::view::{DiskView, HostView};
 use tandem_log::HostId;
 use tandem_protocol::{Timing, Timings};
 
@@ -34,30 +34,39 @@ pub const DISK_HEADINGS: [&str; 10] = [
     "DRAINS IN",
 ];
 
-/// `tandem status`.
-pub fn cluster(view: &ClusterView) -> String {
-    let hosts = view.hosts.iter().map(host_row);
-    let mut parts = vec![align([HOST_HEADINGS.map(Into::into)].into_iter().chain(hosts))];
-    if !view.disks.is_empty() {
-        let disks = view.disks.iter().map(disk_row);
-        parts.push(align([DISK_HEADINGS.map(Into::into)].into_iter().chain(disks)));
-    }
-    parts.push(notes(view).join("\n"));
-    parts.join("\n")
+pub fn hosts(hosts: &[HostView]) -> String {
+    align([HOST_HEADINGS.map(Into::into)].into_iter().chain(hosts.iter().map(host_row)))
+}
+
+pub fn disks(disks: &[DiskView]) -> String {
+    align([DISK_HEADINGS.map(Into::into)].into_iter().chain(disks.iter().map(disk_row)))
+}
+
+/// `tandem host list`.
+pub fn hosts_with_notes(all: &[HostView]) -> String {
+    let troubled = all.iter().filter(|host| host.trouble.is_some());
+    let notes: Vec<_> = troubled.filter_map(|host| host.detail.clone()).collect();
+    [hosts(all), notes.join("\n")].join("\n")
+}
+
+/// `tandem disk list`.
+pub fn disks_with_notes(all: &[DiskView]) -> String {
+    let note = |disk: &DiskView| {
+        let (name, detail) = (&disk.name, disk.detail.as_deref());
+        match disk.waiting_for.is_empty() {
+            true => Some(format!("{name}: {}", detail?)),
+            false => {
+                Some(format!("{name} waits for {}: {}", list(&disk.waiting_for), known(detail)))
+            }
+        }
+    };
+    [disks(all), all.iter().filter_map(note).collect::<Vec<_>>().join("\n")].join("\n")
 }
 
 pub fn host_row(host: &HostView) -> [String; 10] {
-    let state = match host {
-        HostView { retired: Some(true), .. } => "retired",
-        HostView { up: true, evacuating: Some(true), .. } => "evacuating",
-        HostView { up: true, .. } => "up",
-        HostView { version: Some(_), .. } => "starting",
-        HostView { evacuating: Some(true), .. } => "maintenance",
-        _ => "down",
-    };
     [
         host.name.to_string(),
-        state.into(),
+        word(&host.state),
         known(host.domain.as_ref()),
         known(host.disks),
         size(host.flash_bytes),
@@ -92,24 +101,6 @@ fn causes(disk: &DiskView) -> String {
         [only] => only.to_string(),
         [first, rest @ ..] => format!("{first} +{}", rest.len()),
     }
-}
-
-/// Whatever needs the operator's attention, a line each.
-pub fn notes(view: &ClusterView) -> Vec<String> {
-    let etcd = view.etcd_trouble.iter();
-    let etcd = etcd.map(|why| format!("etcd is down ({why}); only what hosts report is shown"));
-    let hosts = view.hosts.iter().filter(|host| host.retired != Some(true));
-    let etcd = etcd.chain(view.halted.clone());
-    let disks = view.disks.iter().filter(|disk| disk.detail != view.halted).filter_map(|disk| {
-        let (name, detail) = (&disk.name, disk.detail.as_deref());
-        match disk.waiting_for.is_empty() {
-            true => Some(format!("{name}: {}", detail?)),
-            false => {
-                Some(format!("{name} waits for {}: {}", list(&disk.waiting_for), known(detail)))
-            }
-        }
-    });
-    etcd.chain(hosts.filter_map(|host| host.detail.clone())).chain(disks).collect()
 }
 
 /// `tandem disk show`.

@@ -125,13 +125,28 @@ impl Verb {
 pub struct Problem {
     /// For programs.
     pub code: ProblemCode,
+    /// For programs too: why exactly a command was refused, as `docs/scripting.md` lists.
+    #[serde(default)]
+    pub reason: Option<String>,
     /// For people.
     pub message: String,
 }
 
 /// What kind of problem it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
 #[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
 pub enum ProblemCode {
     /// The caller's certificate does not allow it.
     Forbidden,

@@ -387,7 +387,7 @@ impl Daemon {
 
 impl Problem {
     pub(super) fn new(code: ProblemCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, reason: None, message: message.to_string() }
     }
 
     fn unavailable(message: impl ToString) -> Self {
@@ -410,7 +410,7 @@ impl From<Refusal> for Problem {
             Refusal::DataLost(_) => ProblemCode::DataLost,
             _ => ProblemCode::Conflict,
         };
-        Self::new(code, refusal)
+        Self { reason: Some(<&str>::from(&refusal).into()), ..Self::new(code, refusal) }
     }
 }
 

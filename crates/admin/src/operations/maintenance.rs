@@ -153,5 +153,5 @@ fn still_needed(host: HostId, entries: &[Entry], answers: &Answers) -> Option<Pr
         format_size(bytes),
         example.name,
     );
-    Some(Progress { waiting, remaining_bytes: Some(bytes) })
+    Some(Progress { waiting, remaining_bytes: Some(bytes), remaining_seconds: None })
 }

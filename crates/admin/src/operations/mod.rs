@@ -51,6 +51,8 @@ pub struct Progress {
     pub waiting: String,
     /// How much is left to move, when that is the wait.
     pub remaining_bytes: Option<u64>,
+    /// How long that will take, if the host that moves it can tell.
+    pub remaining_seconds: Option<f64>,
 }
 
 impl Operator {
@@ -106,7 +108,7 @@ impl Operator {
 
     fn note(&self, waiting: impl ToString) {
         self.progress
-            .send_replace(Progress { waiting: waiting.to_string(), remaining_bytes: None });
+            .send_replace(Progress { waiting: waiting.to_string(), ..Progress::default() });
     }
 
     /// Repeats a call to the registry until it is answered.

@@ -107,7 +107,7 @@ impl Operator {
             };
             match error {
                 CallError::Answered(problem) if !may_pass(problem.code, verb) => {
-                    return Err(Error::Refused { host, message: problem.message });
+                    return Err(Error::Refused { host, problem });
                 }
                 CallError::Answered(problem) => self.note(format!("{host}: {}", problem.message)),
                 CallError::Silent(why) => self.note(why),
@@ -166,5 +166,5 @@ pub(super) fn progress_of(view: &DiskView) -> Progress {
     if let Some(detail) = detail {
         waiting += &format!(" ({detail})");
     }
-    Progress { waiting, remaining_bytes: *dirty_bytes }
+    Progress { waiting, remaining_bytes: *dirty_bytes, remaining_seconds: view.seconds_to_drain }
 }

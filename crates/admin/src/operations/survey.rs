@@ -49,6 +49,9 @@ impl Operator {
         let fleet = registered.await.unwrap_or_default();
         let view = |(host, answer): (&HostId, _)| HostView::new(*host, fleet.get(host), answer);
         let mut hosts: Vec<_> = answers.iter().map(view).collect();
+        for host in hosts.iter_mut().filter(|host| host.domain.is_none()) {
+            host.domain = self.config.hosts.get(&host.name).and_then(|it| it.domain.clone());
+        }
         hosts.sort_by_key(|host| (host.name.as_str().len(), host.name));
 
         let mut claims = newest_claims(&answers);
@@ -74,7 +77,7 @@ impl Operator {
             }
         };
         disks.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(ClusterView { hosts, disks, etcd_trouble, halted })
+        Ok(ClusterView { hosts, disks, etcd_trouble, halted, problems: Vec::new() }.with_problems())
     }
 
     /// One disk.
@@ -114,7 +117,7 @@ impl Operator {
         self.note(format!("{host} is tracing its writes"));
         client.trace(span).await.map_err(|error| match error {
             CallError::Silent(why) => Error::Silent(why),
-            CallError::Answered(problem) => Error::Refused { host, message: problem.message },
+            CallError::Answered(problem) => Error::Refused { host, problem },
         })
     }
 

@@ -1,5 +1,6 @@
 //! `tandem top`: a live view of hosts and disks.
 
+mod pane;
 mod sample;
 mod screen;
 
@@ -62,9 +63,9 @@ fn show(
         stale = event::poll(KEY_POLL)?;
         if stale && let Some(key) = event::read()?.as_key_press_event() {
             match key.code {
-                KeyCode::Char('q') | KeyCode::Esc => break,
                 KeyCode::Char('c') if key.modifiers == KeyModifiers::CONTROL => break,
-                other => screen.press(other),
+                other if screen.press(other).is_break() => break,
+                _ => {}
             }
         }
     }

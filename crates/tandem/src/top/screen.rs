@@ -1,20 +1,23 @@
 //! Drawing a sample, and what the keys do.
 
 use std::cmp::Reverse;
+use std::ops::ControlFlow;
 
 use ratatui::Frame;
 use ratatui::crossterm::event::KeyCode;
-use ratatui::layout::{Constraint, Layout, Rect};
+use ratatui::layout::{Constraint, Layout};
 use ratatui::style::{Color, Style, Stylize};
 use ratatui::text::{Line, Text};
-use ratatui::widgets::{Block, Borders, Row, Table};
-use tandem_admin::view::{ClusterView, DiskView, State};
+use tandem_admin::problems::Severity;
+use tandem_admin::view::{DiskView, HostState, State};
 use tandem_protocol::DiskState;
 
+use super::pane::{Entry, Pane, whole_words};
 use super::sample::{Activity, Sample};
-use crate::tables::{self, known, size};
+use crate::status::{headline, total};
+use crate::tables::{self, DISK_HEADINGS, HOST_HEADINGS, known, size, time};
 
-const MAX_NOTES: usize = 4;
+const MAX_PROBLEMS: usize = 4;
 const PAGE_ROWS: isize = 20;
 const ORDERS: [Order; 4] = [Order::Writes, Order::Latency, Order::Dirty, Order::Name];
 
@@ -49,102 +52,127 @@ pub struct Screen {
     sample: Sample,
     order: usize,
     hosts_in_focus: bool,
-    first_host: usize,
-    first_disk: usize,
+    host_pane: Pane,
+    disk_pane: Pane,
+    /// A row is shown if each word of this is in one of its cells.
+    search: String,
+    is_typing: bool,
 }
-
-/// A row's colour and its cells.
-type Entry = (Color, Vec<String>);
 
 impl Screen {
     pub fn update(&mut self, sample: Sample) {
         self.sample = sample;
     }
 
-    pub fn press(&mut self, key: KeyCode) {
+    /// Breaks if the key means to quit.
+    pub fn press(&mut self, key: KeyCode) -> ControlFlow<()> {
+        let pane = if self.hosts_in_focus { &mut self.host_pane } else { &mut self.disk_pane };
         match key {
+            KeyCode::Char(letter) if self.is_typing => {
+                self.search.push(letter);
+                self.host_pane.rewind();
+                self.disk_pane.rewind();
+            }
+            KeyCode::Backspace if self.is_typing => drop(self.search.pop()),
+            KeyCode::Enter => self.is_typing = false,
+            KeyCode::Esc if self.is_typing || !self.search.is_empty() => {
+                (self.search, self.is_typing) = (String::new(), false);
+            }
+            KeyCode::Char('q') | KeyCode::Esc => return ControlFlow::Break(()),
+            KeyCode::Char('/') => (self.search, self.is_typing) = (String::new(), true),
             KeyCode::Char('s') => self.order = (self.order + 1) % ORDERS.len(),
             KeyCode::Tab => self.hosts_in_focus = !self.hosts_in_focus,
-            KeyCode::Down | KeyCode::Char('j') => self.scroll(1),
-            KeyCode::Up | KeyCode::Char('k') => self.scroll(-1),
-            KeyCode::PageDown => self.scroll(PAGE_ROWS),
-            KeyCode::PageUp => self.scroll(-PAGE_ROWS),
+            KeyCode::Down | KeyCode::Char('j') => pane.scroll(1, 0),
+            KeyCode::Up | KeyCode::Char('k') => pane.scroll(-1, 0),
+            KeyCode::Right | KeyCode::Char('l') => pane.scroll(0, 1),
+            KeyCode::Left | KeyCode::Char('h') => pane.scroll(0, -1),
+            KeyCode::PageDown => pane.scroll(PAGE_ROWS, 0),
+            KeyCode::PageUp => pane.scroll(-PAGE_ROWS, 0),
             _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    pub fn draw(&mut self, frame: &mut Frame<'_>) {
+        let (width, height) = (frame.area().width, usize::from(frame.area().height));
+        let (problems, hosts, disks) = (self.problems(width), self.hosts(), self.disks());
+        let [title_area, problem_area, host_area, disk_area, key_area] =
+            frame.area().layout(&Layout::vertical([
+                Constraint::Length(2),
+                Constraint::Length(problems.height() as u16),
+                Constraint::Length((hosts.len() + 2).min(height / 3) as u16),
+                Constraint::Fill(1),
+                Constraint::Length(1),
+            ]));
+        let summary: Text<'_> = self.summary().iter().map(|it| whole_words(it, width)).collect();
+        frame.render_widget(summary.bold(), title_area);
+        frame.render_widget(problems, problem_area);
+
+        let style = |in_focus| if in_focus { Style::new().cyan() } else { Style::new().dim() };
+        let activity = ["WRITES/S", "P99", "READS/S", "P99", "REPAIR/S"];
+        let headings = [&HOST_HEADINGS[..3], &activity, &HOST_HEADINGS[3..]].concat();
+        let title = ("Hosts", style(self.hosts_in_focus));
+        self.host_pane.draw(frame, host_area, title, &headings, hosts);
+        let headings = [&DISK_HEADINGS[..3], &activity[..2], &DISK_HEADINGS[4..]].concat();
+        let title = ("Disks", style(!self.hosts_in_focus));
+        self.disk_pane.draw(frame, disk_area, title, &headings, disks);
+        frame.render_widget(Line::from(whole_words(&self.help(), width)).dim(), key_area);
+    }
+
+    fn help(&self) -> String {
+        let (search, order) = (&self.search, format!("{:?}", ORDERS[self.order]).to_lowercase());
+        let keys = format!("q quit   s sort (by {order})   tab other table   ↑↓←→ scroll");
+        match (self.is_typing, search.is_empty()) {
+            (true, _) => format!("/{search}_   enter keeps it, esc clears it"),
+            (false, true) => format!("/ search   {keys}"),
+            (false, false) => format!("/{search} (esc clears it)   {keys}"),
         }
     }
 
-    fn scroll(&mut self, rows: isize) {
-        let (first, count) = match self.hosts_in_focus {
-            true => (&mut self.first_host, self.sample.view.hosts.len()),
-            false => (&mut self.first_disk, self.sample.view.disks.len()),
-        };
-        *first = first.saturating_add_signed(rows).min(count.saturating_sub(1));
+    fn problems(&self, width: u16) -> Text<'static> {
+        let lines = self.sample.view.problems.iter().take(MAX_PROBLEMS).map(|problem| {
+            Line::from(whole_words(&headline(problem), width)).fg(match problem.severity {
+                Severity::Critical => Color::Red,
+                Severity::Warning => Color::Yellow,
+                Severity::Notice => Color::Reset,
+            })
+        });
+        lines.collect()
     }
 
-    pub fn draw(&self, frame: &mut Frame<'_>) {
-        let notes: Text<'_> =
-            tables::notes(&self.sample.view).into_iter().take(MAX_NOTES).collect();
-        let host_lines = (self.sample.view.hosts.len() + 3).min(frame.area().height as usize / 2);
-        let [title, hosts, disks, problems, keys] = frame.area().layout(&Layout::vertical([
-            Constraint::Length(2),
-            Constraint::Length(host_lines as u16),
-            Constraint::Fill(1),
-            Constraint::Length(notes.height() as u16),
-            Constraint::Length(1),
-        ]));
-        frame.render_widget(self.summary(), title);
-
-        let headings = [
-            &tables::HOST_HEADINGS[..2],
-            &["WRITES/S", "P99", "READS/S", "P99", "REPAIR/S"],
-            &tables::HOST_HEADINGS[3..],
-        ];
-        let pane = Pane { title: "Hosts", in_focus: self.hosts_in_focus, first: self.first_host };
-        pane.draw(frame, hosts, &headings.concat(), self.hosts());
-        let headings =
-            [&tables::DISK_HEADINGS[..3], &["WRITES/S", "P99"], &tables::DISK_HEADINGS[4..]];
-        let pane = Pane { title: "Disks", in_focus: !self.hosts_in_focus, first: self.first_disk };
-        pane.draw(frame, disks, &headings.concat(), self.disks());
-
-        frame.render_widget(notes.yellow(), problems);
-        let order = format!("{:?}", ORDERS[self.order]).to_lowercase();
-        let help = format!("q quit   s sort (by {order})   tab other table   ↑↓ scroll");
-        frame.render_widget(Line::from(help).dim(), keys);
-    }
-
-    fn summary(&self) -> Line<'_> {
+    fn summary(&self) -> [String; 2] {
         let Sample { view, host_activity, .. } = &self.sample;
         let writes = || host_activity.values().map(|it| it.writes);
-        let figures = format!(
-            "  {}/{} hosts up  {} disks, {} moving  {} writes/s, worst p99 {}  {} dirty, {} underprotected",
+        let load = format!(
+            "{}/{} hosts up   {} disks, {} moving   {} writes/s, worst p99 {}",
             view.hosts.iter().filter(|host| host.up).count(),
             view.hosts.len(),
             view.disks.len(),
             view.disks.iter().filter(|disk| disk.migrating_to.is_some()).count(),
             writes().map(|it| it.per_second).sum::<u64>(),
             latency(writes().filter_map(|it| it.p99_micros).max()),
-            total(view, |disk| disk.dirty_bytes),
-            total(view, |disk| disk.underprotected_bytes),
         );
-        Line::from(vec!["Tandem".bold(), figures.into()])
+        let dirty = total(view, |disk| disk.dirty_bytes);
+        let underprotected = total(view, |disk| disk.underprotected_bytes);
+        [load, format!("{dirty} dirty, {underprotected} underprotected")]
     }
 
     fn hosts(&self) -> Vec<Entry> {
         let rows = self.sample.view.hosts.iter().map(|host| {
             let activity = self.sample.host_activity.get(&host.name);
-            let color = match (host.up, host.retired, &host.detail) {
-                (_, Some(true), _) => Color::DarkGray,
-                (false, ..) => Color::Red,
-                (true, _, None) if host.evacuating != Some(true) => Color::Reset,
-                _ => Color::Yellow,
+            let color = match host.state {
+                HostState::Retired | HostState::Maintenance => Color::DarkGray,
+                HostState::Down | HostState::Starting => Color::Red,
+                HostState::Up if host.trouble.is_none() => Color::Reset,
+                HostState::Up | HostState::Evacuating => Color::Yellow,
             };
             let writes = activity.map(|it| it.writes);
             let repair = [size(activity.map(|it| it.repair_bytes_per_second))];
             let (usual, reads) = (tables::host_row(host), cells(activity.map(|it| it.reads)));
-            let row = [&usual[..2], &cells(writes), &reads, &repair, &usual[3..]].concat();
+            let row = [&usual[..3], &cells(writes), &reads, &repair, &usual[3..]].concat();
             (ORDERS[self.order].key(color, writes, host.dirty_bytes), (color, row))
         });
-        sorted(rows.collect())
+        self.arrange(rows.collect())
     }
 
     fn disks(&self) -> Vec<Entry> {
@@ -155,61 +183,26 @@ impl Screen {
             let row = [&usual[..3], &cells(writes), &usual[4..]].concat();
             (ORDERS[self.order].key(color, writes, disk.dirty_bytes), (color, row))
         });
-        sorted(rows.collect())
+        self.arrange(rows.collect())
     }
-}
 
-struct Pane {
-    title: &'static str,
-    in_focus: bool,
-    first: usize,
-}
-
-impl Pane {
-    fn draw(&self, frame: &mut Frame<'_>, area: Rect, headings: &[&str], rows: Vec<Entry>) {
-        let widths = headings.iter().enumerate().map(|(column, heading)| {
-            let widest = rows.iter().map(|(_, cells)| cells[column].chars().count()).max();
-            Constraint::Length(widest.unwrap_or(0).max(heading.len()).max(5) as u16)
+    /// Keeps the rows that the search finds, and sorts them.
+    fn arrange(&self, mut rows: Vec<(impl Ord, Entry)>) -> Vec<Entry> {
+        rows.retain(|(_, (_, cells))| {
+            self.search.split_whitespace().all(|word| cells.iter().any(|it| it.contains(word)))
         });
-        let widths: Vec<_> = widths.collect();
-        let visible = rows.into_iter().skip(self.first).take(area.height.into());
-        let frame_style = if self.in_focus { Style::new().cyan() } else { Style::new().dim() };
-        let table = Table::new(visible.map(|(color, cells)| Row::new(cells).fg(color)), widths)
-            .column_spacing(2)
-            .header(Row::new(headings.iter().copied()).bold())
-            .block(
-                Block::new()
-                    .borders(Borders::TOP)
-                    .border_style(frame_style)
-                    .title(format!("{} ", self.title)),
-            );
-        frame.render_widget(table, area);
+        rows.sort_by(|a, b| a.0.cmp(&b.0));
+        rows.into_iter().map(|(_, row)| row).collect()
     }
-}
-
-/// The sum of a figure over all disks. If some disk's is missing, the rest give only a lower bound.
-fn total(view: &ClusterView, read: fn(&DiskView) -> Option<u64>) -> String {
-    let bytes = view.disks.iter().filter_map(read).fold(0, u64::saturating_add);
-    // While etcd is down, the disks of a host that does not answer are not even listed.
-    let all_listed = view.etcd_trouble.is_none() || view.hosts.iter().all(|host| host.up);
-    let complete = all_listed && view.disks.iter().all(|disk| read(disk).is_some());
-    match (complete, bytes) {
-        (true, _) => size(Some(bytes)),
-        (false, 0) => "unknown".into(),
-        (false, _) => format!("at least {}", size(Some(bytes))),
-    }
-}
-
-fn sorted(mut rows: Vec<(impl Ord, Entry)>) -> Vec<Entry> {
-    rows.sort_by(|a, b| a.0.cmp(&b.0));
-    rows.into_iter().map(|(_, row)| row).collect()
 }
 
 fn disk_color(disk: &DiskView) -> Color {
+    let has_news = disk.detail.is_some() || !disk.slow.is_empty();
     match disk.state {
-        State::Unknown | State::Reported(DiskState::Waiting | DiskState::Lost) => Color::Red,
+        State::Unknown
+        | State::Reported(DiskState::Waiting | DiskState::Lost | DiskState::Stopped) => Color::Red,
         State::Detached => Color::DarkGray,
-        _ if disk.underprotected_bytes != Some(0) || disk.detail.is_some() => Color::Yellow,
+        _ if disk.underprotected_bytes != Some(0) || has_news => Color::Yellow,
         _ if disk.migrating_to.is_some() => Color::Cyan,
         _ => Color::Reset,
     }
@@ -220,24 +213,72 @@ fn cells(activity: Option<Activity>) -> [String; 2] {
 }
 
 fn latency(micros: Option<u64>) -> String {
-    known(micros.map(|micros| format!("{:?}", std::time::Duration::from_micros(micros))))
+    time(micros.map(|micros| micros as f64 / 1e6))
 }
 
 #[cfg(test)]
 mod tests {
+    use ratatui::Terminal;
+    use ratatui::backend::TestBackend;
+    use tandem_protocol::{Cause, Slowdown};
+
     use super::*;
 
-    fn summary_of(underprotected: &[Option<u64>]) -> String {
-        let disk = |bytes: &_| DiskView { underprotected_bytes: *bytes, ..DiskView::default() };
+    fn screen() -> Screen {
         let mut screen = Screen::default();
-        screen.sample.view.disks = underprotected.iter().map(disk).collect();
-        screen.summary().to_string()
+        for name in ["web-root", "db-quiet", "db-with-a-name-that-goes-on-and-on"] {
+            let disk =
+                DiskView { name: name.into(), dirty_bytes: Some(777 << 20), ..Default::default() };
+            screen.sample.view.disks.push(disk);
+            let writes = Activity { per_second: 98_765, p99_micros: Some(25_000) };
+            screen.sample.disk_writes.insert(name.into(), writes);
+        }
+        let slowdown = Slowdown { cause: Cause::OwnFlash, peer: None, detail: String::new() };
+        screen.sample.view.disks[0].slow.push(slowdown);
+        screen
+    }
+
+    fn drawn(screen: &mut Screen, width: u16) -> String {
+        let mut terminal = Terminal::new(TestBackend::new(width, 24)).unwrap();
+        terminal.draw(|frame| screen.draw(frame)).unwrap();
+        terminal.backend().to_string().replace('"', " ")
+    }
+
+    fn press(screen: &mut Screen, keys: &str) {
+        assert!(keys.chars().all(|key| screen.press(KeyCode::Char(key)).is_continue()));
     }
 
     #[test]
-    fn a_total_admits_the_disks_that_it_could_not_count() {
-        assert!(summary_of(&[Some(0), Some(0)]).ends_with(", 0 underprotected"));
-        assert!(summary_of(&[Some(0), None]).ends_with(", unknown underprotected"));
-        assert!(summary_of(&[Some(4096), None]).ends_with(", at least 4K underprotected"));
+    fn no_width_cuts_a_number() {
+        for width in 1..200 {
+            let text = drawn(&mut screen(), width);
+            for word in text.split_whitespace() {
+                let is_cut = |whole: &str| whole.starts_with(word) && whole != word && word != "2";
+                assert!(!["25ms", "98765", "777M"].into_iter().any(is_cut), "{text}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_narrow_screen_scrolls_sideways_to_the_other_columns() {
+        let mut screen = screen();
+        let text = drawn(&mut screen, 80);
+        assert!(text.contains("own flash") && text.contains("25ms") && !text.contains("DRAINS IN"));
+        press(&mut screen, &"l".repeat(30));
+        assert!(drawn(&mut screen, 80).contains("DRAINS IN"));
+    }
+
+    #[test]
+    fn a_search_keeps_the_rows_with_every_word_and_takes_q_for_a_letter() {
+        let mut screen = screen();
+        press(&mut screen, "/db quiet");
+        let text = drawn(&mut screen, 160);
+        assert!(text.contains("db-quiet") && text.contains("Disks: 1 "), "{text}");
+        assert!(screen.press(KeyCode::Esc).is_continue());
+        press(&mut screen, "/flash");
+        let text = drawn(&mut screen, 160);
+        assert!(text.contains("web-root") && text.contains("Disks: 1 "), "{text}");
+        assert!(screen.press(KeyCode::Enter).is_continue());
+        assert!(screen.press(KeyCode::Char('q')).is_break());
     }
 }

@@ -1,0 +1,379 @@
+//! What is wrong with a cluster, grouped by cause.
+//!
+//! There is at most one problem of each [`Kind`], however many hosts and disks it concerns. So the
+//! list is as short for a fleet as for three hosts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+
+use serde::Serialize;
+use strum::VariantArray;
+use tandem_log::HostId;
+use tandem_protocol::{Cause, DiskState, Policy};
+
+use crate::units::format_size;
+use crate::view::{ClusterView, DiskView, HostState, HostView, State};
+
+/// How many names a summary gives before it counts the rest.
+const NAMES_SHOWN: usize = 3;
+/// How many of its hosts' and disks' own words a problem carries.
+const EXAMPLES: usize = 3;
+
+/// How soon a problem needs the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Severity {
+    /// It was probably meant, and is easily forgotten.
+    Notice,
+    /// Guests are slower or less well protected than they should be.
+    Warning,
+    /// Guests wait or soon will, or a part has failed that will not come back by itself.
+    Critical,
+}
+
+/// The cause of a problem. Its name is a stable code, which `docs/runbook.md` explains. Causes come
+/// before their likely effects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, VariantArray, strum::IntoStaticStr)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+#[allow(missing_docs)]
+pub enum Kind {
+    EtcdDown,
+    EtcdHalted,
+    WaitingForEtcd,
+    EtcdUnreachable,
+    DomainDown,
+    HostDown,
+    HostStarting,
+    FlashFailing,
+    UnknownDisks,
+    ArrayUnreachable,
+    DataLost,
+    DiskStopped,
+    DiskWaiting,
+    DiskUnknown,
+    DiskRecovering,
+    Caretaker,
+    Underprotected,
+    WritingThrough,
+    FullCache,
+    SlowFlash,
+    SlowLink,
+    SlowArray,
+    DiskNote,
+    WriteLimit,
+    Maintenance,
+}
+
+impl Kind {
+    fn severity(self) -> Severity {
+        match self {
+            Self::EtcdDown
+            | Self::EtcdHalted
+            | Self::WaitingForEtcd
+            | Self::EtcdUnreachable
+            | Self::DomainDown
+            | Self::FlashFailing
+            | Self::ArrayUnreachable
+            | Self::DataLost
+            | Self::DiskStopped
+            | Self::DiskWaiting
+            | Self::DiskUnknown => Severity::Critical,
+            Self::WriteLimit | Self::Maintenance => Severity::Notice,
+            _ => Severity::Warning,
+        }
+    }
+}
+
+/// One cause, and all that it concerns.
+#[derive(Clone, Debug, Serialize)]
+pub struct Problem {
+    /// For programs.
+    pub code: Kind,
+    /// How soon it needs the operator.
+    pub severity: Severity,
+    /// One line for people.
+    pub summary: String,
+    /// What the first few of its hosts or disks say.
+    pub examples: Vec<String>,
+    /// The hosts that are at fault, or are waited for.
+    pub hosts: Vec<HostId>,
+    /// The disks that suffer.
+    pub disks: Vec<String>,
+}
+
+impl Problem {
+    fn new(code: Kind, summary: String) -> Self {
+        let (examples, hosts, disks) = Default::default();
+        Self { code, severity: code.severity(), summary, examples, hosts, disks }
+    }
+}
+
+/// Every problem, the most severe first.
+pub fn find(view: &ClusterView) -> Vec<Problem> {
+    let mut all: Vec<_> = Kind::VARIANTS.iter().filter_map(|kind| of_kind(view, *kind)).collect();
+    all.sort_by_key(|problem| std::cmp::Reverse(problem.severity));
+    all
+}
+
+fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
+    let hosts = |what| of_hosts(view, kind, what, |host| host.trouble == Some(kind));
+    let disks = |what, is_hit: &dyn Fn(&DiskView) -> bool| {
+        let evidence = |disk: &DiskView| Evidence {
+            hosts: disk.waiting_for.clone(),
+            words: disk.detail.clone().filter(|_| disk.detail != view.halted),
+        };
+        of_disks(view, kind, what, |disk| is_hit(disk).then(|| evidence(disk)))
+    };
+    let in_state = |what, state| disks(what, &|disk| disk.state == State::Reported(state));
+    let slowed = |what, causes: &[Cause]| of_disks(view, kind, what, |it| slowed_by(it, causes));
+    match kind {
+        Kind::EtcdDown => view.etcd_trouble.as_ref().map(|why| Problem {
+            examples: vec![why.clone()],
+            ..Problem::new(kind, "etcd is down; only what hosts report is shown".into())
+        }),
+        Kind::EtcdHalted => view.halted.as_ref().map(|why| Problem {
+            examples: vec![why.clone()],
+            ..Problem::new(kind, "etcd takes no changes until `tandem recover` has run".into())
+        }),
+        Kind::WaitingForEtcd => hosts("started without etcd, and guests there wait for it"),
+        Kind::EtcdUnreachable => hosts("cannot use etcd"),
+        Kind::DomainDown => domains_down(view),
+        Kind::HostDown => hosts_down(view),
+        Kind::HostStarting => hosts("starting"),
+        Kind::FlashFailing => hosts("with flash that no longer counts as a copy"),
+        Kind::UnknownDisks => hosts("with records of disks that etcd lacks"),
+        Kind::ArrayUnreachable => slowed("cannot reach the array", &[Cause::ArrayUnreachable]),
+        Kind::DataLost => in_state("lost acknowledged writes", DiskState::Lost),
+        Kind::DiskStopped => in_state("stopped, waiting for you", DiskState::Stopped),
+        Kind::DiskWaiting => in_state("not served, waiting", DiskState::Waiting),
+        Kind::DiskUnknown => disks("with no word from the owner", &|it| it.state == State::Unknown),
+        Kind::DiskRecovering => in_state("being taken over", DiskState::Recovering),
+        Kind::Caretaker => caretakers(view),
+        Kind::Underprotected => underprotected(view),
+        Kind::WritingThrough => disks("writing through to the array", &|it| {
+            it.state == State::Reported(DiskState::WriteThrough)
+                && it.policy == Some(Policy::WriteBack)
+        }),
+        Kind::FullCache => slowed("slowed by a full cache", &[Cause::FullCache]),
+        Kind::SlowFlash => slowed("slowed by flash", &[Cause::OwnFlash, Cause::MirrorFlash]),
+        Kind::SlowLink => slowed("slowed by links", &[Cause::Link]),
+        Kind::SlowArray => slowed("with a slow array", &[Cause::Array]),
+        Kind::DiskNote => disks("with a note", &|it| has_only_a_note(it, view)),
+        Kind::WriteLimit => slowed("held back by a write limit", &[Cause::WriteLimit]),
+        Kind::Maintenance => of_hosts(view, kind, "out of service until `host resume`", |host| {
+            matches!(host.state, HostState::Evacuating | HostState::Maintenance)
+        }),
+    }
+}
+
+fn of_hosts(
+    view: &ClusterView,
+    kind: Kind,
+    what: &str,
+    is_hit: impl Fn(&HostView) -> bool,
+) -> Option<Problem> {
+    let hit: Vec<_> = view.hosts.iter().filter(|host| is_hit(host)).collect();
+    let hosts: Vec<_> = hit.iter().map(|host| host.name).collect();
+    let summary = format!("{} {what}: {}", count(hosts.len(), "host"), some_of(&hosts));
+    let with_words = hit.iter().filter(|host| host.trouble.is_some());
+    let examples = with_words.filter_map(|host| host.detail.clone()).take(EXAMPLES).collect();
+    (!hit.is_empty()).then(|| Problem { hosts, examples, ..Problem::new(kind, summary) })
+}
+
+/// What one disk contributes to a problem.
+struct Evidence {
+    hosts: Vec<HostId>,
+    words: Option<String>,
+}
+
+fn of_disks(
+    view: &ClusterView,
+    kind: Kind,
+    what: &str,
+    evidence: impl Fn(&DiskView) -> Option<Evidence>,
+) -> Option<Problem> {
+    let hit: Vec<_> = view.disks.iter().filter_map(|it| Some((&it.name, evidence(it)?))).collect();
+    let disks: Vec<_> = hit.iter().map(|(name, _)| (*name).clone()).collect();
+    let mut blame = BTreeMap::<_, usize>::new();
+    hit.iter().flat_map(|(_, it)| &it.hosts).for_each(|it| *blame.entry(*it).or_default() += 1);
+    let mut hosts: Vec<_> = blame.keys().copied().collect();
+    hosts.sort_by_key(|host| std::cmp::Reverse(blame[host]));
+    let at = match kind {
+        _ if hosts.is_empty() => String::new(),
+        Kind::DiskWaiting | Kind::Caretaker => format!(" for {}", place(view, &hosts)),
+        _ => format!(" at {}", place(view, &hosts)),
+    };
+    let summary = format!("{} {what}{at}: {}", count(disks.len(), "disk"), some_of(&disks));
+    let words = hit.iter().filter_map(|(name, it)| Some(format!("{name}: {}", it.words.as_ref()?)));
+    let examples = words.take(EXAMPLES).collect();
+    (!hit.is_empty()).then(|| Problem { hosts, disks, examples, ..Problem::new(kind, summary) })
+}
+
+/// Some hosts by name or, if they are many and share a fault domain, by that.
+fn place(view: &ClusterView, hosts: &[HostId]) -> String {
+    let among = view.hosts.iter().filter(|host| hosts.contains(&host.name));
+    let domains: BTreeSet<_> = among.map(|host| host.domain.as_ref()).collect();
+    match Vec::from_iter(domains)[..] {
+        [Some(domain)] if hosts.len() > NAMES_SHOWN => format!("{} hosts in {domain}", hosts.len()),
+        _ if hosts.len() > NAMES_SHOWN => format!("{} hosts", hosts.len()),
+        _ => some_of(hosts),
+    }
+}
+
+fn slowed_by(disk: &DiskView, causes: &[Cause]) -> Option<Evidence> {
+    let found = || disk.slow.iter().filter(|it| causes.contains(&it.cause));
+    let at_fault = found().flat_map(|it| match it.cause {
+        Cause::WriteLimit => [None, None],
+        Cause::Link => [it.peer, disk.owner],
+        _ => [it.peer.or(disk.owner), None],
+    });
+    let words = Some(found().next()?.detail.clone());
+    Some(Evidence { hosts: at_fault.flatten().collect(), words })
+}
+
+/// Whether a disk has something to say that no other kind of problem passes on.
+fn has_only_a_note(disk: &DiskView, view: &ClusterView) -> bool {
+    let is_serving = match disk.state {
+        State::Reported(DiskState::WriteBack | DiskState::Throttled) => true,
+        State::Reported(DiskState::WriteThrough) => disk.policy == Some(Policy::WriteThrough),
+        _ => false,
+    };
+    let is_cut_off = disk.slow.iter().any(|it| it.cause == Cause::ArrayUnreachable);
+    is_serving && !is_cut_off && disk.detail.is_some() && disk.detail != view.halted
+}
+
+/// The fault domains that have several hosts in service, all of which are down.
+fn dead_domains(view: &ClusterView) -> BTreeSet<&String> {
+    let mut domains = BTreeMap::<_, Vec<_>>::new();
+    let expected =
+        |it: &&HostView| !matches!(it.state, HostState::Retired | HostState::Maintenance);
+    for host in view.hosts.iter().filter(expected) {
+        domains.entry(&host.domain).or_default().push(host.state == HostState::Down);
+    }
+    domains.retain(|_, down| down.len() > 1 && down.iter().all(|it| *it));
+    domains.into_keys().flatten().collect()
+}
+
+fn is_in(host: &HostView, domains: &BTreeSet<&String>) -> bool {
+    host.domain.as_ref().is_some_and(|domain| domains.contains(domain))
+}
+
+fn domains_down(view: &ClusterView) -> Option<Problem> {
+    let dead = dead_domains(view);
+    let is_hit = |host: &HostView| host.state == HostState::Down && is_in(host, &dead);
+    let mut problem = of_hosts(view, Kind::DomainDown, "do not answer", is_hit)?;
+    let verb = if dead.len() == 1 { "is" } else { "are" };
+    problem.summary =
+        format!("{} {verb} down; all {}", some_of(&Vec::from_iter(&dead)), problem.summary);
+    Some(problem)
+}
+
+fn hosts_down(view: &ClusterView) -> Option<Problem> {
+    let dead = dead_domains(view);
+    let is_hit = |host: &HostView| host.state == HostState::Down && !is_in(host, &dead);
+    let down: Vec<_> = view.hosts.iter().filter(|host| is_hit(host)).collect();
+    let domains: BTreeSet<_> = down.iter().filter_map(|host| host.domain.as_ref()).collect();
+    // Domains are worth naming when hosts that are down share them.
+    let what = match (1..down.len()).contains(&domains.len()) {
+        true => format!("down in {}", some_of(&Vec::from_iter(domains))),
+        false => "down".into(),
+    };
+    of_hosts(view, Kind::HostDown, &what, is_hit)
+}
+
+fn caretakers(view: &ClusterView) -> Option<Problem> {
+    of_disks(view, Kind::Caretaker, "kept by caretakers", |disk| {
+        let evidence =
+            Evidence { hosts: Vec::from_iter(disk.attached_to), words: disk.detail.clone() };
+        (disk.state == State::Reported(DiskState::Caretaker)).then_some(evidence)
+    })
+}
+
+fn underprotected(view: &ClusterView) -> Option<Problem> {
+    let bytes: u64 = view.disks.iter().filter_map(|disk| disk.underprotected_bytes).sum();
+    let what = format!("short of copies of {}", format_size(bytes));
+    of_disks(view, Kind::Underprotected, &what, |disk| {
+        (disk.underprotected_bytes > Some(0)).then_some(Evidence { hosts: Vec::new(), words: None })
+    })
+}
+
+/// As in `1 disk` or `2 disks`.
+pub fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// The first few names, and how many more there are.
+pub fn some_of(names: &[impl Display]) -> String {
+    let shown: Vec<_> = names.iter().take(NAMES_SHOWN).map(ToString::to_string).collect();
+    match names.len() - shown.len() {
+        0 => shown.join(", "),
+        more => format!("{} and {more} more", shown.join(", ")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Twelve hosts, dealt out to three racks.
+    fn cluster(state_of: fn(usize) -> HostState) -> ClusterView {
+        let host = |number: usize| HostView {
+            domain: Some(format!("rack{}", number % 3)),
+            state: state_of(number),
+            ..HostView::unheard(format!("h{number}").parse().unwrap())
+        };
+        ClusterView { hosts: (0..12).map(host).collect(), ..ClusterView::default() }
+    }
+
+    fn summaries(view: &ClusterView) -> Vec<String> {
+        find(view).into_iter().map(|problem| problem.summary).collect()
+    }
+
+    #[test]
+    fn a_rack_that_is_down_is_one_problem_and_comes_before_a_lone_host() {
+        let view = cluster(|n| if n % 3 == 1 || n == 0 { HostState::Down } else { HostState::Up });
+        let rack = "rack1 is down; all 4 hosts do not answer: h1, h4, h7 and 1 more";
+        assert_eq!(summaries(&view), [rack, "1 host down: h0"]);
+    }
+
+    #[test]
+    fn a_rack_is_named_if_only_some_of_it_is_down() {
+        let view = cluster(|n| if n == 1 || n == 4 { HostState::Down } else { HostState::Up });
+        assert_eq!(summaries(&view), ["2 hosts down in rack1: h1, h4"]);
+    }
+
+    #[test]
+    fn a_retired_host_is_no_problem_and_one_in_maintenance_only_a_notice() {
+        let view = cluster(|number| match number {
+            0 => HostState::Retired,
+            1 => HostState::Maintenance,
+            _ => HostState::Up,
+        });
+        let found: Vec<_> = find(&view).iter().map(|it| (it.code, it.severity)).collect();
+        assert_eq!(found, [(Kind::Maintenance, Severity::Notice)]);
+    }
+
+    #[test]
+    fn disks_that_wait_are_counted_and_the_rack_that_they_wait_for_is_named() {
+        let mut view = cluster(|_| HostState::Up);
+        let disk = |number: usize| DiskView {
+            name: format!("d{number}"),
+            state: State::Reported(DiskState::Waiting),
+            waiting_for: vec![view.hosts[number % 4 * 3].name],
+            ..DiskView::default()
+        };
+        view.disks = (0..500).map(disk).collect();
+        let expected =
+            "500 disks not served, waiting for 4 hosts in rack0: d0, d1, d2 and 497 more";
+        assert_eq!(summaries(&view), [expected]);
+    }
+
+    #[test]
+    fn the_runbook_explains_every_code() {
+        let runbook = include_str!("../../../docs/runbook.md");
+        for code in Kind::VARIANTS.iter().map(<&str>::from) {
+            assert!(runbook.contains(&format!("\n| `{code}` |")), "the runbook lacks {code}");
+        }
+    }
+}

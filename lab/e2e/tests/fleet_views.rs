@@ -1,0 +1,101 @@
+//! `status`, the lists and errors' codes, as an operator and a script see them.
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, wait_for};
+use tandem_guest::Client;
+
+fn hosts(count: usize) -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(count).flash_size("32M")
+}
+
+/// Waits until `status --check` exits with `code` and says `text`. Returns all that it says.
+fn wait_for_check(cluster: &Cluster, code: i32, text: &str) -> Result<String> {
+    wait_for(text, || {
+        let output = cluster.command(&["status", "--check"]).output()?;
+        let said = String::from_utf8(output.stdout)?;
+        ensure!(output.status.code() == Some(code) && said.contains(text), "{said}");
+        Ok(said)
+    })
+}
+
+fn wait_for_names(cluster: &Cluster, line: &str, expected: &str) -> Result<()> {
+    let args: Vec<_> = line.split(' ').chain(["--quiet"]).collect();
+    wait_for(line, || {
+        let names = cluster.run(&args)?.split_whitespace().collect::<Vec<_>>().join(" ");
+        ensure!(names == expected, "it lists {names:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_rack_that_is_down_comes_first_in_status_and_the_lists_find_what_it_concerns() -> Result<()> {
+    let cluster = hosts(6).args(["--racks", "3"]).up()?;
+    for (number, host) in cluster.hosts().iter().enumerate() {
+        let disk = format!("vm{}", number + 1);
+        cluster.create_disk(&disk, "8M")?;
+        Client::connect(&cluster.attach(&disk, host)?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    }
+    cluster.create_disk("spare", "8M")?;
+    let healthy = wait_for_check(&cluster, 0, "OK")?;
+    assert!(healthy.contains("6 write-back, 1 detached") && !healthy.contains("vm1"), "{healthy}");
+    wait_for_names(&cluster, "disk list --state detached", "spare")?;
+    wait_for_names(&cluster, "disk list vm --domain rack1", "vm1 vm4")?;
+    wait_for_names(&cluster, "disk list --host h3", "vm3")?;
+    wait_for_names(&cluster, "disk list --problem", "")?;
+
+    cluster.kill("h2")?;
+    wait_for_check(&cluster, 1, "1 host down: h2 [host-down]")?;
+    cluster.kill("h5")?;
+    let text = wait_for_check(&cluster, 2, "2 disks kept by caretakers")?;
+    assert!(text.starts_with("CRITICAL  rack2 is down"), "{text}");
+    cluster.run(&["status"])?;
+    wait_for_names(&cluster, "host list --problem domain-down", "h2 h5")?;
+    wait_for_names(&cluster, "host list --state up --domain rack3", "h3 h6")?;
+    wait_for_names(&cluster, "disk list --problem caretaker", "vm2 vm5")?;
+
+    // The config says which rack a host is in when etcd cannot.
+    cluster.kill("etcd")?;
+    assert!(wait_for_check(&cluster, 2, "[etcd-down]")?.contains("rack2 is down"));
+    cluster.up_again()?;
+    wait_for_check(&cluster, 0, "OK").map(drop)
+}
+
+#[test]
+fn status_says_that_a_daemon_which_started_without_etcd_keeps_its_guests_waiting() -> Result<()> {
+    let cluster = hosts(2).up()?;
+    cluster.kill_together(&["etcd", "h1"])?;
+    cluster.start("h1")?;
+    wait_for_check(&cluster, 2, "started without etcd, and guests there wait for it: h1")?;
+    wait_for_names(&cluster, "host list --problem etcd-unreachable", "h2")?;
+    cluster.start("etcd")?;
+    wait_for_check(&cluster, 0, "OK").map(drop)
+}
+
+#[test]
+fn with_json_an_error_is_one_document_with_a_code() -> Result<()> {
+    let cluster = hosts(2).up()?;
+    cluster.create_disk("vm", "8M")?;
+    let _guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    for (line, code, exit) in [
+        ("disk show other", "no-such-disk", 1),
+        ("disk list --host h9", "no-such-host", 1),
+        ("disk attach vm --host h2", "attached-elsewhere", 1),
+        ("disk detach vm", "clients-connected", 1),
+        ("disk create vm --size 16M", "different", 1),
+        ("host retire h1", "still-running", 1),
+        ("disk list --state sleepy", "usage", 2),
+        ("status --check --config /no/such/file", "config", 3),
+    ] {
+        let output = cluster.command(&["--json"]).args(line.split(' ')).output()?;
+        let error = serde_json::from_slice::<Value>(&output.stdout)?["error"].take();
+        assert_eq!(
+            (error["code"].as_str(), output.status.code()),
+            (Some(code), Some(exit)),
+            "{line}"
+        );
+        let message = error["message"].as_str().unwrap_or_default();
+        assert!(!message.is_empty() && String::from_utf8(output.stderr)?.contains(message));
+    }
+    Ok(())
+}
