@@ -74,7 +74,7 @@ impl Default for Tuning {
             array_deadline: Duration::from_secs(15),
             stamp_interval: Duration::from_secs(10),
             slow_flash: Duration::from_millis(1),
-            slow_link: Duration::from_millis(1),
+            slow_link: Duration::from_millis(2),
             slow_array: Duration::from_millis(20),
         }
     }
