@@ -110,3 +110,33 @@ fn a_takeover_does_not_take_a_change_of_the_lost_history_for_its_own_swap() -> V
     }
     Ok(())
 }
+
+/// Only the registry and the heir know of the forced attach, so the first recovery keeps the old one.
+#[test]
+fn a_snapshot_does_not_bring_back_an_attachment_that_a_later_recovery_ended() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    let others = [OWNER, Node(2)].map(Fault::Down);
+    others.into_iter().for_each(|fault| world.inject(fault));
+    world.inject(Fault::ArrayCut(HEIR));
+    world.command(HEIR, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(ms(100))?;
+    let guest = world.connect(HEIR, DISK).expect("the heir offers the disk");
+    world.snapshot_registry();
+    world.inject(Fault::Wiped(HEIR));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    assert_eq!(world.recover(false)?, []);
+    world.write(OWNER, DISK, 0..8)?;
+
+    world.inject(Fault::RegistryRestored);
+    assert_eq!(world.recover(false)?, []);
+    world.run_for(secs(5))?;
+    if let Some(guest) = world.reconnect(guest) {
+        let write = world.ask(guest, Ask::Write(0..8));
+        assert!(!world.succeeds(write, secs(5))?);
+    }
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
+}

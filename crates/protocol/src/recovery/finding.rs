@@ -7,8 +7,8 @@ use tandem_log::{DiskId, Epoch, FlashId, HostId};
 use super::VolumeFacts;
 use super::survey::Survey;
 use crate::{
-    Breakage, Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord, Revision,
-    Token, Unproved,
+    Attachment, Breakage, Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord,
+    Revision, Token, Unproved,
 };
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
@@ -72,6 +72,13 @@ fn newest<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<&'a Entry> {
     entries.max_by_key(|entry| (entry.log, entry.watermark, entry.attachment_order(), entry.epoch))
 }
 
+/// A recovery ends every attachment that it does not keep, even one that it never heard of.
+fn is_in_last_era(right: Attachment, all: &[Entry]) -> bool {
+    let last = all.iter().map(|entry| entry.era).max();
+    let mut entries = all.iter().filter(|entry| Some(entry.era) == last);
+    entries.any(|entry| [entry.attachment, entry.migration].contains(&Some(right)))
+}
+
 /// Whether the volume can be shown to be the disk's still. One that was given back may have been
 /// overwritten since, or made into another disk, whose epochs then start at the fence that it found.
 fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock, .. }: &VolumeFacts) -> bool {
@@ -111,6 +118,9 @@ impl<'a> Survey<'a> {
         let candidates = all.iter().filter(|entry| !is_namesake(entry));
         let mut newest = newest(candidates).expect("no entry is its own namesake").clone();
         all.iter().for_each(|entry| newest.keep_latest_attachment(entry));
+        if newest.attachment.is_some_and(|right| !is_in_last_era(right, &all)) {
+            (newest.attachment, newest.migration) = (None, None);
+        }
         let fence = volume.map(|it| it.fence.epoch).ok();
 
         let in_ledgers = self.records(disk).filter_map(|(_, record)| record.doubt.as_deref());
