@@ -48,7 +48,7 @@ pub struct LogVersion {
     pub opened: Epoch,
     /// Counts the compare-and-swaps that have changed the log's state, in all epochs.
     pub changes: u64,
-    /// What `changes` was once that epoch was open.
+    /// What `changes` was once that epoch was open, or the entry was last rebuilt.
     pub opened_at: u64,
 }
 

@@ -1,7 +1,7 @@
 //! A registry that is restored in the middle of something else.
 
 use tandem_log::DiskId;
-use tandem_protocol::Command;
+use tandem_protocol::{Command, Unproved};
 use tandem_sim::{Ask, Fault, Layout, Node, Verdict, Weather, World, ms, secs, us};
 
 const DISK: DiskId = DiskId(1);
@@ -139,4 +139,34 @@ fn a_snapshot_does_not_bring_back_an_attachment_that_a_later_recovery_ended() ->
     }
     world.attach(OWNER, DISK)?;
     world.read_back(OWNER, DISK)
+}
+
+/// The second history has the later epoch and fewer changes, and never writes the superblock.
+#[test]
+fn a_disk_opens_after_its_first_history_is_given_up_although_its_superblock_has_that() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.attach(OWNER, DISK)?;
+    world.command(HEIR, Command::PrepareMigration(DISK));
+    world.run_for(secs(1))?;
+    world.snapshot_registry();
+    world.inject(Fault::Down(HEIR));
+    world.inject(Fault::Down(Node(2)));
+    for _ in 0..3 {
+        world.write(OWNER, DISK, 0..8)?;
+        world.require(OWNER, Command::Drain(DISK))?;
+    }
+    world.inject(Fault::RegistryCut(OWNER));
+    world.inject(Fault::RegistryRestored);
+    world.inject(Fault::ArrayCut(HEIR));
+    world.lift(Fault::Down(HEIR));
+    world.run_for(secs(1))?;
+    world.require(HEIR, Command::FinishMigration(DISK))?;
+
+    world.inject(Fault::Down(HEIR));
+    world.heal();
+    let doubts = world.recover(true)?;
+    assert!(matches!(doubts[..], [(DISK, Unproved::TwoHistories(..))]), "{doubts:?}");
+    world.allow_loss();
+    world.require(HEIR, Command::Attach { disk: DISK, force: false, accept_loss: true })?;
+    world.write(HEIR, DISK, 0..8)
 }

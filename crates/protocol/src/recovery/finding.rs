@@ -185,7 +185,9 @@ impl<'a> Survey<'a> {
         if entry.removed {
             return entry;
         }
+        // It follows from every history that was found, since the superblock may keep one that is given up.
         entry.log.changes = all.iter().map(|it| it.log.changes).fold(0, u64::max) + 1;
+        entry.log.opened_at = entry.log.changes;
         (entry.taker, entry.rebuilt) = (None, true);
         // The change that ended it may be lost.
         entry.break_checkpoint(Breakage::Recovery);
