@@ -2,8 +2,8 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::recovery::{JournalSuperblock, Options};
-use tandem_protocol::{Action, ArrayOp, Command, Unproved};
-use tandem_sim::{Afterlife, Fault, Layout, Node, Trap, Verdict, World, ms, secs};
+use tandem_protocol::{Action, ArrayOp, Command, Policy, Unproved};
+use tandem_sim::{Afterlife, Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -275,4 +275,36 @@ fn a_host_serves_an_attach_although_its_last_attachment_is_forgotten_by_all() ->
     world.recover(true)?;
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)
+}
+
+/// The owner has no flash, so no ledger hears that the disk was ever attached.
+#[test]
+fn the_first_write_of_a_superblock_cannot_land_after_a_recovery_has_found_it_blank() -> Verdict {
+    for seed in 0..16 {
+        let mut layout = Layout::plain(3);
+        layout.disks[0].spec.policy = Policy::WriteThrough;
+        let mut world = World::new(layout, seed);
+        world.require(Node(1), Command::Drain(DISK))?;
+        world.run_for(secs(1))?;
+        world.inject(Fault::FlashAbsent(OWNER));
+        let writes =
+            |it: &Action| matches!(it, Action::Array { request: ArrayOp::Write { .. }, .. });
+        world.set_trap(Trap {
+            bait: writes,
+            before: true,
+            fault: Fault::ArrayStalls,
+            lasts: TIMEOUT,
+        });
+        world.command(OWNER, Command::Attach { disk: DISK, force: false, accept_loss: false });
+        world.run_for(secs(2))?;
+        assert!(world.suffers(Fault::ArrayStalls(OWNER)), "the write is on its way");
+        world.inject(Fault::RegistryEmptied);
+        world.lift(Fault::FlashAbsent(OWNER));
+        assert_eq!(world.recover(false)?, []);
+        world.heal();
+        world.run_for(secs(1))?;
+        world.attach(OWNER, DISK)?;
+        world.write(OWNER, DISK, 0..8)?;
+    }
+    Ok(())
 }

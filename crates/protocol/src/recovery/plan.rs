@@ -7,7 +7,7 @@ use tandem_log::{ClusterId, DiskId, Epoch, HostId};
 
 use super::finding::Finding;
 use super::survey::Survey;
-use super::{Facts, FlashHistory, Options, Refused, VolumeFacts};
+use super::{Facts, FlashHistory, Options, Refused};
 use crate::{DiskSpec, Doubt, Entry, Era, Revision, Token, Unproved};
 
 /// What a recovery would do, or has done.
@@ -147,8 +147,9 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
                 Remedy::LeaveStopped => finding.stopped(shown.unproved.clone()),
                 Remedy::Remove => finding.rebuilt.tombstone(),
             };
+            // A fence above the newest entry is a forgotten claim's, which may have a write on its way.
             if let (Remedy::Rebuild, Some(Ok(volume))) = (shown.remedy, facts.volumes.get(&disk))
-                && (!is_idle(&entry) || has_forgotten_claim(&finding.newest, volume))
+                && (!is_idle(&entry) || volume.fence.epoch > finding.newest.epoch)
             {
                 let epoch = volume.fence.epoch.max(entry.log.opened);
                 plan.fences.push((entry.spec.clone(), Token::ending(epoch, era)));
@@ -203,11 +204,6 @@ fn decide_about(finding: &Finding, claims: &Claims<'_>, options: &Options) -> (D
         note,
     };
     (plan, is_listed)
-}
-
-/// Whether some host has fenced a volume that is the disk's beyond doubt, since its newest entry.
-fn has_forgotten_claim(newest: &Entry, volume: &VolumeFacts) -> bool {
-    volume.fence.epoch > newest.epoch && volume.superblock.entry(&newest.spec).is_some()
 }
 
 fn is_idle(entry: &Entry) -> bool {
