@@ -94,7 +94,8 @@ pub enum Rule {
     DrainSkipsNothing,
     /// A host acts on no entry that is behind one that it has acted on, and halts the registry.
     DetectRollback,
-    /// A mirror acknowledges in an epoch only once its ledger shows that epoch open.
+    /// A host takes records of an epoch only once its ledger shows that epoch open. For the owner,
+    /// the superblock will do.
     LedgerBeforeAcknowledging,
     /// Nothing is acknowledged on the array's word before the entry is durable outside the registry.
     SuperblockBeforeWriteThrough,

@@ -308,3 +308,35 @@ fn the_first_write_of_a_superblock_cannot_land_after_a_recovery_has_found_it_bla
     }
     Ok(())
 }
+
+/// The owner's flash stalls, and the crash keeps some of its writes: perhaps a record, and not the ledger's.
+#[test]
+fn no_record_is_left_of_an_epoch_that_neither_a_ledger_nor_the_superblock_has() -> Verdict {
+    for seed in 0..32 {
+        let (mut world, mirror, third) = scene(seed)?;
+        world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        // The epoch after a recovery starts far beyond the end of the log.
+        world.inject_for(Fault::RegistryEmptied, ms(1));
+        assert_eq!(world.recover(false)?, []);
+        world.run_for(secs(1))?;
+        for fault in [Fault::RegistryCut(mirror), Fault::RegistryCut(third)] {
+            world.inject(fault);
+        }
+        for offset in JournalSuperblock::extent(&world.entry(DISK).spec).step_by(512) {
+            world.spoil_sector(DISK, offset / 512, Fault::UnwritableSectors(DISK));
+        }
+        world.inject(Fault::FlashStalls(OWNER));
+        world.command(OWNER, Command::Attach { disk: DISK, force: false, accept_loss: false });
+        world.run_for(ms(700))?;
+        assert!(world.entry(DISK).owner.is_some());
+        world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(8..16));
+        world.run_for(ms(10))?;
+        (0..3).for_each(|node| world.inject(Fault::Down(Node(node))));
+        world.inject(Fault::RegistryEmptied);
+        world.heal();
+        assert_eq!(world.recover(false)?, []);
+        world.attach(OWNER, DISK)?;
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}

@@ -159,6 +159,9 @@ impl Owner {
         if self.phase() != Phase::Opening {
             return;
         }
+        if !self.is_opening_recorded() {
+            return self.spawn(Urgency::Guest, Self::serve_once_recorded);
+        }
         let entry = self.entry();
         self.replica_map.borrow_mut().open(&entry);
         self.writes.borrow_mut().commits = CommitQueue::new(entry.committed);

@@ -6,8 +6,8 @@
 //! takeover that its entry is out of date, even when every host that knows better is away.
 //!
 //! It is written in the background when an epoch opens, a member is lost or a stamp is due, and
-//! otherwise only when a write-through or the journal needs it. Write-back and takeovers never wait
-//! for that. It is read at each login and before each write, since its stamp shows whether the volume
+//! otherwise only when a write-through or the journal needs it. Write-back never waits for that, and
+//! a takeover only if its host's ledger does not work. It is read at each login and before each write, since its stamp shows whether the volume
 //! has gone back in time: see `crate::stamp`.
 
 use std::cell::{Cell, RefCell};
@@ -442,6 +442,19 @@ impl Owner {
             progress.changed.notify();
             progress.changed.until(|| progress.written.get() >= Some(entry.log)).await;
         }
+    }
+
+    /// Whether a recovery would find that this epoch was opened. Until then the epoch must have no
+    /// records: their commit points would be past the end of the log that the recovery rebuilds.
+    pub(super) fn is_opening_recorded(&self) -> bool {
+        self.disk.has_recorded_opening(self.epoch) || self.is_entry_recoverable()
+    }
+
+    /// This host's ledger does not work, so the superblock stands in for it.
+    pub(super) async fn serve_once_recorded(self: Rc<Self>) {
+        let in_ledger = self.disk.changed.until(|| self.disk.has_recorded_opening(self.epoch));
+        either(in_ledger, self.write_superblock()).await;
+        self.serve();
     }
 
     /// Whether a recovery would find the entry as it is now.
