@@ -340,3 +340,21 @@ fn no_record_is_left_of_an_epoch_that_neither_a_ledger_nor_the_superblock_has() 
     }
     Ok(())
 }
+
+/// Every ledger forgets the first recovery, and the second finds no fence of it.
+#[test]
+fn no_era_is_used_again_that_only_the_superblock_remembers() -> Verdict {
+    let (mut world, ..) = scene(1)?;
+    (0..3).for_each(|node| world.snapshot(Node(node)));
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    assert_eq!(world.recover(false)?, []);
+    world.require(OWNER, Command::Drain(DISK))?;
+    let first = world.entry(DISK).era;
+
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    (0..3).for_each(|node| world.inject_for(Fault::RolledBack(Node(node)), ms(1)));
+    world.run_for(secs(2))?;
+    world.recover(true)?;
+    assert!(world.entry(DISK).era > first);
+    Ok(())
+}

@@ -9,7 +9,7 @@ use tandem_log::{ClusterId, DiskId, FlashId, Geometry, HostId};
 
 use super::JournalSuperblock;
 use crate::ledger::Table;
-use crate::{Entry, Era, Identity, LedgerRecord, Revision, Token};
+use crate::{DiskSpec, Entry, Era, Identity, LedgerRecord, Revision, Token};
 
 /// What the operator gives up, or vouches for, in order to go on.
 #[derive(Clone, Debug, Default)]
@@ -79,6 +79,11 @@ impl VolumeFacts {
     pub fn new(fence: Token, slots: &[Option<Bytes>; 2]) -> Self {
         let superblock = JournalSuperblock::decode_slots(slots);
         Self { fence, superblock, has_bad_sector: slots.contains(&None) }
+    }
+
+    /// The latest era that has left a mark: a recovery's fence, or an owner's superblock.
+    pub(super) fn last_era(&self, spec: &DiskSpec) -> Option<Era> {
+        self.fence.ended_in().max(self.superblock.entry(spec).map(|entry| entry.era))
     }
 }
 
@@ -184,6 +189,11 @@ impl HostLedger {
     /// The newest revision of the registry that the host has acted on.
     pub fn position(&self) -> (Era, Revision) {
         self.records.iter().map(LedgerRecord::position).max().unwrap_or_default()
+    }
+
+    /// The latest era that the host has heard of.
+    pub(super) fn last_era(&self) -> Era {
+        self.position().0.max(self.frozen_until)
     }
 
     pub(super) fn record(&self, disk: DiskId) -> Option<&LedgerRecord> {

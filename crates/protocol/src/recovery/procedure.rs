@@ -127,10 +127,9 @@ pub async fn recover<D: Deployment>(deployment: &D, options: &Options) -> Result
             go_on_if(facts.registry.admission_revision == halt)?;
         }
         let mut plan = complete(deployment, &mut facts, options, era).await?;
-        // When every ledger that heard of a recovery is lost, its fences still name its era.
-        let fences =
-            plan.fences.iter().filter_map(|(spec, _)| facts.volumes[&spec.id].as_ref().ok());
-        let last_used = fences.filter_map(|volume| volume.fence.ended_in()).max();
+        // When every ledger that heard of a recovery is lost, the volumes still name its era.
+        let era_on = |spec: &DiskSpec| facts.volumes[&spec.id].as_ref().ok()?.last_era(spec);
+        let last_used = plan.fences.iter().filter_map(|(spec, _)| era_on(spec)).max();
         if let Some(used) = last_used.filter(|used| halt.is_some() && *used >= era) {
             go_on_if(Some(deployment.read_registry().await?.admission_revision) == halt)?;
             first_unused = Era(used.0 + 1);

@@ -74,7 +74,7 @@ impl<'a> Survey<'a> {
             Ok(era) => *era,
             Err(reason) => return Some(format!("etcd is halted, because {reason}")),
         };
-        if self.ledgers.iter().any(|ledger| ledger.frozen_until > era) {
+        if self.ledgers.iter().any(|ledger| ledger.last_era() > era) {
             return Some("etcd is from before a recovery that hosts have taken part in".into());
         }
         // A record of an earlier era is from flash that a recovery went without.
@@ -216,7 +216,7 @@ impl<'a> Survey<'a> {
 
     /// The latest era that the registry or any host has heard of.
     pub fn last_era(&self) -> Era {
-        let hosts = self.ledgers.iter().flat_map(|it| [it.position().0, it.frozen_until]);
+        let hosts = self.ledgers.iter().map(|it| it.last_era());
         let entries = self.registry.entries.values().map(|(_, entry)| entry.era);
         let open = self.registry.admission.iter().flatten().copied();
         hosts.chain(entries).chain(open).fold(self.registry.last_recovery, Era::max)

@@ -312,6 +312,14 @@ mod entries {
     }
 
     #[test]
+    fn a_ledger_of_a_later_era_shows_damage_even_if_the_registrys_entry_is_stopped() {
+        let later = Entry { era: Era(3), ..attached_entry() };
+        let stopped = Entry { era: Era(1), stopped: Some("why".into()), ..attached_entry() };
+        let scene = Scene::new(&[(1, &later)]).registry(&stopped, 1);
+        assert_eq!((scene.plan().diagnosis.is_some(), scene.era()), (true, Era(4)));
+    }
+
+    #[test]
     fn no_log_position_is_used_again() {
         let old = attached_entry();
         let rebuilt = Scene::new(&[(1, &old)]).written();
