@@ -171,10 +171,11 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
     .await?;
 
     // Start a new takeover in two cases. A holder or the volume may have returned since the last one
-    // stopped. And only a takeover can void missing records, so an owner that serves cannot accept a
-    // loss.
+    // stopped. And only a takeover can void missing records: an owner that serves cannot accept their
+    // loss, and one that is closing would wait for them for ever.
     let has_stopped = |it: &Owner| it.loss().is_some() || it.stopped_by_rollback().is_some();
-    let reopen = |owner: &Rc<Owner>| has_stopped(owner) || (accept_loss && owner.has_holes());
+    let may_serve_on = !accept_loss && disk.serving().is_some();
+    let reopen = |owner: &Rc<Owner>| has_stopped(owner) || (!may_serve_on && owner.has_holes());
     if let Some(owner) = disk.claim().filter(reopen) {
         owner.end("the operator asked for a new takeover");
     }
