@@ -358,3 +358,32 @@ fn no_era_is_used_again_that_only_the_superblock_remembers() -> Verdict {
     assert!(world.entry(DISK).era > first);
     Ok(())
 }
+
+/// The snapshot is of a later era than the one that began after all flash was lost.
+#[test]
+fn a_guest_whose_attachment_a_recovery_has_forgotten_gets_errors_and_does_not_wait() -> Verdict {
+    let mut world = World::new(Layout::plain(3), 1);
+    world.require(OWNER, Command::Drain(DISK))?;
+    for _ in 0..3 {
+        world.inject_for(Fault::RegistryEmptied, ms(1));
+        world.recover(false)?;
+    }
+    world.snapshot_registry();
+    for _ in 0..3 {
+        (0..3).for_each(|node| world.inject_for(Fault::Wiped(Node(node)), ms(1)));
+        world.inject_for(Fault::RegistryEmptied, ms(1));
+        world.run_for(ms(100))?;
+        world.recover(true)?;
+    }
+    world.inject(Fault::ArrayCut(OWNER));
+    world.command(OWNER, Command::Attach { disk: DISK, force: false, accept_loss: false });
+    world.run_for(secs(1))?;
+    let (guest, generation) = (world.connect(OWNER, DISK).unwrap(), world.entry(DISK).generation);
+    world.inject_for(Fault::RegistryRestored, ms(1));
+    world.run_for(secs(1))?;
+    world.recover(true)?;
+    assert!(world.entry(DISK).generation < generation);
+    let write = world.ask(guest, Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some());
+    Ok(())
+}

@@ -153,14 +153,15 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
     let _only_for_now = OnDrop(|| accepted.set(accepted.get() - u32::from(accept_loss)));
 
     disk.update(|entry| {
+        let last_generation = disk.former_export.get().max(disk.last_generation());
         match entry.attachment {
             Some(other) if other.host != me && !force => {
                 return Err(Refusal::AttachedElsewhere(other.host));
             }
             // A recovery without any ledger has forgotten an attachment that still has sockets
             // here. This host offers no older one.
-            _ if entry.generation < disk.former_export.get() => {
-                (entry.generation, entry.migration) = (disk.former_export.get(), None);
+            _ if entry.generation < last_generation => {
+                (entry.generation, entry.migration) = (last_generation, None);
                 attach_to(entry, me);
             }
             Some(attachment) if attachment.host == me => {}

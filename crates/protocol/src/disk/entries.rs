@@ -30,6 +30,8 @@ pub(super) struct Entries {
     released: Cell<Option<(Era, Revision)>>,
     /// The last epoch that the ledger durably shows as opened.
     durably_opened: Cell<Epoch>,
+    /// The highest generation of any version that has been in force in this run.
+    last_generation: Cell<Generation>,
     /// Why the disk is stopped, and the best entry to describe it by.
     stop: RefCell<Option<(String, Entry)>>,
     is_verifying: Cell<bool>,
@@ -102,6 +104,11 @@ impl Disk {
     /// The revision of [`Disk::entry`].
     pub(super) fn revision(&self) -> Revision {
         self.entries.applied.get().unwrap_or_default().1
+    }
+
+    /// The last generation that this run has seen given out. A recovery may have forgotten it since.
+    pub(super) fn last_generation(&self) -> Generation {
+        self.entries.last_generation.get()
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -181,6 +188,7 @@ impl Disk {
         }
         self.entries.applied.set(Some(record.position()));
         self.entries.has_heard.set(true);
+        self.entries.last_generation.update(|it| it.max(record.entry.generation));
         let entry = (!record.entry.removed).then(|| Rc::new(record.entry.clone()));
         self.entry.replace(entry.clone());
         let saved_by = record.entry.usable_saved_cache().map(|saved| saved.attachment.host);

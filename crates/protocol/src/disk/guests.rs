@@ -71,7 +71,7 @@ impl Disk {
             }
         } else if request.generation.is_checkpoint() {
             self.read_checkpoint(request, range);
-        } else if request.generation > entry.generation {
+        } else if request.generation > self.last_generation() {
             // The entry is older than the guest's attachment, so the registry has gone back in time.
             self.hold(request, doubt);
         } else if !is_read && !holds(Rule::Intent) {
