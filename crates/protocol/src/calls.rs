@@ -3,7 +3,7 @@
 //! Only so much data may be on its way for them. A deep queue of reads would otherwise fill a slow
 //! link until every reply came too late, and would hold up the acknowledgements behind it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_channel::oneshot;
@@ -26,6 +26,8 @@ pub struct Answer {
 pub struct Calls {
     waiting: BTreeMap<u64, Call>,
     windows: BTreeMap<(HostId, Traffic), Window>,
+    /// The calls from peers that this host is working on.
+    serving: BTreeSet<(HostId, u64)>,
 }
 
 struct Call {
@@ -119,8 +121,31 @@ impl Node {
         disk: DiskId,
         request: Request,
     ) -> Option<Answer> {
-        // Random, so that a late reply to an earlier incarnation matches nothing.
-        let call = self.shard.tag(self.rng.borrow_mut().u64(..u64::MAX / MAX_SHARDS as u64));
+        self.call_numbered(self.new_call_number(), to, urgency, time_limit, disk, request).await
+    }
+
+    /// It is random, so that a late reply to an earlier incarnation matches nothing.
+    pub fn new_call_number(&self) -> u64 {
+        self.shard.tag(self.rng.borrow_mut().u64(..u64::MAX / MAX_SHARDS as u64))
+    }
+
+    /// Notes a peer's call for as long as the result lives, unless it repeats one that is in progress.
+    pub fn begin_serving(&self, from: HostId, call: u64) -> Option<impl Sized> {
+        let is_new = self.calls.borrow_mut().serving.insert((from, call));
+        is_new.then(|| OnDrop(move || _ = self.calls.borrow_mut().serving.remove(&(from, call))))
+    }
+
+    /// As [`Node::call`]. If every try of a request has the same number, the peer works on one at a
+    /// time, and the reply to any of them counts.
+    pub async fn call_numbered(
+        &self,
+        call: u64,
+        to: HostId,
+        urgency: Urgency,
+        time_limit: Duration,
+        disk: DiskId,
+        request: Request,
+    ) -> Option<Answer> {
         let (answer, mut receiver) = oneshot::channel();
         self.calls.borrow_mut().waiting.insert(call, Call { callee: to, answer, room: None });
         let _abandon = OnDrop(|| self.calls.borrow_mut().abandon(call, self.now()));

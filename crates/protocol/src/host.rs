@@ -252,6 +252,7 @@ async fn serve(
     disk: DiskId,
     request: Request,
 ) {
+    let Some(_serving) = node.begin_serving(from.host, call) else { return };
     node.reached(Stage::Joining).await;
     let disk = Disk::follow(&node, disk);
     let _watched = disk.in_use();

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{Command, GuestId};
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{
+    Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, Weather, World, ms, secs, us,
+};
 
 const DISK: DiskId = DiskId(1);
 const NEIGHBOUR: DiskId = DiskId(2);
@@ -223,4 +225,30 @@ fn a_trim_of_many_extents_that_is_written_through_survives_its_owner() -> Verdic
     world.inject(Fault::Destroyed(OWNER));
     world.attach(MIRROR, DISK)?;
     world.read(MIRROR, DISK, 0..MIB)
+}
+
+/// The owner has no flash, so it fetches each fragment from a peer, and a lost message breaks a link.
+#[test]
+fn fragmented_reads_that_a_destination_forwards_over_lossy_links_all_finish() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks = vec![DiskLayout::new(1, 32 << 20)];
+    layout.speeds.network = us(300);
+    for host in &mut layout.hosts {
+        (host.geometry.segments, host.tuning.hold) = (1024, secs(3600));
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    fragment(&mut world, DISK, 256)?;
+    world.inject(Fault::FlashDies(OWNER));
+    world.write(OWNER, DISK, MIB..MIB + 8)?;
+    world.require(MIRROR, Command::PrepareMigration(DISK))?;
+    world.run_for(secs(5))?;
+
+    world.set_weather(Weather { lost_message: 13, ..Weather::default() });
+    let guest = world.connect(MIRROR, DISK).expect("the migration is prepared");
+    for _ in 0..8 {
+        let read = world.ask(guest, Ask::Read(0..256));
+        assert!(world.succeeds(read, secs(3))?);
+    }
+    Ok(())
 }

@@ -40,12 +40,13 @@ fn source(disk: &Disk) -> Option<HostId> {
 async fn ask_source(
     disk: &Disk,
     intent: Attachment,
+    call: u64,
     urgency: Urgency,
     time_limit: Duration,
     request: SourceRequest,
 ) -> Option<(HostId, Reply)> {
     let (host, request) = (source(disk)?, Request::Source(intent.generation, request));
-    let call = disk.node.call(host, urgency, time_limit, disk.id, request);
+    let call = disk.node.call_numbered(call, host, urgency, time_limit, disk.id, request);
     Some((host, unless(disk.changed.until(|| source(disk) != Some(host)), call).await??.reply))
 }
 
@@ -57,7 +58,8 @@ async fn next_changes(
     request: SourceRequest,
 ) -> Result<(HostId, Changes), FollowError> {
     source(disk).ok_or(FollowError::NoSource)?;
-    let answer = ask_source(disk, intent, urgency, SOURCE_TIMEOUT, request).await;
+    let call = disk.node.new_call_number();
+    let answer = ask_source(disk, intent, call, urgency, SOURCE_TIMEOUT, request).await;
     match answer.ok_or(FollowError::NoAnswer)? {
         (source, Reply::Changes(changes)) if changes.closed.as_ref().is_none_or(is_sound) => {
             Ok((source, changes))
@@ -189,8 +191,10 @@ pub async fn forward(
     let read = async {
         let mut all = ReadData::default();
         for part in cut(range, FORWARDED_READ_SECTORS) {
+            // A read may take longer than a bad link stays up, so a repeat must not start it again.
+            let call = disk.node.new_call_number();
             loop {
-                match forward_once(disk, intent, part.clone()).await {
+                match forward_once(disk, intent, call, part.clone()).await {
                     Some(data) => break all.push(data?.into_bytes()),
                     None => disk.node.clock.sleep(FOLLOW_INTERVAL).await,
                 }
@@ -204,14 +208,14 @@ pub async fn forward(
 async fn forward_once(
     disk: &Disk,
     intent: Attachment,
+    call: u64,
     range: Range<Sector>,
 ) -> Option<Result<ReadData, GuestError>> {
     if let Some(caretaker) = disk.serving() {
         return unless(caretaker.ended(), caretaker.read(range)).await;
     }
-    let len = range.bytes();
-    match ask_source(disk, intent, Urgency::Guest, READ_TIMEOUT, SourceRequest::Read(range)).await?
-    {
+    let (len, request) = (range.bytes(), SourceRequest::Read(range));
+    match ask_source(disk, intent, call, Urgency::Guest, READ_TIMEOUT, request).await? {
         (_, Reply::Bytes(data)) if data.len() as u64 == len => Some(Ok(data.into())),
         (_, Reply::Damaged) => Some(Err(GuestError::Damaged)),
         _ => None,

@@ -13,8 +13,7 @@ use crate::owner::{Owner, Phase};
 use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
-/// Bounds the forwarded reads in progress. A destination repeats its reads whenever its connection
-/// breaks, while the earlier ones still run here.
+/// Bounds the forwarded reads in progress, whatever the destination asks for.
 const FORWARDED_READS_AT_ONCE: u32 = 256;
 
 /// The source's record of how far the destination has followed the index.

@@ -48,6 +48,14 @@ impl Part {
         Some(part)
     }
 
+    /// Takes the data of the same dirty part in an earlier try. A log position is never used twice.
+    pub fn keep_from(&mut self, earlier: &[Self]) {
+        let at = earlier.binary_search_by_key(&self.range.start, |it| it.range.start);
+        let is_same = |it: &&Self| it.range == self.range && it.version == self.version;
+        let same = at.ok().map(|at| &earlier[at]).filter(is_same).filter(|it| it.is_dirty());
+        self.data = same.and_then(|it| it.data.clone());
+    }
+
     /// Takes its data from `bytes`, which start at `from`.
     pub fn fill_from(&mut self, from: Sector, bytes: &Bytes) {
         let skip = (from..self.range.start).bytes() as usize;
@@ -118,13 +126,14 @@ impl Owner {
         version.is_zero() || (self.node.flash_state().is_readable() && stored())
     }
 
-    /// Gives data to every part that some flash, or the journal, has.
+    /// Gives data to every part that has none yet, if some flash or the journal has it.
     pub(super) async fn gather(&self, parts: &mut [Part], urgency: Urgency) {
-        let pieces: Vec<_> = parts.iter().filter_map(Part::piece).collect();
+        let lacking = parts.iter().filter(|part| part.data.is_none());
+        let pieces: Vec<_> = lacking.filter_map(Part::piece).collect();
         let keep = |excerpt| self.trusted_data(excerpt).map(unpinned);
         let mut here = self.disk.read_excerpts(&pieces, urgency, keep).await.into_iter();
         let mut elsewhere = Vec::new();
-        for part in parts {
+        for part in parts.iter_mut().filter(|part| part.data.is_none()) {
             let Some(piece) = part.piece() else {
                 part.data = part.version.map(|_| zeros(&part.range));
                 continue;

@@ -173,10 +173,11 @@ impl Owner {
         stream: Stream,
         urgency: Urgency,
     ) -> Result<Slice, GuestError> {
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut earlier) = (Backoff::default(), Vec::new());
         loop {
             let lock = self.lock(range.clone(), Mode::Shared).await;
             let mut parts = self.parts(&range);
+            parts.iter_mut().for_each(|part| part.keep_from(&earlier));
             self.gather(&mut parts, urgency).await;
 
             let stranded = parts.iter().filter(|part| part.is_dirty() && part.data.is_none());
@@ -197,6 +198,7 @@ impl Owner {
             }
             // Its holders may come back, or it may be destaged or overwritten meanwhile.
             drop(lock);
+            earlier = parts;
             let (holes, now) = (self.holes(), self.parts(&range));
             let hopeless = |version| now.iter().any(|part| part.version == Some(version));
             if stranded.into_iter().any(|it| holes.contains(&it.seq()) && hopeless(it)) {
