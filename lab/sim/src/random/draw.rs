@@ -35,6 +35,7 @@ pub fn layout(rng: &mut Rng) -> Layout {
     let speeds = Speeds {
         network: rng.span(us(10)..us(400)),
         flash: rng.span(us(10)..us(400)),
+        flash_depth: rng.pick(&[1, 4, 32, usize::MAX, usize::MAX, usize::MAX]),
         array: rng.span(us(300)..ms(12)),
         array_ops_per_second: rng.pick(&[200, 2000, 150_000]),
         registry: rng.span(us(300)..ms(30)),
