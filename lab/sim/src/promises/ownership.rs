@@ -8,11 +8,14 @@ use tandem_protocol::{Attachment, Entry, Generation, GuestError, GuestId};
 
 use super::{Promise, Promises, Request, Tick, Verdict, ensure};
 use crate::stamp::{Content, ORIGIN};
+use crate::world::Process;
 use crate::{Ask, Connection};
 
 #[derive(Default)]
 pub(crate) struct Ownership {
     disks: BTreeMap<DiskId, Rights>,
+    /// The daemons whose names a twin has taken. No attachment is theirs any more.
+    pub displaced: BTreeSet<Process>,
     /// When a write was last put in place in a sector, if it was unanswered then.
     tries: BTreeMap<(GuestId, u64), Tick>,
 }
@@ -38,6 +41,18 @@ impl Ownership {
     /// the recovery. Either may then be refused.
     pub fn split(&mut self, disk: DiskId) {
         self.disks.entry(disk).or_default().live = [None; 2];
+    }
+
+    /// A restored entry is believed by a host that knows no better. It can show a live attachment as
+    /// ended only if a recovery has forgotten the entry's history.
+    pub fn restored(&mut self, entry: &Entry) {
+        let has_ended = |right: &mut Attachment| {
+            right.generation <= entry.generation
+                && ![entry.attachment, entry.migration].contains(&Some(*right))
+        };
+        for right in &mut self.disks.entry(entry.spec.id).or_default().live {
+            right.take_if(has_ended);
+        }
     }
 
     /// Returns whether this is news.
@@ -72,6 +87,7 @@ impl Ownership {
             (Some(GuestError::Moved), _) => {
                 // A restored registry can give one generation to two hosts.
                 !rights.live.contains(&Some(Attachment { host: process.node.id(), generation }))
+                    || self.displaced.contains(&process)
             }
             (Some(GuestError::Damaged), _) | (None, Ask::Flush | Ask::Arrive) => true,
             (None, Ask::Read(_)) => !request.stale,

@@ -87,6 +87,9 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
     world.layout.nodes().for_each(|node| world.set_evacuating(node, false));
     world.run_for(rng.span(ms(1)..secs(2)))?;
     world.set_workload(None);
+    if world.registry.has_forgotten {
+        recovery::after_forgotten_history(world, rng)?;
+    }
     // A disk at rest needs the operator again if a dead daemon's compare-and-swap opens an epoch on
     // dead flash, so the operator stays until none can.
     if !single_failure && world.layout.nodes().any(|node| world.has_lost_flash(node)) {
@@ -101,14 +104,14 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
     }
     world.check_drain()?;
     info!("AT REST");
-    serve_every_disk(world, rng)?;
+    serve_every_disk(world, rng, single_failure)?;
     if rng.one_in(8) {
         recovery::after_a_removal(world, rng)?;
         // A disk whose doubt was accepted may list flash that is gone, and its takeover asks again.
         if !world.promises.loss_possible.is_empty() {
             attend(world)?;
         }
-        serve_every_disk(world, rng)?;
+        serve_every_disk(world, rng, single_failure)?;
     }
     Ok(())
 }
@@ -130,7 +133,21 @@ fn attend(world: &mut World) -> Verdict {
     Ok(())
 }
 
-fn serve_every_disk(world: &mut World, rng: &mut Rng) -> Verdict {
+/// A clean disk is at rest even if its owner has yet to notice that one member's flash is gone and that
+/// another has restarted. A takeover at that moment must wait for the operator.
+fn attend_takeover(world: &mut World, node: Node, disk: DiskId) -> Verdict {
+    let mut members = world.entry(disk).counted_members().iter();
+    if members.any(|member| world.has_lost_flash(Node::of(member.host))) {
+        let id = world.command(node, Command::Attach { disk, force: true, accept_loss: false });
+        world.run_until(secs(30), |world| Ok(id.is_some_and(|id| world.result(id).is_some())))?;
+        if world.state(disk)? == Some(DiskState::Waiting) {
+            retire_the_destroyed(world);
+        }
+    }
+    Ok(())
+}
+
+fn serve_every_disk(world: &mut World, rng: &mut Rng, single_failure: bool) -> Verdict {
     for disk in world.disks() {
         let survivors = survivors(world);
         let attached = world.entry(disk).attachment.map(|right| Node::of(right.host));
@@ -141,8 +158,13 @@ fn serve_every_disk(world: &mut World, rng: &mut Rng) -> Verdict {
             world.require(node, Command::AbortMigration(disk))?;
         }
         // A disk must serve again by itself only if its attachment was ever seen to work.
+        // And a host never goes back to it from a later one that a recovery has forgotten.
         let right = world.entry(disk).attachment.filter(|right| right.host == node.id());
+        let right = right.filter(|_| world.last_offer(node, disk) <= world.entry(disk).generation);
         if !right.is_some_and(|right| world.promises.ownership.was_served(disk, right.generation)) {
+            if !single_failure {
+                attend_takeover(world, node, disk)?;
+            }
             world.attach(node, disk)?;
         }
         world.read_back(node, disk)?;

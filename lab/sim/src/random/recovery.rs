@@ -56,6 +56,14 @@ pub fn finish(world: &mut World, rng: &mut Rng) -> Verdict {
     Ok(())
 }
 
+/// Flash, a displaced daemon or a late fence may have brought back a history that the last recovery
+/// could not hear of. That rightly stops disks, so the operator runs the command again. It changes
+/// nothing unless it finds such evidence.
+pub fn after_forgotten_history(world: &mut World, rng: &mut Rng) -> Verdict {
+    world.run_for(secs(10))?;
+    finish(world, rng)
+}
+
 /// Removes a disk that is served, behind the backs of some hosts. Then the registry is lost, perhaps
 /// with the flash of the disk's last owner, and is recovered.
 pub fn after_a_removal(world: &mut World, rng: &mut Rng) -> Verdict {

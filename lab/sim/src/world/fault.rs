@@ -165,6 +165,7 @@ impl World {
                 let unbounded = |disk| (disk, Epoch(u64::MAX));
                 self.array.epochs_repeat_below = self.disks().into_iter().map(unbounded).collect();
                 self.registry.restore(&mut self.agenda);
+                self.registry.entries().for_each(|it| self.promises.ownership.restored(it));
             }
             Fault::VolumeRolledBack(disk) => self.array.switch_volume(disk, &mut self.agenda),
             Fault::ArrayDown => self.array.stop(false, &mut self.agenda),

@@ -119,6 +119,12 @@ impl World {
         Some(Connection { process: daemon.process, disk, generation, stamp })
     }
 
+    /// The generation that a host has offered last, in any run.
+    pub(crate) fn last_offer(&self, node: Node, disk: DiskId) -> Generation {
+        let mut offered = self.machines[node.0].offered.values();
+        offered.rfind(|export| export.disk == disk).map_or(Generation::NONE, |it| it.generation)
+    }
+
     /// Tells a host how many connections like this one it has.
     pub fn count_clients(&mut self, like: Connection, count: usize) {
         let clients = Clients { disk: like.disk, generation: like.stamp, count };

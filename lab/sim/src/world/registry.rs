@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tandem_log::{DiskId, FlashId, HostId};
+use tandem_log::{DiskId, Epoch, FlashId, HostId};
 use tandem_protocol::recovery::{FlashHistory, Precondition, RegistryFacts, Rewrite};
 use tandem_protocol::{
     Entry, Era, Event, HostInfo, OpId, RegistryOp, RegistryReply, Revision, Stored, Time,
@@ -61,6 +61,13 @@ pub(crate) struct Registry {
     pub era: Option<Era>,
     /// It has lost data, and has not been recovered yet.
     pub is_damaged: bool,
+    /// The last recovery's era, or one of its epochs, is not above all that were used before. Whatever
+    /// knew better was out of its reach, and may yet come back.
+    pub has_forgotten: bool,
+    /// The highest epoch that each disk's entry has ever had.
+    pub highest_epochs: BTreeMap<DiskId, Epoch>,
+    /// The latest era that any host was ever frozen for.
+    pub latest_freeze: Era,
     /// The entries that it does not show. They are kept for the simulator's own use.
     missing: BTreeSet<DiskId>,
     /// Rises whenever it is halted, opened or damaged.
@@ -109,6 +116,9 @@ impl Registry {
             swaps: 0,
             era,
             is_damaged: false,
+            has_forgotten: false,
+            highest_epochs: BTreeMap::new(),
+            latest_freeze: Era(0),
             missing: BTreeSet::new(),
             admission_revision: Revision(1),
             last_recovery: Era(0),
@@ -216,6 +226,7 @@ impl Registry {
         (seen == self.admission_revision).then(|| {
             debug!("registry: a recovery halts it for {era:?}");
             (self.is_damaged, self.last_recovery) = (true, era);
+            self.has_forgotten = era <= self.latest_freeze;
             self.set_admission(None);
             self.admission_revision
         })
@@ -412,6 +423,8 @@ impl Registry {
         self.swaps += 1;
         self.revision.0 += 1;
         let (disk, revision) = (entry.spec.id, self.revision);
+        let highest = self.highest_epochs.entry(disk).or_default();
+        *highest = entry.epoch.max(*highest);
         self.entries.insert(disk, (revision, entry));
         self.missing.remove(&disk);
         for &to in self.watchers.get(&disk).into_iter().flatten() {

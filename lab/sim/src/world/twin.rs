@@ -47,6 +47,7 @@ impl World {
     pub(super) fn start_twin(&mut self, node: Node) {
         let (machine, rng) = (&mut self.machines[node.0], &mut self.agenda.rng);
         let Some(daemon) = machine.daemon.take_if(|_| machine.displaced.is_none()) else { return };
+        self.promises.ownership.displaced.insert(daemon.process);
         let mut copy = machine.flash.duplicate();
         if rng.bool() {
             copy.wipe(rng);

@@ -96,6 +96,7 @@ impl Deployment for Site<'_, '_> {
         doubts: &[(DiskId, Doubt)],
     ) -> Answers {
         let mut world = self.step().await;
+        world.registry.latest_freeze = world.registry.latest_freeze.max(era);
         let nodes: Option<Vec<_>> = wanted.keys().map(|host| world.layout.find(*host)).collect();
         let nodes = nodes.ok_or(Promise::OneOwner.broken("a recovery froze foreign flash".into()));
         self.checked(nodes.and_then(|nodes| world.ask_for_ledgers(&nodes, era, doubts)))
@@ -231,6 +232,8 @@ impl World {
         {
             *bound = entry.epoch;
         }
+        let is_overtopped = self.registry.highest_epochs.get(&disk) >= Some(&entry.epoch);
+        self.registry.has_forgotten |= is_overtopped && entry.stopped.is_none();
         self.registry.put(entry.clone(), &mut self.agenda);
         Ok(true)
     }
