@@ -2,10 +2,13 @@
 //!
 //! A sweep picks a position in the log and destages everything still live before it. When the
 //! array has flushed, the watermark rises to that position, and holders free their space.
+//!
+//! A drain is one sweep of everything, which may take hours and frees nothing until it ends. So while
+//! space is short, it takes turns with short sweeps, and goes on each time from where it stopped.
 
 use std::time::Duration;
 
-use tandem_log::{SECTOR_BYTES, Seq};
+use tandem_log::{SECTOR_BYTES, Sector, Seq};
 
 use crate::Time;
 use crate::drain_rate::DrainRate;
@@ -33,6 +36,12 @@ pub struct Sweeps {
     hurried: bool,
     drains_asked: u64,
     drains_done: u64,
+    /// The drain that has stopped to let a short sweep have a turn.
+    paused_drain: Option<Drain>,
+    /// The last sweep was a drain's turn.
+    drain_had_turn: bool,
+    /// How long the last short sweep took.
+    short_turn: Duration,
     settled_bytes: u64,
     settling: Trend,
     drain_rate: DrainRate,
@@ -43,6 +52,28 @@ pub struct Sweeps {
 /// Names a request to drain, and every one before it.
 #[derive(Clone, Copy)]
 pub struct DrainRequest(u64);
+
+/// What the next sweep takes on.
+#[derive(Clone, Copy)]
+pub enum Sweep {
+    /// All that it may.
+    Whole,
+    /// The oldest [`Conditions::short_sweep_sectors`] of the log.
+    Short,
+    Drain(Drain),
+}
+
+/// One pass through the disk that leaves nothing dirty behind it.
+#[derive(Clone, Copy)]
+pub struct Drain {
+    serves: DrainRequest,
+    /// How far sweeps could go when it began.
+    pub limit: Seq,
+    /// The checkpoint whose image it writes, if any. What it has passed counts for no other.
+    checkpoint: Option<Seq>,
+    /// It has passed all sectors before this one.
+    pub reached: Sector,
+}
 
 /// What decides a sweep's start and size.
 #[derive(Clone, Copy)]
@@ -68,6 +99,12 @@ impl Conditions {
     fn worthwhile_sectors(&self) -> u64 {
         let bytes = self.usage.allowance_bytes().max(self.usage.log_bytes as f64) * WORTHWHILE;
         (bytes as u64).max(self.segment_bytes) / SECTOR_BYTES
+    }
+
+    /// Whether a short sweep is needed now, and would free enough to be worth a hurry.
+    fn call_for_short_sweep(&self) -> bool {
+        self.journal_is_filling
+            || (self.space_is_short() && self.backlog_sectors >= self.worthwhile_sectors())
     }
 
     /// When space is short, a sweep is sized to end within seconds. A heavy disk's may be shorter
@@ -102,18 +139,62 @@ impl Sweeps {
         let dirty_since = self.resting.as_mut().expect("a sweep falls due between sweeps");
         *dirty_since = dirty_since.or((conditions.backlog_sectors > 0).then_some(now));
         let worthwhile = conditions.backlog_sectors >= conditions.worthwhile_sectors();
-        let needed = self.hurried
-            || conditions.journal_is_filling
-            || (worthwhile && conditions.space_is_short());
+        let needed = self.hurried || conditions.call_for_short_sweep();
         let allowed = worthwhile || now >= self.last_start + conditions.registry_interval();
         dirty_since.is_some_and(|since| needed || (now >= since + hold && allowed))
             || self.is_draining()
     }
 
-    /// Starts a sweep. Returns the requests to drain that it serves.
-    pub fn start(&mut self, now: Time) -> DrainRequest {
+    /// Starts a sweep of the live disk or of a checkpoint's image, which may go as far as `limit`.
+    pub fn start(
+        &mut self,
+        now: Time,
+        limit: Seq,
+        checkpoint: Option<Seq>,
+        conditions: &Conditions,
+    ) -> Sweep {
         (self.resting, self.last_start, self.hurried) = (None, now, false);
-        DrainRequest(self.drains_asked)
+        let gives_way = self.drain_had_turn && conditions.call_for_short_sweep();
+        self.drain_had_turn = self.is_draining() && !gives_way;
+        if self.drain_had_turn {
+            let serves = DrainRequest(self.drains_asked);
+            let new = Drain { serves, limit, checkpoint, reached: Sector(0) };
+            let paused = self.paused_drain.take().filter(|it| it.checkpoint == checkpoint);
+            Sweep::Drain(paused.unwrap_or(new))
+        } else if conditions.space_is_short() {
+            Sweep::Short
+        } else {
+            Sweep::Whole
+        }
+    }
+
+    /// Whether a sweep that would free `log_sectors` should stop where it is. A short one never does.
+    pub fn should_stop(
+        &self,
+        now: Time,
+        sweep: Sweep,
+        log_sectors: u64,
+        conditions: &Conditions,
+    ) -> bool {
+        let is_too_long = log_sectors > 4 * conditions.short_sweep_sectors();
+        match sweep {
+            Sweep::Short => false,
+            Sweep::Whole => self.is_draining() || (conditions.space_is_short() && is_too_long),
+            Sweep::Drain(_) => {
+                conditions.call_for_short_sweep()
+                    && now >= self.last_start + self.short_turn.max(SHORTEST_SWEEP)
+            }
+        }
+    }
+
+    /// A short sweep has ended. A drain's next turn will be as long.
+    pub fn end_short_sweep(&mut self, now: Time) {
+        self.short_turn = now - self.last_start;
+    }
+
+    /// A drain has stopped, and the array has flushed all that it wrote.
+    pub fn pause_drain(&mut self, drain: Drain, reached: Sector) {
+        self.paused_drain = Some(Drain { reached, ..drain });
     }
 
     /// The array has flushed all that is live before `position`, which frees this much log.
@@ -133,8 +214,8 @@ impl Sweeps {
         DrainRequest(self.drains_asked)
     }
 
-    pub fn complete_drain(&mut self, request: DrainRequest) {
-        self.drains_done = request.0;
+    pub fn complete_drain(&mut self, drain: Drain) {
+        self.drains_done = drain.serves.0;
     }
 
     pub fn is_drained(&self, request: DrainRequest) -> bool {
@@ -200,17 +281,54 @@ mod tests {
         assert!(sweeps.is_due(start + HOLD, HOLD, &conditions(0, 1 << 30)));
     }
 
+    fn start_drain(sweeps: &mut Sweeps, conditions: &Conditions) -> Option<Drain> {
+        let Sweep::Drain(drain) = sweeps.start(Time(0), Seq(0), None, conditions) else {
+            return None;
+        };
+        Some(drain)
+    }
+
     #[test]
-    fn a_drain_that_is_asked_for_during_a_sweep_needs_the_next_sweep() {
-        let mut sweeps = resting();
-        let served = sweeps.start(Time(0));
-        let request = sweeps.request_drain();
-        sweeps.complete_drain(served);
-        sweeps.rest(&conditions(0, 0));
-        assert!(!sweeps.is_drained(request) && sweeps.is_due(Time(0), HOLD, &conditions(0, 0)));
-        let served = sweeps.start(Time(0));
-        sweeps.complete_drain(served);
-        assert!(sweeps.is_drained(request));
+    fn a_drain_that_is_asked_for_during_another_needs_a_pass_of_its_own() {
+        let (mut sweeps, idle) = (resting(), conditions(0, 0));
+        let first = sweeps.request_drain();
+        let drain = start_drain(&mut sweeps, &idle).unwrap();
+        let second = sweeps.request_drain();
+        sweeps.pause_drain(drain, Sector(8));
+        let drain = start_drain(&mut sweeps, &idle).unwrap();
+        sweeps.complete_drain(drain);
+        sweeps.rest(&idle);
+        assert!(sweeps.is_drained(first) && !sweeps.is_drained(second));
+        assert!(sweeps.is_due(Time(0), HOLD, &idle));
+        let drain = start_drain(&mut sweeps, &idle).unwrap();
+        assert_eq!(drain.reached, Sector(0));
+        sweeps.complete_drain(drain);
+        assert!(sweeps.is_drained(second));
+    }
+
+    #[test]
+    fn a_paused_drain_starts_again_if_a_checkpoint_has_been_made() {
+        let (mut sweeps, idle) = (resting(), conditions(0, 0));
+        sweeps.request_drain();
+        let drain = start_drain(&mut sweeps, &idle).unwrap();
+        sweeps.pause_drain(drain, Sector(8));
+        let next = sweeps.start(Time(0), Seq(9), Some(Seq(9)), &idle);
+        assert!(matches!(next, Sweep::Drain(Drain { reached: Sector(0), .. })));
+    }
+
+    #[test]
+    fn while_space_is_short_a_drain_and_short_sweeps_take_equal_turns() {
+        let (mut sweeps, full) = (resting(), conditions(870, 1 << 30));
+        sweeps.request_drain();
+        let drain = start_drain(&mut sweeps, &full).unwrap();
+        sweeps.pause_drain(drain, Sector(8));
+        assert!(start_drain(&mut sweeps, &full).is_none());
+        sweeps.end_short_sweep(Time(0) + 3 * HOLD);
+        let drain = start_drain(&mut sweeps, &full).unwrap();
+        assert_eq!(drain.reached, Sector(8));
+        let stops = |after, at| sweeps.should_stop(Time(0) + after, Sweep::Drain(drain), 0, at);
+        assert!(!stops(2 * HOLD, &full) && stops(3 * HOLD, &full));
+        assert!(!stops(100 * HOLD, &conditions(500, 1 << 30)));
     }
 
     #[test]

@@ -46,6 +46,8 @@ pub(super) enum PassOutcome {
     Relogged,
     /// The same, but some of those blocks could not be logged again, and are still due.
     Pinned,
+    /// It was told to stop. The array has flushed all that was due before this sector.
+    Stopped(Sector),
     /// Some data is still due, because the array failed its write.
     Rejected,
     /// Some data is still due for another reason.
@@ -96,18 +98,19 @@ enum Plan {
 }
 
 impl Owner {
-    /// Destages every dirty sector whose record is before `due`.
+    /// Destages every dirty sector, starting at `from`, whose record is before `due`.
     pub(super) async fn destage(
         self: &Rc<Self>,
         image: Option<Rc<Image>>,
+        mut from: Sector,
         due: Seq,
-        give_up: impl Fn() -> bool,
+        should_stop: impl Fn() -> bool,
     ) -> PassOutcome {
         let pass = Rc::new(Pass { image, ..Pass::default() });
-        let (mut from, mut flushed_at) = (Sector(0), self.node.now());
+        let (mut stopped_at, mut flushed_at) = (None, self.node.now());
         while let Some(start) = self.next_due(&pass, from, due).await {
-            if give_up() {
-                pass.failed.set(true);
+            if should_stop() {
+                stopped_at = Some(start);
                 break;
             }
             let reach = self.reach(&pass, start);
@@ -130,12 +133,16 @@ impl Owner {
             }
         }
         pass.task_ended.until(|| pass.tasks.get() == 0).await;
-        match self.flush(&pass).await.is_some() && !pass.failed.get() && !pass.is_overtaken(self) {
-            true if pass.rejected.get() => PassOutcome::Pinned,
-            true if pass.unwritable_blocks.get() == 0 => PassOutcome::Complete,
-            true => PassOutcome::Relogged,
-            false if pass.rejected.get() => PassOutcome::Rejected,
-            false => PassOutcome::Incomplete,
+        let is_flushed =
+            self.flush(&pass).await.is_some() && !pass.failed.get() && !pass.is_overtaken(self);
+        let (is_rejected, is_relogged) = (pass.rejected.get(), pass.unwritable_blocks.get() > 0);
+        match (is_flushed, stopped_at) {
+            (true, None) if is_rejected => PassOutcome::Pinned,
+            (true, None) if is_relogged => PassOutcome::Relogged,
+            (true, None) => PassOutcome::Complete,
+            _ if is_rejected => PassOutcome::Rejected,
+            (true, Some(at)) if !is_relogged => PassOutcome::Stopped(at),
+            _ => PassOutcome::Incomplete,
         }
     }
 

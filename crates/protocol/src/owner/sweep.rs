@@ -4,13 +4,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tandem_log::record::MAX_RECORD_SECTORS;
-use tandem_log::{SECTOR_BYTES, Seq, Span};
+use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
 use super::Owner;
 use super::destage::PassOutcome;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
-use crate::sweeps::Conditions;
+use crate::sweeps::{Conditions, Sweep};
 use crate::write::commit_queue::CommitQueue;
 use crate::{Breakage, Urgency};
 
@@ -48,12 +48,12 @@ impl Owner {
         self.break_checkpoint(Breakage::Space).await;
         loop {
             let dirty_sectors = self.loaded_index().dirty_sectors();
-            match self.destage(None, end, &give_up).await {
+            match self.destage(None, Sector(0), end, &give_up).await {
                 PassOutcome::Complete => return true,
                 PassOutcome::Pinned | PassOutcome::Rejected => {
                     self.node.clock.sleep(RETRY_REJECTED).await
                 }
-                PassOutcome::Relogged | PassOutcome::Incomplete => {}
+                PassOutcome::Relogged | PassOutcome::Stopped(_) | PassOutcome::Incomplete => {}
             }
             // A record may be out of reach, and only a new takeover attempt can say why.
             if give_up() || self.loaded_index().dirty_sectors() == dirty_sectors {
@@ -102,20 +102,22 @@ impl Owner {
         let mut reached = Seq(0);
         loop {
             self.rest().await;
-            let drains = sweeps.borrow_mut().start(self.node.now());
-
             let image = self.image_to_sweep();
             let (from, conditions) = (self.swept(), self.sweep_conditions());
-            let draining = sweeps.borrow().is_draining();
-            let short = conditions.space_is_short() && !draining;
-            let to = if short {
-                self.boundary_after(from.max(reached) + conditions.short_sweep_sectors()).await
-            } else {
-                self.sweep_limit()
+            let (limit, checkpoint) = (self.sweep_limit(), image.as_ref().map(|it| it.position));
+            let sweep = sweeps.borrow_mut().start(self.node.now(), limit, checkpoint, &conditions);
+            let (start, to) = match sweep {
+                Sweep::Whole => (Sector(0), limit),
+                Sweep::Short => {
+                    let end = from.max(reached) + conditions.short_sweep_sectors();
+                    (Sector(0), self.boundary_after(end).await)
+                }
+                Sweep::Drain(drain) => (drain.reached, drain.limit.max(from)),
             };
             // An ordinary sweep skips a block that is overwritten while it runs, and leaves the new
             // version to the next sweep. A drain must not, or the volume would have neither
             // version.
+            let draining = matches!(sweep, Sweep::Drain(_));
             let due = if draining && holds(Rule::DrainSkipsNothing) { Seq::LIMIT } else { to };
             let log_bytes = self
                 .entry()
@@ -123,33 +125,38 @@ impl Owner {
                 .iter()
                 .map(|seqs| (seqs.start.max(from)..seqs.end).bytes())
                 .sum::<u64>();
-            // Space is freed only when a sweep ends. So a long sweep is abandoned when space runs
-            // short, in favour of short ones, which are never abandoned for that reason.
-            let is_too_long = |now: Conditions| {
-                now.space_is_short() && log_bytes / SECTOR_BYTES > 4 * now.short_sweep_sectors()
+            let should_stop = || {
+                let (now, conditions) = (self.node.now(), self.sweep_conditions());
+                sweeps.borrow().should_stop(now, sweep, log_bytes / SECTOR_BYTES, &conditions)
             };
-            let give_up = || {
-                let drain_waits = sweeps.borrow().is_draining();
-                !draining && (drain_waits || (!short && is_too_long(self.sweep_conditions())))
-            };
-            let outcome = self.destage(image, due, give_up).await;
+            let outcome = self.destage(image, start, due, should_stop).await;
+            if let Sweep::Short = sweep {
+                sweeps.borrow_mut().end_short_sweep(self.node.now());
+            }
             if let PassOutcome::Complete | PassOutcome::Relogged = outcome {
                 sweeps.borrow_mut().advance(to, log_bytes);
                 self.changed.notify();
             }
-            match outcome {
-                PassOutcome::Complete => sweeps.borrow_mut().complete_drain(drains),
+            match (outcome, sweep) {
+                (PassOutcome::Complete, Sweep::Drain(drain)) => {
+                    sweeps.borrow_mut().complete_drain(drain)
+                }
+                (PassOutcome::Stopped(at), Sweep::Drain(drain)) => {
+                    sweeps.borrow_mut().pause_drain(drain, at)
+                }
                 // Blocks that the array could not write were logged again, so the drain is not
                 // done.
-                PassOutcome::Relogged if draining => self.node.clock.sleep(RETRY_REJECTED).await,
-                PassOutcome::Relogged => {}
-                PassOutcome::Pinned => {
+                (PassOutcome::Relogged, Sweep::Drain(_)) => {
+                    self.node.clock.sleep(RETRY_REJECTED).await
+                }
+                (PassOutcome::Complete | PassOutcome::Relogged, _) => {}
+                (PassOutcome::Pinned, _) => {
                     reached = to;
                     self.node.clock.sleep(RETRY_REJECTED).await;
                     sweeps.borrow_mut().hurry();
                 }
-                PassOutcome::Rejected | PassOutcome::Incomplete => {
-                    if !give_up() {
+                (PassOutcome::Stopped(_) | PassOutcome::Rejected | PassOutcome::Incomplete, _) => {
+                    if !should_stop() {
                         let rejected = outcome == PassOutcome::Rejected;
                         self.node.clock.sleep(if rejected { RETRY_REJECTED } else { RETRY }).await;
                     }

@@ -4,7 +4,8 @@ mod host;
 mod shares;
 
 use host::{Habit, Host, OWNER, layout};
-use tandem_sim::{Fault, Node, Verdict, ms};
+use tandem_protocol::Command;
+use tandem_sim::{Fault, Node, Verdict, ms, secs};
 
 /// It writes thirty times what an array of 130 operations a second takes.
 const HEAVY: Habit = Habit { disk_mib: 1024, write_kib: 16, writes_per_second: 4000.0 };
@@ -63,6 +64,23 @@ fn a_small_write_does_not_wait_for_all_the_large_ones_that_are_slowed() -> Verdi
         let took = host.world.now() - start;
         assert!(took < ms(50), "{took:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_drain_of_a_full_flash_frees_space_as_it_goes_and_still_ends() -> Verdict {
+    let heavy = Habit { write_kib: 64, writes_per_second: 1000.0, ..HEAVY };
+    let mut host = Host::new(layout(2, 256, 130), &[heavy], 1)?;
+    host.fill_to(80.0)?;
+    host.watch(10)?;
+    let disk = host.world.disks()[0];
+    let drain = host.world.command(OWNER, Command::Drain(disk)).expect("the host runs");
+    let seen = host.watch(20)?;
+    assert!(host.world.result(drain).is_none(), "the drain is too short to show anything");
+    assert!(seen.slowest(0) < secs(1), "{:?}", seen.slowest(0));
+    assert!(seen.most_full_percent < 86.0, "{}% full", seen.most_full_percent);
+    host.watch(40)?;
+    assert!(host.world.result(drain).is_some_and(Result::is_ok));
     Ok(())
 }
 
