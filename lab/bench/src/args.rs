@@ -155,8 +155,8 @@ pub struct Build {
     #[arg(long)]
     pub(crate) loop_device: bool,
     /// Give each host a link of this many Gbit/s, in a network namespace. Needs root
-    #[arg(long, value_name = "GBIT/S", value_parser = value_parser!(u16).range(1..))]
-    pub(crate) link: Option<u16>,
+    #[arg(long, value_name = "GBIT/S", value_parser = parse_gigabits)]
+    pub(crate) link: Option<f64>,
     /// How hosts wait for work: adaptive, always or never
     #[arg(long, value_name = "MODE")]
     pub(crate) polling: Option<String>,
@@ -169,6 +169,10 @@ pub struct Build {
     /// Set a variable in the hosts' environment
     #[arg(long = "env", value_name = "NAME=VALUE", value_parser = parse_variable)]
     pub(crate) environment: Vec<(String, String)>,
+}
+
+fn parse_gigabits(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|it| (0.01..=1000.0).contains(it)).ok_or("write it as 10 or 0.3")
 }
 
 fn parse_variable(text: &str) -> Result<(String, String), &'static str> {

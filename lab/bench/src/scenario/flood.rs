@@ -84,7 +84,7 @@ impl Role {
 
 pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     let mut args = args.clone();
-    (args.build.loop_device, args.build.link) = (true, args.build.link.or(Some(1)));
+    (args.build.loop_device, args.build.link) = (true, args.build.link.or(Some(1.0)));
     // The neighbour has the first to itself.
     args.threads = args.threads.or(Some(3));
     let defaults = Defaults {

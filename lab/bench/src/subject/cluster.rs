@@ -53,7 +53,7 @@ pub fn start(plan: &Plan, layout: &Layout) -> Result<(Cluster, bool)> {
         cluster.rebuild_host("h1", bytes, ("hold", "1h"))?;
     }
     if let Some(gigabits) = build.link {
-        cluster.limit_links(u64::from(gigabits) * 1_000_000_000)?;
+        cluster.limit_links((gigabits * 1e9) as u64)?;
     }
     Ok((cluster, has_cores))
 }
