@@ -119,8 +119,13 @@ fn promises_hold_through_random_faults_and_power_cuts_on_block_devices() -> Resu
 }
 
 #[test]
-fn promises_hold_through_power_cuts_when_each_write_syncs_itself() -> Result<()> {
+fn promises_hold_through_power_cuts_when_writes_share_a_sync() -> Result<()> {
     chaos(&["--seed", "1", "--flash", "file", "--scenario", "power-cut-leaves-one-drive"]).map(drop)
+}
+
+#[test]
+fn promises_hold_when_a_shared_sync_fails() -> Result<()> {
+    chaos(&["--seed", "1", "--flash", "file", "--scenario", "flash-syncs-fail"]).map(drop)
 }
 
 #[test]

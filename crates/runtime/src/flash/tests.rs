@@ -5,6 +5,7 @@ use std::process::Command;
 use std::sync::Arc;
 
 use mio::{Events, Poll, Token};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity};
 use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::{DiskId, Epoch, Sector, Seq};
 use tempfile::TempDir;
@@ -14,6 +15,7 @@ use super::device::{Drive, FailedSyncs, Inline, MemoryFile, Ring, Syncs, Threads
 use super::*;
 use crate::FlashSettings;
 use crate::doorbell::Doorbell;
+use crate::pacing::scheduler::pin_to;
 
 const SIZE: u64 = 8 << 20;
 
@@ -227,6 +229,16 @@ fn a_4kn_device_is_left_blank_until_the_sector_size_fits_it() {
     assert!(is_blank(&File::open(&device.0).unwrap()).unwrap());
     scratch.settings.sector_bytes = 4096;
     scratch.open().unwrap();
+}
+
+#[test]
+fn writes_to_a_block_device_sync_themselves_although_it_needs_flushes() {
+    let mut scratch = Scratch::new();
+    fs::write(&scratch.settings.path, vec![0; SIZE as usize]).unwrap();
+    let Some(_device) = LoopDevice::over(&mut scratch) else { return };
+    scratch.settings.sector_bytes = 4096;
+    let drive = Drive::new(scratch.open().unwrap()).unwrap();
+    assert!(matches!(drive, Drive::File { syncs: Syncs::Own, .. }));
 }
 
 #[test]
@@ -457,6 +469,27 @@ fn threads_with_a_device_each_share_one_drive() {
         };
         std::thread::scope(|scope| (0..THREADS).for_each(|me| drop(scope.spawn(move || run(me)))));
     }
+}
+
+#[test]
+fn the_kernels_workers_do_not_follow_a_thread_to_the_core_that_it_is_pinned_to() {
+    let allowed = sched_getaffinity(None).unwrap();
+    let mut cores = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core));
+    pin_to(cores.next().unwrap()).unwrap();
+    let earlier = sched_getaffinity(None).unwrap();
+    let Some((mut rig, own)) = Rig::each(Duration::ZERO).nth(3).zip(cores.next()) else {
+        return eprintln!("SKIPPED: this test needs io_uring and two cores");
+    };
+    pin_to(own).unwrap();
+    // The second write shares a sync, which always runs in a worker.
+    let write = |offset| FlashOp::Write { offset, data: vec![1; 512].into() };
+    rig.run(Urgency::Guest, vec![write(0), write(512)]);
+    let name = format!("iou-wrk-{}\n", gettid().as_raw_nonzero());
+    let threads = fs::read_dir("/proc/self/task").unwrap().flatten();
+    let mut workers =
+        threads.filter(|it| fs::read_to_string(it.path().join("comm")).is_ok_and(|it| it == name));
+    let id = workers.next().unwrap().file_name().to_str().unwrap().parse().unwrap();
+    assert!(sched_getaffinity(Pid::from_raw(id)).unwrap() == earlier);
 }
 
 #[test]

@@ -85,9 +85,9 @@ impl Drive {
             return Ok(Self::Memory(MemoryFile::new(file, superblock.size_bytes)?));
         }
         let sector_bytes = superblock.geometry.sector_bytes;
-        let syncs = match shared_sync::needs_flushes(&file) {
-            true => Syncs::Shared,
-            false => Syncs::Own,
+        let syncs = match is_device || shared_sync::needs_no_flushes(&file) {
+            true => Syncs::Own,
+            false => Syncs::Shared,
         };
         // The page cache would write whole pages, and with them the records that share a page.
         bypass_cache(&file, sector_bytes).map_err(|error| match error.kind() {

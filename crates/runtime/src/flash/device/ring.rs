@@ -1,4 +1,4 @@
-//! For real flash: io_uring. One system call starts a turn's operations, and none finishes them.
+//! For real flash: io_uring. One system call starts a turn's operations, and any finishes them.
 
 #![allow(unsafe_code)]
 
@@ -32,7 +32,7 @@ const DROP_WAIT: Duration = Duration::from_secs(1);
 /// How writes become durable.
 #[derive(Clone, Copy)]
 pub enum Syncs {
-    /// Each by itself, which costs nothing on a drive that needs no flush.
+    /// Each by itself, which is one command on a drive that needs no flush.
     Own,
     /// Those that overlap in time, together.
     Shared,
@@ -84,6 +84,25 @@ fn entry_flags(file: &File) -> squeue::Flags {
     if may_block { squeue::Flags::ASYNC } else { squeue::Flags::empty() }
 }
 
+/// Makes a ring that disturbs the calling thread as little as this kernel allows.
+fn set_up() -> io::Result<IoUring> {
+    // By default each completion interrupts the thread, which costs both cores more than the
+    // operation does. The thread polls, so it can as well look at a flag. That needs Linux 5.19.
+    let ring = (IoUring::builder().setup_coop_taskrun().setup_taskrun_flag())
+        .build(MAX_IN_FLIGHT as u32)
+        .or_else(|_| IoUring::new(MAX_IN_FLIGHT as u32))?;
+    // The kernel's workers keep the cores that the thread has now. Otherwise they would follow it to
+    // the core that it is then pinned to, and take turns with it there. That needs Linux 5.14.
+    // SAFETY: the set is plain integers, and the kernel fills in no more than its size.
+    unsafe {
+        let mut cores: libc::cpu_set_t = std::mem::zeroed();
+        if libc::sched_getaffinity(0, size_of_val(&cores), &raw mut cores) == 0 {
+            ring.submitter().register_iowq_aff(&cores).ok();
+        }
+    }
+    Ok(ring)
+}
+
 impl Ring {
     /// Completions show up in `registry` as `token`. The event needs no handling.
     pub fn new(
@@ -94,7 +113,7 @@ impl Ring {
         registry: &Registry,
         token: Token,
     ) -> io::Result<Self> {
-        let ring = IoUring::new(MAX_IN_FLIGHT as u32)?;
+        let ring = set_up()?;
         if !ring.params().is_feature_rw_cur_pos() {
             return Err(io::Error::other("this kernel's io_uring has no plain read and write"));
         }
@@ -217,6 +236,10 @@ impl Device for Ring {
     }
 
     fn reap(&mut self) -> Option<Completion> {
+        // Any system call posts the completions that wait. If this one fails, the flag stays set.
+        if self.ring.submission().taskrun() {
+            self.ring.submit().ok();
+        }
         while let Some(entry) = { self.ring.completion().next() } {
             let result = usize::try_from(entry.result()).map_err(|_| -entry.result());
             match entry.user_data() {

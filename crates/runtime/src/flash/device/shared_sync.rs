@@ -1,12 +1,13 @@
-//! One sync for many writes, on a drive that must flush its cache to make any of them durable.
+//! One sync for many writes to a file whose drive must flush its cache to make any of them durable.
 //!
-//! For such a drive the kernel gives each synchronous write a thread to wait for a flush in, and
-//! in a burst the writes queue for those threads longer than for the drive.
+//! For such a file the kernel gives each synchronous write a thread to wait for a flush in, and
+//! in a burst the writes queue for those threads longer than for the drive. A block device needs none
+//! of this: the block layer shares its flushes by itself, and with no thread.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -99,11 +100,10 @@ impl SharedSync {
     }
 }
 
-/// Whether `file`'s drive has a volatile cache, and no way to write past it. It decides only how
-/// writes are made durable, so a wrong answer costs time and nothing else.
-pub fn needs_flushes(file: &File) -> bool {
-    let Ok(meta) = file.metadata() else { return false };
-    let number = if meta.file_type().is_block_device() { meta.rdev() } else { meta.dev() };
+/// Whether the drive under a regular file says that it has no volatile cache, or can write past it.
+/// It decides only how writes are made durable, so a wrong answer costs time and nothing else.
+pub fn needs_no_flushes(file: &File) -> bool {
+    let Ok(number) = file.metadata().map(|meta| meta.dev()) else { return false };
     let (major, minor) = (rustix::fs::major(number), rustix::fs::minor(number));
     // A partition's queue is its parent's.
     ["queue", "../queue"].into_iter().any(|queue| {
@@ -111,7 +111,7 @@ pub fn needs_flushes(file: &File) -> bool {
             let path = format!("/sys/dev/block/{major}:{minor}/{queue}/{name}");
             fs::read_to_string(path).is_ok_and(|text| text.trim() == value)
         };
-        is("write_cache", "write back") && is("fua", "0")
+        is("write_cache", "write through") || is("fua", "1")
     })
 }
 
