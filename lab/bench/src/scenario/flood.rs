@@ -199,16 +199,18 @@ fn watch_memory(control: &Control<'_>, cluster: &Cluster, end: f64) -> Result<u6
 
 /// Shows that every kind of guest got on, and so that the load was what it should be.
 fn add_throughputs(figures: &mut Figures, record: &Record) {
-    for (name, role) in [
-        ("cold_read_megabytes_per_second", ColdReader),
-        ("fragment_read_megabytes_per_second", FragmentReader),
-        ("failed_over_megabytes_per_second", FailedOver),
-        ("large_write_megabytes_per_second", LargeWriter),
-        ("small_write_megabytes_per_second", SmallWriter),
+    for (rate, wait, role) in [
+        ("cold_read_megabytes_per_second", "cold_read_longest_us", ColdReader),
+        ("fragment_read_megabytes_per_second", "fragment_read_longest_us", FragmentReader),
+        ("failed_over_megabytes_per_second", "failed_over_longest_us", FailedOver),
+        ("large_write_megabytes_per_second", "flat_out_large_write_longest_us", LargeWriter),
+        ("small_write_megabytes_per_second", "flat_out_small_write_longest_us", SmallWriter),
     ] {
-        let done = record.of(|seat| Role::of(seat) == role).filter(|it| it.fate == Fate::Done);
+        let requests = || record.of(|seat| Role::of(seat) == role);
+        let done = requests().filter(|it| it.fate == Fate::Done);
         let sectors: u64 = done.map(|sample| u64::from(sample.sectors)).sum();
-        figures.set(name, sectors as f64 * 512.0 / 1e6 / record.seconds());
+        figures.set(rate, sectors as f64 * 512.0 / 1e6 / record.seconds());
+        figures.set(wait, Summary::of_samples(requests()).max);
     }
 }
 
