@@ -17,6 +17,7 @@ use tandem_log::DiskId;
 use crate::holder::{CopyPace, FlashStatus, Recovery, SegmentPool};
 use crate::ledger::LedgerState;
 use crate::node::Totals;
+use crate::owner::Unanswered;
 use crate::{MAX_SHARDS, shard_of};
 
 /// One thread's part of a host, and its handle on what the parts share.
@@ -25,7 +26,7 @@ pub struct Shard {
     common: Arc<Common>,
     must_wake_others: Cell<bool>,
     /// What its disks have sent to their mirrors and still wait for.
-    pub(crate) unanswered_bytes: [Cell<u64>; 2],
+    pub(crate) unanswered: [Unanswered; 2],
 }
 
 /// What a host's shards share. Each lock is held for a few instructions, and never with another.
@@ -79,7 +80,7 @@ impl Shard {
             index,
             common: common.clone(),
             must_wake_others: false.into(),
-            unanswered_bytes: Default::default(),
+            unanswered: Default::default(),
         };
         (0..count).map(shard).collect()
     }

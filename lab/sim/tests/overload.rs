@@ -188,6 +188,41 @@ fn link_backlog_of_deep_writers(link_bytes_per_second: u64) -> Verdict<Duration>
     most(&mut world, &writes, |world| world.link_backlog(OWNER))
 }
 
+/// How many times as long as its link needs for the data a flood of 40 disks takes, and how much of
+/// it goes to the array journal. Each disk writes 2 MiB at once, and has a standby.
+fn flood(link_bytes_per_second: u64, write_sectors: u64) -> Verdict<(f64, u64)> {
+    let mut layout = Layout::plain(3);
+    layout.speeds.link_bytes_per_second = link_bytes_per_second;
+    layout.disks = (1..=40).map(|number| DiskLayout::new(number, 4 << 20)).collect();
+    layout.disks.iter_mut().for_each(|disk| disk.spec.volume.journal_bytes = 8 << 20);
+    for host in &mut layout.hosts {
+        host.geometry.segments = 4096;
+        (host.tuning.hold, host.tuning.scrub_bytes_per_second) = (secs(3600), 0);
+    }
+    let mut world = World::new(layout, 1);
+    (1..=40).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
+    world.run_for(secs(1))?;
+    let starts = (0..2 * MIB).step_by(write_sectors as usize);
+    let writes = starts.map(|start| Ask::Write(start..start + write_sectors));
+    let writes = (1..=40).flat_map(|disk| ask(&mut world, DiskId(disk), writes.clone()));
+    let (writes, start): (Vec<_>, _) = (writes.collect(), world.now());
+    most(&mut world, &writes, |_| ())?;
+    let least_seconds = (80 << 20) as f64 / link_bytes_per_second as f64;
+    let slowness = (world.now() - start).as_secs_f64() / least_seconds;
+    Ok((slowness, world.report(OWNER)?.expect("the host runs").counters.journal_bytes))
+}
+
+#[test]
+fn a_flooded_link_carries_little_twice_at_any_speed_down_to_100_megabits() -> Verdict {
+    for speed in [125_000_000, 37_000_000, 12_000_000] {
+        for write_sectors in [32, MIB / 2] {
+            let (slowness, journaled) = flood(speed, write_sectors)?;
+            assert!(slowness < 1.5 && journaled == 0, "{speed}: {slowness}, {journaled}");
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn deep_misses_at_a_slow_array_do_not_time_out_in_their_own_queue() -> Verdict {
     let mut world = attached(|it| it.speeds.array_ops_per_second = 20)?;

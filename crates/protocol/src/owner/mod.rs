@@ -39,6 +39,7 @@ pub use self::index::{NotLoaded, OwnerIndex};
 pub use self::inventory::SealReply;
 pub use self::journal::JournalDamage;
 pub use self::read::{SLICE_SECTORS, read_urgency};
+pub use self::send_window::Unanswered;
 pub use self::superblock::JournalSuperblock;
 use crate::disk::Disk;
 use crate::journal::Journal;

@@ -1,7 +1,11 @@
 //! How much all of a shard's disks may have on its way to their mirrors.
 //!
 //! Each disk has a window of its own too, but dozens of those are more than a slow link can queue.
+//!
+//! The disks also share what they learn of that queue. A record that only waits in it is not late:
+//! sending it to a standby, to the array journal or again would lengthen the queue that holds it up.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -15,8 +19,23 @@ pub enum Traffic {
     Drafts,
 }
 
-/// The time for a byte on a link of 1 Gbit/s that also carries hedges and destage.
-const NANOSECONDS_PER_BYTE: u64 = 40;
+/// While answers take longer than this, disks have only their reserves on their way.
+const LONGEST_QUEUE: Duration = Duration::from_millis(50);
+/// An answer that took longer says that something paused, and not how long the queue is.
+const LONGEST_DELAY: Duration = Duration::from_secs(1);
+/// The time for a byte on a link of 1 Gbit/s that also carries hedges and destage. A record is never
+/// sent again sooner than such a link would have taken, in case its mirror has merely paused.
+const USUAL_NANOSECONDS_PER_BYTE: u64 = 40;
+/// No queue explains a longer wait than this for each byte in it, whatever answers have lately taken.
+const MOST_NANOSECONDS_PER_BYTE: u64 = 500;
+
+/// One kind of traffic that a shard's disks have sent to their mirrors, and still wait for.
+#[derive(Default)]
+pub struct Unanswered {
+    bytes: Cell<u64>,
+    /// How long answers spend on the links. It rises at once, so that it keeps up with a burst.
+    delay: Cell<Duration>,
+}
 
 /// One disk's part in the shard's window. Dropping it frees that part.
 pub struct SendWindow {
@@ -30,29 +49,46 @@ impl SendWindow {
         Self { shard, traffic, counted_bytes: 0 }
     }
 
+    fn shared(&self) -> &Unanswered {
+        &self.shard.unanswered[self.traffic as usize]
+    }
+
     /// Whether a disk that has `own_bytes` on their way may send more. One that may not is sure to
     /// get an answer for some of its own, so no other disk has to wake it.
     pub fn has_room(&self, own_bytes: u64) -> bool {
-        let others_bytes =
-            self.shard.unanswered_bytes[self.traffic as usize].get() - self.counted_bytes;
+        let Unanswered { bytes, delay } = self.shared();
         let (reserve_bytes, window_bytes) = match self.traffic {
             Traffic::Records => (SEND_RESERVE_BYTES, SEND_WINDOW_BYTES),
             Traffic::Drafts => (1, SHARD_STAGING_WINDOW_BYTES),
         };
-        own_bytes < reserve_bytes || others_bytes + own_bytes < window_bytes
+        own_bytes < reserve_bytes
+            || (bytes.get() - self.counted_bytes + own_bytes < window_bytes
+                && delay.get() < LONGEST_QUEUE)
     }
 
-    /// How long a record may just be waiting behind the shard's others. Sending it again sooner, or
-    /// to the array journal, would only add to the queue that made it late.
+    /// An answer has come after this long on the links, there and back.
+    pub fn answered_after(&self, took: Duration) {
+        self.shared().delay.update(|delay| took.min(LONGEST_DELAY).max(delay - delay / 8));
+    }
+
+    /// How long something may just be waiting behind the rest that the shard has sent.
     pub fn queueing_time(&self) -> Duration {
-        let bytes: u64 = self.shard.unanswered_bytes.iter().map(std::cell::Cell::get).sum();
-        Duration::from_nanos(bytes * NANOSECONDS_PER_BYTE)
+        (self.shared().delay.get() * 2).min(self.time_for_all(MOST_NANOSECONDS_PER_BYTE))
+    }
+
+    /// How long a record waits, at the least, before it is sent again.
+    pub fn resend_delay(&self) -> Duration {
+        (self.queueing_time() * 2).max(self.time_for_all(USUAL_NANOSECONDS_PER_BYTE))
+    }
+
+    fn time_for_all(&self, nanoseconds_per_byte: u64) -> Duration {
+        let bytes: u64 = self.shard.unanswered.iter().map(|it| it.bytes.get()).sum();
+        Duration::from_nanos(bytes * nanoseconds_per_byte)
     }
 
     /// Tells the other disks how much this one has on its way now.
     pub fn set(&mut self, own_bytes: u64) {
-        self.shard.unanswered_bytes[self.traffic as usize]
-            .update(|all| all - self.counted_bytes + own_bytes);
+        self.shared().bytes.update(|all| all - self.counted_bytes + own_bytes);
         self.counted_bytes = own_bytes;
     }
 }
@@ -60,5 +96,29 @@ impl SendWindow {
 impl Drop for SendWindow {
     fn drop(&mut self) {
         self.set(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_answers_close_the_window_to_the_reserve_until_quick_ones_come() {
+        let window = SendWindow::new(Rc::new(Shard::only()), Traffic::Records);
+        window.answered_after(Duration::from_secs(60));
+        assert!(window.has_room(SEND_RESERVE_BYTES - 1) && !window.has_room(SEND_RESERVE_BYTES));
+        (0..25).for_each(|_| window.answered_after(Duration::from_micros(100)));
+        assert!(window.has_room(SEND_RESERVE_BYTES));
+    }
+
+    #[test]
+    fn a_slow_answer_of_long_ago_does_not_keep_a_lone_record_from_its_standby() {
+        let mut window = SendWindow::new(Rc::new(Shard::only()), Traffic::Records);
+        window.answered_after(Duration::from_millis(300));
+        window.set(4608);
+        assert!(window.queueing_time() < Duration::from_millis(3));
+        window.set(SEND_WINDOW_BYTES);
+        assert_eq!(window.queueing_time(), Duration::from_millis(600));
     }
 }

@@ -322,6 +322,9 @@ impl WritePath<'_> {
         if let Some(member) =
             self.state.replicas.acknowledged(from, asked.at, now, !seqs.is_empty())
         {
+            if !seqs.is_empty() && self.state.replicas.is_active(member) {
+                self.state.send_window.answered_after((now - asked.at).saturating_sub(took));
+            }
             self.owner.lease.renewed.notify();
             self.state.commits.mark_acknowledged(&seqs, member);
             self.commit();
@@ -438,6 +441,9 @@ impl WritePath<'_> {
     pub fn draft_confirmed(&mut self, from: Identity, asked: AppendContext, id: DraftId) {
         let member = self.state.replicas.member(from).filter(|_| asked.epoch == self.owner.epoch);
         if let Some(member) = member {
+            if self.state.replicas.is_active(member) {
+                self.state.draft_window.answered_after(self.node.now() - asked.at);
+            }
             self.state.staging.confirm(id, member, asked.at, self.node.now());
             self.admit_soon();
         }
@@ -446,15 +452,16 @@ impl WritePath<'_> {
     /// Whether the next record of a large write may be admitted. While its draft is on its way, this
     /// sets the alarm for when that will be late.
     fn large_may_go(&self) -> bool {
-        let (WriteState { admission, staging, replicas, .. }, now) =
+        let (WriteState { admission, staging, replicas, draft_window, .. }, now) =
             (&*self.state, self.node.now());
         let mut window_bytes = UNSTAGED_WINDOW_BYTES;
         if let Some(next) = staging.oldest().filter(|_| self.can_stage()) {
+            let late_at = staging.late_at(next, draft_window.queueing_time());
             if replicas.is_enough(self.node, next.holders(now)) {
                 window_bytes = self.node.tuning.large_write_window_bytes.max(1);
-            } else if now < staging.late_at(next) {
+            } else if now < late_at {
                 self.probe(|| Probe::Held(Hold::Draft));
-                self.owner.alarm.set(staging.late_at(next));
+                self.owner.alarm.set(late_at);
                 return false;
             }
         }
@@ -474,9 +481,7 @@ impl WritePath<'_> {
     /// Sets the alarm for when the oldest record will be late.
     fn watch_oldest(&self) {
         if let Some((oldest, journal_due)) = self.state.commits.oldest().zip(self.journal_due()) {
-            self.owner
-                .alarm
-                .set(journal_due.min(oldest.appended_at + self.state.replicas.hedge_delay()));
+            self.owner.alarm.set(journal_due.min(oldest.appended_at + self.hedge_delay()));
         } else if !self.state.admission.has_queued() {
             self.owner.alarm.clear();
         }
@@ -491,14 +496,19 @@ impl WritePath<'_> {
         Some(oldest.appended_at + if hopeless { Duration::ZERO } else { self.resend_delay() })
     }
 
+    fn hedge_delay(&self) -> Duration {
+        self.state.replicas.hedge_delay().max(self.state.send_window.queueing_time())
+    }
+
     fn resend_delay(&self) -> Duration {
-        self.state.replicas.resend_delay().max(self.state.send_window.queueing_time())
+        self.state.replicas.resend_delay().max(self.state.send_window.resend_delay())
     }
 
     /// Deals with a late record in steps: a standby first, then the journal and sending it again.
     pub fn chase_oldest(&mut self) {
         let Some(journal_due) = self.journal_due() else { return };
-        let (owner, now, resend_delay) = (self.owner, self.node.now(), self.resend_delay());
+        let (owner, now) = (self.owner, self.node.now());
+        let (hedge_delay, resend_delay) = (self.hedge_delay(), self.resend_delay());
         let WriteState { commits, replicas, .. } = &mut *self.state;
         let resend_due = |commits: &CommitQueue<_>| {
             commits.last_sent_at().expect("a record is waiting") + resend_delay
@@ -510,7 +520,7 @@ impl WritePath<'_> {
         }
         let (oldest, resend_due) =
             (commits.oldest().expect("a record is waiting"), resend_due(commits));
-        let hedge_due = oldest.appended_at + replicas.hedge_delay();
+        let hedge_due = oldest.appended_at + hedge_delay;
         if now >= hedge_due && oldest.acknowledged.len() < replicas.mirrors_needed(self.node) {
             self.node.counters.borrow_mut().hedges += u64::from(replicas.hedge(self.node));
             self.send_pending();

@@ -197,6 +197,11 @@ impl ReplicaSet {
         MemberSet(self.active.0 & members.0).len() >= self.mirrors_needed(hosts)
     }
 
+    /// Whether new records go to this member.
+    pub fn is_active(&self, member: MemberSet) -> bool {
+        self.active.has(member)
+    }
+
     /// The member that is this run of a host, if there is one.
     pub fn member(&self, identity: Identity) -> Option<MemberSet> {
         self.members.iter().find(|member| identity.is(&member.identity)).map(|member| member.bit)

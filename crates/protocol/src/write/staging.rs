@@ -106,9 +106,9 @@ impl Staging {
         self.oldest().filter(|staged| staged.write == write)
     }
 
-    /// When to stop waiting for the mirrors to confirm a draft.
-    pub fn late_at(&self, staged: &Staged) -> Time {
-        let patience = LEAST_PATIENCE.max(self.round_trip * 4);
+    /// When to stop waiting for the mirrors to confirm a draft, which may be `queueing` for so long.
+    pub fn late_at(&self, staged: &Staged, queueing: Duration) -> Time {
+        let patience = LEAST_PATIENCE.max(self.round_trip * 4).max(queueing);
         let late_at = staged.staged_at.max(self.confirmed_at) + patience;
         late_at.min(staged.staged_at + DRAFT_TRUSTED_FOR)
     }
