@@ -61,49 +61,84 @@ fn cpu_time() -> Duration {
 const THREADS: u64 = 3;
 /// Reading the thread's clock takes about as long as a write.
 const WRITES_TIMED_TOGETHER: u64 = 32;
+const LONGEST_CONTROL: Duration = Duration::from_micros(100);
 
 fn blocks(indexes: &[Index]) -> u64 {
     indexes.iter().map(|index| index.sectors() / BLOCK_SECTORS).sum()
 }
 
-/// Returns the indexes, and how many groups of writes took each number of microseconds.
-fn grow_some(seed: u64) -> (Vec<Index>, BTreeMap<u128, u64>) {
+/// How many groups took each number of microseconds.
+#[derive(Default)]
+struct GroupTimes(BTreeMap<u128, u64>);
+
+impl GroupTimes {
+    fn time(&mut self, work: impl FnOnce()) -> Duration {
+        let before = cpu_time();
+        work();
+        let took = cpu_time() - before;
+        *self.0.entry(took.as_micros()).or_default() += 1;
+        took
+    }
+
+    fn add(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(us, count)| *self.0.entry(us).or_default() += count);
+    }
+
+    fn over(&self, us: u128) -> u64 {
+        self.0.range(us..).map(|(_, count)| count).sum()
+    }
+
+    fn total_us(&self) -> u64 {
+        self.0.iter().map(|(us, count)| *us as u64 * count).sum()
+    }
+
+    fn print(&self, what: &str) {
+        let (longest, seconds) = (self.0.keys().max().unwrap_or(&0), self.total_us() / 1_000_000);
+        println!(
+            "  {what}, {seconds} s in all: {} over 1 ms, longest {longest} µs",
+            self.over(1000)
+        );
+    }
+}
+
+/// Returns the indexes, the times of groups of writes, and those of a control that follows each.
+/// The control only reads the clock for as long, so its pauses are all the machine's.
+fn grow_some(seed: u64) -> (Vec<Index>, [GroupTimes; 2]) {
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut indexes: Vec<_> = (0..DISKS / THREADS).map(|_| Index::default()).collect();
-    let (mut seq, mut times) = (Seq(0), BTreeMap::new());
+    let (mut seq, [mut writes, mut control]) = (Seq(0), <[GroupTimes; 2]>::default());
     while blocks(&indexes) < FLASH_BYTES / BLOCK_BYTES / THREADS {
-        let before = cpu_time();
-        for _ in 0..WRITES_TIMED_TOGETHER {
-            let (meta, disk) = (random_write(seq, &mut rng), rng.usize(..indexes.len()));
-            indexes[disk].apply(&meta);
-            seq = meta.seqs.end;
-        }
-        *times.entry((cpu_time() - before).as_micros()).or_default() += 1;
+        let took = writes.time(|| {
+            for _ in 0..WRITES_TIMED_TOGETHER {
+                let (meta, disk) = (random_write(seq, &mut rng), rng.usize(..indexes.len()));
+                indexes[disk].apply(&meta);
+                seq = meta.seqs.end;
+            }
+        });
+        let end = Instant::now() + took.min(LONGEST_CONTROL);
+        control.time(|| while Instant::now() < end {});
     }
-    (indexes, times)
+    (indexes, [writes, control])
 }
 
 fn grow_index() {
     let threads: Vec<_> = (0..THREADS).map(|n| std::thread::spawn(move || grow_some(n))).collect();
-    let (mut indexes, mut times) = (Vec::new(), Vec::new());
-    for (some, their_times) in threads.into_iter().map(|it| it.join().expect("it ran")) {
+    let (mut indexes, [mut writes, mut control]) = (Vec::new(), <[GroupTimes; 2]>::default());
+    for thread in threads {
+        let (some, [their_writes, their_control]) = thread.join().expect("it ran");
         indexes.extend(some);
-        times.extend(their_times);
+        writes.add(their_writes);
+        control.add(their_control);
     }
     let each = |bytes: u64| bytes as f64 / blocks(&indexes) as f64;
     let counted = indexes.iter().map(Index::memory_bytes).sum();
-    let over = |us| times.iter().filter(|it| it.0 >= us).map(|(_, count)| count).sum::<u64>();
-    let total_us: u64 = times.iter().map(|(us, count)| *us as u64 * count).sum();
-    let writes = over(0) * WRITES_TIMED_TOGETHER;
-    println!("an index of {} random blocks, from {writes} writes", blocks(&indexes));
+    let count = writes.over(0) * WRITES_TIMED_TOGETHER;
+    println!("an index of {} random blocks, from {count} writes", blocks(&indexes));
     println!("  bytes a block, by its own count: {:.2}", each(counted));
     println!("  bytes a block, of the whole process: {:.2}", each(memory("VmHWM")));
-    println!("  mean CPU time of a write: {} ns", total_us * 1000 / writes);
-    println!(
-        "  longest for {WRITES_TIMED_TOGETHER} writes: {} µs",
-        times.iter().max().map_or(0, |it| it.0)
-    );
-    println!("  over 1 ms: {} of {} such groups", over(1000), over(0));
+    println!("  mean CPU time of a write: {} ns", writes.total_us() * 1000 / count);
+    writes.print(&format!("groups of {WRITES_TIMED_TOGETHER} writes"));
+    control.print("a control that touches no memory");
 }
 
 /// A host's flash after a crash, and its disks' entries.
