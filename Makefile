@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos power-cuts flood migrations restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos power-cuts flood migrations paths restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -71,6 +71,9 @@ power-cuts: build ## Play every fault scenario and random faults on io_uring, wi
 
 migrations: deps ## Migrate real guests 100 times while daemons are killed; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture a_hundred_migrations
+
+paths: deps ## Fail the active one of two iSCSI portals twenty times under load, and time guests' waits
+	cargo test --locked --package tandem-e2e --test arrays -- --ignored --nocapture paths::
 
 restarts: deps ## Restart the source's daemon in 50 long migrations, and time guests' waits; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture fifty_long_migrations

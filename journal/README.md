@@ -47,6 +47,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [stuck-daemon.md](stuck-daemon.md): telling a stuck thread from a slow device or a pause, and starting without flash.
 - [keys.md](keys.md): revoking a host's key, why etcd's own permissions would not do, and how a retired host comes back.
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
+- [iscsi-paths.md](iscsi-paths.md): several portals with one active path, and noticing a controller that has hung.
 - [giving-space-back.md](giving-space-back.md): trims that free a thin LUN, and still read as zeros.
 - [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.
 - [volume-identity.md](volume-identity.md): knowing a volume by what it is, and what `disk add` may overwrite.

@@ -76,6 +76,11 @@ impl ArrayAdmin {
         self.of(volume)?.adopt(journal, allow_preempt_without_abort).await
     }
 
+    /// Checks that each of a volume's portals leads to it, and is under the same fence. It changes nothing.
+    pub async fn check_paths(&self, volume: &Volume) -> Result<(), AdminError> {
+        self.of(volume)?.check_paths().await
+    }
+
     /// Reads what a disk of `disk_bytes` on an adopted volume would overwrite, and returns what is
     /// neither zeros nor left there by an earlier disk of that size.
     pub async fn find_foreign_data(

@@ -24,6 +24,21 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// The URI to keep in the registry, with its password and options.
     fn to_stored(&self) -> String;
 
+    /// The paths to the volume, if Tandem chooses among them.
+    fn portals(&self) -> &[String] {
+        &[]
+    }
+
+    /// The same URI, with these further portals in place of any that it has.
+    fn with_portals(&self, _portals: &[String]) -> Result<String, BadUri> {
+        Err(BadUri("is not a LUN's, and only those have portals"))
+    }
+
+    /// Checks that each of the volume's paths leads to it, and is under the same fence.
+    async fn check_paths(&self) -> Result<(), AdminError> {
+        Ok(())
+    }
+
     /// Prepares a host's use of the volume under `token`. The first request will be its fence.
     fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session>;
 

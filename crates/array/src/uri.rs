@@ -11,6 +11,7 @@ use crate::{ClientOptions, backend};
 pub struct VolumeUri {
     stored: String,
     shown: String,
+    portals: Vec<String>,
 }
 
 /// The text is not a volume's URI. It is not quoted, since it may hold a password.
@@ -26,6 +27,16 @@ impl VolumeUri {
         format!("tandem://{address}/{name}").parse()
     }
 
+    /// A LUN's portals, the first included. Other volumes have none.
+    pub fn portals(&self) -> &[String] {
+        &self.portals
+    }
+
+    /// The same LUN, with these further portals in place of any that it has.
+    pub fn with_portals(&self, portals: &[String]) -> Result<Self, BadUri> {
+        backend::open(&self.stored, None, &ClientOptions::default())?.with_portals(portals)?.parse()
+    }
+
     /// The text to keep in the registry. Unlike `to_string`, it includes any password and options.
     pub fn to_stored(&self) -> String {
         self.stored.clone()
@@ -37,7 +48,11 @@ impl FromStr for VolumeUri {
 
     fn from_str(uri: &str) -> Result<Self, BadUri> {
         let backend = backend::open(uri, None, &ClientOptions::default())?;
-        Ok(Self { stored: backend.to_stored(), shown: backend.to_string() })
+        Ok(Self {
+            stored: backend.to_stored(),
+            shown: backend.to_string(),
+            portals: backend.portals().to_vec(),
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use common::{Array, Host, block_on, is_broken, token, write};
 use tandem_array::{AdminError, Adopted, ArrayAdmin, ClientOptions};
-use tandem_cluster::harness::{San, Valve, wait_until};
+use tandem_cluster::harness::{Cable, CableFault, San, Valve, wait_until};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, Volume};
 
@@ -252,4 +252,91 @@ fn a_trim_reads_as_zeros_on_a_target_that_unmaps_less_than_it_says() {
     let trim = ArrayOp::Zero { offset: 0, len: 1 << 20, unmap: true, durable: false };
     host.run(token(1, 0), trim).unwrap();
     assert!(host.read(token(1, 0), 0, 1 << 20).iter().all(|byte| *byte == 0));
+}
+
+/// Adds a LUN as `disk add` does, and checks that a host's write reaches its file.
+fn add_and_write(san: &San, uri: &str) -> Volume {
+    let identity = block_on(admin().inspect(&uri.parse().unwrap())).unwrap().identity;
+    let volume = Volume { uri: uri.into(), identity: Some(identity), journal_bytes: JOURNAL_BYTES };
+    let volume = block_on(admin().adopt(&volume, DISK_BYTES, true)).unwrap().volume;
+    let mut host = Host::on(volume.clone(), ClientOptions::default());
+    host.fence(token(1, 0));
+    host.run(token(1, 0), write(0, 7, 512)).unwrap();
+    host.run(token(1, 0), ArrayOp::Flush).unwrap();
+    assert!(std::fs::read(san.lun_path()).unwrap().starts_with(&[7; 512]));
+    volume
+}
+
+#[test]
+fn a_lun_numbered_above_255_is_found_however_its_target_spells_that() {
+    for start in [San::tgt_numbered, San::lio_numbered] {
+        let san = start(16383, LUN_BYTES).unwrap();
+        add_and_write(&san, &san.uri());
+    }
+}
+
+#[test]
+fn a_high_number_that_is_not_mapped_is_not_taken_for_a_low_one() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let uri = san.uri().strip_suffix('1').unwrap().to_owned() + "257";
+    assert!(refusal(adopt(&uri, true)).contains("no LUN 257"));
+}
+
+/// Answers every login with a redirection to `next`, or else to itself. `detail` is 1 for a
+/// temporary move, and 2 for a permanent one.
+fn redirector(next: Option<SocketAddr>, detail: u8) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let mut keys = format!("TargetAddress={},1\0", next.unwrap_or(address)).into_bytes();
+    let length = (keys.len() as u32).to_be_bytes();
+    keys.resize(keys.len().next_multiple_of(4), 0);
+    let redirect = move |mut initiator: TcpStream| {
+        let (mut request, mut answer) = ([0; 48], [0; 48]);
+        initiator.read_exact(&mut request)?;
+        (answer[0], answer[36], answer[37]) = (0x23, 1, detail);
+        answer[4..8].copy_from_slice(&length);
+        answer[8..20].copy_from_slice(&request[8..20]);
+        initiator.write_all(&[&answer[..], &keys].concat())?;
+        io::copy(&mut initiator, &mut io::sink())
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(redirect(it))));
+    address
+}
+
+#[test]
+fn a_login_follows_redirections_but_not_for_ever() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    add_and_write(&san, &san.uri_at(redirector(Some(redirector(Some(san.portal()), 2)), 1)));
+    let circle = adopt(&san.uri_at(redirector(None, 1)), true).unwrap_err();
+    assert!(circle.to_string().contains("keeps redirecting"), "{circle}");
+}
+
+#[test]
+fn a_portal_that_is_down_silent_or_on_standby_is_passed_over() {
+    let san = San::lio(LUN_BYTES).unwrap();
+    let cable = Cable::new(san.portal()).unwrap();
+    let (first, last) = (san.uri_at(san.standby_portal()), san.second_portal());
+    let volume = add_and_write(&san, &format!("{first}?portal={}&portal={last}", cable.address()));
+    let mut host = Host::on(volume, ClientOptions::default());
+    for (epoch, fault) in (2..).zip([CableFault::Closed, CableFault::Cut, CableFault::Silent]) {
+        cable.fail(fault).unwrap();
+        host.fence(token(epoch, 0));
+        assert!(host.read(token(epoch, 0), 0, 512) == [7; 512][..]);
+        cable.mend();
+    }
+}
+
+#[test]
+fn a_portal_of_another_array_is_refused_even_if_it_claims_the_same_identity() {
+    let [mut san, mut other] = [(); 2].map(|()| San::tgt(LUN_BYTES).unwrap());
+    san.restart_as(1).unwrap();
+    let uri = format!("{}?portal={}", san.uri(), other.portal());
+    let identity = block_on(admin().inspect(&san.uri().parse().unwrap())).unwrap().identity;
+    let volume = Volume { uri, identity: Some(identity), journal_bytes: JOURNAL_BYTES };
+    let add = || refusal(block_on(admin().adopt(&volume, DISK_BYTES, true)));
+    assert!(add().contains("it is now the LUN"));
+    other.restart_as(1).unwrap();
+    assert!(add().contains("do not show the same reservation"));
+    // No key has been left behind.
+    assert!([san, other].iter().all(|it| adopt(&it.uri(), true).is_ok()));
 }

@@ -31,6 +31,9 @@ pub enum Command {
         /// iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, or tandem://HOST:PORT/NAME or NAME.raw on the test array
         #[arg(long, value_name = "URI")]
         volume: String,
+        /// A further path to the LUN; give it once for each
+        #[arg(long, value_name = "HOST:PORT")]
+        portal: Vec<String>,
         /// How much of the volume is the disk. The 64M after that become its journal. Required
         #[arg(long, value_parser = parse_size)]
         size: Option<u64>,
@@ -170,6 +173,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
         Command::Add {
             disk,
             volume,
+            portal,
             size,
             allow_preempt_without_abort,
             force,
@@ -183,8 +187,9 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
                     .or(accept_loss.then_some(ForgottenDisk::AcceptLoss)),
             };
             let disk = disk.into();
-            let (spec, warnings) =
-                act(global, CHANGE_LIMIT, async |it| it.add(&disk, &volume, size, risks).await)?;
+            let (spec, warnings) = act(global, CHANGE_LIMIT, async |it| {
+                it.add(&disk, &volume, &portal, size, risks).await
+            })?;
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             print_spec(global, &spec)
         }

@@ -87,25 +87,36 @@ fn fail_over_migration_and_drain_work_on_lio() -> Result<()> {
 
 #[test]
 fn an_owner_paused_in_mid_destage_cannot_change_the_lun_after_a_takeover() -> Result<()> {
-    let (san, cluster) = (San::lio(LUN_BYTES)?, cluster()?);
+    pause_in_mid_destage_and_take_over(false)
+}
+
+#[test]
+fn an_owner_paused_in_mid_destage_on_one_path_cannot_change_the_lun_after_a_takeover_on_the_other()
+-> Result<()> {
+    pause_in_mid_destage_and_take_over(true)
+}
+
+fn pause_in_mid_destage_and_take_over(has_second_path: bool) -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("128M");
+    let (san, cluster) = (San::lio(LUN_BYTES)?, builder.set("hold", "1h").up()?);
     let valve = Valve::new(san.portal())?;
-    let uri = san.uri().replace(&san.portal().to_string(), &valve.address().to_string());
-    cluster.run(&add(&uri, &[]))?;
+    let second_path = ["--portal", &san.second_portal().to_string()];
+    cluster.run(&add(
+        &san.uri_at(valve.address()),
+        if has_second_path { &second_path } else { &[] },
+    ))?;
     let mut stale = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
-    // A drain ends with the superblock written. If the valve caught that write instead, the session
-    // could time out before destage began, and no other could be opened.
-    stale.write(0, &[9; 4096])?;
-    cluster.run(&["disk", "drain", "vm"])?;
-    let earlier_writes = cluster.show("vm")?.array_writes;
-    assert!(earlier_writes > Some(0));
-    // The valve keeps the owner's writes on their way for as long as it is paused.
-    valve.allow(0);
     write_image(&mut stale, 1)?;
+    // Only destage sends this much, so the valve shuts on its writes, and keeps them on their way for
+    // as long as the owner is paused.
+    valve.allow(PIECE_BYTES);
     let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
-    wait_until("destage", || cluster.show("vm").is_ok_and(|it| it.array_writes > earlier_writes))?;
+    wait_until("destage", || valve.is_holding())?;
     cluster.pause("h1")?;
     drain.kill().and_then(|()| drain.wait())?;
-    valve.spare_new_connections();
+    if !has_second_path {
+        valve.spare_new_connections();
+    }
 
     let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
     assert!(reads_as(&mut guest, 1)?);

@@ -83,6 +83,10 @@ impl NewDisk {
             ("number of copies", self.copies != spec.copies),
             ("policy", self.policy != spec.policy),
             ("volume", spec.volume.uri.parse().map(place) != Ok(uri.to_string())),
+            (
+                "set of portals",
+                spec.volume.uri.parse().is_ok_and(|it: VolumeUri| it.portals() != uri.portals()),
+            ),
         ];
         match differences.into_iter().find(|(_, differs)| *differs) {
             Some((field, _)) => Err(Error::Different { name: spec.name, field }),
@@ -138,11 +142,15 @@ impl Operator {
         &self,
         new: &NewDisk,
         volume: &str,
+        portals: &[String],
         size_bytes: Option<u64>,
         accepted: AddRisks,
     ) -> Result<(DiskSpec, Vec<String>)> {
         new.check(size_bytes)?;
-        let (uri, array, mut warnings) = (self.locate(volume)?, self.array(), Vec::new());
+        let (mut uri, array, mut warnings) = (self.locate(volume)?, self.array(), Vec::new());
+        if !portals.is_empty() {
+            uri = uri.with_portals(portals)?;
+        }
         let spec = self.register(new, &uri, size_bytes, async || {
             let entry =
                 new.entry(&uri, self.ask_array(|| array.inspect(&uri)).await?, size_bytes)?;

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use super::library::{self, Handle, Libiscsi, Task};
 use super::scsi::{Command, Fault, Sense, Transfer};
-use super::uri::Lun;
+use super::uri::{Lun, with_port};
 
 /// Resolves when a step ends. It is dropped unresolved if the context is.
 pub(super) type Completion = oneshot::Receiver<Result<Bytes, Fault>>;
@@ -27,7 +27,8 @@ type Finished = RefCell<Vec<(*mut Task, c_int)>>;
 pub(super) struct Context {
     api: &'static Libiscsi,
     handle: Handle,
-    lun: c_int,
+    /// The first two bytes of each command's LUN field.
+    pub(super) address: u16,
     /// On the heap, since libiscsi keeps its address.
     finished: Rc<Finished>,
     setup: Option<Completer>,
@@ -75,8 +76,7 @@ impl Context {
             return Err(Fault::Lost("libiscsi cannot make a context".into()));
         }
         let (finished, running, failed) = Default::default();
-        let this =
-            Self { api, handle, lun: lun.number.into(), finished, setup: None, running, failed };
+        let this = Self { api, handle, address: 0, finished, setup: None, running, failed };
         // SAFETY: the handle is live, and these copy their strings.
         unsafe {
             // A new connection would resend writes, and hide that the target may have restarted.
@@ -151,11 +151,23 @@ impl Context {
                 }
             })?;
             let send = api.iscsi_scsi_command_async;
-            self.check(send(self.handle, self.lun, task, on_command, null_mut(), self.list()))?;
+            self.check(send(
+                self.handle,
+                self.address.into(),
+                task,
+                on_command,
+                null_mut(),
+                self.list(),
+            ))?;
         }
         let (completer, completion) = oneshot::channel();
         self.running.insert(task, (buffers, completer));
         Ok(completion)
+    }
+
+    /// Whether the target owes an answer.
+    pub(super) fn is_waiting(&self) -> bool {
+        self.setup.is_some() || !self.running.is_empty()
     }
 
     /// What to poll the socket for.
@@ -181,6 +193,12 @@ impl Context {
     }
 
     fn finish(&mut self, task: *mut Task, status: c_int) -> Result<(), Fault> {
+        if task.is_null()
+            && status != 0
+            && let Some(portal) = self.redirection(status)
+        {
+            return Err(Fault::Redirected(portal));
+        }
         // Anything wider than a SCSI status is libiscsi giving up.
         let status = u8::try_from(status).map_err(|_| self.last_error())?;
         let Some((mut buffers, completer)) = self.running.remove(&task) else {
@@ -214,6 +232,19 @@ impl Context {
         };
         let _ = completer.send(result);
         Ok(())
+    }
+
+    /// Where the target has sent a login that ended with `status`.
+    fn redirection(&self, status: c_int) -> Option<String> {
+        // libiscsi takes a permanent move for a failure, and gives its code only in the text.
+        let is_permanent = || self.last_error().to_string().ends_with("(258)");
+        if status != library::STATUS_REDIRECT && !is_permanent() {
+            return None;
+        }
+        // SAFETY: it returns a terminated string inside the live context.
+        let address = unsafe { CStr::from_ptr((self.api.iscsi_get_target_address)(self.handle)) };
+        // The portal group's tag follows a comma.
+        address.to_str().ok()?.split(',').next().filter(|it| !it.is_empty()).map(with_port)
     }
 
     fn list(&self) -> *mut c_void {

@@ -4,6 +4,7 @@
 //! must do just that to fence its own old connection. So a machine has a second name, which it
 //! uses only after its first has been turned down.
 
+use super::path;
 use super::reservation::{self, Key, Registrar, Reservations};
 use super::scsi::Fault;
 use super::session::{LOOK_EVERY, Session};
@@ -14,14 +15,19 @@ const MAX_LOGINS: usize = 8;
 
 /// Logs in under this machine's usual name.
 pub(super) async fn login(lun: &Lun) -> Result<Session, Fault> {
-    Session::open(&usual_name(), lun).await
+    path::open(&usual_name(), lun, 0).await
+}
+
+/// Checks every portal, under that name.
+pub(super) async fn check_paths(lun: &Lun) -> Result<(), Fault> {
+    path::check_all(&usual_name(), lun).await
 }
 
 /// Takes the reservation for `key`, and returns the session that holds it.
 pub(super) async fn login_and_take(lun: &Lun, key: Key) -> Result<Session, Fault> {
     let mut turned_down = Vec::new();
     for suffix in ["", ".second"].into_iter().cycle().take(MAX_LOGINS) {
-        let session = Session::open(&(usual_name() + suffix), lun).await?;
+        let session = path::open(&(usual_name() + suffix), lun, key.token()?.connection).await?;
         let registrar = Registrar { session: &session, abort: lun.abort };
         // This look also keeps a host that is already fenced from leaving keys behind.
         if turned_down.is_empty() && reservation::keys_up_to(&registrar, key).await?.contains(&key)

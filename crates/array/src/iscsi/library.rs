@@ -19,6 +19,7 @@ pub(super) const TRANSFER_NONE: c_int = 0;
 pub(super) const TRANSFER_READ: c_int = 1;
 pub(super) const TRANSFER_WRITE: c_int = 2;
 pub(super) const RESIDUAL_UNDERFLOW: c_int = 1;
+pub(super) const STATUS_REDIRECT: c_int = 0x101;
 
 /// `struct iscsi_context *`.
 pub(super) type Handle = *mut c_void;
@@ -68,6 +69,7 @@ functions! {
     iscsi_create_context(*const c_char) -> Handle;
     iscsi_destroy_context(Handle) -> c_int;
     iscsi_get_error(Handle) -> *const c_char;
+    iscsi_get_target_address(Handle) -> *const c_char;
     iscsi_set_targetname(Handle, *const c_char) -> c_int;
     iscsi_set_session_type(Handle, c_int) -> c_int;
     iscsi_set_header_digest(Handle, c_int) -> c_int;

@@ -2,11 +2,13 @@
 //!
 //! Each token has a session of its own, and ends with it. [`reservation`] has the fencing rules.
 
+mod address;
 mod context;
 mod identity;
 mod initiator;
 mod library;
 mod mark;
+mod path;
 mod probe;
 mod reservation;
 mod scsi;
@@ -29,12 +31,27 @@ use self::scsi::Fault;
 use self::tenure::Tenure;
 pub(crate) use self::uri::Lun;
 use crate::backend::{Backend, Complete, HostResources, Session};
-use crate::{AdminError, Adopted, VolumeInfo, liveness, wire};
+use crate::{AdminError, Adopted, BadUri, VolumeInfo, liveness, wire};
 
 #[async_trait]
 impl Backend for Lun {
     fn to_stored(&self) -> String {
         Lun::to_stored(self)
+    }
+
+    fn portals(&self) -> &[String] {
+        &self.portals
+    }
+
+    fn with_portals(&self, portals: &[String]) -> Result<String, BadUri> {
+        let mut lun = self.clone();
+        lun.portals.truncate(1);
+        portals.iter().try_for_each(|portal| lun.add_portal(portal))?;
+        Ok(lun.to_stored())
+    }
+
+    async fn check_paths(&self) -> Result<(), AdminError> {
+        probe::check_paths(self.clone()).await
     }
 
     fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session> {

@@ -9,7 +9,7 @@ use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::{Token, Volume};
 use tokio::task::{LocalSet, spawn_blocking};
 
-use super::initiator::{login, login_and_take};
+use super::initiator::{self, login, login_and_take};
 use super::reservation::{Key, Registrar, Reservations};
 use super::scsi::{Command, Fault};
 use super::tenure::{Limits, Tenure};
@@ -32,6 +32,10 @@ pub(super) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
         Ok(VolumeInfo { identity, size_bytes, fence: Token::default() })
     })
     .await
+}
+
+pub(super) async fn check_paths(lun: Lun) -> Result<(), AdminError> {
+    on_own_thread(lun, initiator::check_paths).await
 }
 
 pub(super) async fn adopt(
@@ -120,6 +124,8 @@ async fn examine(
     mut journal: Range<u64>,
     allow_no_abort: bool,
 ) -> Result<Adopted, Fault> {
+    // Before anything is registered, in case a portal leads elsewhere.
+    initiator::check_paths(&lun).await?;
     let session = login(&lun).await?;
     let lun_bytes = Limits::read(&session).await?.size_bytes;
     if journal.end >= lun_bytes {
@@ -150,7 +156,7 @@ async fn examine(
     Ok(Adopted { volume, fence_epoch, warnings })
 }
 
-/// Has one session fence another, and leaves the LUN as it was. Returns whether the target has
+/// Has one session fence another, through the next portal if there are several, and leaves the LUN as it was. Returns whether the target has
 /// PREEMPT AND ABORT.
 async fn try_fencing(lun: &Lun) -> Result<bool, Fault> {
     let keys = Registrar { session: &login(lun).await?, abort: false }.keys().await;
@@ -168,6 +174,7 @@ async fn try_fencing(lun: &Lun) -> Result<bool, Fault> {
 
     let mut sessions = vec![take(0, false).await?];
     let trial = async {
+        initiator::check_paths(lun).await?;
         let (new, aborts) = match take(1, true).await {
             Err(Fault::Unsupported(_)) => (take(2, false).await?, false),
             taken => (taken?, true),
@@ -228,8 +235,8 @@ async fn on_own_thread<T: Send + 'static>(
     });
     result.await.unwrap_or_else(|error| Err(Fault::Lost(error.to_string()))).map_err(|fault| {
         match fault {
-            Fault::Lost(reason) => {
-                AdminError::Unreachable { address, source: std::io::Error::other(reason) }
+            Fault::Lost(_) | Fault::Standby => {
+                AdminError::Unreachable { address, source: std::io::Error::other(fault) }
             }
             fault => AdminError::Refused(format!("cannot use {address}: {fault}")),
         }

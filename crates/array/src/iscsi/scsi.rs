@@ -17,6 +17,8 @@ const DATA_PROTECT: u8 = 7;
 const ABORTED_COMMAND: u8 = 0xb;
 
 const SPACE_ALLOCATION_IN_PROGRESS: u16 = 0x0414;
+/// ALUA's states in which a port takes no I/O: in transition, standby and unavailable.
+const PORT_NOT_ACTIVE: [u16; 3] = [0x040a, 0x040b, 0x040c];
 const SPACE_ALLOCATION_FAILED: u16 = 0x2707;
 /// The response codes of sense data about an earlier command, in its two formats.
 const DEFERRED: [u8; 2] = [0x71, 0x73];
@@ -50,6 +52,11 @@ pub(super) enum Fault {
     /// The session is over.
     #[error("{0}")]
     Lost(String),
+    /// The login must be made again at this portal.
+    #[error("it redirects the login to {0}")]
+    Redirected(String),
+    #[error("the controller on this path is not active")]
+    Standby,
     #[error("it is busy")]
     Busy,
     #[error("it is reserved for another")]
@@ -93,6 +100,7 @@ impl Fault {
             (0x02, MEDIUM_ERROR) => Self::Medium(code),
             (0x02, DATA_PROTECT) if code == SPACE_ALLOCATION_FAILED => Self::NoSpace,
             (0x02, NOT_READY) if code == SPACE_ALLOCATION_IN_PROGRESS => Self::NoSpace,
+            (0x02, NOT_READY) if PORT_NOT_ACTIVE.contains(&code) => Self::Standby,
             (0x02, ILLEGAL_REQUEST) => Self::Unsupported(code),
             (0x02, UNIT_ATTENTION) => Self::Attention(code),
             (0x08 | 0x28, _) => Self::Busy,
@@ -169,6 +177,17 @@ impl Command {
         Self { cdb: vec![0x35, 0, 0, 0, 0, 0, 0, 0, 0, 0], transfer: Transfer::None }
     }
 
+    pub(super) fn test_unit_ready() -> Self {
+        Self { cdb: vec![0; 6], transfer: Transfer::None }
+    }
+
+    /// It has room for every LUN that can be addressed.
+    pub(super) fn report_luns() -> Self {
+        let len = 8 + (8u32 << 14);
+        let cdb = [&[0xa0][..], &[0; 5], &len.to_be_bytes(), &[0; 2]].concat();
+        Self { cdb, transfer: Transfer::In(len as usize) }
+    }
+
     pub(super) fn read_capacity() -> Self {
         let cdb = [&[0x9e, 0x10][..], &[0; 8], &32u32.to_be_bytes(), &[0; 2]].concat();
         Self { cdb, transfer: Transfer::In(32) }
@@ -217,12 +236,13 @@ mod tests {
     }
 
     #[test]
-    fn only_sense_data_that_leaves_a_write_in_doubt_breaks_the_connection() {
+    fn only_sense_data_that_leaves_a_write_in_doubt_or_a_path_useless_breaks_the_connection() {
         assert_eq!(error_for(0x70, MEDIUM_ERROR, 0x1100), ArrayError::Medium);
         assert_eq!(error_for(0x72, DATA_PROTECT, 0x2707), ArrayError::NoSpace);
         assert!(matches!(error_for(0x70, DATA_PROTECT, 0x2700), ArrayError::Rejected(_)));
         assert!(matches!(error_for(0x70, NOT_READY, 0x0800), ArrayError::Rejected(_)));
         assert!(matches!(error_for(0x70, ABORTED_COMMAND, 0x4705), ArrayError::Broken(_)));
+        assert!(matches!(error_for(0x70, NOT_READY, 0x040b), ArrayError::Broken(_)));
         assert!(matches!(error_for(0x71, MEDIUM_ERROR, 0x0c00), ArrayError::Broken(_)));
     }
 }

@@ -1,10 +1,10 @@
 //! One login to a LUN, as async calls. It needs a tokio `LocalSet`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -16,9 +16,9 @@ use tokio::task::{self, JoinHandle};
 use tokio::time::{interval, sleep, timeout};
 
 use super::context::{Completion, Context};
-use super::identity;
 use super::scsi::{Command, Fault};
 use super::uri::Lun;
+use super::{address, identity};
 use crate::liveness;
 
 const BUSY_PAUSE: Duration = Duration::from_millis(10);
@@ -39,13 +39,20 @@ struct Shared {
     context: RefCell<Result<Context, Fault>>,
     /// There may be something to send.
     wake: Notify,
+    /// How long the target may be silent while it owes an answer. Without it, only TCP's silence counts.
+    patience: Cell<Option<Duration>>,
 }
 
 impl Session {
-    /// Logs in, and checks that the LUN is the one expected.
-    pub(super) async fn open(initiator: &str, lun: &Lun) -> Result<Self, Fault> {
+    /// Logs in at one portal, and checks that the LUN is the one expected.
+    pub(super) async fn open(
+        initiator: &str,
+        lun: &Lun,
+        portal: &str,
+        patience: Option<Duration>,
+    ) -> Result<Self, Fault> {
         let mut context = Context::new(initiator, lun)?;
-        let portal = lookup_host(&lun.portal).await?.next();
+        let portal = lookup_host(portal).await?.next();
         let portal = portal.ok_or_else(|| Fault::Lost("its name has no address".into()))?;
         let (socket, connected) = context.connect(portal)?;
         liveness::keep_alive(socket.as_fd())?;
@@ -53,7 +60,11 @@ impl Session {
         // SAFETY: an `OwnedFd` stays open, and the same, until it is dropped.
         let socket = unsafe { AsyncFd::register(socket) }.map_err(std::io::Error::from)?;
 
-        let shared = Rc::new(Shared { context: RefCell::new(Ok(context)), wake: Notify::new() });
+        let shared = Rc::new(Shared {
+            context: RefCell::new(Ok(context)),
+            wake: Notify::new(),
+            patience: patience.into(),
+        });
         let driven = shared.clone();
         let driver = task::spawn_local(async move {
             let Err(fault) = driven.drive(socket).await;
@@ -70,8 +81,26 @@ impl Session {
                 )))
             }
             Err(fault) => Err(fault),
-            Ok(_) => identity::check(&session, lun.identity.as_ref()).await.map(|()| session),
+            Ok(_) => session.find(lun).await.map(|()| session),
         }
+    }
+
+    /// Directs all further commands to the LUN. Until then they go to LUN 0, which answers for the target.
+    async fn find(&self, lun: &Lun) -> Result<(), Fault> {
+        let address = match address::universal(lun.number) {
+            Some(address) => address,
+            None => address::reported(lun.number, &self.retry(&Command::report_luns()).await?)?,
+        };
+        self.shared.with(|context| {
+            context.address = address;
+            Ok(())
+        })?;
+        identity::check(self, lun.identity.as_ref()).await
+    }
+
+    /// Lets the target be silent for at least this long.
+    pub(super) fn be_patient_for(&self, silence: Duration) {
+        self.shared.patience.set(self.shared.patience.get().map(|usual| usual.max(silence)));
     }
 
     /// Runs a command, waiting for as long as the target is busy.
@@ -129,6 +158,8 @@ impl Shared {
 
     async fn drive(&self, socket: AsyncFd<OwnedFd>) -> Result<Infallible, Fault> {
         let mut checks = interval(liveness::CHECK_EVERY);
+        // The first check since the target last sent anything, at which it owed an answer.
+        let mut silent_since: Option<Instant> = None;
         loop {
             // libiscsi wants levels, and tokio reports edges. So `poll` decides, and tokio only
             // says when to ask again.
@@ -144,6 +175,7 @@ impl Shared {
                 if drained && ready.intersects(PollFlags::RDHUP | PollFlags::HUP) {
                     return Err(Fault::Lost("it closed the connection".into()));
                 }
+                silent_since.take_if(|_| !drained);
                 self.with(|context| context.service(ready & interest))?;
                 task::yield_now().await;
                 continue;
@@ -155,8 +187,23 @@ impl Shared {
             tokio::select! {
                 edge = socket.ready(edges) => edge?.clear_ready(),
                 () = self.wake.notified() => {}
-                _ = checks.tick() => liveness::check(socket.as_fd())?,
+                _ = checks.tick() => {
+                    liveness::check(socket.as_fd())?;
+                    self.check_silence(&mut silent_since)?;
+                }
             }
+        }
+    }
+
+    /// A controller that has hung may still acknowledge packets.
+    fn check_silence(&self, since: &mut Option<Instant>) -> Result<(), Fault> {
+        let is_waiting = self.with(|context| Ok(context.is_waiting()))?;
+        *since = is_waiting.then(|| since.unwrap_or_else(Instant::now));
+        match since.zip(self.patience.get()) {
+            Some((since, patience)) if since.elapsed() >= patience => {
+                Err(Fault::Lost(format!("this path has been silent for {patience:?}")))
+            }
+            _ => Ok(()),
         }
     }
 }

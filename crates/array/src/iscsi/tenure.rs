@@ -101,7 +101,10 @@ impl Tenure {
         };
         if let Some(sector) = lun.mark_sector {
             let offset = sector.saturating_mul(SECTOR_BYTES);
+            let started = Instant::now();
             let raised = tenure.watched(mark::raise(&tenure.session, offset, key)).await;
+            // A target whose queue is full of slow commands is silent too, and would be on any path.
+            tenure.session.be_patient_for(2 * started.elapsed());
             // If it was preempted meanwhile, that is the better reason.
             tenure.confirm().await.and(raised)?;
         }

@@ -1,12 +1,15 @@
 //! `iscsi://[USER%PASSWORD@]HOST[:PORT]/IQN/LUN`, and what `disk add` appends to it.
 
 use std::fmt;
+use std::net::SocketAddr;
 
 use tandem_protocol::VolumeId;
 
+use super::address::MAX_LUN;
 use crate::uri::{BadUri, has_port};
 
 const DEFAULT_PORT: u16 = 3260;
+const MAX_PORTALS: usize = 16;
 /// Where libiscsi's own tools look, so that a password need not be on a command line.
 const PASSWORD_VARIABLE: &str = "LIBISCSI_CHAP_PASSWORD";
 
@@ -14,9 +17,10 @@ const PASSWORD_VARIABLE: &str = "LIBISCSI_CHAP_PASSWORD";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Lun {
     pub(super) chap: Option<Chap>,
-    pub(super) portal: String,
+    /// The one in the URI's authority, and then one for each `portal=HOST[:PORT]`.
+    pub(super) portals: Vec<String>,
     pub(super) target: String,
-    pub(super) number: u8,
+    pub(super) number: u16,
     /// `abort=no` turns it off, for a target that has only plain PREEMPT.
     pub(super) abort: bool,
     /// `unmap=no` turns it off, for a target whose unmapped sectors may not read as zeros.
@@ -72,18 +76,24 @@ impl Lun {
         }
         let mut lun = Self {
             chap,
-            portal: if has_port(host) { host.to_owned() } else { format!("{host}:{DEFAULT_PORT}") },
+            portals: Vec::new(),
             target: target.to_owned(),
-            number: number.parse().map_err(|_| BadUri("needs a LUN from 0 to 255"))?,
+            number: number
+                .parse()
+                .ok()
+                .filter(|it| *it <= MAX_LUN)
+                .ok_or(BadUri("needs a LUN from 0 to 16383"))?,
             abort: true,
             unmap: true,
             mark_sector: None,
             identity,
         };
+        lun.add_portal(host)?;
         for option in options.split_terminator('&') {
             match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
                 Some(("abort", "no", _)) => lun.abort = false,
                 Some(("unmap", "no", _)) => lun.unmap = false,
+                Some(("portal", portal, _)) => lun.add_portal(portal)?,
                 Some(("mark", _, Ok(sector))) => lun.mark_sector = Some(sector),
                 _ => return Err(BadUri("has an unknown option")),
             }
@@ -91,23 +101,42 @@ impl Lun {
         Ok(lun)
     }
 
+    pub(super) fn add_portal(&mut self, text: &str) -> Result<(), BadUri> {
+        let portal = with_port(text);
+        let (host, _) = portal.rsplit_once(':').unwrap_or_default();
+        let is_name = host.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_.".contains(&c));
+        if host.is_empty() || !(is_name || portal.parse::<SocketAddr>().is_ok()) {
+            return Err(BadUri("has a portal that is not HOST or HOST:PORT"));
+        }
+        if !self.portals.contains(&portal) {
+            self.portals.push(portal);
+        }
+        (self.portals.len() <= MAX_PORTALS).then_some(()).ok_or(BadUri("has over 16 portals"))
+    }
+
     pub(super) fn to_stored(&self) -> String {
         let chap = self.chap.as_ref().map(|chap| format!("{}%{}@", chap.user, chap.password));
         let abort = (!self.abort).then(|| "abort=no".to_owned());
         let unmap = (!self.unmap).then(|| "unmap=no".to_owned());
         let mark = self.mark_sector.map(|sector| format!("mark={sector}"));
-        let options = abort.into_iter().chain(unmap).chain(mark).collect::<Vec<_>>().join("&");
-        let Self { portal, target, number, .. } = self;
+        let portals = self.portals[1..].iter().map(|portal| format!("portal={portal}"));
+        let options: Vec<_> = abort.into_iter().chain(unmap).chain(portals).chain(mark).collect();
+        let (options, portal, Self { target, number, .. }) =
+            (options.join("&"), &self.portals[0], self);
         let uri =
             format!("iscsi://{}{portal}/{target}/{number}?{options}", chap.unwrap_or_default());
         uri.trim_end_matches('?').to_owned()
     }
 }
 
+pub(super) fn with_port(host: &str) -> String {
+    if has_port(host) { host.to_owned() } else { format!("{host}:{DEFAULT_PORT}") }
+}
+
 /// Only what identifies the LUN.
 impl fmt::Display for Lun {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "iscsi://{}/{}/{}", self.portal, self.target, self.number)
+        write!(f, "iscsi://{}/{}/{}", self.portals[0], self.target, self.number)
     }
 }
 
@@ -131,8 +160,24 @@ mod tests {
     }
 
     #[test]
+    fn further_portals_are_replaced_and_never_change_the_volumes_name() {
+        let uri: VolumeUri = "iscsi://a/iqn.x/16383?portal=b&mark=9".parse().unwrap();
+        let portals = ["c:1", "a", "[::1]", "c:1"].map(String::from);
+        let changed = uri.with_portals(&portals).unwrap();
+        assert_eq!(
+            changed.to_stored(),
+            "iscsi://a:3260/iqn.x/16383?portal=c:1&portal=[::1]:3260&mark=9"
+        );
+        assert_eq!(changed.to_string(), uri.to_string());
+        for bad in ["", "b&mark=1", "u@b", "b:port", "iscsi://b"] {
+            assert!(uri.with_portals(&[bad.into()]).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
     fn malformed_uris_are_refused() {
-        for rest in ["", "san/iqn.x", "san/iqn.x/256", "/iqn.x/0", "u%@san/iqn.x/0", "s/i/0?abort"]
+        for rest in
+            ["", "san/iqn.x", "san/iqn.x/16384", "/iqn.x/0", "u%@san/iqn.x/0", "s/i/0?abort"]
         {
             assert!(format!("iscsi://{rest}").parse::<VolumeUri>().is_err(), "{rest}");
         }

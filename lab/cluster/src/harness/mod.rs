@@ -14,6 +14,7 @@
 //! ```
 
 mod builder;
+mod cable;
 mod child;
 mod commands;
 mod etcd_loss;
@@ -36,6 +37,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Context, Result};
 
 pub use builder::Builder;
+pub use cable::{Cable, CableFault};
 pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use etcd_loss::EtcdSnapshot;

@@ -23,13 +23,16 @@ struct State {
     allowance: usize,
     governs_new: bool,
     governed: usize,
+    /// The connections that have bytes waiting at the valve.
+    holding: usize,
 }
 
 impl Valve {
     /// Listens on a free port of the loopback.
     pub fn new(server: SocketAddr) -> io::Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
-        let state = Mutex::new(State { allowance: usize::MAX, governs_new: true, governed: 0 });
+        let state =
+            Mutex::new(State { allowance: usize::MAX, governs_new: true, governed: 0, holding: 0 });
         let shared = Arc::new(Shared { state, changed: Condvar::new() });
         let valve = Self { address: listener.local_addr()?, shared: shared.clone() };
         thread::spawn(move || {
@@ -62,6 +65,11 @@ impl Valve {
         self.shared.state.lock().allowance == 0
     }
 
+    /// Whether it is shut, and bytes are waiting.
+    pub fn is_holding(&self) -> bool {
+        self.shared.state.lock().holding > 0
+    }
+
     /// Lets connections made from now on pass freely.
     pub fn spare_new_connections(&self) {
         self.shared.state.lock().governs_new = false;
@@ -85,7 +93,9 @@ fn relay(mut client: TcpStream, server: SocketAddr, valve: Option<&Shared>) -> i
     while let Ok(len @ 1..) = client.read(&mut buffer) {
         if let Some(valve) = valve {
             let mut state = valve.state.lock();
+            state.holding += 1;
             valve.changed.wait_while(&mut state, |state| state.allowance == 0);
+            state.holding -= 1;
             state.allowance = state.allowance.saturating_sub(len);
         }
         server.write_all(&buffer[..len])?;

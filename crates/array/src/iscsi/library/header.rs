@@ -94,6 +94,7 @@ fn each_constant_has_the_headers_value() {
         ("SCSI_XFER_NONE", TRANSFER_NONE),
         ("SCSI_XFER_READ", TRANSFER_READ),
         ("SCSI_XFER_WRITE", TRANSFER_WRITE),
+        ("SCSI_STATUS_REDIRECT", STATUS_REDIRECT),
         ("SCSI_RESIDUAL_UNDERFLOW", RESIDUAL_UNDERFLOW),
     ];
     assert_all(constants.map(|(name, value)| format!("{name} == {value}")));

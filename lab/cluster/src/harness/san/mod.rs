@@ -18,7 +18,8 @@ const USER: &str = "tandem";
 pub struct San {
     dir: TempDir,
     script: PathBuf,
-    portal: SocketAddr,
+    portals: [SocketAddr; 3],
+    number: u16,
     process: Option<Child>,
 }
 
@@ -28,20 +29,33 @@ impl San {
 
     /// Debian's `tgt`, which has neither PREEMPT AND ABORT nor reservations that outlive it.
     pub fn tgt(lun_bytes: u64) -> Result<Self> {
-        Self::start("serve-tgt", lun_bytes)
+        Self::tgt_numbered(1, lun_bytes)
     }
 
     /// Linux's own target, in a QEMU guest.
     pub fn lio(lun_bytes: u64) -> Result<Self> {
-        Self::start("serve-lio", lun_bytes)
+        Self::lio_numbered(1, lun_bytes)
     }
 
-    fn start(script: &str, lun_bytes: u64) -> Result<Self> {
+    /// [`Self::tgt`], with another number for the LUN.
+    pub fn tgt_numbered(number: u16, lun_bytes: u64) -> Result<Self> {
+        Self::start("serve-tgt", number, lun_bytes)
+    }
+
+    /// [`Self::lio`], with another number for the LUN.
+    pub fn lio_numbered(number: u16, lun_bytes: u64) -> Result<Self> {
+        Self::start("serve-lio", number, lun_bytes)
+    }
+
+    fn start(script: &str, number: u16, lun_bytes: u64) -> Result<Self> {
         let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/harness/san").join(script);
-        // An address of its own, so that nothing takes its port before it listens.
-        let address = [127, 78, fastrand::u8(..), fastrand::u8(1..255)];
-        let portal = TcpListener::bind(SocketAddr::from((address, 0)))?.local_addr()?;
-        let mut san = Self { dir: tempfile::tempdir()?, script, portal, process: None };
+        // Addresses of its own, so that nothing takes their ports before it listens.
+        let portal = || {
+            let address = [127, 78, fastrand::u8(..), fastrand::u8(1..255)];
+            TcpListener::bind(SocketAddr::from((address, 0)))?.local_addr()
+        };
+        let portals = [portal()?, portal()?, portal()?];
+        let mut san = Self { dir: tempfile::tempdir()?, script, portals, number, process: None };
         File::create(san.lun_path())?.set_len(lun_bytes)?;
         san.restart_as(fastrand::u64(..))?;
         Ok(san)
@@ -69,7 +83,8 @@ impl San {
         let log = File::create(&log_path)?;
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).arg(&self.script).current_dir(self.dir.path());
-        command.args([&self.portal.to_string(), TARGET, USER, Self::PASSWORD]);
+        command.args([TARGET, &self.number.to_string(), USER, Self::PASSWORD]);
+        command.args(self.portals.map(|portal| portal.to_string()));
         command.stdin(Stdio::null()).stderr(log.try_clone()?).stdout(log);
         let process = self.process.insert(command.spawn().context("cannot run setpriv")?);
 
@@ -83,12 +98,27 @@ impl San {
 
     /// Where it listens.
     pub fn portal(&self) -> SocketAddr {
-        self.portal
+        self.portals[0]
+    }
+
+    /// On LIO, another target port that leads to the LUN.
+    pub fn second_portal(&self) -> SocketAddr {
+        self.portals[1]
+    }
+
+    /// On LIO, a target port that ALUA has on standby.
+    pub fn standby_portal(&self) -> SocketAddr {
+        self.portals[2]
     }
 
     /// The LUN's URI, with the password.
     pub fn uri(&self) -> String {
-        format!("iscsi://{USER}%{}@{}/{TARGET}/1", Self::PASSWORD, self.portal)
+        self.uri_at(self.portal())
+    }
+
+    /// The same, through another address.
+    pub fn uri_at(&self, portal: SocketAddr) -> String {
+        format!("iscsi://{USER}%{}@{portal}/{TARGET}/{}", Self::PASSWORD, self.number)
     }
 
     /// The file behind the LUN.

@@ -1,0 +1,110 @@
+//! Choosing the one portal that a session goes through.
+//!
+//! Under a Write Exclusive reservation only one session can write. So a token has one path, and
+//! changing path is a new fence with the next connection number, as any other reconnection is.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::sleep;
+
+use super::reservation::{Registrar, Reservations};
+use super::scsi::{Command, Fault};
+use super::session::Session;
+use super::uri::Lun;
+
+/// How long a portal has to itself before the next is tried beside it.
+const HEAD_START: Duration = Duration::from_millis(500);
+/// How long a path may leave every command unanswered, if a new login could take another. The target
+/// is asked for its reservations each second meanwhile, which it answers from memory.
+pub(super) const PATIENCE: Duration = Duration::from_secs(4);
+const MAX_REDIRECTIONS: usize = 4;
+
+/// Logs in through the first portal that works. Each `turn` starts at the next portal, so one that
+/// takes logins and then fails is not chosen twice in a row.
+pub(super) async fn open(initiator: &str, lun: &Lun, turn: u64) -> Result<Session, Fault> {
+    let count = lun.portals.len();
+    let mut untried = lun.portals.iter().cycle().skip(turn as usize % count).take(count);
+    let (mut trying, mut failures) = (FuturesUnordered::new(), Vec::new());
+    loop {
+        trying.extend(untried.next().map(|portal| async move {
+            let session = open_at(initiator, lun, portal).await.map_err(|it| (portal, it))?;
+            match count == 1 || is_active(&session).await.map_err(|it| (portal, it))? {
+                true => Ok(session),
+                false => Err((portal, Fault::Standby)),
+            }
+        }));
+        tokio::select! {
+            ended = trying.next() => match ended {
+                Some(Ok(session)) => return Ok(session),
+                Some(Err(failure)) => failures.push(failure),
+                None => return Err(summarize(failures)),
+            },
+            () = sleep(HEAD_START) => {}
+        }
+    }
+}
+
+/// Checks that each portal leads to the LUN, and to the same reservation. The first is part of the
+/// volume's name and cannot be replaced, so it may be down.
+pub(super) async fn check_all(initiator: &str, lun: &Lun) -> Result<(), Fault> {
+    let mut sessions = Vec::new();
+    for (n, portal) in lun.portals.iter().enumerate() {
+        match open_at(initiator, lun, portal).await {
+            Ok(session) => sessions.push(session),
+            Err(Fault::Lost(_)) if n == 0 && lun.portals.len() > 1 => {}
+            Err(Fault::Lost(why)) => return Err(Fault::Lost(format!("through {portal}, {why}"))),
+            Err(fault) => return Err(Fault::Unusable(format!("through {portal}, {fault}"))),
+        }
+    }
+    loop {
+        let mut holders = Vec::new();
+        for session in sessions.iter().chain(sessions.first()) {
+            holders.push(Registrar { session, abort: false }.holder().await?);
+        }
+        if holders.iter().all(|holder| *holder == holders[0]) {
+            return Ok(());
+        }
+        // Otherwise a host has taken the LUN meanwhile.
+        if holders.first() == holders.last() {
+            return Err(Fault::Unusable(
+                "its portals do not show the same reservation, so a fence through one would not \
+                 stop an old owner on another: give only the portals of one array"
+                    .into(),
+            ));
+        }
+    }
+}
+
+/// Logs in at `portal`, or wherever that redirects to. A redirection holds for one login only.
+async fn open_at(initiator: &str, lun: &Lun, portal: &str) -> Result<Session, Fault> {
+    let mut portal = portal.to_owned();
+    for redirections in 0..=MAX_REDIRECTIONS {
+        let has_other_paths = lun.portals.len() > 1 || redirections > 0;
+        match Session::open(initiator, lun, &portal, has_other_paths.then_some(PATIENCE)).await {
+            Err(Fault::Redirected(next)) => portal = next,
+            opened => return opened,
+        }
+    }
+    Err(Fault::Lost("it keeps redirecting the login".into()))
+}
+
+/// A standby controller takes logins and reservations, but no reads or writes.
+async fn is_active(session: &Session) -> Result<bool, Fault> {
+    match session.retry(&Command::test_unit_ready()).await {
+        Err(Fault::Standby) => Ok(false),
+        Err(lost @ Fault::Lost(_)) => Err(lost),
+        _ => Ok(true),
+    }
+}
+
+/// A portal that answered has the most to say.
+fn summarize(mut failures: Vec<(&String, Fault)>) -> Fault {
+    let is_down = |fault: &Fault| matches!(fault, Fault::Lost(_) | Fault::Standby);
+    if let Some(at) = failures.iter().position(|(_, it)| failures.len() == 1 || !is_down(it)) {
+        return failures.swap_remove(at).1;
+    }
+    let each: Vec<_> = failures.iter().map(|(portal, why)| format!("{portal}: {why}")).collect();
+    Fault::Lost(format!("no portal works ({})", each.join("; ")))
+}

@@ -1,0 +1,61 @@
+//! A LUN on LIO, with two portals.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tandem_cluster::harness::CableFault::{Closed, Cut, Silent};
+use tandem_cluster::harness::{Builder, Cable, San, wait_for};
+
+use crate::load::{Load, longest_wait};
+
+/// More than the flash holds, so that reads keep missing.
+const DISK_BYTES: u64 = 128 << 20;
+
+/// Only a change of path can help, since no command is ever overdue.
+#[test]
+fn io_moves_to_the_other_portal_however_the_active_one_fails() -> Result<()> {
+    fail_the_active_path(crate::cluster().set("array_deadline", "15m"), "write-back", 3).map(drop)
+}
+
+#[test]
+#[ignore = "it takes minutes, and times requests: run `make paths`"]
+fn no_request_waits_over_ten_seconds_through_twenty_failures_of_the_active_portal() -> Result<()> {
+    for policy in ["write-back", "write-through"] {
+        let longest = fail_the_active_path(crate::cluster(), policy, 20)?;
+        println!("{policy}: the longest wait was {longest:.2?}");
+        assert!(longest <= Duration::from_secs(10));
+    }
+    Ok(())
+}
+
+/// Returns the longest wait of any request.
+fn fail_the_active_path(cluster: Builder, policy: &str, times: usize) -> Result<Duration> {
+    let (san, cluster) = (San::lio(DISK_BYTES + (65 << 20))?, cluster.flash_size("64M").up()?);
+    let cables = [Cable::new(san.portal())?, Cable::new(san.second_portal())?];
+    let (uri, portal) = (san.uri_at(cables[0].address()), cables[1].address().to_string());
+    let add = ["disk", "add", "vm", "--size", "128M", "--policy", policy, "--volume", &uri];
+    cluster.run(&[&add[..], &["--portal", &portal]].concat())?;
+    let load = Load::start(&cluster.attach("vm", "h1")?.nbd, DISK_BYTES)?;
+
+    let active = || {
+        let before = cables.each_ref().map(Cable::sent_bytes);
+        wait_for("data on one path", || {
+            let busy = |n: &usize| cables[*n].sent_bytes() > before[*n] + (1 << 20);
+            (0..2).find(busy).ok_or_else(|| anyhow::anyhow!("neither carries any"))
+        })
+    };
+    for fault in [Silent, Cut, Closed].into_iter().cycle().take(times) {
+        load.progress()?;
+        let failed = active()?;
+        cables[failed].fail(fault)?;
+        ensure!(active()? != failed, "a path that is {fault:?} carries data");
+        load.progress()?;
+        // What the path has held back now reaches the target.
+        cables[failed].mend();
+    }
+    let guests = load.stop()?;
+    cluster.drain("vm")?;
+    let lun = std::fs::read(san.lun_path())?;
+    guests.iter().try_for_each(|guest| guest.check(&lun))?;
+    Ok(longest_wait(&guests))
+}
