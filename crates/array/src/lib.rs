@@ -7,9 +7,11 @@
 mod admin;
 mod backend;
 mod client;
+mod dynamic;
 mod iscsi;
 mod journal_area;
 pub mod liveness;
+mod login;
 mod test_array;
 mod uri;
 pub mod wire;

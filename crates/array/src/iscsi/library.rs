@@ -5,9 +5,8 @@
 mod header;
 
 use std::ffi::{c_char, c_int, c_void};
-use std::sync::OnceLock;
 
-use libloading::Library;
+use crate::dynamic::library;
 
 /// Release 1.19 and later, which agree on everything in this file.
 const NAMES: [&str; 5] =
@@ -37,35 +36,8 @@ pub(super) struct Task {
     pub sense_code: c_int,
 }
 
-macro_rules! functions {
-    ($($name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
-        pub(super) struct Libiscsi {
-            $(pub $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
-            _library: Library,
-        }
-
-        /// Each function's name, the types of its arguments, and that of its result if it has one.
-        #[cfg(test)]
-        const SIGNATURES: &[(&str, &[&str], &str)] =
-            &[$((stringify!($name), &[$(stringify!($argument)),*], stringify!($($result)?)),)*];
-
-        impl Libiscsi {
-            fn open(name: &str) -> Result<Self, libloading::Error> {
-                // SAFETY: libiscsi is safe to initialise, the signatures are those of its headers,
-                // and the pointers live as long as the library beside them.
-                unsafe {
-                    let library = Library::new(name)?;
-                    Ok(Self {
-                        $($name: *library.get(stringify!($name).as_bytes())?,)*
-                        _library: library,
-                    })
-                }
-            }
-        }
-    };
-}
-
-functions! {
+library! {
+    Libiscsi in NAMES;
     iscsi_create_context(*const c_char) -> Handle;
     iscsi_destroy_context(Handle) -> c_int;
     iscsi_get_error(Handle) -> *const c_char;
@@ -87,13 +59,4 @@ functions! {
     scsi_task_add_data_in_buffer(*mut Task, c_int, *mut u8) -> c_int;
     scsi_task_add_data_out_buffer(*mut Task, c_int, *const u8) -> c_int;
     scsi_free_scsi_task(*mut Task);
-}
-
-/// `None` if it is not installed. It is looked for again next time, so installing needs no restart.
-pub(super) fn load() -> Option<&'static Libiscsi> {
-    static LOADED: OnceLock<Libiscsi> = OnceLock::new();
-    LOADED.get().or_else(|| {
-        let library = NAMES.iter().find_map(|name| Libiscsi::open(name).ok())?;
-        Some(LOADED.get_or_init(|| library))
-    })
 }

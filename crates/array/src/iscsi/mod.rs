@@ -23,15 +23,14 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, OpId, Token};
-use tokio::sync::{OnceCell, SetOnce};
+use tandem_protocol::{ArrayError, ArrayOp, Token};
 
 use self::reservation::Key;
-use self::scsi::Fault;
 use self::tenure::Tenure;
 pub(crate) use self::uri::Lun;
-use crate::backend::{Backend, Complete, HostResources, Session};
-use crate::{AdminError, Adopted, BadUri, VolumeInfo, liveness, wire};
+use crate::backend::{Backend, HostResources, Session};
+use crate::login::{self, Login};
+use crate::{AdminError, Adopted, BadUri, VolumeInfo, wire};
 
 #[async_trait]
 impl Backend for Lun {
@@ -55,14 +54,7 @@ impl Backend for Lun {
     }
 
     fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
-        let (tenure, abandoned) = Default::default();
-        Rc::new(Slot {
-            lun: self.clone(),
-            token,
-            complete: host.complete.clone(),
-            tenure,
-            abandoned,
-        })
+        login::session(self.clone(), token, host.complete.clone())
     }
 
     async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
@@ -97,64 +89,16 @@ impl Backend for Lun {
     }
 }
 
-/// A token's login, from before it has begun.
-struct Slot {
-    lun: Lun,
-    token: Token,
-    complete: Complete,
-    /// Filled once, by the token's first fence.
-    tenure: OnceCell<Result<Tenure, Fault>>,
-    /// Ends whatever still waits for the target, a while after the token's release.
-    abandoned: SetOnce<()>,
-}
+impl Login for Lun {
+    type Tenure = Tenure;
 
-impl Slot {
-    async fn run(&self, op: ArrayOp) -> Result<Bytes, ArrayError> {
-        let lun = &self.lun;
-        let tenure = match self.tenure.get_or_init(|| begin(lun, self.token)).await {
-            Ok(tenure) => tenure,
-            Err(fault @ (Fault::Fenced | Fault::WrongLun { .. })) => {
-                return Err(fault.to_array_error(lun));
-            }
-            Err(Fault::TokenUsed) if matches!(op, ArrayOp::Fence) => {
-                return Err(ArrayError::TokenUsed);
-            }
-            Err(fault) => return Err(ArrayError::Broken(format!("cannot use {lun}: {fault}"))),
-        };
-        wire::check_range(&op, tenure.limits.size_bytes)?;
-        tenure.apply(op).await.map_err(|fault| fault.to_array_error(lun))
-    }
-}
-
-impl Session for Slot {
-    fn submit(self: Rc<Self>, op: OpId, request: ArrayOp) {
-        tokio::task::spawn_local(async move {
-            let result = tokio::select! {
-                biased;
-                result = self.run(request) => result,
-                _ = self.abandoned.wait() => Err(ArrayError::Broken(format!("{} never answered", self.lun))),
-            };
-            (self.complete)(op, result);
-        });
+    async fn begin(&self, token: Token) -> Result<Tenure, ArrayError> {
+        let begin = async { Tenure::begin(self, Key::of(token)?).await };
+        begin.await.map_err(|fault| fault.to_array_error(self))
     }
 
-    /// The session closes when its last operation ends, which a lost command would never do. Its key
-    /// stays, as the fence.
-    fn release(self: Rc<Self>) {
-        let slot = Rc::downgrade(&self);
-        tokio::task::spawn_local(async move {
-            tokio::time::sleep(liveness::LINGER_AFTER_RELEASE).await;
-            if let Some(slot) = slot.upgrade() {
-                let _ = slot.abandoned.set(());
-            }
-        });
+    async fn apply(&self, tenure: &Tenure, request: ArrayOp) -> Result<Bytes, ArrayError> {
+        wire::check_range(&request, tenure.limits.size_bytes)?;
+        tenure.apply(request).await.map_err(|fault| fault.to_array_error(self))
     }
-}
-
-async fn begin(lun: &Lun, token: Token) -> Result<Tenure, Fault> {
-    let tenure = Tenure::begin(lun, Key::of(token)?).await;
-    if tenure.as_ref().is_err_and(|fault| *fault != Fault::Fenced) {
-        tokio::time::sleep(liveness::REDIAL_AFTER).await;
-    }
-    tenure
 }

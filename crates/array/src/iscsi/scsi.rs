@@ -114,6 +114,7 @@ impl Fault {
     pub(super) fn to_array_error(&self, lun: &impl fmt::Display) -> ArrayError {
         match self {
             Self::Fenced => ArrayError::Fenced,
+            Self::TokenUsed => ArrayError::TokenUsed,
             Self::Medium(_) => ArrayError::Medium,
             Self::NoSpace => ArrayError::NoSpace,
             Self::WrongLun { expected, found } => {

@@ -29,9 +29,9 @@ const RESET_EVENTS: u16 = 0x29;
 /// The family that says that the target's LUNs, or their identities, have changed.
 const CHANGE_EVENTS: u16 = 0x3f;
 
-pub(super) struct Tenure {
-    pub session: Session,
-    pub limits: Limits,
+pub(crate) struct Tenure {
+    pub(super) session: Session,
+    pub(super) limits: Limits,
     identity: Option<VolumeId>,
     key: Key,
     classes: [Semaphore; RequestClass::COUNT],
