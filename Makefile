@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi deb sim storms full-size chaos power-cuts flood migrations paths restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb sim storms full-size chaos power-cuts flood migrations paths restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -40,6 +40,10 @@ lint: build-deps ## Check formatting, and run clippy, on the fuzz targets too
 openapi: build-deps ## Generate docs/openapi.json from the code
 	cargo run --quiet --locked --package tandem-admin --example openapi >target/openapi.json
 	mv target/openapi.json docs/
+
+reference: build-deps ## Generate docs/settings.md from the code
+	cargo run --quiet --locked --package tandem-admin --example settings >target/settings.md
+	mv target/settings.md docs/
 
 deb: binaries ## Build the two Debian packages into target/debian
 	@packaging/build-deb $(TANDEM) $(LAB) target/debian

@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use documented::{Documented, DocumentedFields};
 use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
 use tandem_protocol::Tuning;
@@ -17,8 +18,8 @@ use tandem_tls::{Credentials, Role, TlsError};
 
 use crate::units::deserialize_size;
 
-/// A cluster.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// What concerns the whole cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Whether every connection uses mutual TLS.
@@ -39,8 +40,8 @@ pub struct Config {
     pub tuning: Tuning,
 }
 
-/// The `[etcd]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Where etcd is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct EtcdSection {
     /// Each member's client address. A leading `http://` or `https://` is ignored: `tls` decides.
@@ -50,13 +51,13 @@ pub struct EtcdSection {
     pub prefix: String,
 }
 
-/// The `[array]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The test array, on which `disk create` makes volumes. A cluster on a real array has no such section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct ArraySection {
     /// Where hosts reach it.
     pub address: String,
-    /// Where it listens, if not as [`listen_address`] says.
+    /// The `IP:PORT` that it listens on. By default, as for a host's `peer_listen`.
     pub listen: Option<SocketAddr>,
     /// The folder of raw files.
     pub dir: PathBuf,
@@ -71,23 +72,24 @@ pub struct ArraySection {
     pub write_early: bool,
 }
 
-/// A `[hosts.NAME]` section.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// One host. Its name is its machine's short name, unless `TANDEM_HOST` says otherwise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(deny_unknown_fields)]
 pub struct HostSection {
     /// Its fault domain, such as a rack. By default it is alone in its own.
     pub domain: Option<String>,
     /// Where other hosts reach it.
     pub peer: String,
-    /// Where it listens for them, if not as [`listen_address`] says.
+    /// The `IP:PORT` that it listens on for them. By default that is `peer` or, if `peer` has a DNS
+    /// name, its port on every interface.
     pub peer_listen: Option<SocketAddr>,
     /// Where operators and Prometheus reach it.
     pub admin: String,
-    /// Where it listens for them, if not as [`listen_address`] says.
+    /// The same for `admin`.
     pub admin_listen: Option<SocketAddr>,
     /// The file or block device that holds all of its durable state.
     pub flash: PathBuf,
-    /// How much to use when formatting. By default, all of an existing file or device.
+    /// How much to use when formatting, as in `"4G"`. By default, all of an existing file or device.
     #[serde(default, deserialize_with = "deserialize_size")]
     pub flash_size: Option<u64>,
     /// The smallest write that leaves its neighbours alone: 512 or 4096, the same on every host.
@@ -99,11 +101,12 @@ pub struct HostSection {
     /// The folder for its disks' NBD and vhost-user sockets.
     #[serde(default = "default_socket_dir")]
     pub socket_dir: PathBuf,
-    /// How its data path waits for work.
+    /// How its data path waits for work: `"always"` spins on a whole core, `"never"` sleeps, and
+    /// `"adaptive"` spins while guests are active and nothing else wants the core.
     #[serde(default)]
     pub polling: Polling,
     /// The cores that the daemon runs on, by the kernel's numbers. Each but the first gets a thread of
-    /// the data path to itself. With none, there is one such thread, and it may use any core.
+    /// the data path to itself. With none, there are up to three such threads, which may use any core.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cores: Vec<usize>,
 }

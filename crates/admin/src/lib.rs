@@ -8,6 +8,8 @@ mod error;
 pub mod operations;
 mod placement;
 pub mod problems;
+pub mod reference;
+pub mod settings;
 pub mod units;
 pub mod view;
 

@@ -5,12 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::Serialize;
 use strum::VariantArray;
 use tandem_log::HostId;
 use tandem_protocol::{Cause, DiskState, Policy};
 
+use crate::settings::is_shared;
 use crate::units::format_size;
 use crate::view::{ClusterView, DiskView, HostState, HostView, State};
 
@@ -18,6 +20,8 @@ use crate::view::{ClusterView, DiskView, HostState, HostView, State};
 const NAMES_SHOWN: usize = 3;
 /// How many of its hosts' and disks' own words a problem carries.
 const EXAMPLES: usize = 3;
+/// How long before its end a certificate becomes a problem. The alert uses the same.
+pub const CERTIFICATE_NOTICE: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
 /// How soon a problem needs the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -61,6 +65,9 @@ pub enum Kind {
     SlowLink,
     SlowArray,
     DiskNote,
+    CertificateEnding,
+    VersionsDiffer,
+    SettingsDiffer,
     WriteLimit,
     Maintenance,
 }
@@ -79,7 +86,9 @@ impl Kind {
             | Self::DiskStopped
             | Self::DiskWaiting
             | Self::DiskUnknown => Severity::Critical,
-            Self::WriteLimit | Self::Maintenance => Severity::Notice,
+            Self::VersionsDiffer | Self::SettingsDiffer | Self::WriteLimit | Self::Maintenance => {
+                Severity::Notice
+            }
             _ => Severity::Warning,
         }
     }
@@ -160,6 +169,15 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::SlowLink => slowed("slowed by links", &[Cause::Link]),
         Kind::SlowArray => slowed("with a slow array", &[Cause::Array]),
         Kind::DiskNote => disks("with a note", &|it| has_only_a_note(it, view)),
+        Kind::CertificateEnding => {
+            of_hosts(view, kind, "with under 30 days of certificate left", |host| {
+                let ends =
+                    host.certificate_ends.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
+                ends.is_some_and(|ends| ends < SystemTime::now() + CERTIFICATE_NOTICE)
+            })
+        }
+        Kind::VersionsDiffer => versions(view),
+        Kind::SettingsDiffer => settings(view),
         Kind::WriteLimit => slowed("held back by a write limit", &[Cause::WriteLimit]),
         Kind::Maintenance => of_hosts(view, kind, "out of service until `host resume`", |host| {
             matches!(host.state, HostState::Evacuating | HostState::Maintenance)
@@ -298,6 +316,58 @@ fn underprotected(view: &ClusterView) -> Option<Problem> {
     })
 }
 
+/// Hosts that do not all have the same value of something.
+struct Disagreement {
+    /// Each value and who has it, the commonest first.
+    words: String,
+    /// The hosts that do not have the commonest.
+    minority: Vec<HostId>,
+}
+
+impl Disagreement {
+    /// A host that gives no value takes no side.
+    fn find<'a>(
+        view: &'a ClusterView,
+        value_of: impl Fn(&'a HostView) -> Option<&'a String>,
+    ) -> Option<Self> {
+        let mut sides = BTreeMap::<_, Vec<_>>::new();
+        for (value, host) in view.hosts.iter().filter_map(|it| Some((value_of(it)?, it.name))) {
+            sides.entry(value).or_default().push(host);
+        }
+        let mut sides = Vec::from_iter(sides);
+        sides.sort_by_key(|(_, hosts)| std::cmp::Reverse(hosts.len()));
+        let words = sides.iter().take(NAMES_SHOWN).map(|(value, hosts)| match hosts.len() {
+            ..=NAMES_SHOWN => format!("{value} on {}", some_of(hosts)),
+            many => format!("{value} on {many} hosts"),
+        });
+        let more = if sides.len() > NAMES_SHOWN { "; and others" } else { "" };
+        let words = words.collect::<Vec<_>>().join("; ") + more;
+        let minority: Vec<_> = sides.into_iter().skip(1).flat_map(|(_, hosts)| hosts).collect();
+        (!minority.is_empty()).then_some(Self { words, minority })
+    }
+}
+
+fn versions(view: &ClusterView) -> Option<Problem> {
+    let Disagreement { words, minority } = Disagreement::find(view, |it| it.version.as_ref())?;
+    let summary = format!("versions differ: {words}");
+    Some(Problem { hosts: minority, ..Problem::new(Kind::VersionsDiffer, summary) })
+}
+
+fn settings(view: &ClusterView) -> Option<Problem> {
+    let all = view.hosts.iter().filter_map(|host| host.settings.as_ref());
+    let names: BTreeSet<_> = all.flat_map(|it| it.keys()).filter(|it| is_shared(it)).collect();
+    let disagreement = |name| Disagreement::find(view, |it| it.settings.as_ref()?.get(name));
+    let (names, found): (Vec<_>, Vec<_>) =
+        names.into_iter().filter_map(|name| Some((name, disagreement(name)?))).unzip();
+    let hosts: BTreeSet<_> = found.iter().flat_map(|it| &it.minority).copied().collect();
+    let examples = names.iter().zip(&found).map(|(name, it)| format!("{name} is {}", it.words));
+    (!names.is_empty()).then(|| Problem {
+        hosts: hosts.into_iter().collect(),
+        examples: examples.collect(),
+        ..Problem::new(Kind::SettingsDiffer, format!("settings differ: {}", some_of(&names)))
+    })
+}
+
 /// As in `1 disk` or `2 disks`.
 pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
@@ -367,6 +437,15 @@ mod tests {
         let expected =
             "500 disks not served, waiting for 4 hosts in rack0: d0, d1, d2 and 497 more";
         assert_eq!(summaries(&view), [expected]);
+    }
+
+    #[test]
+    fn versions_that_differ_are_grouped_and_the_few_are_named() {
+        let mut view = cluster(|_| HostState::Up);
+        for (number, host) in view.hosts.iter_mut().enumerate().skip(1) {
+            host.version = Some(if number % 5 == 0 { "0.3.1" } else { "0.3.0" }.into());
+        }
+        assert_eq!(summaries(&view), ["versions differ: 0.3.0 on 9 hosts; 0.3.1 on h5, h10"]);
     }
 
     #[test]

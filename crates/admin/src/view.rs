@@ -15,6 +15,7 @@ use tandem_registry::Member;
 
 use crate::api::{CallError, HostStatus};
 use crate::problems::{self, Kind, Problem};
+use crate::settings::Settings;
 
 /// The whole cluster.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -299,6 +300,10 @@ pub struct HostView {
     pub evacuating: Option<bool>,
     pub retired: Option<bool>,
     pub version: Option<String>,
+    /// The settings that it runs with.
+    pub settings: Option<Settings>,
+    /// When its certificate ends, in seconds since 1970.
+    pub certificate_ends: Option<u64>,
     /// What is wrong with it.
     pub detail: Option<String>,
     /// The kind of problem that `detail` tells of.
@@ -365,6 +370,8 @@ impl HostView {
             evacuating: member.map(|it| it.record.evacuating),
             retired: member.map(|it| it.record.is_retired()),
             version: status.map(|it| it.version.clone()),
+            settings: status.map(|it| it.settings.clone()),
+            certificate_ends: status.and_then(|it| it.certificate_ends),
             detail,
             trouble,
             disks: owned.clone().map(Iterator::count),

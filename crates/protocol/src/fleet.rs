@@ -68,6 +68,15 @@ impl Fleet {
 
     pub fn register(&mut self, hosts: Vec<HostInfo>) {
         self.hosts = hosts.into_iter().map(|info| (info.host, info)).collect();
+        self.choose_partners();
+    }
+
+    pub fn set_partner_count(&mut self, count: usize) {
+        self.partner_count = count;
+        self.choose_partners();
+    }
+
+    fn choose_partners(&mut self) {
         let mut partners: Vec<_> = (self.hosts.keys().copied())
             .filter(|host| self.in_service(*host) && !self.same_domain(*host, self.me))
             .collect();
@@ -186,7 +195,7 @@ impl Node {
     }
 
     pub fn index_fullness(&self) -> Fullness {
-        Fullness::of(self.totals.get().index_bytes, self.tuning.index_budget_bytes)
+        Fullness::of(self.totals.get().index_bytes, self.tuning.get().index_budget_bytes)
     }
 
     fn new_ping(&self) -> Ping {

@@ -104,6 +104,7 @@ impl Host {
                 node.changed.notify();
             }
             Event::Joined(cluster) => node.ledger.join(cluster),
+            Event::Retune(tuning) => retune(node, tuning),
             Event::Command { id, command } => self.command(id, command),
             Event::Abandon(id) => drop(self.commands.remove(&id)),
         }
@@ -198,6 +199,16 @@ async fn start(node: Rc<Node>) {
     node.spawn(Urgency::Background, holder::scrub(node.clone()));
     node.spawn(Urgency::Background, disk::find_orphans(node.clone()));
     node.spawn(Urgency::Background, disk::find_removals(node.clone()));
+}
+
+/// Most settings are read where they are used. This brings up to date what keeps a copy, and wakes
+/// what waits on one.
+fn retune(node: &Rc<Node>, tuning: Tuning) {
+    node.tuning.set(tuning);
+    node.fleet.borrow_mut().set_partner_count(tuning.partners);
+    node.probe_unknown_peers();
+    node.claims().iter().for_each(|owner| owner.retune(&tuning));
+    node.changed.notify();
 }
 
 fn receive(node: &Rc<Node>, from: Identity, body: Body) {

@@ -27,7 +27,7 @@ pub struct Node {
     pub me: Identity,
     pub shard: Rc<Shard>,
     pub geometry: Geometry,
-    pub tuning: Tuning,
+    pub tuning: Cell<Tuning>,
     pub clock: Rc<Clock>,
     pub tasks: Tasks,
     pub rng: RefCell<fastrand::Rng>,
@@ -129,7 +129,7 @@ impl Node {
             ops: RefCell::default(),
             calls: RefCell::default(),
             forever: Scope::default(),
-            tuning,
+            tuning: tuning.into(),
             shard,
         }
     }

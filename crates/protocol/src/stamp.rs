@@ -60,6 +60,10 @@ impl Stamps {
         Self { issued: Stamp { epoch, count: 0 }, interval, last: now, ..Self::default() }
     }
 
+    pub fn set_interval(&mut self, interval: Duration) {
+        self.interval = interval;
+    }
+
     /// The stamp for the next write of a superblock in which `found` was read.
     pub fn issue(&mut self, found: Option<Stamp>) -> Stamp {
         self.issued = self.issued.max(found.unwrap_or_default());

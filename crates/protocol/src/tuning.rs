@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use documented::{Documented, DocumentedFields};
 use serde::{Deserialize, Serialize};
 
-/// A host's settings.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Settings that trade one good thing for another. None affects safety, and hosts may differ in them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Members of a write set beyond `copies`, which take late records without a registry change.
+    /// Members of a write set beyond `copies`, which take late records without a change in etcd. If this is
+    /// lowered, a disk sheds a standby when it next changes a mirror.
     pub standbys: usize,
     /// How late a record must be, at the least, before it is sent to a standby.
     #[serde(with = "humantime_serde")]
@@ -22,7 +24,7 @@ pub struct Tuning {
     pub hold: Duration,
     /// The most that this host sends each second for repair, and the most that it takes in.
     pub repair_bytes_per_second: u64,
-    /// How much of its flash this host verifies each second.
+    /// How much of its flash this host verifies each second. 0 turns the scrub off.
     pub scrub_bytes_per_second: u64,
     /// How much of a disk's large writes may be on its way to flash, and so ahead of a small write.
     pub large_write_window_bytes: u64,

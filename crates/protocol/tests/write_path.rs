@@ -44,12 +44,8 @@ impl Pair {
     fn new() -> Self {
         let geometry = Geometry::for_size(16 << 30, 512);
         let tuning = Tuning { scrub_bytes_per_second: 0, ..Tuning::default() };
-        let config = |index| HostConfig {
-            identity: identity(index),
-            geometry,
-            flash_failure: None,
-            tuning: tuning.clone(),
-        };
+        let config =
+            |index| HostConfig { identity: identity(index), geometry, flash_failure: None, tuning };
         let mut entry = Entry::new(DiskSpec {
             id: DISK,
             name: "d1".into(),

@@ -98,12 +98,7 @@ impl Runtime {
         let (publish, addresses) = watch::channel(Addresses::new());
         Ok(Self {
             ledger: HostLedger::from_flash(identity, geometry, &ledger),
-            config: HostConfig {
-                identity,
-                geometry,
-                flash_failure,
-                tuning: settings.tuning.clone(),
-            },
+            config: HostConfig { identity, geometry, flash_failure, tuning: settings.tuning },
             inboxes,
             bulk_inbox,
             drive,

@@ -1,9 +1,11 @@
 //! `tandem host`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tandem_admin::api::LONGEST_TRACE;
-use tandem_admin::operations::{Failover, MovedDisk};
+use tandem_admin::operations::{Failover, HostReload, MovedDisk};
+use tandem_admin::problems::{count, some_of};
 use tandem_admin::units::parse_duration;
 use tandem_log::HostId;
 
@@ -27,6 +29,11 @@ pub enum Command {
     Bundle(bundle::Args),
     /// List hosts, all of them or those that pass the filters
     List(list::HostFilters),
+    /// Have daemons read their own config files again, and put the tuning into effect
+    Reload {
+        /// The hosts [default: all]
+        names: Vec<HostId>,
+    },
     /// Watch a host's writes for a while, and say where the slowest waited
     Trace {
         /// The host
@@ -68,6 +75,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
         Command::Run { name } => daemon::run(global, name.map_or_else(machine_name, Ok)?),
         Command::Bundle(args) => bundle::run(global, args),
         Command::List(filters) => list::hosts(global, &filters),
+        Command::Reload { names } => reload(global, names),
         Command::Trace { name, span } => {
             let report = act(global, span + TRACE_SLACK, async |it| it.trace(name, span).await)?;
             global.print(&report, trace::text)
@@ -93,6 +101,39 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             global.confirm(name.as_str(), &outcome)
         }
     }
+}
+
+fn reload(global: &Global, names: Vec<HostId>) -> anyhow::Result<()> {
+    let hosts = act(global, CHANGE_LIMIT, async |it| it.reload(names).await)?;
+    global.print(&serde_json::json!({ "hosts": hosts }), |_| describe_reloads(&hosts))?;
+    let failed: Vec<_> = hosts.iter().filter(|it| it.problem.is_some()).map(|it| it.name).collect();
+    anyhow::ensure!(
+        failed.is_empty(),
+        "{} did not reload: {}. Mend that, and repeat the command. A daemon also reads its file as it starts",
+        count(failed.len(), "host"),
+        some_of(&failed),
+    );
+    Ok(())
+}
+
+/// Hosts that did the same share their lines.
+fn describe_reloads(hosts: &[HostReload]) -> String {
+    let mut outcomes = BTreeMap::<_, Vec<_>>::new();
+    for HostReload { name, reload, problem } in hosts {
+        let applied = reload.applied.iter().map(|it| format!("  changed {it}\n"));
+        let pending =
+            reload.need_restart.iter().map(|it| format!("  a restart would change {it}\n"));
+        let failed = problem.iter().map(|why| format!("  {}\n", why.trim_end()));
+        outcomes
+            .entry(applied.chain(pending).chain(failed).collect::<String>())
+            .or_default()
+            .push(name);
+    }
+    let describe = |(lines, names): (String, Vec<_>)| {
+        let lines = if lines.is_empty() { "  nothing to change\n" } else { &lines };
+        format!("{}:\n{lines}", some_of(&names))
+    };
+    outcomes.into_iter().map(describe).collect()
 }
 
 fn fail_over(global: &Global, name: HostId, force: bool) -> anyhow::Result<()> {

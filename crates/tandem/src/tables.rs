@@ -8,7 +8,7 @@ use tandem_admin::view::{DiskView, HostView};
 use tandem_log::HostId;
 use tandem_protocol::{Timing, Timings};
 
-pub const HOST_HEADINGS: [&str; 10] = [
+pub const HOST_HEADINGS: [&str; 11] = [
     "HOST",
     "STATE",
     "DOMAIN",
@@ -19,6 +19,7 @@ pub const HOST_HEADINGS: [&str; 10] = [
     "DIRTY",
     "FULL IN",
     "DRAINS IN",
+    "VERSION",
 ];
 
 pub const DISK_HEADINGS: [&str; 10] = [
@@ -63,7 +64,7 @@ pub fn disks_with_notes(all: &[DiskView]) -> String {
     [disks(all), all.iter().filter_map(note).collect::<Vec<_>>().join("\n")].join("\n")
 }
 
-pub fn host_row(host: &HostView) -> [String; 10] {
+pub fn host_row(host: &HostView) -> [String; 11] {
     [
         host.name.to_string(),
         word(&host.state),
@@ -75,6 +76,7 @@ pub fn host_row(host: &HostView) -> [String; 10] {
         size(host.dirty_bytes),
         time(host.seconds_to_full),
         time(host.seconds_to_drain),
+        known(host.version.as_ref()),
     ]
 }
 

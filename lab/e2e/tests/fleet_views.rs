@@ -1,8 +1,10 @@
 //! `status`, the lists and errors' codes, as an operator and a script see them.
 
+use std::process::Command;
+
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, wait_for};
+use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
 
 fn hosts(count: usize) -> Builder {
@@ -97,5 +99,42 @@ fn with_json_an_error_is_one_document_with_a_code() -> Result<()> {
         let message = error["message"].as_str().unwrap_or_default();
         assert!(!message.is_empty() && String::from_utf8(output.stderr)?.contains(message));
     }
+    Ok(())
+}
+
+#[test]
+fn tuning_reloads_under_a_guest_and_status_names_the_hosts_that_differ() -> Result<()> {
+    let cluster = hosts(3).set("hold", "1h").up()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    guest.write(0, &[1; 4096])?;
+    let epoch = cluster.show("vm")?.epoch;
+
+    cluster.edit_config(|config| {
+        config["tuning"]["hold"] = "10ms".into();
+        config["hosts"]["h1"]["flash_latency"] = "1ms".into();
+    })?;
+    let said = cluster.run(&["host", "reload", "h1"])?;
+    assert!(said.contains(r#"changed tuning.hold from "1h" to "10ms""#), "{said}");
+    assert!(said.contains("a restart would change hosts.NAME.flash_latency"), "{said}");
+    cluster.wait_for_disk("vm", "it to drain", |it| it.dirty_bytes == Some(0))?;
+    wait_for_check(&cluster, 0, r#"tuning.hold is "1h" on h2, h3; "10ms" on h1"#)?;
+
+    let pid = cluster.process("h2")?.pid.to_string();
+    run_tool(Command::new("sh").args(["-c", "kill -HUP $0", &pid]))?;
+    wait_for_names(&cluster, "host list --problem settings-differ", "h3")?;
+    cluster.run(&["host", "reload"])?;
+    wait_for_check(&cluster, 0, "OK")?;
+
+    // The command has a sound copy, and the daemons' own file is broken.
+    let copy = cluster.dir().join("copy.toml");
+    std::fs::copy(cluster.config_path(), &copy)?;
+    cluster.edit_config(|config| config["tuning"]["hold"] = "soon".into())?;
+    let refusal = cluster.refusal(&["host", "reload", "--config", &copy.to_string_lossy()])?;
+    assert!(refusal.contains("3 hosts did not reload"), "{refusal}");
+    std::fs::rename(copy, cluster.config_path())?;
+    guest.write(0, &[2; 4096])?;
+    let view = cluster.wait_for_disk("vm", "it to drain", |it| it.dirty_bytes == Some(0))?;
+    assert_eq!(view.epoch, epoch);
     Ok(())
 }

@@ -17,6 +17,7 @@ use super::access::USER_HEADER;
 use super::{
     HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Sockets, TraceReport, Verb,
 };
+use crate::settings::Reload;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_ANSWER_BYTES: usize = 32 << 20;
@@ -60,6 +61,11 @@ impl HostClient {
     /// How long its guests have waited since it started.
     pub async fn latencies(&self) -> Result<LatencyReport, CallError> {
         self.call(Method::GET, "/v1/latencies").await
+    }
+
+    /// Has it read its config file again.
+    pub async fn reload(&self) -> Result<Reload, CallError> {
+        self.call(Method::POST, "/v1/reload").await
     }
 
     /// Traces its writes for `span`.

@@ -106,6 +106,9 @@ impl Scrape {
             page.counter(&format!("host_{name}"), help, [([], read(&report.counters))])?;
         }
         page.gauge("host_version", "Its daemon's version", [([("version", &**version)], 1.0)])?;
+        let ends = self.status.certificate_ends.map(|seconds| ([], seconds as f64));
+        let help = "When its certificate or its authority's ends";
+        page.gauge("host_certificate_end_timestamp_seconds", help, ends)?;
         let reachable = etcd_trouble.is_none().into();
         page.gauge(
             "host_etcd_reachable",

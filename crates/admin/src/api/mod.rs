@@ -35,6 +35,12 @@ pub struct HostStatus {
     pub host: HostId,
     /// The version of its daemon.
     pub version: String,
+    /// The settings that it runs with, by their dotted names, as TOML writes them.
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
+    /// When its certificate or its authority's ends, in seconds since 1970. `None` without TLS.
+    #[serde(default)]
+    pub certificate_ends: Option<u64>,
     /// Why it cannot reach etcd, or etcd has no space for changes, while that is so.
     pub etcd_trouble: Option<String>,
     /// The hosts that it knew to be evacuating before it made the report.
@@ -156,6 +162,8 @@ pub enum ProblemCode {
     NotOwner,
     /// The disk is not attached.
     NotAttached,
+    /// The host's config file cannot be used.
+    Config,
     /// The disk's state forbids it.
     Conflict,
     /// Acknowledged data is lost, and the caller did not accept that.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Path, Query, State};
@@ -16,7 +16,7 @@ use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, Entry, Era, HostReport, Outcome, Refusal, Witness};
 use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{Handle, Stopped};
-use tandem_tls::Role;
+use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use utoipa::{OpenApi, ToSchema};
@@ -29,6 +29,7 @@ use super::{
     HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, Overrides, Problem, ProblemCode,
     Sockets, TraceReport, Verb, metrics,
 };
+use crate::settings::{Reload, RunningConfig};
 
 const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
 const MAX_DOUBTS_BYTES: usize = 32 << 20;
@@ -49,6 +50,10 @@ pub struct Daemon {
     pub fleet: watch::Receiver<Fleet>,
     /// What it registers about itself.
     pub record: HostRecord,
+    /// The config that it runs with.
+    pub config: Arc<RunningConfig>,
+    /// Its certificate, or `None` for no TLS.
+    pub credentials: Option<Credentials>,
     /// What its flash held. Nothing changes that until the host has joined.
     pub ledger_at_start: HostLedger,
 }
@@ -86,6 +91,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(status))
         .routes(routes!(latencies))
         .routes(routes!(trace))
+        .routes(routes!(reload))
         .routes(routes!(ledger))
         .routes(routes!(note_removal))
         .routes(routes!(log_command))
@@ -155,6 +161,19 @@ async fn trace(
     sleep(span).await;
     let summary = daemon.ask(trace.finish()).await?.unwrap_or_default();
     Ok(Json(TraceReport::new(daemon.host, span, &summary, &daemon.status().await?.report)))
+}
+
+/// Have the host read its config file again
+///
+/// Tuning takes effect at once, and other changes at the next start. `SIGHUP` does the same.
+#[utoipa::path(post, path = "/v1/reload", responses(
+    (status = OK, description = "What has changed, and what has yet to.", body = Reload),
+    (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+    (status = CONFLICT, description = "The file cannot be used, and nothing has changed.", body = Problem),
+))]
+async fn reload(State(daemon): State<Arc<Daemon>>) -> Answer<Json<Reload>> {
+    let reload = daemon.config.reload(&daemon.handle).await;
+    reload.map(Json).map_err(|error| Problem::new(ProblemCode::Config, error))
 }
 
 /// The host's figures, for Prometheus
@@ -364,6 +383,9 @@ impl Daemon {
         Ok(HostStatus {
             host: self.host,
             version: env!("CARGO_PKG_VERSION").into(),
+            settings: self.config.settings(),
+            certificate_ends: (self.credentials.as_ref())
+                .map(|it| it.expires_at().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()),
             etcd_trouble: self.registry.trouble(),
             evacuating,
             report,

@@ -11,6 +11,7 @@ mod migration;
 mod owner_routing;
 mod record;
 mod recovery;
+mod reload;
 mod survey;
 
 use std::cell::Cell;
@@ -19,6 +20,7 @@ use std::time::Duration;
 pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
 pub use failover::{Failover, MovedDisk};
 pub use keys::{Finding, Flaw, RotationStep};
+pub use reload::HostReload;
 use tandem_log::HostId;
 use tandem_registry::{Disk, Registry};
 use tandem_tls::{Credentials, Role};

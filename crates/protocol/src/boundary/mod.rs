@@ -26,7 +26,7 @@ use tandem_log::{ClusterId, DiskId, HostId};
 pub use timings::*;
 
 use crate::routing::{shard_of, shard_of_tag};
-use crate::{Generation, Identity, Lane, Message, Volume};
+use crate::{Generation, Identity, Lane, Message, Tuning, Volume};
 
 /// Nanoseconds on a clock that never goes back, runs through a pause, and drifts by at most a
 /// tenth against other hosts' clocks.
@@ -109,6 +109,8 @@ pub enum Event {
     Fleet(Vec<HostInfo>),
     /// The cluster that this host has joined, before anything else from the registry.
     Joined(ClusterId),
+    /// The operator has changed the settings. The number of shards stays as it was.
+    Retune(Tuning),
     /// An operator asks for something. It is tried until it is done, refused or abandoned.
     Command { id: CommandId, command: Command },
     /// Nobody waits for this command any more. What it has set in motion goes on.
@@ -149,6 +151,7 @@ impl Event {
             Self::Unreachable(_)
             | Self::Fleet(_)
             | Self::Joined(_)
+            | Self::Retune(_)
             | Self::Abandon(_)
             | Self::ShardsChanged => Recipient::All,
         }

@@ -34,7 +34,7 @@ impl Node {
     /// Accounts for a copy that this host takes in, and returns when it may take the next.
     pub fn pace_copy(&self, bytes: u64, needed: bool) -> Time {
         let share = if needed { 1.0 } else { OPTIONAL_SHARE };
-        let rate = self.tuning.repair_bytes_per_second as f64 * share;
+        let rate = self.tuning.get().repair_bytes_per_second as f64 * share;
         self.shard.common().copy_pace.lock().taken.charge(self.now(), bytes, rate)
     }
 
@@ -42,7 +42,7 @@ impl Node {
     /// means the same bytes, and sending them promises nothing to any owner.
     pub async fn lend(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Reply {
         let records = self.join(self.read_records(disk, seqs, Urgency::Background).await).await;
-        let rate = self.tuning.repair_bytes_per_second as f64;
+        let rate = self.tuning.get().repair_bytes_per_second as f64;
         let pace = self.shard.common().copy_pace.lock();
         let pause = pace.lent.charge(self.now(), records.len() as u64, rate) - self.now();
         Reply::Lent { records, pause }

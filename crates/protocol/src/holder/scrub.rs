@@ -195,7 +195,7 @@ impl Node {
     /// This shard's part of a survey: the records that it needs, and its share of all segments.
     async fn survey_flash(self: &Rc<Self>) {
         self.changed.until(|| self.device.borrow().is_recovered()).await;
-        let (pace, shard) = (Pace::new(self.tuning.repair_bytes_per_second), &self.shard);
+        let (pace, shard) = (Pace::new(self.tuning.get().repair_bytes_per_second), &self.shard);
         for id in self.needed_segments() {
             self.insist(async || self.scrub_segment(id, &pace).await).await;
         }
@@ -207,10 +207,10 @@ impl Node {
     }
 
     async fn scrub_for_ever(self: &Rc<Self>) {
-        if self.tuning.scrub_bytes_per_second == 0 {
+        if self.tuning.get().scrub_bytes_per_second == 0 {
             return std::future::pending().await;
         }
-        let pace = Pace::new(self.tuning.scrub_bytes_per_second);
+        let pace = Pace::new(self.tuning.get().scrub_bytes_per_second);
         loop {
             self.clock.tick(PAUSE_BETWEEN_SCRUBS).await;
             for id in self.needed_segments() {
@@ -225,8 +225,12 @@ pub async fn scrub(node: Rc<Node>) {
     let shard = &node.shard;
     let must_survey = || shard.common().flash.lock().findings.surveying[shard.index()];
     loop {
-        unless(node.changed.until(must_survey), node.scrub_for_ever()).await;
-        node.survey_flash().await;
+        let rate = node.tuning.get().scrub_bytes_per_second;
+        let must_stop = || must_survey() || node.tuning.get().scrub_bytes_per_second != rate;
+        unless(node.changed.until(must_stop), node.scrub_for_ever()).await;
+        if must_survey() {
+            node.survey_flash().await;
+        }
     }
 }
 

@@ -105,6 +105,10 @@ impl Connection {
         }
     }
 
+    pub fn set_deadline(&self, usual: Duration) {
+        self.deadline.borrow_mut().set_usual(usual);
+    }
+
     /// What the operator should know about the volume now.
     pub fn detail(&self, now: Time) -> Option<String> {
         let waiting =

@@ -204,7 +204,7 @@ impl Owner {
         let bridged = dirty_end(&parts[..parts.iter().take_while(|part| at_hand(part)).count()]);
 
         let patch = bridged < dirty_end(&parts)
-            && self.node.tuning.bridge_from_array
+            && self.node.tuning.get().bridge_from_array
             && self.node.share.reads_are_cheaper(self.node.now());
         parts.truncate(if patch { dirty_end(&parts) } else { bridged });
         let range = reach.start..parts.last()?.range.end;

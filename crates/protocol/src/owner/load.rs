@@ -40,7 +40,7 @@ impl Load {
     /// Reads on to the end of the log, or else returns the position whose summary no holder gave.
     async fn read_summaries(&mut self, owner: &Owner) -> Result<(), Seq> {
         while let Some(seqs) = self.unread.first().cloned() {
-            let pause = owner.node.tuning.index_load_pause;
+            let pause = owner.node.tuning.get().index_load_pause;
             if !pause.is_zero() {
                 owner.node.clock.sleep(pause).await;
             }

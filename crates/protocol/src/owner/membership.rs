@@ -134,7 +134,7 @@ impl crate::node::Node {
     pub fn wanted_members(&self, entry: &Entry) -> usize {
         match entry.spec.policy {
             Policy::WriteBack => {
-                self.mirrors_needed(entry) + self.tuning.standbys.min(MAX_STANDBYS)
+                self.mirrors_needed(entry) + self.tuning.get().standbys.min(MAX_STANDBYS)
             }
             Policy::WriteThrough => 0,
         }

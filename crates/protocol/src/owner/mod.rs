@@ -126,11 +126,14 @@ impl Owner {
             replica_map: ReplicaMap::new(&entry, disk.node.me.host).into(),
             journal: Journal::new(entry.spec.journal_ring(), entry.journal_head).into(),
             journal_damage: Cell::default(),
-            array: array::Connection::new(&entry.spec.volume, disk.node.tuning.array_deadline),
+            array: array::Connection::new(
+                &entry.spec.volume,
+                disk.node.tuning.get().array_deadline,
+            ),
             superblock: superblock::Progress::new(
                 epoch,
                 disk.node.now(),
-                disk.node.tuning.stamp_interval,
+                disk.node.tuning.get().stamp_interval,
             ),
             locks: RefCell::default(),
             lease: Default::default(),
@@ -292,6 +295,13 @@ impl Owner {
         }
         self.journal.borrow_mut().release(entry.journal_head);
         self.entry.replace(entry);
+        self.changed.notify();
+    }
+
+    pub fn retune(&self, tuning: &Tuning) {
+        self.writes.borrow_mut().replicas.set_hedge_after(tuning.hedge_after);
+        self.array.set_deadline(tuning.array_deadline);
+        self.superblock.set_stamp_interval(tuning.stamp_interval);
         self.changed.notify();
     }
 

@@ -43,7 +43,8 @@ impl Owner {
     }
 
     fn slowdowns(&self) -> Vec<Slowdown> {
-        let (writes, now, tuning) = (self.writes.borrow(), self.node.now(), &self.node.tuning);
+        let (writes, now, tuning) =
+            (self.writes.borrow(), self.node.now(), &self.node.tuning.get());
         let mut all = writes.timings.slowdowns(now, tuning, &writes.replicas.mirrors());
         all.extend(self.array.slowdown(now, tuning));
         all

@@ -193,6 +193,10 @@ impl Progress {
         Self { stamps: Stamps::new(epoch, now, stamp_interval).into(), ..Self::default() }
     }
 
+    pub fn set_stamp_interval(&self, interval: Duration) {
+        self.stamps.borrow_mut().set_interval(interval);
+    }
+
     /// Whether a guest waits for the entry to be written.
     fn is_wanted(&self) -> bool {
         self.wanted.get() > self.written.get()

@@ -175,7 +175,7 @@ impl Owner {
             self.image_to_sweep().is_none_or(|image| image.index.borrow().whole().is_ok())
                 && self.sweeps.borrow_mut().is_due(
                     self.node.now(),
-                    self.node.tuning.hold,
+                    self.node.tuning.get().hold,
                     &conditions,
                 )
         };

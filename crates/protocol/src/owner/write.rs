@@ -68,7 +68,7 @@ impl WriteState {
             admission: Admission::default(),
             staging: Staging::default(),
             throttle: Throttle::default(),
-            replicas: ReplicaSet::new(spec.copies, node.tuning.hedge_after),
+            replicas: ReplicaSet::new(spec.copies, node.tuning.get().hedge_after),
             commits: CommitQueue::new(Seq(0)),
             timings: WriteTimings::default(),
             send_window: SendWindow::new(node.shard.clone(), Traffic::Records),
@@ -458,7 +458,7 @@ impl WritePath<'_> {
         if let Some(next) = staging.oldest().filter(|_| self.can_stage()) {
             let late_at = staging.late_at(next, draft_window.queueing_time());
             if replicas.is_enough(self.node, next.holders(now)) {
-                window_bytes = self.node.tuning.large_write_window_bytes.max(1);
+                window_bytes = self.node.tuning.get().large_write_window_bytes.max(1);
             } else if now < late_at {
                 self.probe(|| Probe::Held(Hold::Draft));
                 self.owner.alarm.set(late_at);
@@ -569,7 +569,8 @@ impl WritePath<'_> {
     }
 
     pub fn rotate_mirrors(&mut self) {
-        let (committed, bytes) = (self.state.commits.committed(), self.node.tuning.rotate_bytes);
+        let (committed, bytes) =
+            (self.state.commits.committed(), self.node.tuning.get().rotate_bytes);
         if self.state.replicas.rotate(self.node, committed, bytes, &mut self.node.rng.borrow_mut())
         {
             self.send_pending();

@@ -109,6 +109,10 @@ impl ReplicaSet {
         }
     }
 
+    pub fn set_hedge_after(&mut self, hedge_after: Duration) {
+        self.hedge_after = hedge_after;
+    }
+
     /// Starts to count a member that the entry lists.
     pub fn add(&mut self, identity: Identity) {
         let used: MemberSet = self.members.iter().map(|member| member.bit).collect();

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
+use tandem_admin::settings::RunningConfig;
 use tandem_log::HostId;
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, Event, SHUTDOWN_TIMEOUT};
@@ -36,6 +37,7 @@ pub struct Control {
     pub registry: Registry,
     pub watches: Watches,
     pub credentials: Option<Credentials>,
+    pub config: Arc<RunningConfig>,
 }
 
 /// The data path's way to the registry.
@@ -71,6 +73,7 @@ impl Control {
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
         let stop_signal = stop_signal()?;
+        let mut hangups = signal(SignalKind::hangup())?;
         let control = Arc::new(self);
         let told = watch::Sender::default();
         let daemon = Arc::new(Daemon {
@@ -80,6 +83,8 @@ impl Control {
             registry: control.registry.clone(),
             fleet: told.subscribe(),
             record: control.record.clone(),
+            config: control.config.clone(),
+            credentials: control.credentials.clone(),
             ledger_at_start: control.ledger.clone(),
         });
         let membership = async {
@@ -92,7 +97,13 @@ impl Control {
         };
         let services = async {
             let admin = api::serve(listener, control.credentials.as_ref(), daemon.clone());
-            tokio::join!(admin, announce_readiness(&daemon));
+            let reloads = async {
+                while hangups.recv().await.is_some() {
+                    // It logs what came of it.
+                    control.config.reload(&control.handle).await.ok();
+                }
+            };
+            tokio::join!(admin, reloads, announce_readiness(&daemon));
         };
         let shutdown = async {
             stop_signal.await;

@@ -12,11 +12,12 @@ mod watchdog;
 
 use std::net::TcpListener;
 use std::process::ExitCode;
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 pub use process::{prepare_process, raise_file_limit};
 use tandem_admin::config::listen_address;
+use tandem_admin::settings::RunningConfig;
 use tandem_log::HostId;
 use tandem_registry::{Run, Watches};
 use tandem_runtime::{FlashSettings, Runtime, Settings};
@@ -63,7 +64,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
         state_dir: std::env::var_os("STATE_DIRECTORY")
             .and_then(|list| std::env::split_paths(&list).next()),
         credentials: credentials.clone(),
-        tuning: config.tuning.clone(),
+        tuning: config.tuning,
         polling: section.polling,
         has_bulk_thread: placement.has_bulk_thread,
         shard_cores: placement.shards.clone(),
@@ -86,6 +87,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
         registry: config.registry(credentials.clone()),
         watches: Watches::default(),
         credentials,
+        config: Arc::new(RunningConfig::new(host, global.config.clone(), config.clone())),
     };
 
     let (joined, gateway) = mpsc::channel();

@@ -23,7 +23,7 @@ pub fn layout(rng: &mut Rng) -> Layout {
             segment_bytes: rng.pick(&[64 << 10, 128 << 10]) * scale,
             segments: if tight { rng.u32(24..48) } else { rng.u32(48..160) },
         },
-        tuning: if mixed { tuning(rng) } else { shared.clone() },
+        tuning: if mixed { tuning(rng) } else { shared },
         shards: rng.pick(&[1, 1, 2, 3, 3]),
         // The slowest and the fastest are a tenth apart.
         clock_rate: rng.pick(&[953, 1000, 1000, 1048]),
@@ -44,7 +44,7 @@ pub fn layout(rng: &mut Rng) -> Layout {
     Layout { hosts, disks, speeds }
 }
 
-fn tuning(rng: &mut Rng) -> Tuning {
+pub fn tuning(rng: &mut Rng) -> Tuning {
     Tuning {
         standbys: rng.pick(&[0, 1, 1, 1, 2]),
         partners: rng.pick(&[4, 12]),

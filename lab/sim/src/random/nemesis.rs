@@ -151,6 +151,8 @@ pub struct Nemesis {
     restarts_cleanly: bool,
     /// The same, for an operator who makes checkpoints and backs them up.
     makes_checkpoints: bool,
+    /// The same, for reloads that change every setting of a host.
+    retunes: bool,
     pub harms: Harms,
     commands: Vec<CommandId>,
 }
@@ -168,6 +170,7 @@ impl Nemesis {
             harries_loads: rng.one_in(4),
             restarts_cleanly: rng.one_in(4),
             makes_checkpoints: rng.one_in(3),
+            retunes: rng.one_in(4),
             rng,
             moves,
             longest_gap,
@@ -207,6 +210,10 @@ impl Nemesis {
         world.check_stamp(disk)?;
         if self.rolls_volumes_back {
             self.roll_volume_back(world, disk, lasts);
+        }
+        if self.retunes && self.rng.bool() {
+            let host = self.rng.pick(&[node, other]);
+            world.retune(host, super::draw::tuning(&mut self.rng));
         }
         let chosen = self.rng.pick(&self.moves);
         self.make(world, chosen, disk, (node, other), lasts)?;

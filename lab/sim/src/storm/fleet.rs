@@ -76,7 +76,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     let host = |index| HostLayout {
         domain: (index % RACKS) as u16,
         geometry: Geometry { sector_bytes: 512, segment_bytes: SEGMENT_BYTES, segments },
-        tuning: tuning.clone(),
+        tuning,
         clock_rate: 1000,
         shards: 1,
     };

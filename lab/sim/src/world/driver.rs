@@ -116,7 +116,7 @@ impl World {
             identity,
             geometry: layout.geometry,
             flash_failure,
-            tuning: layout.tuning.clone(),
+            tuning: layout.tuning,
         };
         let former: BTreeMap<_, _> = machine.offered.keys().copied().collect();
         machine.daemon = Some(Daemon {

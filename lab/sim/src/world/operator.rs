@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, Epoch};
 use tandem_protocol::{
-    Command, CommandId, DiskReport, DiskState, Entry, Event, HostReport, Outcome, Refusal,
+    Command, CommandId, DiskReport, DiskState, Entry, Event, HostReport, Outcome, Refusal, Tuning,
 };
 use tracing::info;
 
@@ -52,6 +52,15 @@ impl World {
         info!("operator: command {} to {node:?}: {command:?}", id.0);
         self.agenda.after(Duration::ZERO, Step::Deliver(to, Event::Command { id, command }));
         Some(id)
+    }
+
+    /// Changes a host's settings, as a reload does. They also hold for its later starts.
+    pub fn retune(&mut self, node: Node, tuning: Tuning) {
+        info!("operator: {node:?} reloads {tuning:?}");
+        self.layout.hosts[node.0].tuning = tuning;
+        if let Some(to) = self.daemon(node).map(|daemon| daemon.process) {
+            self.agenda.after(Duration::ZERO, Step::Deliver(to, Event::Retune(tuning)));
+        }
     }
 
     fn register(&mut self, node: Node, command: Command) -> Option<(CommandId, Process)> {

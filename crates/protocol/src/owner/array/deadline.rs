@@ -27,6 +27,14 @@ impl Deadline {
         Self { usual, current: usual, prompt_since: None }
     }
 
+    /// Starts afresh if the setting has changed. Otherwise what it has learned of the array stays.
+    pub fn set_usual(&mut self, usual: Duration) {
+        let fresh = Self::new(usual);
+        if fresh.usual != self.usual {
+            *self = fresh;
+        }
+    }
+
     pub fn current(&self) -> Duration {
         self.current
     }
