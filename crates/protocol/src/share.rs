@@ -5,6 +5,8 @@
 //! them queued at the array. The array's throughput divides in proportion to those numbers, so a
 //! fuller host keeps more queued. Within a host, disks share the window by weighted fair queueing.
 
+mod misses;
+
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -12,6 +14,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
+pub use self::misses::{MissDemand, MissShare};
 use crate::Time;
 use crate::fullness::Fullness;
 
@@ -46,6 +49,7 @@ struct State {
     virtual_now: Cell<u64>,
     arrivals: Cell<u64>,
     background_reads: OnceCell<Rc<State>>,
+    misses: OnceCell<MissShare>,
 }
 
 /// A moving average of latency, so that one slow request is not taken for a queue.
@@ -62,6 +66,13 @@ impl Smoothed {
 /// A disk's place in the weighted queue for permits.
 #[derive(Default)]
 pub struct Turn(Cell<u64>);
+
+impl Turn {
+    /// How far back one permit puts a disk.
+    fn cost(weight: u64) -> u64 {
+        (1 << 20) / weight.max(1)
+    }
+}
 
 /// A permit for one in-flight array request. Dropping it frees the slot.
 pub struct Permit(Option<Rc<State>>);
@@ -107,9 +118,14 @@ impl ArrayShare {
         Self(self.0.background_reads.get_or_init(Rc::default).clone())
     }
 
+    /// The window for guests' reads.
+    pub fn misses(&self) -> &MissShare {
+        self.0.misses.get_or_init(MissShare::default)
+    }
+
     pub async fn permit(&self, turn: &Turn, weight: u64) -> Permit {
         let state = &self.0;
-        turn.0.set(turn.0.get().max(state.virtual_now.get()) + (1 << 20) / weight.max(1));
+        turn.0.set(turn.0.get().max(state.virtual_now.get()) + Turn::cost(weight));
         let arrival = state.arrivals.replace(state.arrivals.get() + 1);
         let (sender, receiver) = oneshot::channel();
         state.waiting.borrow_mut().insert((turn.0.get(), arrival), sender);

@@ -27,6 +27,8 @@ pub struct Totals {
     pub accepted_losses: u64,
     /// Write operations that the array charged.
     pub array_write_ops: u64,
+    /// The same for reads.
+    pub array_read_ops: u64,
     /// Flash reads that a guest was waiting for.
     pub guest_flash_reads: u64,
     /// The bytes of those reads.
@@ -56,6 +58,7 @@ impl Totals {
         self.images_on_array += other.images_on_array;
         self.accepted_losses += other.accepted_losses;
         self.array_write_ops += other.array_write_ops;
+        self.array_read_ops += other.array_read_ops;
         self.guest_flash_reads += other.guest_flash_reads;
         self.guest_flash_read_bytes += other.guest_flash_read_bytes;
         self.registry_swaps += other.registry_swaps;

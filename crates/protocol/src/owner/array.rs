@@ -19,11 +19,11 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 pub(super) use self::backoff::Backoff;
 use self::deadline::Deadline;
 use self::errors::RecentErrors;
+use super::misses::Misses;
 use super::{Owner, Phase};
-use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
-use crate::task::{Signal, Window, unless};
+use crate::task::{Signal, unless};
 use crate::timings::ArrayTimings;
 use crate::{Action, ArrayError, ArrayOp, Slowdown, Time, Token, Tuning, Volume};
 
@@ -82,15 +82,14 @@ pub struct Connection {
     fence_error: RefCell<Option<String>>,
     errors: RefCell<RecentErrors>,
     pub(super) timings: RefCell<ArrayTimings>,
-    /// Guests' misses wait for this before they are sent, and so before their deadline starts.
-    pub(super) misses: Window,
+    pub(super) misses: Misses,
 }
 
 impl Connection {
     pub fn new(volume: &Volume, deadline: Duration) -> Self {
         let (number, fenced, checking, changed, fence_error, errors, timings) = Default::default();
         let (volume, deadline) = (Arc::new(volume.clone()), Deadline::new(deadline).into());
-        let misses = Window::new(MISS_WINDOW_OPERATIONS);
+        let misses = Misses::default();
         Self {
             volume,
             number,
@@ -281,6 +280,20 @@ impl Owner {
             }
         }
         result.map(|bytes| (bytes, token)).map_err(|it| self.handle_failure(token, &request, &it))
+    }
+
+    /// Tries once to read more than anybody needs. A bad sector there is not worth a report.
+    pub(super) async fn attempt_optional_read(
+        &self,
+        range: &Range<Sector>,
+    ) -> Result<Bytes, ArrayError> {
+        self.fenced().await;
+        let (token, request) = (self.token(), ArrayOp::read(range));
+        let result = self.exchange(token, &request).await;
+        if let Some(error) = result.as_ref().err().filter(|error| **error != ArrayError::Medium) {
+            self.handle_failure(token, &request, error);
+        }
+        result
     }
 
     /// Tries once, over a connection that need not have been checked yet.

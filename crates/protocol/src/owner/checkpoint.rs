@@ -20,6 +20,7 @@ use super::fetch::{Part, join, parts_in};
 use super::{Owner, OwnerIndex, Phase};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
+use crate::share::MissDemand;
 use crate::task::{Window, unless};
 use crate::{Breakage, Checkpoint, Entry, Generation, GuestError, Policy, Refusal, Urgency};
 
@@ -40,6 +41,8 @@ pub struct Image {
     /// Why somebody waits for it to be broken.
     in_the_way: Cell<Option<Breakage>>,
     reads: Window,
+    /// Its own, so that a backup does not make its guest count as a disk that misses often.
+    demand: MissDemand,
 }
 
 impl Drop for Image {
@@ -68,6 +71,7 @@ impl Owner {
             index: RefCell::default(),
             in_the_way: Cell::default(),
             reads: Window::new(READS_AT_ONCE),
+            demand: MissDemand::default(),
         });
         self.disk.image.replace(Some(image.clone()));
         self.spawn(Urgency::Background, |owner| owner.load_image(image.clone()));
@@ -277,7 +281,7 @@ impl Owner {
             self.gather(&mut parts, Urgency::Background).await;
             let is_stranded = |part: &Part| part.is_dirty() && part.data.is_none();
             if !parts.iter().any(is_stranded) {
-                self.read_misses(&mut parts).await;
+                self.read_misses(&mut parts, &image.demand, None).await;
                 parts
                     .iter()
                     .all(|part| part.data.is_some())

@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 
+use futures_channel::oneshot;
 use futures_util::{StreamExt, stream};
 use tandem_log::index::{Piece, Version};
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
@@ -48,6 +49,10 @@ impl Clean {
         !header.meta.seqs.start.is_fill() || header.epoch == self.lineage.get()
     }
 
+    pub fn follows_last_read(&self, read: &Range<Sector>) -> bool {
+        read.start == self.run.get().1
+    }
+
     /// Where a read's misses should be kept.
     pub fn stream_for(&self, read: &Range<Sector>) -> Stream {
         let (start, end) = self.run.get();
@@ -60,42 +65,53 @@ impl Clean {
 impl Owner {
     /// Whether a fill may replace `version` in the index. A version that a takeover would replay
     /// must stay there, or a write-through would not know to supersede it.
-    fn is_worth_filling(&self, version: Version) -> bool {
+    pub(super) fn is_worth_filling(&self, version: Version) -> bool {
         !version.is_dirty() && !version.is_logged(self.watermark()) && !self.is_local(version)
     }
 
+    /// Whether there is room to cache more. Whoever goes on with this lineage has been told where its
+    /// numbers end, so an owner that is closing caches nothing.
+    pub(super) fn may_fill(&self) -> bool {
+        self.phase() == Phase::Serving
+            && self.node.health().fullness.has_room()
+            && self.node.index_fullness() < Fullness::SLOW
+            && self.node.store.borrow().backlog.has_room_for(Seq::FIRST_FILL)
+    }
+
     /// Caches on this host's flash the parts that were read from the array or a peer. The caller
-    /// has held a lock on their range since it looked them up in the index.
-    pub(super) async fn admit_fills(&self, parts: &[Part], stream: Stream) {
+    /// has held a lock on their range since it looked them up in the index. Returns a wait for the
+    /// last fill's write, if it made any.
+    pub(super) async fn admit_fills(
+        &self,
+        parts: &[Part],
+        stream: Stream,
+    ) -> Option<oneshot::Receiver<bool>> {
         let wanted = |part: &Part| {
             part.data.is_some()
                 && part.version.is_none_or(|version| self.is_worth_filling(version))
                 && self.is_unchanged(part, &part.range)
         };
-        let runs: Vec<_> =
-            parts.split(|part| !wanted(part)).filter(|run| !run.is_empty()).collect();
-        let mut steps = Steps::default();
+        let runs = parts.chunk_by(|one, next| one.range.end == next.range.start);
+        let runs = runs.flat_map(|run| run.split(|part| !wanted(part)));
+        let runs: Vec<_> = runs.filter(|run| !run.is_empty()).collect();
+        let (mut steps, mut written) = (Steps::default(), None);
         for run in runs {
             let whole = run[0].range.start..run[run.len() - 1].range.end;
             for range in cut(whole, MAX_DATA_SECTORS) {
                 // The data may be joined, and is then copied into its record and checksummed.
                 steps.make_room_for(2 * range.bytes()).await;
-                // Whoever goes on with this lineage is told where its numbers end.
-                if self.phase() != Phase::Serving
-                    || !self.node.health().fullness.has_room()
-                    || self.node.index_fullness() >= Fullness::SLOW
-                    || !self.node.store.borrow().backlog.has_room_for(Seq::FIRST_FILL)
-                {
-                    return;
+                if !self.may_fill() {
+                    return written;
                 }
                 // A write may have committed since the last step.
                 if run.iter().all(|part| self.is_unchanged(part, &range)) {
                     let within: Vec<_> =
                         run.iter().filter_map(|part| part.within(&range)).collect();
-                    self.fill(&range, &join(&within), stream);
+                    written = Some(self.fill(&range, &join(&within), stream));
                 }
             }
         }
+        written
     }
 
     /// Whether the index still says of a part, as far as it lies in `range`, what it said before.
@@ -106,10 +122,13 @@ impl Owner {
     }
 
     /// The index names the fill at once. Until it is on flash, reads of it simply miss.
-    fn fill(&self, range: &Range<Sector>, data: &[u8], stream: Stream) {
-        if let Some(meta) = self.append_fill(range.clone(), data, stream) {
+    fn fill(&self, range: &Range<Sector>, data: &[u8], stream: Stream) -> oneshot::Receiver<bool> {
+        let (sender, written) = oneshot::channel();
+        if let Some(meta) = self.append_fill(range.clone(), data, stream, Completion::Tell(sender))
+        {
             self.change_index(range, |index| index.apply(&meta));
         }
+        written
     }
 
     /// Gives data the next number, and starts to write it, unless the flash cannot take it.
@@ -118,6 +137,7 @@ impl Owner {
         range: Range<Sector>,
         data: &[u8],
         stream: Stream,
+        then: Completion,
     ) -> Option<RecordMeta> {
         let (seq, align) = (self.clean.next_fill.get(), self.node.geometry.sector_bytes);
         // After a migration, the position is the source's word.
@@ -129,7 +149,7 @@ impl Owner {
         self.clean.next_fill.set(meta.seqs.end);
         let (disk, epoch) = (self.disk.id, self.clean.lineage.get());
         let record = [Record::new(Header { disk, epoch, committed: Seq(0), meta }, data)];
-        let is_taken = self.node.append(disk, stream, &record, Completion::Nothing) > 0;
+        let is_taken = self.node.append(disk, stream, &record, then) > 0;
         is_taken.then(|| record[0].meta().clone())
     }
 

@@ -15,6 +15,7 @@ mod lease;
 mod load;
 mod locks;
 mod membership;
+mod misses;
 mod payload;
 mod read;
 mod reopen;

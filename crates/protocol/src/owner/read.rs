@@ -9,19 +9,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
-use futures_util::{StreamExt, future::join_all, stream};
+use futures_util::{StreamExt, stream};
 use tandem_log::index::BLOCK_SECTORS;
 use tandem_log::{Sector, Span, buffer};
 
 use super::Owner;
-use super::array::{Backoff, MediumError, operations};
+use super::array::Backoff;
 use super::fetch::{Part, join, zeros};
 use super::locks::Mode;
 use crate::holder::{Batch, Reader, Stream};
 use crate::rules::{Rule, holds};
 use crate::task::{unless, yield_now};
 use crate::write::cut;
-use crate::{Action, ArrayOp, GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
+use crate::{Action, GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
 
 /// A large read is done in slices, each by a task of its own, so that a poll advances only one.
 pub const SLICE_SECTORS: u64 = 256;
@@ -121,6 +121,7 @@ impl Owner {
 
     /// Any read. The caller must give up on it when the claim ends.
     pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
+        let follows = self.clean.follows_last_read(&range);
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
         self.changed.until(|| self.index.borrow().look_up(&range).is_ok()).await;
         self.await_restore(&range).await;
@@ -132,7 +133,7 @@ impl Owner {
             any_missed |= missed;
         };
         if range.sectors() <= SLICE_SECTORS {
-            take(self.read_slice(range, stream, urgency).await?);
+            take(self.read_slice(range, stream, urgency, follows).await?);
         } else {
             let slices = cut(range, SLICE_SECTORS).map(|it| self.spawn_slice(it, stream));
             let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
@@ -153,7 +154,7 @@ impl Owner {
     ) -> impl Future<Output = Result<Slice, GuestError>> + use<> {
         let (mut sender, slice) = oneshot::channel();
         self.spawn(Urgency::GuestBulk, |owner| async move {
-            let read = owner.read_slice(range, stream, Urgency::GuestBulk);
+            let read = owner.read_slice(range, stream, Urgency::GuestBulk, false);
             if let Some(result) = unless(sender.cancellation(), read).await {
                 drop(sender.send(result));
             }
@@ -172,8 +173,10 @@ impl Owner {
         range: Range<Sector>,
         stream: Stream,
         urgency: Urgency,
+        follows: bool,
     ) -> Result<Slice, GuestError> {
         let (mut backoff, mut earlier) = (Backoff::default(), Vec::new());
+        let mut has_waited = false;
         loop {
             let lock = self.lock(range.clone(), Mode::Shared).await;
             let mut parts = self.parts(&range);
@@ -183,7 +186,13 @@ impl Owner {
             let stranded = parts.iter().filter(|part| part.is_dirty() && part.data.is_none());
             let stranded: Vec<_> = stranded.filter_map(|part| part.version).collect();
             if stranded.is_empty() {
-                let missed = self.read_misses(&mut parts).await;
+                if let Some(fetch) = self.covering_fetch(&parts).filter(|_| !has_waited) {
+                    drop(lock);
+                    fetch.await;
+                    has_waited = true;
+                    continue;
+                }
+                let missed = self.read_guests_misses(&mut parts, follows).await || has_waited;
                 self.admit_fills(&parts, stream).await;
                 let unreadable = || parts.iter().filter(|part| part.data.is_none());
                 if unreadable().next().is_none() {
@@ -212,45 +221,5 @@ impl Owner {
     fn holders_may_have(&self, part: &Part) -> bool {
         let in_log = part.version.filter(|version| version.is_logged(self.watermark()));
         in_log.is_some_and(|version| !self.holes().contains(&version.seq()))
-    }
-
-    /// Reads from the array what no flash had, in as few operations as can be. A part with a bad
-    /// sector is left without data. Returns whether any part needed the array.
-    pub(super) async fn read_misses(&self, parts: &mut [Part]) -> bool {
-        let mut spans: Vec<Range<Sector>> = Vec::new();
-        for part in parts.iter().filter(|part| part.data.is_none()) {
-            match spans.last_mut() {
-                Some(last)
-                    if last.end == part.range.start
-                        || operations(&(last.start..part.range.end))
-                            < operations(last) + operations(&part.range) =>
-                {
-                    last.end = part.range.end;
-                }
-                _ => spans.push(part.range.clone()),
-            }
-        }
-        let reads = join_all(spans.iter().map(|span| self.read_array(span))).await;
-        for (span, read) in spans.iter().zip(reads) {
-            let missing =
-                |part: &&mut Part| part.data.is_none() && span.contains(&part.range.start);
-            for part in parts.iter_mut().filter(missing) {
-                match &read {
-                    Ok(bytes) => part.fill_from(span.start, bytes),
-                    Err(MediumError) if part.range == *span => {}
-                    // The bad sector may lie between the parts, under data that flash has.
-                    Err(MediumError) => part.data = self.read_array(&part.range).await.ok(),
-                }
-            }
-        }
-        !spans.is_empty()
-    }
-
-    async fn read_array(&self, range: &Range<Sector>) -> Result<Bytes, MediumError> {
-        let _room = self.array.misses.take(operations(range)).await;
-        let asked = self.node.now();
-        let bytes = self.retry_unless_medium_error(ArrayOp::read(range)).await?;
-        self.node.share.read_in(self.node.now(), self.node.now() - asked);
-        Ok(bytes)
     }
 }

@@ -21,7 +21,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
 use super::Owner;
 use crate::fullness::Fullness;
-use crate::holder::Stream;
+use crate::holder::{Completion, Stream};
 use crate::limits::{CACHE_SAVE_LIMIT, CACHE_SYNC_LIMIT};
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, yield_now};
@@ -132,7 +132,7 @@ impl Owner {
             }
             let bytes = page.encode();
             let range = Sector(0)..Sector(bytes.len() as u64 / SECTOR_BYTES);
-            if self.append_fill(range, &bytes, Stream::Fill).is_none() {
+            if self.append_fill(range, &bytes, Stream::Fill, Completion::Nothing).is_none() {
                 return false;
             }
             yield_now().await;

@@ -24,6 +24,8 @@ pub(crate) struct Array {
     pub given_back: BTreeMap<DiskId, Volume>,
     /// The operations charged to the budget for writes.
     pub write_ops: u64,
+    /// The same for reads.
+    pub read_ops: u64,
     /// A restored registry may give one epoch to two hosts, but only below the one that a recovery sets.
     pub epochs_repeat_below: BTreeMap<DiskId, Epoch>,
     names: BTreeMap<String, DiskId>,
@@ -88,6 +90,7 @@ impl Array {
             volumes: disks.iter().map(|disk| (disk.spec.id, Volume::new(disk))).collect(),
             given_back: BTreeMap::new(),
             write_ops: 0,
+            read_ops: 0,
             epochs_repeat_below: BTreeMap::new(),
             names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
             connections: BTreeMap::new(),
@@ -171,6 +174,7 @@ impl Array {
             ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => return agenda.now,
         };
         let busy_until = if matches!(request.what, ArrayOp::Read { .. }) {
+            self.read_ops += ops;
             &mut self.reads_busy_until
         } else {
             self.write_ops += ops;

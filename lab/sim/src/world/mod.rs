@@ -113,6 +113,7 @@ impl World {
             runs: 1,
             simulated_ms: self.now().0 / 1_000_000,
             array_write_ops: self.array.write_ops,
+            array_read_ops: self.array.read_ops,
             registry_swaps: self.registry.swaps,
             ..self.totals.clone()
         }

@@ -1,0 +1,245 @@
+//! Reading from the array what no flash has.
+//!
+//! The array charges as much for 64 KiB as for one sector. So a miss also fetches what follows it, as
+//! far as its last operation reaches, and a miss that such a fetch will cover waits for that.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tandem_log::{SECTOR_BYTES, Sector, Span};
+
+use super::Owner;
+use super::array::{MediumError, OPERATION_SECTORS, operations};
+use super::fetch::Part;
+use super::locks::{Lock, Mode};
+use crate::holder::Stream;
+use crate::limits::MISS_WINDOW_OPERATIONS;
+use crate::share::MissDemand;
+use crate::task::{Signal, Window};
+use crate::{ArrayOp, MissFetch, Urgency};
+
+/// How long misses wait for flash to take the data that was fetched ahead for them.
+const FILL_WAIT: Duration = Duration::from_millis(10);
+
+/// Bounds a disk's data that waits to be cached, and the search for a fetch that covers a miss.
+const MOST_FETCHES_AHEAD: usize = 256;
+
+/// One disk's misses.
+pub struct Misses {
+    /// They wait for this before they are sent, and so before their deadline starts.
+    window: Window,
+    demand: MissDemand,
+    /// The fetches that reach beyond their reads, until their data is cached.
+    ahead: RefCell<BTreeMap<u64, Range<Sector>>>,
+    next_key: Cell<u64>,
+    fetch_ended: Signal,
+}
+
+impl Default for Misses {
+    fn default() -> Self {
+        let (demand, ahead, next_key, fetch_ended) = Default::default();
+        Self { window: Window::new(MISS_WINDOW_OPERATIONS), demand, ahead, next_key, fetch_ended }
+    }
+}
+
+/// A fetch that reaches beyond its read.
+pub(super) struct FetchAhead {
+    owner: Rc<Owner>,
+    key: u64,
+    range: Range<Sector>,
+    /// What the index said, under the lock, of the sectors that the read did not ask for.
+    unasked: Vec<Part>,
+    _lock: Lock,
+}
+
+impl Drop for FetchAhead {
+    fn drop(&mut self) {
+        let misses = &self.owner.array.misses;
+        misses.ahead.borrow_mut().remove(&self.key);
+        misses.fetch_ended.notify();
+    }
+}
+
+fn missing_span(parts: &[Part]) -> Option<Range<Sector>> {
+    let mut missing = parts.iter().filter(|part| part.data.is_none());
+    let first = missing.next()?;
+    Some(first.range.start..missing.next_back().unwrap_or(first).range.end)
+}
+
+/// Covers the parts that have no data, with as few operations as can be.
+fn spans_to_read(parts: &[Part]) -> Vec<Range<Sector>> {
+    let mut spans: Vec<Range<Sector>> = Vec::new();
+    for part in parts.iter().filter(|part| part.data.is_none()) {
+        match spans.last_mut() {
+            Some(last)
+                if last.end == part.range.start
+                    || operations(&(last.start..part.range.end))
+                        < operations(last) + operations(&part.range) =>
+            {
+                last.end = part.range.end;
+            }
+            _ => spans.push(part.range.clone()),
+        }
+    }
+    spans
+}
+
+impl Owner {
+    /// If a fetch that is under way covers all that these parts lack, returns a wait for its end.
+    pub(super) fn covering_fetch(&self, parts: &[Part]) -> Option<impl Future<Output = ()>> {
+        let (misses, span) = (&self.array.misses, missing_span(parts)?);
+        let covers = |fetch: &Range<Sector>| fetch.start <= span.start && span.end <= fetch.end;
+        let key = *misses.ahead.borrow().iter().find(|(_, fetch)| covers(fetch))?.0;
+        Some(misses.fetch_ended.until(move || !misses.ahead.borrow().contains_key(&key)))
+    }
+
+    /// Gives a guest's read what no flash had, and fetches ahead of it. The caller has a lock on the
+    /// parts. Returns whether any needed the array.
+    pub(super) async fn read_guests_misses(
+        self: &Rc<Self>,
+        parts: &mut [Part],
+        follows: bool,
+    ) -> bool {
+        let Some(last) = spans_to_read(parts).pop() else { return false };
+        let asked = parts[0].range.start..parts[parts.len() - 1].range.end;
+        let ahead = self.plan_ahead(&last, &asked, follows).await;
+        self.read_misses(parts, &self.array.misses.demand, ahead).await;
+        true
+    }
+
+    /// Reads from the array what no flash had. A part with a bad sector is left without data.
+    pub(super) async fn read_misses(
+        &self,
+        parts: &mut [Part],
+        demand: &MissDemand,
+        mut ahead: Option<FetchAhead>,
+    ) {
+        let spans = spans_to_read(parts);
+        let reads = spans.iter().rev().map(|span| self.read_span(span, demand, ahead.take()));
+        for (span, read) in spans.iter().rev().zip(join_all(reads).await) {
+            let missing =
+                |part: &&mut Part| part.data.is_none() && span.contains(&part.range.start);
+            for part in parts.iter_mut().filter(missing) {
+                match &read {
+                    Ok(bytes) => part.fill_from(span.start, bytes),
+                    Err(MediumError) if part.range == *span => {}
+                    // The bad sector may lie between the parts, under data that flash has.
+                    Err(MediumError) => part.data = self.read_array(&part.range, demand).await.ok(),
+                }
+            }
+        }
+    }
+
+    /// Widens a read's last miss, if that is free and of some use.
+    async fn plan_ahead(
+        self: &Rc<Self>,
+        miss: &Range<Sector>,
+        asked: &Range<Sector>,
+        follows: bool,
+    ) -> Option<FetchAhead> {
+        let paid_end = miss.start + operations(miss) * OPERATION_SECTORS;
+        let mut range = match self.node.tuning.get().miss_fetch {
+            MissFetch::Asked => return None,
+            MissFetch::Aligned => {
+                let start = miss.start.0 / OPERATION_SECTORS * OPERATION_SECTORS;
+                Sector(start)..Sector(miss.end.0.next_multiple_of(OPERATION_SECTORS))
+            }
+            MissFetch::Ahead if follows => miss.start..miss.start + 4 * OPERATION_SECTORS,
+            MissFetch::Onward | MissFetch::Ahead => miss.start..paid_end,
+        };
+        range.end = range.end.min(Sector(self.entry().spec.size_bytes / SECTOR_BYTES));
+        // The read holds a lock already, so waiting for this one could deadlock with a write-through.
+        if !self.may_fill()
+            || self.array.misses.ahead.borrow().len() >= MOST_FETCHES_AHEAD
+            || self.locks.borrow().has_writer(&range)
+            || self.index.borrow().look_up(&range).is_err()
+        {
+            return None;
+        }
+        let _lock = self.lock(range.clone(), Mode::Shared).await;
+        let sides = [range.start..asked.start, asked.end..range.end];
+        let sides = sides.into_iter().filter(|side| !side.is_empty());
+        let mut unasked: Vec<_> = sides.flat_map(|side| self.parts(&side)).collect();
+        unasked.retain(|part| part.version.is_none_or(|version| self.is_worth_filling(version)));
+        let wanted = missing_span(&unasked)?;
+        let range = wanted.start.min(miss.start)..wanted.end.max(miss.end);
+
+        let misses = &self.array.misses;
+        let key = misses.next_key.replace(misses.next_key.get() + 1);
+        misses.ahead.borrow_mut().insert(key, range.clone());
+        Some(FetchAhead { owner: self.clone(), key, range, unasked, _lock })
+    }
+
+    async fn read_span(
+        &self,
+        span: &Range<Sector>,
+        demand: &MissDemand,
+        ahead: Option<FetchAhead>,
+    ) -> Result<Bytes, MediumError> {
+        if let Some(ahead) = ahead
+            && let Ok(bytes) = self
+                .within_windows(&ahead.range, demand, self.attempt_optional_read(&ahead.range))
+                .await
+        {
+            let skip = (ahead.range.start..span.start).bytes() as usize;
+            let wanted = bytes.slice(skip..skip + span.bytes() as usize);
+            ahead.owner.clone().spawn(Urgency::GuestBulk, |_| ahead.cache(bytes));
+            return Ok(wanted);
+        }
+        self.read_array(span, demand).await
+    }
+
+    async fn read_array(
+        &self,
+        range: &Range<Sector>,
+        demand: &MissDemand,
+    ) -> Result<Bytes, MediumError> {
+        self.within_windows(range, demand, self.retry_unless_medium_error(ArrayOp::read(range)))
+            .await
+    }
+
+    /// Does a read of the array once the disk's window and the host's have room for it.
+    async fn within_windows<E>(
+        &self,
+        range: &Range<Sector>,
+        demand: &MissDemand,
+        read: impl Future<Output = Result<Bytes, E>>,
+    ) -> Result<Bytes, E> {
+        let (node, misses, share) = (&self.node, &self.array.misses, self.node.share.misses());
+        let _room = misses.window.take(operations(range)).await;
+        self.fenced().await;
+        let asked = node.now();
+        let permit = share.admit(asked, demand, operations(range), self.weight()).await;
+        let (sent, mut read) = (node.now(), std::pin::pin!(read));
+        let result = match node.clock.within(share.overdue_after(), &mut read).await {
+            Some(result) => result,
+            None => {
+                demand.charge_overdue(self.weight());
+                drop(permit);
+                read.await
+            }
+        };
+        // A failure can be quick, and says nothing of the array's queue.
+        if result.is_ok() {
+            share.took(node.now(), node.now() - sent);
+            node.share.read_in(node.now(), node.now() - asked);
+        }
+        result
+    }
+}
+
+impl FetchAhead {
+    /// It is cached as a scan's data is, so that it displaces little unless it is read.
+    async fn cache(mut self, bytes: Bytes) {
+        self.unasked.iter_mut().for_each(|part| part.fill_from(self.range.start, &bytes));
+        let owner = &self.owner;
+        if let Some(written) = owner.admit_fills(&self.unasked, Stream::Scan).await {
+            owner.node.clock.within(FILL_WAIT, written).await;
+        }
+    }
+}

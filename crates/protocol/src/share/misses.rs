@@ -1,0 +1,173 @@
+//! This host's share of the array's reads.
+//!
+//! Cold disks ask for many times what the array can give. If all that queued at the array, every other
+//! disk's miss would wait behind it, on every host. So it queues here instead: a disk that misses often
+//! needs a permit, and the window of permits is kept so small that the array has almost no queue. A disk
+//! that misses seldom needs none.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use super::{ArrayShare, MAX_WINDOW, Permit, Turn};
+use crate::Time;
+use crate::task::Window;
+
+/// A disk misses seldom if it makes at most one operation in this time, with bursts of `LIGHT_BURST`.
+/// That is twice an average disk's share of the array.
+const LIGHT_INTERVAL: Duration = Duration::from_millis(16);
+const LIGHT_BURST: u32 = 4;
+/// The window shrinks while reads take longer than this multiple of the baseline, plus `SCHEDULING`.
+const TOLERANCE: f64 = 1.15;
+const SCHEDULING: Duration = Duration::from_micros(100);
+/// Every window grows by this much in a round trip, so that hosts' windows come to be equal.
+const FAIRNESS_STEP: f64 = 0.05;
+/// The baseline is the lowest mean of this many reads. The lowest single one would be a hit in the
+/// array's own cache.
+const READS_IN_A_MEAN: u32 = 32;
+/// A mean is forgotten after one or two of these, in case the array has become slower for good.
+const BASELINE_PERIOD: Duration = Duration::from_secs(600);
+/// A read gives up its permit after this many baselines, or a volume that hangs would keep them all.
+const OVERDUE_BASELINES: u32 = 16;
+const SHORTEST_OVERDUE: Duration = Duration::from_millis(50);
+
+/// One shard's window.
+pub struct MissShare {
+    queue: ArrayShare,
+    baseline: Baseline,
+}
+
+/// One disk's use of it.
+pub struct MissDemand {
+    /// When its recent misses will have been paid for, at the rate of a disk that misses seldom.
+    paid_at: Cell<Option<Time>>,
+    turn: Turn,
+    /// Only one of its misses is in the shard's queue, so that a change to `turn` acts at once.
+    gate: Window,
+}
+
+impl Default for MissDemand {
+    fn default() -> Self {
+        Self { paid_at: Cell::default(), turn: Turn::default(), gate: Window::new(1) }
+    }
+}
+
+impl MissDemand {
+    /// Counts a miss, and returns whether it may go without a permit.
+    fn is_light(&self, now: Time, operations: u64) -> bool {
+        let burst = LIGHT_INTERVAL * LIGHT_BURST;
+        // A disk that has just arrived has earned no burst. Many arrive together, and all are cold.
+        let owed = self.paid_at.get().map_or(burst - LIGHT_INTERVAL, |at| at - now);
+        self.paid_at.set(Some(now + (owed + LIGHT_INTERVAL * operations as u32).min(2 * burst)));
+        owed < burst && self.gate.try_take(1).is_some()
+    }
+
+    /// Puts the disk as far back in the queue as if its overdue read had been many timely ones.
+    pub fn charge_overdue(&self, weight: u64) {
+        let Turn(turn) = &self.turn;
+        turn.set(turn.get() + u64::from(OVERDUE_BASELINES) * Turn::cost(weight));
+    }
+}
+
+/// How long a read takes while the array has no queue.
+#[derive(Default)]
+struct Baseline {
+    /// The latencies of the mean that is being taken, and their number.
+    sum: Cell<(Duration, u32)>,
+    /// The lowest mean of this period, and of the one before.
+    lowest: Cell<[Option<Duration>; 2]>,
+    period_ends: Cell<Time>,
+}
+
+impl Baseline {
+    fn add(&self, now: Time, latency: Duration) {
+        let (sum, count) = (self.sum.get().0 + latency, self.sum.get().1 + 1);
+        if count < READS_IN_A_MEAN {
+            return self.sum.set((sum, count));
+        }
+        self.sum.take();
+        let (mean, [this, last]) = (sum / count, self.lowest.get());
+        if now < self.period_ends.get() {
+            self.lowest.set([this.map(|lowest| lowest.min(mean)), last]);
+        } else {
+            self.lowest.set([Some(mean), this]);
+            self.period_ends.set(now + BASELINE_PERIOD);
+        }
+    }
+
+    fn get(&self) -> Option<Duration> {
+        self.lowest.get().into_iter().flatten().min()
+    }
+}
+
+impl Default for MissShare {
+    fn default() -> Self {
+        Self { queue: ArrayShare::new(1), baseline: Baseline::default() }
+    }
+}
+
+impl MissShare {
+    /// Waits until a miss may go to the array. Returns its permit, if it needs one.
+    pub async fn admit(
+        &self,
+        now: Time,
+        disk: &MissDemand,
+        operations: u64,
+        weight: u64,
+    ) -> Option<Permit> {
+        if disk.is_light(now, operations) {
+            return None;
+        }
+        let _gate = disk.gate.take(1).await;
+        Some(self.queue.permit(&disk.turn, weight).await)
+    }
+
+    /// How long a read may keep its permit.
+    pub fn overdue_after(&self) -> Duration {
+        (self.baseline.get().unwrap_or_default() * OVERDUE_BASELINES).max(SHORTEST_OVERDUE)
+    }
+
+    /// Adjusts the window from a miss's time at the array. Call it while the permit is still held.
+    pub fn took(&self, now: Time, latency: Duration) {
+        self.baseline.add(now, latency);
+        // The window stays at one until then, or the first mean would include its own queue.
+        let Some(baseline) = self.baseline.get() else { return };
+        let (queue, target) = (&self.queue.0, baseline.mul_f64(TOLERANCE) + SCHEDULING);
+        let speed = (target.as_secs_f64() / latency.as_secs_f64().max(1e-9)).min(2.0);
+        let step = speed - 1.0 + FAIRNESS_STEP / queue.window();
+        // A window that is not being used has not been tested, and must not grow.
+        if step < 0.0 || !queue.waiting.borrow().is_empty() {
+            queue.extra_window.set((queue.extra_window.get() + step).clamp(0.0, MAX_WINDOW - 1.0));
+            queue.grant();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time(0) + Duration::from_millis(millis)
+    }
+
+    #[test]
+    fn a_disk_needs_permits_only_while_it_misses_often() {
+        let disk = MissDemand::default();
+        assert!((0..100).all(|miss| disk.is_light(at(20 * miss), 1)));
+        assert_eq!((0..100).filter(|miss| disk.is_light(at(3000 + miss), 1)).count(), 5);
+        assert!(disk.is_light(at(3200), 1));
+    }
+
+    #[test]
+    fn the_baseline_ignores_single_fast_reads_and_follows_an_array_that_has_become_slower() {
+        let baseline = Baseline::default();
+        let read =
+            |second: u64, micros| baseline.add(at(1000 * second), Duration::from_micros(micros));
+        (0..192).for_each(|second| read(second, if second % 2 == 0 { 200 } else { 7800 }));
+        assert_eq!(baseline.get(), Some(Duration::from_millis(4)));
+        (192..1000).for_each(|second| read(second, 9000));
+        assert_eq!(baseline.get(), Some(Duration::from_millis(4)));
+        (1000..1400).for_each(|second| read(second, 9000));
+        assert_eq!(baseline.get(), Some(Duration::from_millis(9)));
+    }
+}

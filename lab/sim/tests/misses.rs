@@ -1,0 +1,129 @@
+//! Reads that miss the cache use few of the array's operations, and cold disks hold up no others.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use tandem_log::DiskId;
+use tandem_sim::{
+    Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, Workload, World, ms, secs,
+};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+const DISK_SECTORS: u64 = 1 << 20;
+
+/// Every disk is attached to the first host.
+fn attached(disks: u64, array_ops_per_second: u64) -> Verdict<World> {
+    let mut layout = Layout::plain(2);
+    layout.disks = (1..=disks).map(|number| DiskLayout::new(number, DISK_SECTORS * 512)).collect();
+    layout.speeds.array_ops_per_second = array_ops_per_second;
+    layout.hosts[OWNER.0].shards = 3;
+    let mut world = World::new(layout, 1);
+    world.disks().into_iter().try_for_each(|disk| world.attach(OWNER, disk))?;
+    world.run_for(secs(1))?;
+    Ok(world)
+}
+
+/// Makes reads all at once, and returns the array's operations for them.
+fn cost_of(world: &mut World, firsts: impl Iterator<Item = u64>, sectors: u64) -> Verdict<u64> {
+    let before = world.totals().array_read_ops;
+    let connection = world.connect(OWNER, DISK).expect("it is exported");
+    for id in Vec::from_iter(firsts.map(|it| world.ask(connection, Ask::Read(it..it + sectors)))) {
+        assert!(world.succeeds(id, TIMEOUT)?);
+    }
+    Ok(world.totals().array_read_ops - before)
+}
+
+/// Every disk but the first reads at random, as fast as it can.
+struct ColdDisks;
+
+impl Workload for ColdDisks {
+    fn depth(&self, disk: DiskId) -> usize {
+        if disk == DISK { 0 } else { 32 }
+    }
+
+    fn next(&mut self, _: DiskId, sectors: u64, rng: &mut Rng) -> (Ask, Duration) {
+        let first = rng.u64(..sectors / 8) * 8;
+        (Ask::Read(first..first + 8), Duration::from_micros(20))
+    }
+}
+
+fn start_cold_disks(world: &mut World) -> Verdict {
+    world.set_workload(Some(Box::new(ColdDisks)));
+    world.disks().into_iter().for_each(|disk| world.boot_vm(OWNER, disk));
+    world.run_for(ms(700))
+}
+
+fn slowest_of_a_hundred_misses(world: &mut World, offset: u64) -> Verdict<Duration> {
+    let connection = world.connect(OWNER, DISK).expect("it is exported");
+    let mut slowest = Duration::ZERO;
+    for first in (0..100).map(|miss| miss * 1024 + offset) {
+        let id = world.ask(connection, Ask::Read(first..first + 8));
+        world.run_for(ms(30))?;
+        slowest = slowest.max(world.answer(id).map_or(TIMEOUT, |(_, took)| took));
+    }
+    Ok(slowest)
+}
+
+fn array_reads_in_a_second(world: &mut World) -> Verdict<u64> {
+    let before = world.totals().array_read_ops;
+    world.run_for(secs(1))?;
+    Ok(world.totals().array_read_ops - before)
+}
+
+#[test]
+fn a_miss_brings_the_rest_of_its_operation_and_reads_that_come_meanwhile_wait_for_it() -> Verdict {
+    let mut world = attached(1, 1000)?;
+    assert_eq!(cost_of(&mut world, (7..7 + 64).step_by(8), 8)?, 1);
+    assert_eq!(cost_of(&mut world, (7..7 + 128).step_by(8), 8)?, 0);
+    assert_eq!(cost_of(&mut world, [7 + 128].into_iter(), 8)?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_write_that_comes_while_its_range_is_fetched_ahead_is_not_hidden() -> Verdict {
+    for is_written_through in [false, true] {
+        let mut world = attached(1, 1000)?;
+        if is_written_through {
+            world.inject(Fault::Isolated(OWNER));
+            world.run_for(secs(5))?;
+        }
+        let connection = world.connect(OWNER, DISK).expect("it is exported");
+        world.read(OWNER, DISK, 1000..1008)?;
+        world.ask(connection, Ask::Read(0..8));
+        world.run_for(ms(1))?;
+        world.write(OWNER, DISK, 40..48)?;
+        world.run_for(ms(100))?;
+        world.read(OWNER, DISK, 0..128)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn cold_disks_use_all_of_the_array_and_a_neighbours_miss_takes_under_twice_as_long() -> Verdict {
+    let mut world = attached(11, 1250)?;
+    let alone = slowest_of_a_hundred_misses(&mut world, 0)?;
+    start_cold_disks(&mut world)?;
+    let beside_them = slowest_of_a_hundred_misses(&mut world, 512)?;
+    assert!(beside_them < 2 * alone, "{beside_them:?} against {alone:?}");
+    assert!(array_reads_in_a_second(&mut world)? > 1100);
+    Ok(())
+}
+
+#[test]
+fn one_cold_disk_has_all_its_reads_at_an_array_that_has_room() -> Verdict {
+    let mut world = attached(2, 150_000)?;
+    start_cold_disks(&mut world)?;
+    assert!(array_reads_in_a_second(&mut world)? > 32 * 250 * 8 / 10);
+    Ok(())
+}
+
+#[test]
+fn a_volume_that_is_offline_does_not_hold_up_its_neighbours_misses() -> Verdict {
+    let mut world = attached(7, 1250)?;
+    start_cold_disks(&mut world)?;
+    (2..=4).for_each(|disk| world.inject(Fault::VolumeOffline(DiskId(disk))));
+    world.run_for(ms(500))?;
+    assert!(array_reads_in_a_second(&mut world)? > 1100);
+    Ok(())
+}
