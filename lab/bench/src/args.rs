@@ -91,6 +91,10 @@ pub struct Args {
     /// Write that dirty data 4 KiB at a time, and not in pieces of up to 1 MiB
     #[arg(long, help_heading = "The load")]
     pub(crate) small_records: bool,
+    /// The requests for `replay`, one a line: the disk, R or W, the first sector and the sectors
+    #[arg(long, value_name = "FILE", required_if_eq("scenario", "replay"))]
+    #[arg(help_heading = "The load")]
+    pub(crate) requests: Option<PathBuf>,
     /// What happens to the host in `mirror-loss` and `host-failover`
     #[arg(long, value_enum, default_value_t = Fault::Kill, help_heading = "The load")]
     pub(crate) fault: Fault,

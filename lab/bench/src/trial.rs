@@ -154,13 +154,19 @@ impl<'a> Trial<'a> {
         let (cluster, name) = (self.cluster()?, host_name(host));
         cluster.kill(&name)?;
         let device = cluster.start_on_faulty_flash(&name, FlashKind::File, FileMode::Working)?;
+        self.reconnect(host)?;
+        Ok(device)
+    }
+
+    /// Connects a host's guests again, after its restart.
+    pub fn reconnect(&mut self, host: usize) -> Result<()> {
+        let (cluster, name) = (self.cluster()?, host_name(host));
         for guest in self.guests.iter_mut().filter(|guest| guest.seat.host == host) {
             guest.client = None;
             let attachment = cluster.attach(&guest.seat.name, &name)?;
             guest.client = Some(cluster::connect(&attachment, self.plan.args.front_end())?);
         }
-        self.confine_servers()?;
-        Ok(device)
+        self.confine_servers()
     }
 
     /// Measures the array by itself. Nothing may have been written yet.

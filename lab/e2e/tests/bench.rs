@@ -109,6 +109,33 @@ fn a_dead_hosts_guests_restart_on_the_survivors_and_the_repair_is_timed() {
 }
 
 #[test]
+fn the_survivors_misses_are_timed_while_cold_disks_arrive() {
+    let small = "--disks 2 --lost-disks 3 --rate 1000 --array-iops 50 --cores 0 --no-drain";
+    let figures = &runs(&format!("cold-start {small} --dirty 40M --flash-size 1G --duration 4s"))
+        [0]["figures"];
+    assert!(figures["miss_over_bare_array_p99"].as_f64() > Some(0.0), "{figures}");
+    assert!(figures["cold_disk_reads_per_second"].as_f64() > Some(0.0), "{figures}");
+}
+
+#[test]
+fn a_cleanly_restarted_host_hits_as_before_unless_its_flash_is_older() {
+    let small = "--disks 2 --rate 100 --duration 1s --dirty 64M --flash-size 512M --cores 0";
+    let figures = &runs(&format!("clean-restart {small} --array-iops 200"))[0]["figures"];
+    assert!(figures["hit_share_after_stop"].as_f64() > Some(0.85), "{figures}");
+    assert!(figures["hit_share_on_older_flash"].as_f64() < Some(0.5), "{figures}");
+}
+
+#[test]
+fn a_replayed_trace_has_its_misses_counted() {
+    let dir = tempfile::tempdir().unwrap();
+    let requests = "0 W 0 8\n0 R 0 8\n0 R 800 8\n0 R 4000 8\n1 R 800 8\n";
+    std::fs::write(dir.path().join("trace"), requests).unwrap();
+    let printed = run_tool(&mut bench(&dir, "replay --requests trace --flash-size 128M --cores 0"));
+    let outcome: Value = serde_json::from_str(&printed.unwrap()).unwrap();
+    assert_eq!(outcome["runs"][0]["figures"]["read_misses"], 3);
+}
+
+#[test]
 fn a_run_can_be_traced() {
     let dir = tempfile::tempdir().unwrap();
     let args = format!("{SMALL} --subjects tandem --dirty 0 --hosts 2 --trace 1s");

@@ -23,7 +23,7 @@ const LOOK_EVERY_SECONDS: f64 = 0.1;
 const RATE_SECONDS: f64 = 1.0;
 
 #[derive(Deserialize)]
-struct Failover {
+pub(super) struct Failover {
     disks: Vec<Moved>,
 }
 
@@ -53,7 +53,7 @@ struct Story {
     looks: Vec<Look>,
 }
 
-fn is_doomed(seat: &Seat) -> bool {
+pub(super) fn is_doomed(seat: &Seat) -> bool {
     seat.host == 0
 }
 
@@ -87,12 +87,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
                 Fault::Kill => cluster.kill(&victim),
                 Fault::Pause => cluster.pause(&victim),
             });
-            let failover = cluster.json::<Failover>(&["host", "failover", &victim])?;
-            let commanded = control.now();
-            parallel::map(&failover.disks, |disk| {
-                let client = cluster::connect(&disk.attachment, args.front_end())?;
-                control.restart(&disk.name, client, struck)
-            })?;
+            let (failover, commanded) = fail_over(control, &cluster, args, struck)?;
             fault.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
             anyhow::Ok((failover, commanded))
         });
@@ -123,6 +118,22 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     add_service(report, &record, &story, lost.len())?;
     add_repair(report, &record, &story, &plan);
     trial.finish("served_after_seconds")
+}
+
+/// Fails the doomed host over, and restarts its guests. Also returns when the command ended.
+pub(super) fn fail_over(
+    control: &Control<'_>,
+    cluster: &Cluster,
+    args: &Args,
+    struck: f64,
+) -> Result<(Failover, f64)> {
+    let failover = cluster.json::<Failover>(&["host", "failover", &host_name(0)])?;
+    let commanded = control.now();
+    parallel::map(&failover.disks, |disk| {
+        let client = cluster::connect(&disk.attachment, args.front_end())?;
+        control.restart(&disk.name, client, struck)
+    })?;
+    Ok((failover, commanded))
 }
 
 fn look(control: &Control<'_>, cluster: &Cluster, lost: &[String]) -> Result<Look> {

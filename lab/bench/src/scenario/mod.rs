@@ -1,6 +1,7 @@
 //! The questions that the benchmark answers, each a short script over one trial.
 
 mod bandwidth;
+mod cold;
 mod debt;
 mod failed_flash;
 mod failover;
@@ -10,6 +11,7 @@ mod host_failover;
 mod migration;
 mod mirror_loss;
 mod rate;
+mod replay;
 mod steady;
 
 use anyhow::Result;
@@ -49,6 +51,12 @@ pub enum Scenario {
     Failover,
     /// The time to serve and to protect a dead host's disks, with every survivor at peak
     HostFailover,
+    /// The survivors' misses and destage, while a dead host's disks arrive with nothing cached
+    ColdStart,
+    /// The reads that still hit after a clean stop of a minute, and none stale on older flash
+    CleanRestart,
+    /// The misses and the array's reads when a recorded trace starts on an empty cache
+    Replay,
     /// The wait and the hit rate when ten disks leave a host at once
     Migration,
     /// Progress and fairness while bulk writers hold the cache full
@@ -82,6 +90,9 @@ impl Scenario {
             Self::HungFlash => failed_flash::hung_owner,
             Self::Failover => failover::run,
             Self::HostFailover => host_failover::run,
+            Self::ColdStart => cold::arrival,
+            Self::CleanRestart => cold::clean_restart,
+            Self::Replay => replay::run,
             Self::Migration => migration::run,
             Self::Debt => debt::run,
             Self::Flood => flood::run,

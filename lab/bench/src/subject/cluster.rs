@@ -112,6 +112,15 @@ pub fn dirty_bytes(cluster: &Cluster) -> Result<Option<u64>> {
     Ok(disks(cluster)?.values().map(|disk| disk.dirty_bytes).sum())
 }
 
+/// The reads that have hit and that have missed, on all disks since their owners took them.
+pub fn read_counts(cluster: &Cluster) -> Result<[u64; 2]> {
+    let disks = disks(cluster)?;
+    let total = |count: fn(&DiskView) -> Option<u64>| {
+        disks.values().map(count).sum::<Option<u64>>().context("some disk has no owner")
+    };
+    Ok([total(|it| it.read_hits)?, total(|it| it.read_misses)?])
+}
+
 /// etcd's revision at the last change to any disk. Every write to etcd raises it by one.
 pub fn etcd_revision(cluster: &Cluster) -> Result<u64> {
     let config = Config::load(&cluster.config_path())?;
