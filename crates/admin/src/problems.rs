@@ -241,10 +241,12 @@ fn place(view: &ClusterView, hosts: &[HostId]) -> String {
 
 fn slowed_by(disk: &DiskView, causes: &[Cause]) -> Option<Evidence> {
     let found = || disk.slow.iter().filter(|it| causes.contains(&it.cause));
+    // During a takeover, the host that reports is not yet the owner.
+    let reporter = disk.holders.first().copied();
     let at_fault = found().flat_map(|it| match it.cause {
         Cause::WriteLimit => [None, None],
-        Cause::Link => [it.peer, disk.owner],
-        _ => [it.peer.or(disk.owner), None],
+        Cause::Link => [it.peer, reporter],
+        _ => [it.peer.or(reporter), None],
     });
     let words = Some(found().next()?.detail.clone());
     Some(Evidence { hosts: at_fault.flatten().collect(), words })

@@ -38,20 +38,21 @@ pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
 }
 
 fn text(view: &ClusterView) -> String {
-    let mut rest = summary(view);
+    let summary = summary(view);
+    // Two blank lines, and one that says where to go on.
+    let room = SCREEN_LINES.saturating_sub(height(&summary) + 3);
+    let mut parts = vec![problems(&view.problems, room), summary];
     if view.hosts.len() + view.disks.len() <= LISTED_AT_MOST {
-        rest = [rest, tables::hosts(&view.hosts)].join("\n");
-        if !view.disks.is_empty() {
-            rest = [rest, tables::disks(&view.disks)].join("\n");
-        }
+        parts.push(tables::hosts(&view.hosts));
+        parts.extend((!view.disks.is_empty()).then(|| tables::disks(&view.disks)));
     } else if view.problems.is_empty() {
-        rest += "\n`tandem host list` and `tandem disk list` have the details.\n";
+        parts.push("`tandem host list` and `tandem disk list` say more.".into());
     } else {
-        rest +=
-            "\n`tandem host list --problem CODE` and `tandem disk list --problem CODE` say more.\n";
+        parts.push(
+            "`tandem host list` and `tandem disk list` say more, with `--problem CODE`.".into(),
+        );
     }
-    let room = SCREEN_LINES.saturating_sub(height(&rest) + 1);
-    [problems(&view.problems, room), rest].join("\n")
+    parts.join("\n")
 }
 
 /// A line for each problem. Each gets one example before any gets two, while there is `room`. The
