@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb sim storms full-size chaos power-cuts flood migrations paths restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb sim storms full-size chaos power-cuts flood alerts migrations paths restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -72,6 +72,9 @@ power-cuts: build ## Play every fault scenario and random faults on io_uring, wi
 	$(LAB) chaos --flash file --scenario all
 	$(LAB) chaos --flash device --duration 20m --netns
 	$(LAB) chaos --flash file --duration 10m --netns
+
+alerts: deps ## Fire each alert by its real fault, and sit out the rules' real waits; takes 20 minutes
+	ALERTS=in-full cargo test --locked --package tandem-e2e --test monitoring -- --nocapture --test-threads 16
 
 migrations: deps ## Migrate real guests 100 times while daemons are killed; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture a_hundred_migrations

@@ -30,7 +30,9 @@ tests:
         eval_time: 0s
         exp_alerts:
           - exp_labels: { host: h1, severity: warning }
-            exp_annotations: { summary: 1MiB owned by h1 has too few copies }
+            exp_annotations:
+              summary: 1MiB owned by h1 has too few copies
+              runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdataunderprotected
     promql_expr_test:
       - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -72,6 +74,7 @@ tests:
         exp_samples:
           - { labels: '{alertname="TandemNoHostAnswers"}', value: 1 }
           - { labels: '{alertname="TandemEtcdUnreachable"}', value: 1 }
+          - { labels: '{alertname="TandemHostWaitsForEtcd"}', value: 1 }
           - { labels: '{alertname="TandemFlashFailing"}', value: 1 }
           - { labels: '{alertname="TandemFlashDamaged"}', value: 1 }
           - { labels: '{alertname="TandemArrayErrors"}', value: 1 }

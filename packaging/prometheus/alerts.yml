@@ -1,4 +1,5 @@
-# Each alert has a section in docs/runbook.md. Check changes with:
+# Each alert links to its section of the runbook, where the package puts that. If you serve the
+# runbook on the web, replace the start of those links. Check changes with:
 #   promtool test rules alerts.test.yml
 groups:
   - name: tandem
@@ -8,6 +9,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value | humanize1024 }}B owned by {{ $labels.host }} has too few copies"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdataunderprotected
 
       - alert: TandemRepairStalled
         expr: sum by (host) (tandem_disk_underprotected_bytes) > 0
@@ -15,6 +17,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Data owned by {{ $labels.host }} has had too few copies for ten minutes"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemrepairstalled
 
       - alert: TandemDiskWaiting
         expr: max by (disk) (tandem_disk_state{state=~"waiting|recovering"})
@@ -22,18 +25,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Disk {{ $labels.disk }} is not serving: its takeover has not finished"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdiskwaiting
 
       - alert: TandemDataLost
         expr: max by (disk) (tandem_disk_state{state="lost"})
         labels: { severity: critical }
         annotations:
           summary: "Disk {{ $labels.disk }} has lost acknowledged writes"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdatalost
 
       - alert: TandemDiskStopped
         expr: max by (disk) (tandem_disk_state{state="stopped"})
         labels: { severity: critical }
         annotations:
           summary: "Disk {{ $labels.disk }} is stopped, because etcd or its volume has gone back in time"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdiskstopped
 
       - alert: TandemHostDown
         expr: max by (peer) (tandem_peer_absent)
@@ -41,6 +47,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.peer }} is in service but has not been heard from"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemhostdown
 
       - alert: TandemNoHostAnswers
         expr: absent(tandem_host_ready == 1)
@@ -48,6 +55,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "No ready host can be scraped, so no other alert can fire"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemnohostanswers
 
       - alert: TandemEtcdUnreachable
         expr: tandem_host_etcd_reachable == 0
@@ -55,6 +63,15 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.host }} cannot reach etcd, or etcd is out of space"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemetcdunreachable
+
+      - alert: TandemHostWaitsForEtcd
+        expr: tandem_host_ready == 0 and tandem_host_etcd_reachable == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.host }} has started without etcd, and its guests wait"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemhostwaitsforetcd
 
       - alert: TandemFlashFillingUp
         expr: tandem_host_time_to_full_seconds < 1800
@@ -62,13 +79,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.host }} will slow its writers in {{ $value | humanizeDuration }}"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemflashfillingup
 
       - alert: TandemDiskThrottled
-        expr: max by (disk) (tandem_disk_state{state="throttled"})
+        expr: max by (disk) (tandem_disk_state{state="throttled"} or tandem_disk_slow{cause="full-cache"})
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "Disk {{ $labels.disk }} is being slowed for want of space"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdiskthrottled
 
       - alert: TandemWritingThrough
         expr: max by (disk) (tandem_disk_state{state="write-through"})
@@ -77,18 +96,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Disk {{ $labels.disk }} has no mirror, and writes at the array's speed"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemwritingthrough
 
       - alert: TandemFlashFailing
         expr: tandem_host_flash_failing == 1
         labels: { severity: critical }
         annotations:
           summary: "The flash of {{ $labels.host }} fails or hangs, and no longer counts as a copy"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemflashfailing
 
       - alert: TandemFlashDamaged
         expr: increase(tandem_host_damaged_segments_total[1h]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.host }} found a damaged segment"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemflashdamaged
 
       - alert: TandemArrayErrors
         expr: >-
@@ -98,6 +120,38 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The array has failed or lost commands from {{ $labels.host }}"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemarrayerrors
+
+      - alert: TandemArrayUnreachable
+        expr: count by (host) (tandem_disk_slow{cause="array-unreachable"})
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.host }} cannot reach the volumes of {{ $value }} disks"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemarrayunreachable
+
+      - alert: TandemArraySlow
+        expr: count by (host) (max_over_time(tandem_disk_slow{cause="array"}[1m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The array is slow for {{ $value }} disks of {{ $labels.host }}"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemarrayslow
+
+      - alert: TandemDiskSlow
+        expr: count by (cause, at) (max_over_time(tandem_disk_slow{cause=~"own-flash|mirror-flash|link"}[1m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} disks are slowed by {{ $labels.cause }} at {{ $labels.at }}"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemdiskslow
+
+      - alert: TandemCertificateEnding
+        expr: tandem_host_certificate_end_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.host }} ends in {{ $value | humanizeDuration }}"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemcertificateending
 
       - alert: TandemWritesSlow
         expr: histogram_quantile(0.99, rate(tandem_request_duration_seconds_bucket{op="write"}[5m])) > 0.001
@@ -105,3 +159,4 @@ groups:
         labels: { severity: info }
         annotations:
           summary: "Write p99 on {{ $labels.host }} is {{ $value | humanizeDuration }}"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemwritesslow
