@@ -25,7 +25,8 @@
       <target dev='vda' bus='virtio'/>
     </disk>
     <!-- NBD needs no shared memory. Its `reconnect` takes libvirt 9.2: with an older one, the
-         daemon's restart gives the guest I/O errors. `directsync` spares the guest needless flushes.
+         daemon's restart would give the guest I/O errors, so follow domain-nbd.xml instead.
+         `directsync` spares the guest needless flushes.
     <disk type='network' device='disk'>
       <driver name='qemu' type='raw' cache='directsync' discard='unmap'/>
       <source protocol='nbd' name='example-data'>

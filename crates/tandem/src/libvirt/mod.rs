@@ -3,14 +3,14 @@
 //! libvirt runs no hook at the switch-over, and none is needed: the destination takes ownership by
 //! itself when the guest first uses the disk there. The hook prepares that, and tidies up after.
 
-use std::path::Path;
+pub mod domain;
 
 use anyhow::Context;
 use tandem_admin::api::Overrides;
 use tandem_admin::{Error, Operator};
-use tandem_frontend::Addresses;
 use tandem_log::HostId;
 
+use self::domain::Domain;
 use crate::global::Global;
 use crate::host::machine_name;
 use crate::operate::act_as_host;
@@ -49,16 +49,16 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         // Above all `reconnect`, where a failure makes libvirt kill the guest.
         _ => return Ok(()),
     };
-    let sockets = disk_sockets(&domain_xml?).context("cannot read the guest's XML")?;
+    let domain = Domain::parse(&domain_xml?).context("cannot read the guest's XML")?;
     // A guest that has nothing to do with Tandem starts even where Tandem is not set up.
-    if sockets.is_empty() || !global.config.exists() {
+    if domain.disks.is_empty() || !global.config.exists() {
         return Ok(());
     }
     let host = args.host.map_or_else(machine_name, Ok)?;
     let config = global.load_config()?;
     let socket_dir = &config.host(host)?.socket_dir;
 
-    let disks = sockets.iter().filter_map(|socket| disk_at(socket_dir, Path::new(socket)));
+    let disks = domain.disks_in(socket_dir).map(|(name, _)| name);
     let follow_one = |disk| {
         act_as_host(global, host, async |operator| follow(operator, disk, host, moment).await)
             .with_context(|| format!("disk {disk} of guest {}", args.guest))
@@ -81,44 +81,5 @@ async fn follow(operator: &Operator, disk: &str, here: HostId, now: Moment) -> R
         Moment::Gone if is_leaving => operator.finish_migration(disk).await,
         // The disk stays attached, because detaching would wait for a drain.
         Moment::Gone => Ok(()),
-    }
-}
-
-/// The Unix sockets that a guest's disks are served from.
-fn disk_sockets(domain_xml: &str) -> Result<Vec<String>, roxmltree::Error> {
-    let domain = roxmltree::Document::parse(domain_xml)?;
-    let disks = domain.descendants().filter(|node| node.has_tag_name("disk"));
-    let sockets =
-        disks.flat_map(|disk| disk.descendants()).filter_map(|node| match node.tag_name().name() {
-            "source" => node.attribute("path"),
-            "host" => node.attribute("socket"),
-            _ => None,
-        });
-    Ok(sockets.map(str::to_owned).collect())
-}
-
-/// The disk whose fixed socket this is. An attachment's own socket cannot follow a guest.
-fn disk_at<'a>(socket_dir: &Path, socket: &'a Path) -> Option<&'a str> {
-    let name = socket.file_stem()?.to_str()?;
-    let ours = Addresses::fixed(socket_dir, name);
-    (socket == ours.nbd_socket || socket == ours.vhost_user).then_some(name)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_example_domain_names_its_disk() {
-        let sockets = disk_sockets(include_str!("../../../packaging/libvirt/domain.xml")).unwrap();
-        let disk = disk_at(Path::new("/run/tandem"), Path::new(&sockets[0]));
-        assert_eq!((sockets.len(), disk), (1, Some("example-root")));
-    }
-
-    #[test]
-    fn other_servers_sockets_are_not_ours() {
-        for socket in ["/run/other/db.nbd", "/run/tandem/db.sock", "/run/tandem/x/db.vhost"] {
-            assert_eq!(disk_at(Path::new("/run/tandem"), Path::new(socket)), None);
-        }
     }
 }

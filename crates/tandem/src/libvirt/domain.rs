@@ -1,0 +1,125 @@
+//! Finding Tandem's disks in libvirt's description of a guest.
+
+use std::path::Path;
+
+use roxmltree::{Document, Node};
+use tandem_frontend::Addresses;
+
+const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
+
+pub struct Domain {
+    /// Those that are served from Unix sockets, by Tandem or not.
+    pub disks: Vec<GuestDisk>,
+    /// Whether another process can map its memory, as vhost-user needs.
+    pub shares_memory: bool,
+}
+
+pub struct GuestDisk {
+    socket: String,
+    pub form: Form,
+    /// Whether QEMU holds its requests while the socket is gone.
+    pub reconnects: bool,
+}
+
+/// How a disk is written in the XML.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    VhostUser,
+    Nbd,
+    /// NBD, in arguments that libvirt passes to QEMU unread.
+    QemuArguments,
+}
+
+impl Domain {
+    pub fn parse(xml: &str) -> Result<Self, roxmltree::Error> {
+        let document = Document::parse(xml)?;
+        let elements = document.descendants().filter(|node| node.has_tag_name("disk"));
+        let arguments =
+            document.descendants().filter(|it| it.has_tag_name((QEMU_NAMESPACE, "arg")));
+        let in_arguments = arguments.filter_map(|it| it.attribute("value")).flat_map(in_argument);
+        let shares_memory = document.descendants().any(|node| {
+            let mode = if node.has_tag_name("access") { "mode" } else { "memAccess" };
+            node.attribute(mode) == Some("shared")
+        });
+        Ok(Self {
+            disks: elements.flat_map(in_element).chain(in_arguments).collect(),
+            shares_memory,
+        })
+    }
+
+    /// The disks at fixed sockets in `socket_dir`, with their names. An attachment's own socket
+    /// cannot follow a guest.
+    pub fn disks_in(&self, socket_dir: &Path) -> impl Iterator<Item = (&str, &GuestDisk)> {
+        self.disks.iter().filter_map(move |disk| {
+            let socket = Path::new(&disk.socket);
+            let name = socket.file_stem()?.to_str()?;
+            let ours = Addresses::fixed(socket_dir, name);
+            (socket == ours.nbd_socket || socket == ours.vhost_user).then_some((name, disk))
+        })
+    }
+}
+
+fn in_element(disk: Node<'_, '_>) -> Vec<GuestDisk> {
+    let is_on = |it: Node<'_, '_>| {
+        it.attribute("enabled") == Some("yes") || it.attribute("delay").is_some_and(|it| it != "0")
+    };
+    let reconnects = disk.descendants().filter(|it| it.has_tag_name("reconnect")).any(is_on);
+    let sockets = disk.descendants().filter_map(|node| match node.tag_name().name() {
+        "source" => Some((node.attribute("path")?, Form::VhostUser)),
+        "host" => Some((node.attribute("socket")?, Form::Nbd)),
+        _ => None,
+    });
+    sockets.map(|(socket, form)| GuestDisk { socket: socket.into(), form, reconnects }).collect()
+}
+
+/// QEMU takes a block device as `key=value` pairs, as JSON, or with a URI. In each, these
+/// characters set a path or a value apart.
+fn in_argument(argument: &str) -> Vec<GuestDisk> {
+    let words =
+        argument.split([',', '=', ':', '"', ' ', '{', '}', '&']).filter(|it| !it.is_empty());
+    let delay = words.clone().skip_while(|word| !word.ends_with("reconnect-delay")).nth(1);
+    let (form, reconnects) = (Form::QemuArguments, delay.is_some_and(|seconds| seconds != "0"));
+    let sockets = words.filter(|word| word.ends_with(".nbd"));
+    sockets.map(|socket| GuestDisk { socket: socket.into(), form, reconnects }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn disks(xml: &str) -> Vec<(String, Form, bool)> {
+        let domain = Domain::parse(xml).unwrap();
+        let ours = domain.disks_in(Path::new("/run/tandem"));
+        ours.map(|(name, disk)| (name.into(), disk.form, disk.reconnects)).collect()
+    }
+
+    #[test]
+    fn each_example_names_its_disk_and_reconnects() {
+        let vhost_user = include_str!("../../../../packaging/libvirt/domain.xml");
+        assert_eq!(disks(vhost_user), [("example-root".into(), Form::VhostUser, true)]);
+        assert!(Domain::parse(vhost_user).unwrap().shares_memory);
+        let nbd = include_str!("../../../../packaging/libvirt/domain-nbd.xml");
+        assert_eq!(disks(nbd), [("example-root".into(), Form::QemuArguments, true)]);
+    }
+
+    #[test]
+    fn a_socket_is_found_in_each_of_qemus_spellings() {
+        for (argument, reconnects) in [
+            (r#"{"server":{"path":"/run/tandem/db.nbd"}, "reconnect-delay": 60}"#, true),
+            ("file=nbd+unix:///db?socket=/run/tandem/db.nbd,file.reconnect-delay=60", true),
+            ("driver=nbd,server.path=/run/tandem/db.nbd,reconnect-delay=0", false),
+            ("driver=nbd,server.path=/run/tandem/db.nbd", false),
+        ] {
+            let xml =
+                format!("<domain xmlns:q='{QEMU_NAMESPACE}'><q:arg value='{argument}'/></domain>");
+            assert_eq!(disks(&xml), [("db".into(), Form::QemuArguments, reconnects)], "{argument}");
+        }
+    }
+
+    #[test]
+    fn other_servers_sockets_are_not_ours() {
+        for socket in ["/run/other/db.nbd", "/run/tandem/db.sock", "/run/tandem/x/db.vhost"] {
+            assert_eq!(disks(&format!("<disk><source path='{socket}'/></disk>")), []);
+        }
+    }
+}
