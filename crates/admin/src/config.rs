@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
 use tandem_protocol::Tuning;
 use tandem_registry::{HostRecord, Registry};
-use tandem_runtime::Polling;
+use tandem_runtime::{FlashSettings, Polling};
 use tandem_tls::{Credentials, Role, TlsError};
 
 use crate::units::deserialize_size;
@@ -112,6 +112,16 @@ pub struct HostSection {
 }
 
 impl HostSection {
+    /// Its flash, as the data path takes it.
+    pub fn flash_settings(&self) -> FlashSettings {
+        FlashSettings {
+            path: self.flash.clone(),
+            size_bytes: self.flash_size,
+            sector_bytes: self.flash_sector_size,
+            latency: self.flash_latency,
+        }
+    }
+
     /// What `host` registers about itself when it starts on this flash.
     pub fn record(&self, host: HostId, flash: FlashId) -> HostRecord {
         HostRecord {

@@ -46,7 +46,7 @@ settings on which running hosts differ, and `tandem doctor` those on which a dae
 const ENVIRONMENT: &str = "
 ## The environment
 
-The systemd unit and the libvirt hook read these from `/etc/default/tandem`.
+The systemd unit and the libvirt hook read these from `/etc/tandem/host.env`, and then from `/etc/default/tandem`.
 
 | variable | default | meaning |
 | --- | --- | --- |

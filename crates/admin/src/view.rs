@@ -342,7 +342,8 @@ impl HostView {
         Self::new(name, None, &Err(CallError::Silent(format!("{name} does not answer"))))
     }
 
-    pub(crate) fn new(
+    /// A host as its answer, and its record in etcd, show it.
+    pub fn new(
         name: HostId,
         member: Option<&Member>,
         answer: &Result<HostStatus, CallError>,

@@ -23,7 +23,8 @@ mod runtime;
 mod settings;
 pub mod trace;
 
-pub use flash::{FlashError, Superblock};
+pub use flash::device::check_io_uring;
+pub use flash::{FlashContents, FlashError, Superblock, examine_flash};
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::Latencies;
 pub use runtime::{Error, Runtime};

@@ -7,6 +7,7 @@ mod bundle;
 mod certs;
 mod daemon;
 mod disk;
+mod doctor;
 mod failure;
 mod global;
 mod host;
@@ -57,6 +58,8 @@ enum Command {
     Recover(recover::Args),
     /// Make or renew the certificates of everything in the config; check, revoke or rotate them
     Certs(certs::Args),
+    /// Check this machine as a host, and say what to mend
+    Doctor(doctor::Args),
     /// Check the config, and print it with its defaults filled in
     Config,
     /// Verify every record on a host's flash, and list what is there
@@ -76,6 +79,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<ExitCode> {
         Command::Disk(command) => disk::run(&global, command),
         Command::Host(command) => host::run(&global, command),
         Command::Recover(args) => recover::run(&global, args),
+        Command::Doctor(args) => doctor::run(&global, args),
         Command::Top => top::run(&global),
         Command::Manual(command) => manual::run::<Cli>(command),
         Command::Certs(args) => certs::run(&global, args),

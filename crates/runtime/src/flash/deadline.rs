@@ -16,7 +16,6 @@ pub struct Progress(Option<mpsc::SyncSender<()>>);
 
 impl Progress {
     /// For work that has no deadline.
-    #[cfg(test)]
     pub const UNWATCHED: Self = Self(None);
 
     /// Starts the deadline anew. Fails if it has passed already, and the work must then stop.

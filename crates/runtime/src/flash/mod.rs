@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use format::is_blank;
-pub use open::{FlashError, Medium};
+pub use open::{FlashContents, FlashError, Medium, examine_flash};
 pub use superblock::{SEGMENTS_OFFSET, Superblock, length};
 use tandem_protocol::{FlashFailed, FlashOp, OpId, Time, Urgency};
 

@@ -149,6 +149,48 @@ impl Medium {
     }
 }
 
+/// What a daemon would find on its flash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FlashContents {
+    /// Its own format, of this size.
+    Formatted(u64),
+    /// Nothing, so it would format this much.
+    Blank(u64),
+    /// A file that was flash, and has lost both superblocks.
+    Damaged,
+}
+
+/// Says what [`Medium::open`] would find, or why it would refuse, without claiming or writing anything.
+pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashContents, FlashError> {
+    let blank = |length| match settings.size_bytes.unwrap_or(length) {
+        size_bytes @ ..MIN_FLASH_BYTES => Err(FlashError::TooSmall(size_bytes)),
+        size_bytes => Ok(size_bytes),
+    };
+    let file = match File::open(&settings.path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
+        Err(_) if leads_into_dev(&settings.path) => return Err(FlashError::Absent),
+        Err(_) => return blank(0).map(FlashContents::Blank),
+        Ok(file) => file,
+    };
+    let (is_device, progress) =
+        (file.metadata()?.file_type().is_block_device(), &Progress::UNWATCHED);
+    Opening { file: &file, is_device, host, settings, progress }.check_device()?;
+    let fit = |size_bytes| match is_device {
+        true => fit_device(length(&file)?, size_bytes).map(|()| size_bytes),
+        false => Ok(size_bytes),
+    };
+    match Superblock::read_copies(&file)?.into_iter().flatten().next() {
+        Some(found) if found.host != host => Err(FlashError::OtherHost(found.host)),
+        Some(found) if found.geometry.sector_bytes != settings.sector_bytes => {
+            Err(FlashError::OtherSectorSize(found.geometry.sector_bytes))
+        }
+        Some(found) => fit(found.size_bytes).map(FlashContents::Formatted),
+        None if format::is_blank(&file)? => fit(blank(length(&file)?)?).map(FlashContents::Blank),
+        None if format::was_flash(&file) => Ok(FlashContents::Damaged),
+        None => Err(FlashError::Foreign),
+    }
+}
+
 fn directory(path: &Path) -> &Path {
     path.parent().unwrap_or(Path::new("."))
 }

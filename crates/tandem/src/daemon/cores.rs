@@ -30,6 +30,12 @@ pub struct Machine {
     pub flash_bytes: Option<u64>,
 }
 
+impl Machine {
+    pub fn this(flash_bytes: Option<u64>) -> Self {
+        Self { cores: std::thread::available_parallelism().map_or(1, usize::from), flash_bytes }
+    }
+}
+
 impl Placement {
     /// The bulk thread, the array client and etcd would each hold up a shard that shared their core.
     /// So they keep one, and with too few cores nothing is pinned.

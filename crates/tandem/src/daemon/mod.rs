@@ -2,7 +2,7 @@
 //! all else beside it.
 
 mod control;
-mod cores;
+pub mod cores;
 mod memory;
 mod peers;
 mod port;
@@ -20,7 +20,7 @@ use tandem_admin::config::listen_address;
 use tandem_admin::settings::RunningConfig;
 use tandem_log::HostId;
 use tandem_registry::{Run, Watches};
-use tandem_runtime::{FlashSettings, Runtime, Settings};
+use tandem_runtime::{Runtime, Settings};
 use tandem_tls::{Credentials, Role};
 
 use self::control::Control;
@@ -37,10 +37,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     // A thread inherits its cores from the one that starts it.
     let confine_to =
         |cores| cores::confine_to(cores).with_context(|| format!("correct hosts.{host}.cores"));
-    let machine = cores::Machine {
-        cores: std::thread::available_parallelism().map_or(1, usize::from),
-        flash_bytes: section.flash_size,
-    };
+    let machine = cores::Machine::this(section.flash_size);
     let placement = cores::Placement::new(&section.cores, config.tuning.shards, machine);
     confine_to(&placement.others)?;
     let _logs = prepare_process(global)?;
@@ -53,12 +50,7 @@ pub fn run(global: &Global, host: HostId) -> anyhow::Result<()> {
     let mut runtime = Runtime::open(Settings {
         name: host,
         listen,
-        flash: FlashSettings {
-            path: section.flash.clone(),
-            size_bytes: section.flash_size,
-            sector_bytes: section.flash_sector_size,
-            latency: section.flash_latency,
-        },
+        flash: section.flash_settings(),
         socket_dir: section.socket_dir.clone(),
         // This is how systemd names the unit's `StateDirectory`.
         state_dir: std::env::var_os("STATE_DIRECTORY")

@@ -12,6 +12,8 @@ use crate::vm::progress_in;
 
 const TANDEM: &str = env!("CARGO_BIN_EXE_e2e-tandem");
 const DISK: &str = "example-root";
+const VHOST_USER_EXAMPLE: &str = include_str!("../../../../packaging/libvirt/domain.xml");
+const NBD_EXAMPLE: &str = include_str!("../../../../packaging/libvirt/domain-nbd.xml");
 
 /// One host's libvirtd. Its guests end with it.
 struct Libvirtd {
@@ -52,6 +54,15 @@ impl Libvirtd {
         self.virsh(&format!("migrate --live example {uri} --migrateuri unix://{stream}"))
     }
 
+    /// What `tandem doctor` says on this libvirtd's machine.
+    fn doctor(&self) -> Result<String> {
+        let pid = self.process.id();
+        let mut nsenter = Command::new("nsenter");
+        nsenter.args(["--mount", "--uts", &format!("--pid=/proc/{pid}/ns/pid_for_children")]);
+        let output = nsenter.args(["--target", &pid.to_string(), TANDEM, "doctor"]).output()?;
+        Ok(String::from_utf8([output.stdout, output.stderr].concat())?)
+    }
+
     /// Waits until the guest has done and verified more I/O here.
     fn expect_work(&self) -> Result<()> {
         let progress = || progress_in(&fs::read_to_string(self.root.join("run/console"))?);
@@ -65,14 +76,14 @@ impl Libvirtd {
 }
 
 /// The example, changed only to run the test's kernel under emulation.
-fn write_domain(image: &Image) -> Result<String> {
+fn write_domain(image: &Image, example: &str) -> Result<String> {
     let [qemu, kernel, initrd] = [&image.qemu, &image.kernel, &image.initrd].map(|it| it.display());
     let boot = format!(
         "<kernel>{kernel}</kernel><initrd>{initrd}</initrd>
          <cmdline>console=ttyS0 quiet no_timer_check job=churn</cmdline></os>"
     );
     let console = "<serial type='file'><source path='/run/console'/></serial>";
-    let domain = include_str!("../../../../packaging/libvirt/domain.xml")
+    let domain = example
         .replace("type='kvm'", "type='qemu'")
         .replace(">1024<", ">256<")
         .replace("</os>", &boot)
@@ -80,6 +91,14 @@ fn write_domain(image: &Image) -> Result<String> {
     let path = image.dir.join("domain.xml");
     fs::write(&path, domain)?;
     Ok(path.display().to_string())
+}
+
+fn cluster_with_disk() -> Result<Cluster> {
+    run_tool(Command::new("unshare").args(["--net", "--mount", "true"]))
+        .context("each libvirtd needs namespaces of its own: run this test as root")?;
+    let cluster = Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()?;
+    cluster.create_disk(DISK, "128M")?;
+    Ok(cluster)
 }
 
 fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
@@ -92,11 +111,8 @@ fn expect_settled_at(cluster: &Cluster, host: &str) -> Result<()> {
 
 #[test]
 fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
-    run_tool(Command::new("unshare").args(["--net", "--mount", "true"]))
-        .context("each libvirtd needs namespaces of its own: run this test as root")?;
-    let cluster = Cluster::builder(TANDEM).flash_size("256M").array_iops(100).up()?;
-    cluster.create_disk(DISK, "128M")?;
-    let domain = write_domain(&Image::build(cluster.dir())?)?;
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
     let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
     h1.virsh(&format!("create {domain}"))?;
     h1.expect_work()?;
@@ -123,4 +139,55 @@ fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
     h2.migrate_to(&h1)?;
     h1.expect_work()?;
     expect_settled_at(&cluster, "h1")
+}
+
+#[test]
+fn the_nbd_example_migrates_and_outlives_its_daemon() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    h1.virsh(&format!("create {domain}"))?;
+    h1.expect_work()?;
+    let said = h1.doctor()?;
+    assert!(said.contains("have 1 disk here, and none is at risk"), "{said}");
+
+    cluster.stop("h1")?;
+    cluster.start("h1")?;
+    h1.expect_work()?;
+    h1.migrate_to(&h2)?;
+    h2.expect_work()?;
+    expect_settled_at(&cluster, "h2")?;
+    cluster.kill("h2")?;
+    cluster.start("h2")?;
+    h2.expect_work()
+}
+
+#[test]
+fn doctor_names_an_nbd_guest_that_gets_errors_when_its_daemon_restarts() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let h1 = Libvirtd::start(&cluster, "h1")?;
+    // These versions accept the element, and drop it.
+    let is_dropped = ["9.0.", "9.1."]
+        .iter()
+        .any(|it| h1.virsh("--version").is_ok_and(|version| version.starts_with(it)));
+    let reconnect = if is_dropped { "<reconnect delay='3600'/>" } else { "" };
+    let disk = format!(
+        "<devices><disk type='network' device='disk'><driver name='qemu' type='raw'/>
+           <source protocol='nbd' name='{DISK}'>
+             <host transport='unix' socket='/run/tandem/{DISK}.nbd'/>{reconnect}
+           </source><target dev='vda' bus='virtio'/></disk>"
+    );
+    let (without_disk, _) = NBD_EXAMPLE.split_once("<qemu:commandline>").context("no arguments")?;
+    let example = without_disk.replace("<devices>", &disk) + "</domain>";
+    h1.virsh(&format!("create {}", write_domain(&Image::build(cluster.dir())?, &example)?))?;
+    h1.expect_work()?;
+    let said = h1.doctor()?;
+    assert!(said.contains("example gets I/O errors when the daemon restarts"), "{said}");
+
+    cluster.kill("h1")?;
+    ensure!(
+        h1.expect_work().is_err_and(|it| format!("{it:#}").contains("I/O error")),
+        "it had no error"
+    );
+    Ok(())
 }

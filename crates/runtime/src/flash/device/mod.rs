@@ -17,7 +17,7 @@ pub use inline::Inline;
 pub use memory_file::MemoryFile;
 use mio::{Registry, Token};
 pub use missing::Missing;
-pub use ring::{Ring, Syncs};
+pub use ring::{Ring, Syncs, check_io_uring};
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
 pub use shared_sync::FailedSyncs;
 use tandem_protocol::{FlashOp, OpId, Time};

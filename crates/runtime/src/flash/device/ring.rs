@@ -84,6 +84,11 @@ fn entry_flags(file: &File) -> squeue::Flags {
     if may_block { squeue::Flags::ASYNC } else { squeue::Flags::empty() }
 }
 
+/// Says why this process cannot use io_uring, if it cannot.
+pub fn check_io_uring() -> io::Result<()> {
+    set_up().map(drop)
+}
+
 /// Makes a ring that disturbs the calling thread as little as this kernel allows.
 fn set_up() -> io::Result<IoUring> {
     // By default each completion interrupts the thread, which costs both cores more than the
