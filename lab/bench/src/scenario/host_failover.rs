@@ -3,6 +3,7 @@
 //! Every time counts from the moment before the signal is sent.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -21,6 +22,8 @@ const DIRTY_BYTES: u64 = 2_400_000_000;
 const LOOK_EVERY_SECONDS: f64 = 0.1;
 /// The repair's best rate is taken over at least this long.
 const RATE_SECONDS: f64 = 1.0;
+/// The load goes on for this long after the repair, to show what the tail is without one.
+const AFTER_SECONDS: f64 = 2.0;
 
 #[derive(Deserialize)]
 pub(super) struct Failover {
@@ -100,8 +103,7 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
             }
             control.wait(LOOK_EVERY_SECONDS)?;
         }
-        // The load goes on a little, so that a wait at the very end of the repair shows.
-        control.wait(0.5)?;
+        control.wait(AFTER_SECONDS)?;
         cluster.kill(&victim)?;
         let mut counts = HashMap::<_, usize>::new();
         disks.iter().for_each(|disk| *counts.entry(&disk.host).or_default() += 1);
@@ -181,10 +183,12 @@ fn add_repair(report: &mut Report, record: &Record, story: &Story, plan: &Plan) 
         Some(rate(to.repaired_bytes.saturating_sub(from.repaired_bytes), to.at - from.at))
     });
 
-    let during = |host| {
+    let writes_in = |span: Range<f64>, host| {
         let writes = record.of(move |seat| seat.host == host).filter(|it| it.is_small_write());
-        Summary::of_samples(writes.filter(|it| (*struck..last.at).contains(&it.due_seconds.into())))
+        Summary::of_samples(writes.filter(|it| span.contains(&it.due_seconds.into())))
     };
+    let during = |host| writes_in(*struck..last.at, host);
+    let after = Summary::worst((1..plan.owners).map(|it| writes_in(last.at..f64::INFINITY, it)));
     let survivors = Summary::worst((1..plan.owners).map(during));
     let figures = &mut report.figures;
     figures.set("moved_protected_after_seconds", moved.map(|at| at - struck));
@@ -194,6 +198,7 @@ fn add_repair(report: &mut Report, record: &Record, story: &Story, plan: &Plan) 
     figures.set("repair_megabytes_per_second", rate(repaired_bytes, last.at - struck));
     figures.set("best_repair_megabytes_per_second", rates.reduce(f64::max));
     figures.set("p99_during_repair_us", survivors.p99);
+    figures.set("p99_after_repair_us", after.p99);
     figures.set(
         "longest_small_write_us",
         (1..plan.owners).filter_map(|it| during(it).max).reduce(f64::max),

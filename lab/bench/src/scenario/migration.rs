@@ -1,35 +1,55 @@
 //! At peak, the ten busiest disks of the busiest host move to the other hosts at once.
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use serde_json::Value;
 
 use crate::args::{Args, FrontEnd};
-use crate::load::{Control, Kind, Seat};
+use crate::load::{Control, Kind, Record, Sample, Seat};
 use crate::parallel;
 use crate::plan::{DEFAULTS, Defaults, Plan, host_name};
 use crate::report::{Report, Summary};
 use crate::subject::{Subject, cluster};
 use crate::trial::Trial;
-use crate::workload::WARM;
+use crate::workload::{WARM, Workload};
 
 const MOVING_DISKS: usize = 10;
+/// The load runs for this long before the move, to show what the same figures are without one.
+const BEFORE_SECONDS: f64 = 1.5;
 
 fn moves(seat: &Seat) -> bool {
     seat.host == 0 && seat.rank < MOVING_DISKS
 }
 
+fn due_in<'a>(
+    record: &'a Record,
+    span: &'a Range<f64>,
+    chosen: impl Fn(&Seat) -> bool,
+) -> impl Iterator<Item = &'a Sample> {
+    record.of(chosen).filter(|it| span.contains(&it.due_seconds.into()))
+}
+
 pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
-    let defaults = Defaults { dirty_bytes: Some(100 << 20), seconds: 5.0, ..DEFAULTS };
-    let mut plan = Plan::new(args, defaults)?.with_one_dirty_host();
+    let defaults = Defaults { workload: Workload::Mixed, seconds: 6.0, ..DEFAULTS };
+    let mut plan = Plan::new(args, defaults)?;
     ensure!(plan.hosts > 1, "the disks need somewhere to go: raise --hosts");
-    plan.shape = WARM;
+    // Other workloads read only what they have just written, and would hit in any cache.
+    let reads_all_over = plan.shape.is_prewritten();
+    if !reads_all_over {
+        plan = plan.with_one_dirty_host();
+        plan.shape = WARM;
+    }
     let mut trial = Trial::start(plan, subject)?;
     let (cluster, plan) = (trial.cluster()?, trial.plan.clone());
-    trial.warm()?;
-    trial.fill(moves)?;
+    if !reads_all_over {
+        trial.warm()?;
+    }
+    trial.fill(|seat| reads_all_over || moves(seat))?;
 
     let moving: Vec<_> = plan.seats().into_iter().filter(moves).collect();
     let script = |control: &Control<'_>| {
+        control.wait(BEFORE_SECONDS)?;
         let started = control.now();
         let prepared = parallel::map(&moving, |seat| {
             let there =
@@ -59,16 +79,30 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     let (record, (started, switched, hit_share)) = trial.run(|seat| plan.job(seat), script)?;
     parallel::map(&moving, |seat| cluster.finish_migration(&seat.name))?;
 
-    let first_second =
-        record.of(moves).filter(|it| (switched..switched + 1.0).contains(&it.due_seconds.into()));
-    let reads = first_second.filter(|it| it.kind == Kind::SmallRead);
-    let (moved, others) =
-        (Summary::of_samples(record.of(moves)), Summary::of_samples(record.of(|it| !moves(it))));
+    let (before, during) = (record.measured.start..started, started..record.measured.end);
+    let first_second = switched..switched + 1.0;
+    let reads = due_in(&record, &first_second, moves).filter(|it| it.kind == Kind::SmallRead);
+    let longest = |span, counted: fn(&&Sample) -> bool| {
+        Summary::of_samples(due_in(&record, span, |_| true).filter(counted)).max
+    };
+    let others_p99 = |span| {
+        let of_host = |host| {
+            let stayed = due_in(&record, span, move |seat| seat.host == host && !moves(seat));
+            Summary::of_samples(stayed.filter(|it| it.is_small_write()))
+        };
+        Summary::worst((0..plan.owners).map(of_host)).p99
+    };
+    let moved = Summary::of_samples(due_in(&record, &during, moves));
+    let others = Summary::of_samples(due_in(&record, &during, |seat| !moves(seat)));
 
     let report = &mut trial.report;
     report.figures.set("disks_moved", moving.len());
     report.figures.set("prepare_seconds", switched - started);
-    report.figures.set("longest_wait_us", moved.max.unwrap_or(0.0).max(others.max.unwrap_or(0.0)));
+    report.figures.set("longest_wait_us", longest(&during, |_| true));
+    report.figures.set("longest_wait_before_us", longest(&before, |_| true));
+    report.figures.set("longest_small_write_us", longest(&during, |it| it.is_small_write()));
+    report.figures.set("other_disks_p99_us", others_p99(&during));
+    report.figures.set("other_disks_p99_before_us", others_p99(&before));
     report.figures.set("first_second_hit_share", hit_share);
     report.add_latency("first_second_reads", Summary::of_samples(reads));
     report.add_latency("requests_of_moved_disks", moved);
