@@ -41,7 +41,8 @@ impl Node {
     /// Reads records for a holder that is copying them. The seal does not apply: a position always
     /// means the same bytes, and sending them promises nothing to any owner.
     pub async fn lend(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Reply {
-        let records = self.join(self.read_records(disk, seqs, Urgency::Background).await).await;
+        let (_, records) =
+            self.read_records(disk, seqs, Urgency::Background).await.unwrap_or_default();
         let rate = self.tuning.get().repair_bytes_per_second as f64;
         let pace = self.shard.common().copy_pace.lock();
         let pause = pace.lent.charge(self.now(), records.len() as u64, rate) - self.now();
@@ -95,7 +96,7 @@ impl Disk {
         let answer =
             node.call(lender, Urgency::Background, LEND_TIMEOUT, self.id, Request::Lend(seqs));
         let Reply::Lent { records, pause } = answer.await?.reply else { return None };
-        let records = node.parse_run(self.id, records).await;
+        let records = node.parse_run(self.id, records, Urgency::Background).await;
         let seqs = records.first()?.seqs().start..records.last()?.seqs().end;
         let resume = node.pace_copy(seqs.bytes(), needed).max(node.now() + pause.min(MAX_PAUSE));
         let sound = seqs.start == start && records.iter().all(|record| self.fits(record));

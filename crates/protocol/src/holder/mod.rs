@@ -166,7 +166,7 @@ pub async fn serve(
         HolderRequest::Seal(from) => Reply::Inventory(node.store.borrow().inventory(disk.id, from)),
         HolderRequest::RecordMetas(seqs) => Reply::RecordMetas(node.metas(disk.id, seqs).await),
         HolderRequest::Fetch(seqs) => {
-            Reply::Bytes(Record::join(&node.read_records(disk.id, seqs, urgency).await))
+            Reply::Bytes(node.read_records(disk.id, seqs, urgency).await.unwrap_or_default().1)
         }
         HolderRequest::Excerpt(piece) => {
             let piece = Some(piece).filter(|it| it.is_sound() && !it.version.is_zero())?;

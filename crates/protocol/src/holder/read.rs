@@ -50,52 +50,46 @@ impl Node {
         }
     }
 
-    /// The records within `seqs`, from the one at its start to the end of that one's run.
+    /// The records within `seqs`, from the one at its start to the end of that one's run, and
+    /// their bytes in one buffer.
     pub async fn read_records(
         self: &Rc<Self>,
         disk: DiskId,
         seqs: Range<Seq>,
         urgency: Urgency,
-    ) -> Vec<Record> {
-        let Some((run, at)) = self.store.borrow().locate(disk, seqs.start) else {
-            return Vec::new();
-        };
+    ) -> Option<(Vec<Record>, Bytes)> {
+        let (run, at) = self.store.borrow().locate(disk, seqs.start)?;
         let offset = at.offset(seqs.start);
         let len = (run.start..run.end.min(seqs.end)).bytes();
         if len == 0 || !offset.is_multiple_of(self.geometry.sector_bytes) {
-            return Vec::new();
+            return None;
         }
         let life = self.store.borrow_mut().segment(at.segment).life;
         let read =
             self.read_segment(at.segment, offset..offset + len.min(MAX_FETCH_BYTES), urgency);
         let bytes = match read.await {
-            Err(FlashError::Device) => return Vec::new(),
+            Err(FlashError::Device) => return None,
             read => read.unwrap_or_default(),
         };
         // What the segment holds now may be a guest's data, made to look like these records.
         if self.store.borrow_mut().segment(at.segment).life != life {
-            return Vec::new();
+            return None;
         }
-        let records = self.parse_run(disk, bytes).await;
-        if records.first().is_some_and(|first| first.seqs().start == seqs.start) {
-            return records;
+        let records = self.parse_run(disk, bytes.clone(), urgency).await;
+        if let Some(last) = records.last().filter(|_| records[0].seqs().start == seqs.start) {
+            let verified = bytes.slice(..(seqs.start..last.seqs().end).bytes() as usize);
+            return Some((records, verified));
         }
         // Bad sectors can be slow to fail, so the reader goes on to another holder meanwhile.
         if self.store.borrow_mut().segment(at.segment).life == life {
             self.start_verifying(at.segment);
         }
-        Vec::new()
+        None
     }
 
     /// Verifies records as [`Record::parse_run`] does, on whichever thread has time.
-    pub async fn parse_run(&self, disk: DiskId, bytes: Bytes) -> Vec<Record> {
-        self.compute(bytes.len() as u64, move || Record::parse_run(disk, &bytes)).await
-    }
-
-    /// Puts records in one buffer, on whichever thread has time.
-    pub async fn join(&self, records: Vec<Record>) -> Bytes {
-        let bytes = records.iter().map(|record| record.seqs().bytes()).sum();
-        self.compute(bytes, move || Record::join(&records)).await
+    pub async fn parse_run(&self, disk: DiskId, bytes: Bytes, urgency: Urgency) -> Vec<Record> {
+        self.compute(bytes.len() as u64, urgency, move || Record::parse_run(disk, &bytes)).await
     }
 
     /// Enough for a segment of 4 KiB writes.

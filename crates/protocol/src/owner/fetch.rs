@@ -210,7 +210,7 @@ impl Owner {
         time_limit: Duration,
     ) -> Vec<Record> {
         if host == self.node.me.host {
-            return self.node.read_records(self.disk.id, seqs, urgency).await;
+            return self.node.read_records(self.disk.id, seqs, urgency).await.unwrap_or_default().0;
         }
         let start = seqs.start;
         let answer = self.ask(host, urgency, time_limit, HolderRequest::Fetch(seqs)).await;

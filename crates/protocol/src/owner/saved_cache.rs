@@ -183,7 +183,11 @@ impl Owner {
     /// The next few records of `unread` that this flash has, which it moves past them.
     async fn next_pages(&self, unread: &mut Range<Seq>) -> Option<Vec<Record>> {
         let run = self.node.store.borrow().first_run_within(self.disk.id, unread)?;
-        let records = self.node.read_records(self.disk.id, run.clone(), Urgency::GuestBulk).await;
+        let (records, _) = self
+            .node
+            .read_records(self.disk.id, run.clone(), Urgency::GuestBulk)
+            .await
+            .unwrap_or_default();
         unread.start = records.last().map_or(run.end, |last| last.seqs().end);
         Some(records)
     }
