@@ -15,6 +15,9 @@ const FIRST_BLOCKING_TAG: u64 = 1 << 63;
 
 /// What a front end's protocol must provide. The methods are those of [`Client`].
 pub(crate) trait Transport: Send {
+    fn start(&mut self) -> io::Result<()> {
+        Ok(())
+    }
     fn size_bytes(&self) -> u64;
     fn in_flight(&self) -> usize;
     fn submit(&mut self, tag: u64, request: Request<'_>) -> Result<(), Error>;
@@ -35,6 +38,26 @@ pub struct Client {
     last_blocking_tag: u64,
 }
 
+/// A connection whose guest does not run yet. Over vhost-user, its ring has not been started.
+pub struct Prepared {
+    client: Client,
+    address: String,
+}
+
+impl Prepared {
+    /// Touches the start of the buffer memory, as a migration has done by copying the guest's.
+    pub fn touch_buffers(&mut self, bytes: usize) {
+        self.client.buffer(0..bytes).fill(0);
+    }
+
+    /// The guest has arrived.
+    pub fn start(self) -> Result<Client, Error> {
+        let Self { mut client, address } = self;
+        client.transport.start().map_err(|source| Error::Connect { address, source })?;
+        Ok(client)
+    }
+}
+
 impl Client {
     /// Opens the disk at a URI (see [`Address`]). `timeout` limits the handshake, and then each
     /// blocking call.
@@ -44,6 +67,11 @@ impl Client {
 
     /// Like [`connect`](Self::connect), with a parsed address.
     pub fn open(address: &Address, timeout: Duration) -> Result<Self, Error> {
+        Self::prepare(address, timeout)?.start()
+    }
+
+    /// Connects as the destination of a live migration does, long before its guest arrives.
+    pub fn prepare(address: &Address, timeout: Duration) -> Result<Prepared, Error> {
         let open = || -> io::Result<Box<dyn Transport>> {
             Ok(match address {
                 Address::NbdUnix { socket, export } => {
@@ -57,7 +85,8 @@ impl Client {
         };
         let transport =
             open().map_err(|source| Error::Connect { address: address.to_string(), source })?;
-        Ok(Self { transport, timeout, last_blocking_tag: FIRST_BLOCKING_TAG })
+        let client = Self { transport, timeout, last_blocking_tag: FIRST_BLOCKING_TAG };
+        Ok(Prepared { client, address: address.to_string() })
     }
 
     /// The disk's size.

@@ -23,7 +23,7 @@ pub mod stamp;
 mod vhost;
 
 pub use address::Address;
-pub use client::{Client, wait_for_any};
+pub use client::{Client, Prepared, wait_for_any};
 pub use error::{Error, Refusal};
 pub use memory::{BUFFER_MEMORY_BYTES, Transfer};
 pub use request::{Completion, Request};

@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use serde_json::Value;
 
-use crate::args::{Args, FrontEnd};
+use crate::args::Args;
 use crate::load::{Control, Kind, Record, Sample, Seat};
 use crate::parallel;
 use crate::plan::{DEFAULTS, Defaults, Plan, host_name};
@@ -17,6 +17,8 @@ use crate::workload::{WARM, Workload};
 const MOVING_DISKS: usize = 10;
 /// The load runs for this long before the move, to show what the same figures are without one.
 const BEFORE_SECONDS: f64 = 1.5;
+/// More than a guest has in flight, unless its disk has fallen behind.
+const USED_BUFFER_BYTES: usize = 32 << 20;
 
 fn moves(seat: &Seat) -> bool {
     seat.host == 0 && seat.rank < MOVING_DISKS
@@ -54,16 +56,19 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
         let prepared = parallel::map(&moving, |seat| {
             let there =
                 cluster.migrate(&seat.name, &host_name(1 + seat.rank % (plan.hosts - 1)))?;
-            // QEMU connects over NBD long before the switch, and starts a vhost ring only at it.
-            let early = (args.front_end() == FrontEnd::Nbd)
-                .then(|| cluster::connect(&there, FrontEnd::Nbd));
-            Ok((seat, there, early.transpose()?))
+            // QEMU connects long before the switch, and starts a vhost ring only at it.
+            let mut connection = cluster::prepare(&there, args.front_end())?;
+            connection.touch_buffers(USED_BUFFER_BYTES);
+            Ok((seat, connection))
         })?;
         let switched = control.now();
-        parallel::map(prepared, |(seat, there, early)| {
+        let pauses = parallel::map(prepared, |(seat, connection)| {
+            let (asked, mut stopped) = (control.now(), 0.0);
             control.reconnect(&seat.name, || {
-                early.map_or_else(|| cluster::connect(&there, args.front_end()), Ok)
-            })
+                stopped = control.now();
+                Ok(connection.start()?)
+            })?;
+            Ok([stopped - asked, control.now() - stopped])
         })?;
         control.wait(switched + 1.0 - control.now())?;
         // A disk's counts start when its owner takes over.
@@ -74,9 +79,10 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
             .zip(total("read_misses"))
             .map(|(hits, misses)| hits / (hits + misses));
         control.wait(1.0)?;
-        Ok((started, switched, hit_share))
+        Ok((started, switched, pauses, hit_share))
     };
-    let (record, (started, switched, hit_share)) = trial.run(|seat| plan.job(seat), script)?;
+    let (record, (started, switched, pauses, hit_share)) =
+        trial.run(|seat| plan.job(seat), script)?;
     parallel::map(&moving, |seat| cluster.finish_migration(&seat.name))?;
 
     let (before, during) = (record.measured.start..started, started..record.measured.end);
@@ -101,6 +107,9 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     report.figures.set("longest_wait_us", longest(&during, |_| true));
     report.figures.set("longest_wait_before_us", longest(&before, |_| true));
     report.figures.set("longest_small_write_us", longest(&during, |it| it.is_small_write()));
+    for (part, name) in ["longest_stop_us", "longest_ring_start_us"].into_iter().enumerate() {
+        report.figures.set(name, pauses.iter().map(|it| it[part] * 1e6).reduce(f64::max));
+    }
     report.figures.set("other_disks_p99_us", others_p99(&during));
     report.figures.set("other_disks_p99_before_us", others_p99(&before));
     report.figures.set("first_second_hit_share", hit_share);

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tandem_admin::Config;
 use tandem_cluster::harness::{Attachment, Cluster, DiskView, TIMEOUT};
 use tandem_cluster::roster::Roster;
-use tandem_guest::{Address, Client};
+use tandem_guest::{Address, Client, Prepared};
 use tandem_registry::Registry;
 use tandem_tls::{Credentials, Role};
 
@@ -87,13 +87,17 @@ pub fn used_bytes(cluster: &Cluster, host: &str) -> Result<u64> {
 }
 
 pub fn connect(attachment: &Attachment, front_end: FrontEnd) -> Result<Client> {
+    Ok(prepare(attachment, front_end)?.start()?)
+}
+
+pub fn prepare(attachment: &Attachment, front_end: FrontEnd) -> Result<Prepared> {
     let address = match front_end {
         FrontEnd::Nbd => attachment.nbd.parse()?,
         FrontEnd::Vhost => Address::VhostUser {
             socket: attachment.vhost_user.clone().context("this build has no vhost-user")?,
         },
     };
-    Ok(Client::open(&address, TIMEOUT)?)
+    Ok(Client::prepare(&address, TIMEOUT)?)
 }
 
 pub fn servers(cluster: &Cluster) -> Result<Vec<Server>> {

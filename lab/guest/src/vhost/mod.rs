@@ -40,6 +40,8 @@ struct Pending {
 
 pub(crate) struct VhostUser {
     socket: UnixStream,
+    frontend: Frontend,
+    timeout: Duration,
     ring: Ring,
     kick: EventFd,
     call: EventFd,
@@ -53,8 +55,11 @@ pub(crate) struct VhostUser {
 
 impl VhostUser {
     pub(crate) fn connect(socket: &Path, timeout: Duration) -> io::Result<Self> {
-        let mut device = Self {
-            socket: UnixStream::connect(socket)?,
+        let socket = UnixStream::connect(socket)?;
+        let device = Self {
+            frontend: Frontend::from_stream(socket.try_clone()?, 1),
+            timeout,
+            socket,
             ring: Ring::new()?,
             kick: EventFd::new(EFD_NONBLOCK | EFD_CLOEXEC)?,
             call: EventFd::new(EFD_NONBLOCK | EFD_CLOEXEC)?,
@@ -64,23 +69,27 @@ impl VhostUser {
             slept: Cell::new(false),
             seen_alive: Instant::now(),
         };
-        // The `vhost` crate retries a read that timed out, so only a shutdown can end its wait.
-        let (finished, watched) = std::sync::mpsc::channel::<()>();
-        let alarm = device.socket.try_clone()?;
+        device.with_deadline(|_, frontend| Self::negotiate(frontend))?;
+        Ok(device)
+    }
+
+    /// Exchanges messages with the back end. The `vhost` crate retries a read that timed out, so
+    /// only a shutdown can end its wait.
+    fn with_deadline<T>(
+        &self,
+        exchange: impl FnOnce(&Self, &mut Frontend) -> vhost::Result<T>,
+    ) -> io::Result<T> {
+        let (_finished, watched) = std::sync::mpsc::channel::<()>();
+        let (alarm, timeout) = (self.socket.try_clone()?, self.timeout);
         std::thread::spawn(move || {
             if watched.recv_timeout(timeout) == Err(std::sync::mpsc::RecvTimeoutError::Timeout) {
                 let _ = alarm.shutdown(std::net::Shutdown::Both);
             }
         });
-        let frontend = Frontend::from_stream(device.socket.try_clone()?, 1);
-        device.size_bytes = device.start(frontend).map_err(io::Error::other)?;
-        drop(finished);
-        device.socket.set_nonblocking(true)?;
-        Ok(device)
+        exchange(self, &mut self.frontend.clone()).map_err(io::Error::other)
     }
 
-    /// Negotiates and starts the ring. Returns the disk's size.
-    fn start(&self, mut frontend: Frontend) -> vhost::Result<u64> {
+    fn negotiate(frontend: &mut Frontend) -> vhost::Result<()> {
         let wanted = VhostUserVirtioFeatures::PROTOCOL_FEATURES.bits()
             | 1 << VIRTIO_F_VERSION_1
             | 1 << VIRTIO_BLK_F_FLUSH
@@ -90,8 +99,11 @@ impl VhostUser {
         let protocol = frontend.get_protocol_features()? & VhostUserProtocolFeatures::CONFIG;
         frontend.set_protocol_features(protocol)?;
         frontend.set_owner()?;
-        frontend.set_features(features)?;
+        frontend.set_features(features)
+    }
 
+    /// Returns the disk's size.
+    fn start_ring(&self, frontend: &mut Frontend) -> vhost::Result<u64> {
         let (memory, ring) = self.ring.describe();
         frontend.set_mem_table(&[memory])?;
         frontend.set_vring_num(0, QUEUE_SIZE)?;
@@ -125,6 +137,11 @@ impl VhostUser {
 }
 
 impl Transport for VhostUser {
+    fn start(&mut self) -> io::Result<()> {
+        self.size_bytes = self.with_deadline(Self::start_ring)?;
+        self.socket.set_nonblocking(true)
+    }
+
     fn size_bytes(&self) -> u64 {
         self.size_bytes
     }
