@@ -57,9 +57,10 @@ sim: binaries ## Run 100,000 simulator seeds
 storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes a quarter of an hour
 	scripts/storms $(LAB)
 
-full-size: build-deps ## Measure a restart and the index at 3 TB; needs 10 GB of RAM
-	cargo run --release --locked --package tandem-protocol --example full_size restart
-	cargo run --release --locked --package tandem-protocol --example full_size index
+full-size: build ## Measure a fail-over, a restart and the index at 3 TB; needs 10 GB of RAM
+	$(LAB) bench full-size-failover
+	$(LAB) bench full-size-restart
+	cargo run --release --locked --package tandem-protocol --example full_size
 
 chaos: build ## Check the promises through an hour of faults on real processes
 	$(LAB) chaos --duration 1h --netns

@@ -7,6 +7,7 @@ mod failed_flash;
 mod failover;
 mod fleet;
 mod flood;
+mod full_size;
 mod host_failover;
 mod migration;
 mod mirror_loss;
@@ -57,6 +58,10 @@ pub enum Scenario {
     CleanRestart,
     /// The misses and the array's reads when a recorded trace starts on an empty cache
     Replay,
+    /// The time to serve a dead host's disks with 400 GB dirty, on made-up flash
+    FullSizeFailover,
+    /// The same after a restart
+    FullSizeRestart,
     /// The wait and the hit rate when ten disks leave a host at once
     Migration,
     /// Progress and fairness while bulk writers hold the cache full
@@ -93,6 +98,8 @@ impl Scenario {
             Self::ColdStart => cold::arrival,
             Self::CleanRestart => cold::clean_restart,
             Self::Replay => replay::run,
+            Self::FullSizeFailover => full_size::failover,
+            Self::FullSizeRestart => full_size::restart,
             Self::Migration => migration::run,
             Self::Debt => debt::run,
             Self::Flood => flood::run,
