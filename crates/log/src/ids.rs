@@ -33,6 +33,7 @@ macro_rules! position {
 
         impl Add<u64> for $name {
             type Output = Self;
+            #[inline]
             fn add(self, sectors: u64) -> Self {
                 Self(self.0.saturating_add(sectors))
             }
@@ -41,6 +42,7 @@ macro_rules! position {
         /// The distance in sectors, or zero if `earlier` is not earlier.
         impl Sub for $name {
             type Output = u64;
+            #[inline]
             fn sub(self, earlier: Self) -> u64 {
                 self.0.saturating_sub(earlier.0)
             }

@@ -8,6 +8,7 @@ pub mod excerpt;
 pub mod frame;
 mod ids;
 pub mod index;
+pub mod outline;
 pub mod record;
 pub mod segment;
 

@@ -64,6 +64,7 @@ pub enum Kind {
 }
 
 impl Kind {
+    #[inline]
     pub(crate) fn from_code(code: u64) -> Option<Self> {
         [Self::Data, Self::Zero, Self::Invalidate, Self::AllocatedZero]
             .into_iter()
@@ -84,6 +85,7 @@ pub struct RecordMeta {
 
 impl RecordMeta {
     /// Lays out a record that starts at `seq`, for flash with sectors of `align_bytes`.
+    #[inline]
     pub fn new(seq: Seq, kind: Kind, range: Range<Sector>, align_bytes: u64) -> Self {
         let data = if kind == Kind::Data { range.sectors() } else { 0 };
         let sectors = (1 + data).next_multiple_of(align_bytes / SECTOR_BYTES);
@@ -91,6 +93,7 @@ impl RecordMeta {
     }
 
     /// Whether every length and position is within the format's limits.
+    #[inline]
     pub fn is_sound(&self) -> bool {
         let data = if self.kind == Kind::Data { self.range.sectors() } else { 0 };
         (1..=MAX_RANGE_SECTORS).contains(&self.range.sectors())

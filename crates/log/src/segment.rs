@@ -18,8 +18,9 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::record::{Header, Kind, Record, RecordMeta};
-use crate::{DiskId, SECTOR_BYTES, Sector, Seq, Span, checksum};
+use crate::outline::{pack, unpack};
+use crate::record::{Header, Record, RecordMeta};
+use crate::{DiskId, SECTOR_BYTES, Seq, Span, checksum};
 
 /// How a flash device is divided. Segment `n` starts at byte `n * segment_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,7 +142,7 @@ impl Summary {
 
     /// Adds a record that starts `offset` bytes into the segment.
     pub fn push(&mut self, header: &Header, offset: u64) {
-        let RecordMeta { seqs, kind, range } = &header.meta;
+        let seqs = &header.meta.seqs;
         match self.runs.last_mut() {
             Some(run) if run.seqs.end == seqs.start && run.offset + run.seqs.bytes() == offset => {
                 run.seqs.end = seqs.end;
@@ -149,29 +150,59 @@ impl Summary {
             _ => self.runs.push(Run { seqs: seqs.clone(), offset }),
         }
         self.committed = self.committed.max(header.committed);
-        self.packed.push(range.start.0 << 24 | range.sectors() << 2 | *kind as u64);
+        self.packed.push(pack(&header.meta));
     }
 
     /// The records that it lists.
     pub fn metas(&self, geometry: &Geometry) -> Vec<RecordMeta> {
-        let mut words = self.packed.iter();
-        let mut metas = Vec::with_capacity(self.packed.len());
+        let mut metas = Vec::with_capacity(self.records());
+        self.walk(geometry, |_, meta| {
+            metas.push(meta);
+            true
+        });
+        metas
+    }
+
+    /// Shows `visit` each record and its place in the list, for as long as it returns true.
+    #[inline(always)]
+    fn walk(&self, geometry: &Geometry, mut visit: impl FnMut(usize, RecordMeta) -> bool) {
+        let mut words = self.packed.iter().enumerate();
         for run in &self.runs {
             let mut seq = run.seqs.start;
             while seq < run.seqs.end {
-                let Some(word) = words.next() else { return metas };
-                let Some(kind) = Kind::from_code(word & 3) else { return metas };
-                let start = Sector(word >> 24);
-                let range = start..start + (word >> 2 & 0x3f_ffff);
-                let meta = RecordMeta::new(seq, kind, range, geometry.sector_bytes);
-                if !meta.is_sound() {
-                    return metas;
-                }
+                let Some((place, word)) = words.next() else { return };
+                let Some(meta) = unpack(seq, *word, geometry.sector_bytes) else { return };
                 seq = meta.seqs.end;
-                metas.push(meta);
+                if !visit(place, meta) {
+                    return;
+                }
             }
         }
-        metas
+    }
+
+    /// Adds to an outline's `words` the record that `seqs` starts in, and those in `seqs` that follow
+    /// it without a gap. Returns their positions.
+    pub fn outline(
+        &self,
+        seqs: Range<Seq>,
+        geometry: &Geometry,
+        words: &mut Vec<u8>,
+    ) -> Option<Range<Seq>> {
+        let (mut places, mut found) = (0..0, Range::default());
+        self.walk(geometry, |place, RecordMeta { seqs: record, .. }| {
+            if places.is_empty() {
+                if record.contains(&seqs.start) {
+                    (places, found) = (place..place + 1, record);
+                }
+            } else if record.start == found.end && record.start < seqs.end {
+                (places.end, found.end) = (place + 1, record.end);
+            } else {
+                return false;
+            }
+            true
+        });
+        words.extend(self.packed[places].iter().flat_map(|word| word.to_le_bytes()));
+        Some(found).filter(|found| !found.is_empty())
     }
 
     /// The bytes that go at the very end of the segment.
@@ -284,6 +315,22 @@ mod tests {
         assert_eq!(Summary::decode(&encoded[512..], &GEOMETRY), Err(NoSummary::Longer(1024)));
         let metas = Summary::decode(&encoded, &GEOMETRY).unwrap().metas(&GEOMETRY);
         assert!(metas.iter().eq(records.iter().map(Record::meta)));
+    }
+
+    #[test]
+    fn an_outline_has_the_whole_records_that_a_range_touches_within_one_run() {
+        let records: Vec<_> = (0..100).map(|i| sample(i * 9 + i / 50, 8)).collect();
+        let summary = scanned(Record::join(&records).to_vec());
+        let outline = |seqs: Range<u64>| {
+            let mut words = Vec::new();
+            let seqs = summary.outline(Seq(seqs.start)..Seq(seqs.end), &GEOMETRY, &mut words)?;
+            Some(Vec::from_iter(crate::outline::Outline { seqs, words: words.into() }.metas(512)))
+        };
+        let metas = |some: Range<usize>| records[some].iter().map(|it| it.meta().clone()).collect();
+        assert_eq!(outline(10..28), Some(metas(1..4)));
+        assert_eq!(outline(441..1000), Some(metas(49..50)));
+        assert_eq!(outline(451..1000), Some(metas(50..100)));
+        assert_eq!(outline(450..1000), None);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_channel::oneshot;
 use tandem_log::{DiskId, HostId, Span};
 
-use crate::limits::{CALL_WINDOW_BYTES, SMALLEST_READ_BYTES};
+use crate::limits::{CALL_WINDOW_BYTES, OUTLINE_BYTES, SMALLEST_READ_BYTES};
 use crate::message::{Body, Health, HolderRequest, Reply, Request, SourceRequest};
 use crate::node::Node;
 use crate::task::{OnDrop, Room, Window, unless};
@@ -62,13 +62,17 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
         Request::Holder(_, HolderRequest::Excerpt(piece)) => {
             records(piece.range.bytes().max(SMALLEST_READ_BYTES))
         }
+        // A record is a sector or more, and its outline is a word.
+        Request::Holder(_, HolderRequest::Outline(seqs)) => {
+            records(seqs.sectors().saturating_mul(size_of::<u64>() as u64).min(OUTLINE_BYTES))
+        }
         Request::Source(_, SourceRequest::Read(range)) => {
             Some((Traffic::ForwardedReads, range.bytes()))
         }
         Request::Checkpoint(_, range) => Some((Traffic::Checkpoints, range.bytes())),
-        // Each reply is one page, and its caller asks for the next only when it has that.
-        Request::Holder(_, HolderRequest::Seal(_) | HolderRequest::RecordMetas(_))
-        | Request::Source(_, SourceRequest::Follow { .. }) => None,
+        // Each reply is one page, and its caller has asked for only a few at a time.
+        Request::Holder(_, HolderRequest::Seal(_))
+        | Request::Source(_, SourceRequest::Follow { .. } | SourceRequest::LookUp(..)) => None,
         // The records travel in the callee's own window, as `Lend`.
         Request::Holder(_, HolderRequest::Copy { .. }) => None,
     }

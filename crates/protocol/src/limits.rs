@@ -127,6 +127,8 @@ pub const TAIL_CHUNK_SECTORS: u64 = 4 * MAX_RECORD_SECTORS;
 pub const FORWARDED_READ_SECTORS: u64 = 512;
 /// The most runs in one page of an inventory. It bounds the message, and the pause to make it.
 pub const MAX_INVENTORY_RUNS: usize = 4096;
+/// A holder adds no further segment's summary to an outline that is this long.
+pub const OUTLINE_BYTES: u64 = 256 << 10;
 /// The most pieces of the index in one message to a migration's destination, for the same reasons.
 pub const PIECES_PER_STEP: usize = 1024;
 
@@ -145,6 +147,7 @@ const _: () = {
     assert!(COPY_CHUNK_SECTORS * SECTOR_BYTES <= CALL_WINDOW_BYTES);
     assert!(TAIL_CHUNK_SECTORS * SECTOR_BYTES <= CALL_WINDOW_BYTES);
     assert!(FORWARDED_READ_SECTORS * SECTOR_BYTES <= CALL_WINDOW_BYTES);
+    assert!(2 * OUTLINE_BYTES <= CALL_WINDOW_BYTES);
     // Half of a message is left for whatever comes with the payload.
     let payload = MAX_MESSAGE_BYTES / 2;
     assert!(MAX_FETCH_BYTES as usize <= payload);

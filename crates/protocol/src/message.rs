@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tandem_log::draft::Draft;
 use tandem_log::index::Piece;
+use tandem_log::outline::Outline;
 use tandem_log::record::RecordMeta;
 use tandem_log::{DiskId, Epoch, HostId, Sector, Seq};
 
@@ -16,7 +17,7 @@ use crate::routing::{shard_of, shard_of_tag};
 use crate::{FlashState, Generation, Time, Urgency};
 
 /// The version of these messages. Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 
 /// Each lane has its own connection, so that bulk traffic never queues ahead of a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -72,6 +73,7 @@ impl Message {
             | Body::Reply {
                 reply: Reply::Bytes(bytes) | Reply::Lent { records: bytes, .. }, ..
             } => Some(bytes),
+            Body::Reply { reply: Reply::Outline(outline), .. } => Some(&mut outline.words),
             Body::Stage { draft, .. } => Some(draft.data_mut()),
             _ => None,
         }
@@ -133,9 +135,10 @@ impl Message {
             } => bytes.len(),
             Body::Stage { draft, .. } => draft.data().len(),
             Body::Reply { reply: Reply::Inventory(inventory), .. } => inventory.have.len() * 10,
-            Body::Reply { reply: Reply::RecordMetas(metas), .. } => metas.len() * 20,
+            Body::Reply { reply: Reply::Outline(outline), .. } => outline.words.len(),
+            Body::Reply { reply: Reply::Patch(patch), .. } => patch.size_hint(),
             Body::Reply { reply: Reply::Changes(changes), .. } => {
-                changes.patches.iter().map(|patch| (1 + patch.pieces.len()) * 18).sum()
+                changes.patches.iter().map(Patch::size_hint).sum()
             }
             _ => 0,
         };
@@ -263,8 +266,8 @@ pub(crate) enum HolderRequest {
     /// Refuse older epochs from now on, and only then say what is durable here, from this
     /// position on.
     Seal(Seq),
-    /// Send the metadata of the records from the first that starts in this range, as far as is convenient.
-    RecordMetas(Range<Seq>),
+    /// Send the outline of the records that this range touches, from its start and as far as is convenient.
+    Outline(Range<Seq>),
     /// Send the records that lie in this range, from the one at its start.
     Fetch(Range<Seq>),
     /// Make these records durable.
@@ -281,8 +284,10 @@ pub(crate) enum SourceRequest {
     /// Read for the destination's guest.
     Read(Range<Sector>),
     /// Send what has changed in the index since that step, or start from nothing. With
-    /// `hand_over`, stop serving first, and close the epoch once nothing is left to send.
+    /// `hand_over`, stop serving first, and close the epoch.
     Follow { after: Option<Step>, hand_over: bool },
+    /// Send what the index had at the start of this range when that epoch was handed over.
+    LookUp(Epoch, Range<Sector>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -292,10 +297,11 @@ pub(crate) enum Reply {
     Damaged,
     Bytes(Bytes),
     Inventory(Inventory),
-    RecordMetas(Vec<RecordMeta>),
+    Outline(Outline),
     Changes(Changes),
     Lent { records: Bytes, pause: Duration },
     Copied { until: Seq, pause: Duration },
+    Patch(Patch),
 }
 
 /// What a holder has of one disk's log.
@@ -321,7 +327,8 @@ pub(crate) struct Step(pub u64);
 pub(crate) struct Changes {
     pub step: Step,
     pub patches: Vec<Patch>,
-    pub caught_up: bool,
+    /// The source has more to send at once.
+    pub has_more: bool,
     pub closed: Option<Closed>,
 }
 
@@ -330,6 +337,12 @@ pub(crate) struct Changes {
 pub(crate) struct Patch {
     pub range: Range<Sector>,
     pub pieces: Vec<Piece>,
+}
+
+impl Patch {
+    fn size_hint(&self) -> usize {
+        (1 + self.pieces.len()) * 18
+    }
 }
 
 /// A source's word that it has stopped for good, and what its successor needs besides the index.
@@ -341,4 +354,6 @@ pub(crate) struct Closed {
     pub next_fill: Seq,
     pub frames: Vec<Frame>,
     pub journal_tail: u64,
+    /// From here on the destination's copy of the index may be incomplete or out of date.
+    pub unsent: Option<Sector>,
 }

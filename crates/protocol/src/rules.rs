@@ -68,6 +68,8 @@ pub enum Rule {
     LoadBeforeWalking,
     /// The adopted log goes into the index under this epoch's writes, zeros and invalidations.
     LoadUnderWrites,
+    /// What a migration's source had not sent of its index by the handover has yet to load.
+    UnsentIsUnknown,
     /// A write moves ownership only to the destination of a migration that the registry records.
     Intent,
     /// A migration's destination hears of every write, write-throughs included.

@@ -44,8 +44,9 @@ pub struct Tuning {
     pub large_write_window_bytes: u64,
     /// The RAM that indexes may use before writers are slowed.
     pub index_budget_bytes: u64,
-    /// How long a takeover waits before it asks for each batch of summaries. Only tests set this,
-    /// so that their small logs take as long to load as real ones.
+    /// How long a takeover waits before it asks for each batch of summaries. Each later step of a
+    /// load, and each page of a migration's index, waits for a 64th of it. Only tests set this, so
+    /// that their small indexes take as long as real ones.
     #[serde(with = "humantime_serde")]
     pub index_load_pause: Duration,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.

@@ -71,7 +71,8 @@ fn writes_and_reads_of_them_are_served_during_the_load_and_other_reads_wait() ->
     assert_eq!(report.state, DiskState::WriteBack);
     assert!(report.detail.is_some_and(|it| it.contains("wait for the index to load")));
 
-    assert!(world.succeeds(partly_old, TIMEOUT)? && !is_loading(&mut world)?);
+    assert!(world.succeeds(partly_old, TIMEOUT)?);
+    assert!(world.run_until(secs(1), |world| Ok(!is_loading(world)?))?);
     world.read_back(heir, DISK)
 }
 
@@ -107,15 +108,48 @@ fn a_drain_waits_for_the_load_and_the_watermark_stays() -> Verdict {
 }
 
 #[test]
-fn a_migration_is_prepared_only_after_the_load() -> Verdict {
-    let Scene { mut world, mirror, heir } = scene()?;
-    world.write(heir, DISK, 0..8)?;
+fn a_migration_is_prepared_during_the_load_and_hands_over_before_or_after_its_end() -> Verdict {
+    for wait in [ms(0), 2 * LOAD] {
+        let Scene { mut world, mirror, heir } = scene()?;
+        world.write(heir, DISK, 0..8)?;
+        world.require(mirror, Command::PrepareMigration(DISK))?;
+        assert!(is_loading(&mut world)?);
+        world.run_for(wait)?;
+        world.require(mirror, Command::FinishMigration(DISK))?;
+        assert!(world.report(mirror)?.is_some_and(|it| it.counters.handovers == 1));
+        assert_eq!(is_loading(&mut world)?, wait.is_zero());
+        world.read_back(mirror, DISK)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_read_is_answered_before_the_whole_index_is_sorted() -> Verdict {
+    let Scene { mut world, heir, .. } = scene()?;
+    let read = ask(&mut world, heir, Ask::Read(56..80));
+    world.run_for(LOAD / 2)?;
+    while !world.succeeds(read, ms(10))? {
+        assert!(is_loading(&mut world)?);
+    }
     assert!(is_loading(&mut world)?);
-    world.require(mirror, Command::PrepareMigration(DISK))?;
-    assert!(!is_loading(&mut world)?);
-    world.require(mirror, Command::FinishMigration(DISK))?;
-    assert!(world.report(mirror)?.is_some_and(|it| it.counters.handovers == 1));
-    world.read_back(mirror, DISK)
+    world.write(heir, DISK, 60..76)?;
+    world.read_back(heir, DISK)
+}
+
+#[test]
+fn a_log_of_several_spans_loads_whole() -> Verdict {
+    let mut layout = Layout::plain(3);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.rotate_bytes, host.geometry.segments) =
+            (secs(3600), 3 << 20, 512);
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    // Each write leaves its first sector to be found, and 2,000 make four spans.
+    (0..2000).try_for_each(|first| world.write(OWNER, DISK, first..first + 15))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(Node(1), DISK)?;
+    world.read_back(Node(1), DISK)
 }
 
 #[test]

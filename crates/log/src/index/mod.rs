@@ -15,7 +15,7 @@ use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use self::blocks::{Blocks, CHUNK_BLOCKS};
-pub use self::replay::Replay;
+pub use self::replay::{REGION_SECTORS, Replay};
 use crate::record::{
     BLOCK_BYTES, Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS, RecordMeta, SECTOR_LIMIT,
 };

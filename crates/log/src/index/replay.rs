@@ -4,6 +4,8 @@
 //! into a few regions as they come, and at the end into chunks and slots, one region at a time. The
 //! rest (parts of blocks, zeros and invalidations) is then applied wherever no later block covers
 //! it.
+//!
+//! Regions are independent, so they can be sorted in the order in which reads need them.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasherDefault, Hasher};
@@ -16,6 +18,8 @@ use crate::{Sector, Seq};
 
 const REGION_CHUNKS: u64 = 256;
 const REGION_BLOCKS: u64 = REGION_CHUNKS * CHUNK_BLOCKS;
+/// The size of the parts of a disk that a [`Replay`] sorts one at a time.
+pub const REGION_SECTORS: u64 = REGION_BLOCKS * BLOCK_SECTORS;
 /// Regions grow by batches, so that nothing is ever copied to make room.
 const BATCH_BLOCKS: usize = 1024;
 /// How much of the rest one step applies.
@@ -24,8 +28,10 @@ const REST_IN_A_STEP: usize = 64;
 /// A log that is being replayed.
 #[derive(Default)]
 pub struct Replay {
+    /// Those that have records, and have not been sorted.
     regions: HashMap<u64, Region, BuildHasherDefault<RegionHasher>>,
-    rest: Vec<(Seq, Range<Sector>, Option<Version>)>,
+    /// Room to sort in: the words of each of a region's chunks.
+    chunks: Vec<Vec<u64>>,
 }
 
 /// Blocks, oldest first: each one's chunk within the region, and its word, unaligned.
@@ -35,6 +41,7 @@ type Batch = Vec<(u8, [u8; 8])>;
 struct Region {
     full: Vec<Batch>,
     last: Batch,
+    rest: Vec<(Seq, Range<Sector>, Option<Version>)>,
 }
 
 /// The default hasher would take as long as all the rest, and is seeded at random.
@@ -57,14 +64,15 @@ impl Hasher for RegionHasher {
 
 impl Replay {
     /// Takes the next record of the log.
+    #[inline]
     pub fn push(&mut self, meta: &RecordMeta) {
         let (seq, range, version) = (meta.seqs.start, &meta.range, Version::of(meta));
         let whole = whole_blocks_of(range);
         let Some(data) = version.filter(|it| !it.is_zero() && !whole.is_empty()) else {
-            return self.rest.push((seq, range.clone(), version));
+            return self.push_rest(seq, range.clone(), version);
         };
         for block in whole.clone() {
-            let Region { full, last } = self.regions.entry(block / REGION_BLOCKS).or_default();
+            let Region { full, last, .. } = self.regions.entry(block / REGION_BLOCKS).or_default();
             let chunk = (block % REGION_BLOCKS / CHUNK_BLOCKS) as u8;
             last.push((chunk, blocks::word(block, data).to_ne_bytes()));
             if last.len() == BATCH_BLOCKS {
@@ -72,38 +80,59 @@ impl Replay {
             }
         }
         let middle = sectors_of(whole);
-        for edge in [range.start..middle.start, middle.end..range.end] {
-            if !edge.is_empty() {
-                self.rest.push((seq, edge, version));
-            }
+        if middle != *range {
+            self.push_rest(seq, range.start..middle.start, version);
+            self.push_rest(seq, middle.end..range.end, version);
         }
     }
 
-    /// Builds the index. It calls `pause` every few microseconds.
-    pub async fn finish(self, mut pause: impl AsyncFnMut()) -> Index {
-        let mut index = Index::default();
-        let mut chunks = vec![Vec::new(); REGION_CHUNKS as usize];
-        let mut slots = Box::new([0; CHUNK_BLOCKS as usize]);
-        for (region, Region { full, last }) in self.regions {
-            for batch in full.into_iter().chain([last]) {
-                for (chunk, word) in batch {
-                    chunks[usize::from(chunk)].push(u64::from_ne_bytes(word));
-                }
-                pause().await;
-            }
-            let numbered = (region * REGION_CHUNKS..).zip(&mut chunks);
-            for (chunk, words) in numbered.filter(|(_, words)| !words.is_empty()) {
-                index.sectors +=
-                    index.blocks.load(chunk, words.drain(..), &mut slots) * BLOCK_SECTORS;
-                pause().await;
-            }
+    fn push_rest(&mut self, seq: Seq, mut range: Range<Sector>, version: Option<Version>) {
+        while !range.is_empty() {
+            let region = range.start.0 / REGION_SECTORS;
+            let end = range.end.min(Sector((region + 1) * REGION_SECTORS));
+            self.regions.entry(region).or_default().rest.push((seq, range.start..end, version));
+            range.start = end;
         }
-        index.dirty_sectors = index.sectors;
-        for some in self.rest.chunks(REST_IN_A_STEP) {
+    }
+
+    /// A sector of some region that has yet to be sorted.
+    pub fn unsorted(&self) -> Option<Sector> {
+        self.regions.keys().next().map(|region| Sector(region * REGION_SECTORS))
+    }
+
+    /// Makes `index` complete for the region that a sector is in, once the whole log has been
+    /// pushed. It calls `pause` every few microseconds.
+    pub async fn sort(&mut self, at: Sector, index: &mut Index, mut pause: impl AsyncFnMut()) {
+        let region = at.0 / REGION_SECTORS;
+        let Some(Region { full, last, rest }) = self.regions.remove(&region) else { return };
+        self.chunks.resize(REGION_CHUNKS as usize, Vec::new());
+        for batch in full.into_iter().chain([last]) {
+            for (chunk, word) in batch {
+                self.chunks[usize::from(chunk)].push(u64::from_ne_bytes(word));
+            }
+            pause().await;
+        }
+        let mut slots = Box::new([0; CHUNK_BLOCKS as usize]);
+        let numbered = (region * REGION_CHUNKS..).zip(&mut self.chunks);
+        for (chunk, words) in numbered.filter(|(_, words)| !words.is_empty()) {
+            let sectors = index.blocks.load(chunk, words.drain(..), &mut slots) * BLOCK_SECTORS;
+            index.sectors += sectors;
+            index.dirty_sectors += sectors;
+            pause().await;
+        }
+        for some in rest.chunks(REST_IN_A_STEP) {
             for (seq, range, version) in some {
                 index.set_behind(*seq, range.clone(), *version);
             }
             pause().await;
+        }
+    }
+
+    /// Builds the whole index.
+    pub async fn finish(mut self, mut pause: impl AsyncFnMut()) -> Index {
+        let mut index = Index::default();
+        while let Some(at) = self.unsorted() {
+            self.sort(at, &mut index, &mut pause).await;
         }
         index
     }

@@ -23,8 +23,8 @@ pub enum Command {
     AttachRestored { disk: DiskId, force: bool },
     /// Attach a disk to this host if it is attached to `from`. Done when it is exported and served.
     TakeFrom { disk: DiskId, from: HostId },
-    /// Record the intent to move a disk to this host. Done when it is exported and this host has
-    /// caught up with the owner's index, or at once if the disk is already attached here.
+    /// Record the intent to move a disk to this host. Done when it is exported and the owner has
+    /// begun to send its index, or at once if the disk is already attached here.
     PrepareMigration(DiskId),
     /// For the destination: take ownership now. Succeeds if the disk is already attached here.
     FinishMigration(DiskId),

@@ -205,7 +205,7 @@ async fn prepare_migration(disk: &Rc<Disk>) -> Result<(), Refusal> {
         Ok(())
     })
     .await?;
-    let ready = || disk.caught_up.get() == disk.incoming() || disk.serving().is_some();
+    let ready = || disk.following.get() == disk.incoming() || disk.serving().is_some();
     disk.changed.until(|| disk.incoming().is_none() || ready()).await;
     disk.incoming().or(disk.attached()).map(drop).ok_or(Refusal::NotMigrating)
 }

@@ -69,8 +69,9 @@ pub struct Disk {
 
     /// The migration whose guest has arrived here, so that ownership should move.
     pub arrived: Cell<Option<Attachment>>,
-    /// The migration for which this host has copied the whole index.
-    pub caught_up: Cell<Option<Attachment>>,
+    /// The migration whose source has begun to send this host its index.
+    pub following: Cell<Option<Attachment>>,
+    pub handed_over: crate::migration::HandedOver,
     /// After handing over, a source gives the destination until then to open its epoch.
     pub yielded_until: Cell<Time>,
     /// How many commands in progress accept the loss of data.
@@ -119,7 +120,8 @@ impl Disk {
             clients_back_by: Cell::default(),
             waiting: RefCell::default(),
             arrived: Cell::default(),
-            caught_up: Cell::default(),
+            following: Cell::default(),
+            handed_over: Default::default(),
             yielded_until: Cell::default(),
             loss_accepted: Cell::default(),
         })

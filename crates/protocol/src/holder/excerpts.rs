@@ -343,7 +343,7 @@ mod tests {
                 assert_eq!(node.store.borrow_mut().empty_segment(), Some(SegmentId(0)));
             }
             finish_operation(&node, record.bytes().clone());
-            assert_eq!(read.now_or_never().unwrap().is_empty(), is_reused);
+            assert_eq!(read.now_or_never().unwrap().is_none(), is_reused);
         }
     }
 }

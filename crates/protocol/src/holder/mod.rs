@@ -164,7 +164,7 @@ pub async fn serve(
     }
     Some(match request {
         HolderRequest::Seal(from) => Reply::Inventory(node.store.borrow().inventory(disk.id, from)),
-        HolderRequest::RecordMetas(seqs) => Reply::RecordMetas(node.metas(disk.id, seqs).await),
+        HolderRequest::Outline(seqs) => Reply::Outline(node.outline(disk.id, seqs, urgency).await?),
         HolderRequest::Fetch(seqs) => {
             Reply::Bytes(node.read_records(disk.id, seqs, urgency).await.unwrap_or_default().1)
         }

@@ -4,19 +4,22 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tandem_log::record::{Record, RecordMeta};
+use futures_util::{StreamExt, stream};
+use tandem_log::outline::Outline;
+use tandem_log::record::Record;
 use tandem_log::segment::{NoSummary, Summary};
 use tandem_log::{DiskId, Seq, Span};
 
 use super::flash::FlashError;
-use super::store::SegmentId;
-use crate::limits::MAX_FETCH_BYTES;
+use super::store::{Location, SegmentId};
+use crate::limits::{MAX_FETCH_BYTES, OUTLINE_BYTES};
 use crate::node::Node;
+use crate::task::yield_now;
 use crate::{FlashOp, Urgency};
 
-/// A batch of metadata ends with the run that passes this many records. Larger ones fall out of the
-/// CPU's cache.
-const METAS_PER_BATCH: usize = 512;
+/// An outline has at most this many runs, each of which may take a read.
+const RUNS_PER_OUTLINE: usize = 64;
+const SUMMARIES_AT_ONCE: usize = 8;
 
 /// A survey of a segment was cut short, and says nothing of it.
 pub(super) struct DeviceFailed;
@@ -34,13 +37,14 @@ impl Node {
         self.flash(urgency, FlashOp::Read { offset, len }).await
     }
 
-    /// The same in the background, with `None` for bytes that the medium has lost.
+    /// The same, with `None` for bytes that the medium has lost.
     pub(super) async fn read_unless_damaged(
         &self,
         id: SegmentId,
         bytes: Range<u64>,
+        urgency: Urgency,
     ) -> Result<Option<Bytes>, DeviceFailed> {
-        match self.read_segment(id, bytes, Urgency::Background).await {
+        match self.read_segment(id, bytes, urgency).await {
             Err(FlashError::Device) => Err(DeviceFailed),
             Err(FlashError::Medium) => {
                 self.doubt_segment(id);
@@ -102,11 +106,12 @@ impl Node {
         &self,
         id: SegmentId,
         first_guess_bytes: u64,
+        urgency: Urgency,
     ) -> Result<Option<Summary>, DeviceFailed> {
         let end = self.geometry.segment_bytes;
         let mut len = first_guess_bytes;
         loop {
-            let Some(tail) = self.read_unless_damaged(id, end - len..end).await? else {
+            let Some(tail) = self.read_unless_damaged(id, end - len..end, urgency).await? else {
                 return Ok(None);
             };
             match Summary::decode(&tail, &self.geometry) {
@@ -117,50 +122,53 @@ impl Node {
     }
 
     /// What a segment holds, from RAM, from its summary or, if that is damaged, from its records.
-    async fn segment_metas(&self, id: SegmentId) -> Vec<RecordMeta> {
-        let (disk, life) = {
+    async fn summary_of(&self, id: SegmentId, disk: DiskId, urgency: Urgency) -> Option<Summary> {
+        let life = {
             let mut store = self.store.borrow_mut();
-            let segment = store.segment(id);
+            let segment = Some(store.segment(id)).filter(|segment| segment.disk == disk)?;
             if let Some(summary) = &segment.summary {
-                return summary.metas(&self.geometry);
+                return Some(Summary::clone(summary));
             }
-            (segment.disk, segment.life)
+            segment.life
         };
-        let summary = match self.read_summary(id, self.usual_summary_bytes()).await {
-            Ok(Some(summary)) if summary.disk == disk => Some(summary),
-            _ => self.scan(id, disk, None).await.ok().map(|scan| scan.intact),
+        let summary = match self.read_summary(id, self.usual_summary_bytes(), urgency).await {
+            Ok(Some(summary)) if summary.disk == disk => summary,
+            _ => self.scan(id, disk, None).await.ok()?.intact,
         };
-        let unchanged = self.store.borrow_mut().segment(id).life == life;
-        summary.filter(|_| unchanged).map_or_else(Vec::new, |it| it.metas(&self.geometry))
+        (self.store.borrow_mut().segment(id).life == life).then_some(summary)
     }
 
-    /// Metadata of consecutive records, from the first that starts within `seqs`.
-    pub async fn metas(self: &Rc<Self>, disk: DiskId, mut seqs: Range<Seq>) -> Vec<RecordMeta> {
-        let mut batch: Vec<RecordMeta> = Vec::new();
-        while !seqs.is_empty() && batch.len() < METAS_PER_BATCH {
-            let Some((run, at)) = self.store.borrow().locate(disk, seqs.start) else { break };
-            let mut all = self.segment_metas(at.segment).await;
-            if !all.is_sorted_by(|one, next| one.seqs.start < next.seqs.start) {
-                all.sort_by_key(|meta| meta.seqs.start);
-                all.dedup();
+    /// The outline of the records that `seqs` touches, from its start and as far as is convenient.
+    pub async fn outline(
+        self: &Rc<Self>,
+        disk: DiskId,
+        seqs: Range<Seq>,
+        urgency: Urgency,
+    ) -> Option<Outline> {
+        let locate = |from: Seq| self.store.borrow().locate(disk, from).filter(|_| from < seqs.end);
+        let runs = std::iter::successors(locate(seqs.start), |(run, _)| locate(run.end));
+        let read = async |(run, at): (Range<Seq>, Location)| {
+            (run.end.min(seqs.end), at.segment, self.summary_of(at.segment, disk, urgency).await)
+        };
+        let mut runs =
+            stream::iter(runs.take(RUNS_PER_OUTLINE)).map(read).buffered(SUMMARIES_AT_ONCE);
+
+        let (mut words, mut found) = (Vec::new(), None::<Range<Seq>>);
+        'runs: while words.len() < OUTLINE_BYTES as usize
+            && let Some((end, segment, summary)) = runs.next().await
+        {
+            let mut from = found.as_ref().map_or(seqs.start, |found| found.end);
+            while from < end {
+                let outline = |it: &Summary| it.outline(from..end, &self.geometry, &mut words);
+                let Some(more) = summary.as_ref().and_then(outline) else {
+                    self.verify(segment).await;
+                    break 'runs;
+                };
+                from = more.end;
+                found.get_or_insert(more).end = from;
             }
-            let (mut reached, limit) = (seqs.start, run.end.min(seqs.end));
-            let from = all.partition_point(|meta| meta.seqs.end <= seqs.start);
-            let follows = |meta: &&RecordMeta| {
-                let follows = meta.seqs.start <= reached && reached < limit;
-                reached = if follows { meta.seqs.end } else { reached };
-                follows
-            };
-            let found = &all[from..from + all[from..].iter().take_while(follows).count()];
-            batch.extend_from_slice(
-                &found[found.partition_point(|it| it.seqs.start < seqs.start)..],
-            );
-            if reached == seqs.start {
-                self.verify(at.segment).await;
-                break;
-            }
-            seqs.start = reached;
+            yield_now().await;
         }
-        batch
+        found.map(|seqs| Outline { seqs, words: words.into() })
     }
 }

@@ -18,8 +18,8 @@ use super::store::{SegmentId, Store};
 use crate::disk::Disk;
 use crate::node::Node;
 use crate::rules::{Rule, holds};
-use crate::shard_of;
 use crate::task::yield_now;
+use crate::{Urgency, shard_of};
 
 const SEGMENTS_AT_ONCE: usize = 32;
 pub(super) const SCAN_STEP_BYTES: u64 = 64 << 10;
@@ -177,19 +177,20 @@ async fn identify(node: &Node, id: SegmentId) -> Result<Option<Found>, DeviceFai
     let is_blank = |sector: &Option<Bytes>| {
         sector.as_ref().is_some_and(|bytes| bytes.iter().all(|byte| *byte == 0))
     };
-    let head = node.read_unless_damaged(id, 0..sector_bytes).await?;
+    let head = node.read_unless_damaged(id, 0..sector_bytes, Urgency::Background).await?;
     let first = head.as_ref().and_then(|head| VerifiedHeader::parse(head).ok());
     let lineage = first.as_ref().map(|it| it.header().epoch);
     let first = first.map(|it| (it.header().disk, it.header().meta.seqs.start));
     if let Some((disk, seq)) = first.filter(|(_, seq)| seq.is_fill()) {
         // Fills that were left open are not worth reading through.
-        let summary = node.read_summary(id, node.usual_summary_bytes()).await?;
+        let summary =
+            node.read_summary(id, node.usual_summary_bytes(), Urgency::Background).await?;
         let summary = summary.filter(|it| it.starts_with(disk, seq)).map(Summary::without_records);
         let found = |summary| Found { id, summary, on_flash: true, is_damaged: false, lineage };
         return Ok(summary.map(found));
     }
     let guess_bytes = if first.is_some() { node.usual_summary_bytes() } else { sector_bytes };
-    let disk = match (first, node.read_summary(id, guess_bytes).await?) {
+    let disk = match (first, node.read_summary(id, guess_bytes, Urgency::Background).await?) {
         (_, Some(label)) if label.is_label() => label.disk,
         (_, Some(summary)) if first.is_none_or(|(disk, seq)| summary.starts_with(disk, seq)) => {
             let (summary, is_damaged) = (summary.without_records(), first.is_none());
@@ -199,7 +200,9 @@ async fn identify(node: &Node, id: SegmentId) -> Result<Option<Found>, DeviceFai
         (None, _) if is_blank(&head) => return Ok(None),
         (None, _) => {
             // Without a label, no record in the segment has ever counted.
-            let tail = node.read_unless_damaged(id, label_offset..segment_bytes).await?;
+            let tail = node
+                .read_unless_damaged(id, label_offset..segment_bytes, Urgency::Background)
+                .await?;
             recovery.lock().unread.any_disk |= !is_blank(&tail) && head.and(tail).is_none();
             return Ok(None);
         }
@@ -241,12 +244,15 @@ impl Node {
         bytes: Range<u64>,
         unreadable: &mut RangeSet<u64>,
     ) -> Result<Bytes, DeviceFailed> {
-        if let Some(whole) = self.read_unless_damaged(id, bytes.clone()).await? {
+        if let Some(whole) =
+            self.read_unless_damaged(id, bytes.clone(), Urgency::Background).await?
+        {
             return Ok(whole);
         }
         let (mut window, sector) = (Vec::new(), self.geometry.sector_bytes);
         for offset in bytes.step_by(sector as usize) {
-            let read = self.read_unless_damaged(id, offset..offset + sector).await?;
+            let read =
+                self.read_unless_damaged(id, offset..offset + sector, Urgency::Background).await?;
             if read.is_none() {
                 unreadable.insert(offset..offset + sector);
             }

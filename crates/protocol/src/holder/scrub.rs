@@ -177,7 +177,7 @@ impl Node {
         let size = self.geometry.segment_bytes;
         for start in (0..size).step_by(SCAN_STEP_BYTES as usize) {
             let end = size.min(start + SCAN_STEP_BYTES);
-            if self.read_unless_damaged(id, start..end).await?.is_none() {
+            if self.read_unless_damaged(id, start..end, Urgency::Background).await?.is_none() {
                 break;
             }
             pace.wait(self, end - start).await;

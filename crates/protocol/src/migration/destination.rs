@@ -4,19 +4,22 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, future, stream};
 use tandem_log::index::{Index, Piece};
 use tandem_log::record::SECTOR_LIMIT;
-use tandem_log::{Epoch, HostId, Sector, Span};
+use tandem_log::{Epoch, HostId, Sector, Seq, Span};
 
 use crate::disk::Disk;
-use crate::limits::{FOLLOW_INTERVAL, FORWARDED_READ_SECTORS, SOURCE_TIMEOUT};
+use crate::limits::{FETCH_TIMEOUT, FOLLOW_INTERVAL, FORWARDED_READ_SECTORS, SOURCE_TIMEOUT};
 use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
-use crate::owner::Owner;
-use crate::task::{unless, yield_now};
+use crate::owner::{Owner, discard_index, pause_between_steps};
+use crate::rules::{Rule, holds};
+use crate::task::{either, unless, yield_now};
 use crate::write::cut;
-use crate::{Attachment, GuestError, ReadData, Refusal, Urgency};
+use crate::{Attachment, Generation, GuestError, ReadData, Refusal, Time, Urgency};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const LOOK_UPS_AT_ONCE: usize = 32;
 
 /// Why the source did not send its index's changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,9 +28,7 @@ enum FollowError {
     NoSource,
     #[error("the source did not answer in time, or has lost the disk")]
     NoAnswer,
-    #[error(
-        "the source refused: it does not serve the disk, is loading its index, or does not know of the migration"
-    )]
+    #[error("the source refused: it does not serve the disk, or does not know of the migration")]
     Refused,
     #[error("the source's answer makes no sense")]
     BadReply,
@@ -74,26 +75,27 @@ async fn next_changes(
 pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     let node = &disk.node;
     let arrived = || disk.arrived.get() == Some(intent);
-    let (mut index, mut after, mut caught_up) = (Index::default(), None, false);
+    let (mut index, mut after) = (Index::default(), None);
     let (name, mut last_error) = (|| disk.entry().map(|entry| entry.spec.name.clone()), None);
     node.probe_unknown_peers();
 
     while disk.incoming() == Some(intent) {
-        let hand_over = caught_up && arrived();
-        let urgency = if arrived() { Urgency::Guest } else { Urgency::Background };
+        let (hand_over, asked) = (arrived(), node.now());
+        let urgency = if hand_over { Urgency::Guest } else { Urgency::Background };
         let request = SourceRequest::Follow { after, hand_over };
         match next_changes(disk, intent, urgency, request).await {
-            Ok((source, Changes { step, patches, caught_up: done, closed })) => {
+            Ok((source, Changes { step, patches, has_more, closed })) => {
                 apply(&mut index, patches).await;
                 if let Some(closed) = closed {
-                    return open(disk, intent, source, closed, index).await;
+                    return open(disk, intent, source, closed, index, asked).await;
                 }
-                (after, caught_up) = (Some(step), done);
-                if !caught_up {
-                    continue;
-                }
-                if disk.caught_up.replace(Some(intent)) != Some(intent) {
+                after = Some(step);
+                if disk.following.replace(Some(intent)) != Some(intent) {
                     disk.changed.notify();
+                }
+                if has_more {
+                    either(pause_between_steps(node), disk.changed.until(arrived)).await;
+                    continue;
                 }
             }
             Err(why) if arrived() => {
@@ -104,7 +106,8 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
                 if last_error.replace(why) != Some(why) {
                     tracing::warn!(disk = name(), %why, "the migration's index copy starts again");
                 }
-                (index, after, caught_up) = (Index::default(), None, false);
+                discard_index(node, std::mem::take(&mut index).into());
+                after = None;
             }
         }
         node.clock.within(FOLLOW_INTERVAL, disk.changed.until(arrived)).await;
@@ -116,11 +119,12 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
 fn is_sound(closed: &Closed) -> bool {
     const POSITION_LIMIT: u64 = 1 << 62;
     !closed.end.is_fill()
+        && closed.unsent.is_none_or(|from| from < SECTOR_LIMIT)
         && closed.journal_tail < POSITION_LIMIT
         && closed.frames.iter().all(|frame| frame.starts_before(closed.journal_tail))
 }
 
-async fn apply(index: &mut Index, patches: Vec<Patch>) {
+async fn apply(index: &mut Index, patches: impl IntoIterator<Item = Patch>) {
     let mut steps = 0;
     for Patch { range, pieces } in
         patches.into_iter().filter(|patch| patch.range.end <= SECTOR_LIMIT)
@@ -142,9 +146,16 @@ async fn apply(index: &mut Index, patches: Vec<Patch>) {
 
 /// Completes the handover. One compare-and-swap moves the attachment, closes the source's epoch and
 /// opens this host's. The new owner fences the array before it sends anything there.
-async fn open(disk: &Rc<Disk>, intent: Attachment, source: HostId, closed: Closed, index: Index) {
+async fn open(
+    disk: &Rc<Disk>,
+    intent: Attachment,
+    source: HostId,
+    closed: Closed,
+    index: Index,
+    asked: Time,
+) {
     let (node, epoch) = (&disk.node, Epoch(closed.epoch.0.saturating_add(1)));
-    let Some(entry) = disk.entry() else { return };
+    let (Some(entry), stopped) = (disk.entry(), node.now()) else { return };
     let write_set = [vec![node.me], node.recruits(&entry, &[], &[])].concat();
     let opened = disk.update(|entry| {
         let is_open = entry.owner.is_some_and(|tenure| tenure.epoch == closed.epoch);
@@ -160,14 +171,92 @@ async fn open(disk: &Rc<Disk>, intent: Attachment, source: HostId, closed: Close
     });
     let Some(owner) = opened.await.ok().and_then(|()| Owner::claim(disk, epoch)) else { return };
 
-    owner.index.replace(index.into());
+    match closed.unsent.filter(|_| holds(Rule::UnsentIsUnknown)) {
+        None => drop(owner.index.replace(index.into())),
+        Some(from) => {
+            let rest = Rest {
+                source,
+                generation: intent.generation,
+                epoch: closed.epoch,
+                end: closed.end,
+                from,
+            };
+            owner.spawn(Urgency::GuestBulk, |owner| rest.load(owner, index));
+        }
+    }
     owner.clean.lineage.set(closed.lineage);
     owner.clean.next_fill.set(closed.next_fill);
     owner.journal.borrow_mut().adopt(closed.frames, closed.journal_tail);
     owner.warm_source.set(Some(source));
     owner.serve();
     node.counters.borrow_mut().handovers += 1;
-    tracing::info!(disk = entry.spec.name, %epoch, %source, "received by migration");
+    let (source_took, etcd_took) = (stopped - asked, node.now() - stopped);
+    let disk = &entry.spec.name;
+    tracing::info!(disk, %epoch, %source, ?source_took, ?etcd_took, "received by migration");
+}
+
+/// The part of its index that a source had not sent when it handed the disk over.
+struct Rest {
+    source: HostId,
+    generation: Generation,
+    /// The source's.
+    epoch: Epoch,
+    /// Of its log.
+    end: Seq,
+    from: Sector,
+}
+
+impl Rest {
+    /// Completes the index, of which this host has `copied` all before the rest.
+    async fn load(self, owner: Rc<Owner>, mut copied: Index) {
+        let entry = owner.entry();
+        if self.copy(&owner, &mut copied).await.is_some() {
+            return owner.merge_index(copied).await;
+        }
+        let disk = &entry.spec.name;
+        tracing::warn!(
+            disk,
+            "the source did not send the rest of its index: clean data is dropped"
+        );
+        discard_index(&owner.node, copied.into());
+        owner.load_from_summaries(&entry.log_until(self.end)).await;
+    }
+
+    async fn copy(&self, owner: &Owner, index: &mut Index) -> Option<()> {
+        let mut from = self.from;
+        // A read that this fails asks again.
+        let reveal = async |range| {
+            if let Some(Patch { range, pieces }) = self.look_up(owner, range, Urgency::Guest).await
+            {
+                owner.reveal(range, pieces.into_iter().filter(Piece::is_sound));
+            }
+        };
+        while from < SECTOR_LIMIT {
+            let wanted = stream::iter(owner.take_wanted());
+            let page = self.look_up(owner, from..SECTOR_LIMIT, Urgency::GuestBulk);
+            let ((), page) =
+                future::join(wanted.for_each_concurrent(LOOK_UPS_AT_ONCE, reveal), page).await;
+            from = page.as_ref()?.range.end;
+            apply(index, page).await;
+            pause_between_steps(&owner.node).await;
+        }
+        Some(())
+    }
+
+    /// What the source's index has in a range, or at its start.
+    async fn look_up(
+        &self,
+        owner: &Owner,
+        range: Range<Sector>,
+        urgency: Urgency,
+    ) -> Option<Patch> {
+        let request = SourceRequest::LookUp(self.epoch, range.clone());
+        let request = Request::Source(self.generation, request);
+        let call = owner.node.call(self.source, urgency, FETCH_TIMEOUT, owner.disk.id, request);
+        let Reply::Patch(patch) = call.await?.reply else { return None };
+        let Range { start, end } = patch.range;
+        (start == range.start && start < end && end <= range.end).then_some(patch)
+    }
 }
 
 /// Moves the attachment without the source's help. A takeover follows.

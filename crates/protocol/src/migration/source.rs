@@ -1,15 +1,19 @@
 //! A migration's source: it sends its index to the destination, and in the end stops serving.
 
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::{Rc, Weak};
 
 use rangemap::RangeSet;
+use tandem_log::index::Index;
 use tandem_log::record::SECTOR_LIMIT;
-use tandem_log::{SECTOR_BYTES, Sector, Span};
+use tandem_log::{Epoch, SECTOR_BYTES, Sector, Span};
 
 use crate::disk::Disk;
 use crate::limits::{FOLLOWER_TIMEOUT, HANDOVER_TIMEOUT, INTENT_TIMEOUT, PIECES_PER_STEP};
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
-use crate::owner::{Owner, Phase};
+use crate::node::Node;
+use crate::owner::{Owner, OwnerIndex, Phase, discard_index};
 use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
@@ -34,12 +38,48 @@ impl Follower {
     }
 }
 
-/// Answers a request, if the entry names its sender as the migration's destination.
+/// The index of the last epoch that this host handed over, for as long as its successor copies it.
+#[derive(Default)]
+pub struct HandedOver(RefCell<Weak<LastIndex>>);
+
+struct LastIndex {
+    epoch: Epoch,
+    index: OwnerIndex,
+    asked: Cell<Time>,
+}
+
+impl HandedOver {
+    /// Takes the index of a claim that has ended.
+    fn keep(&self, owner: &Owner) {
+        let (node, index) = (owner.node.clone(), owner.index.take());
+        let last = Rc::new(LastIndex { epoch: owner.epoch, index, asked: node.now().into() });
+        self.0.replace(Rc::downgrade(&last));
+        owner.node.spawn(Urgency::Background, async move {
+            while node.now() < last.asked.get() + FOLLOWER_TIMEOUT {
+                node.clock.sleep_until(last.asked.get() + FOLLOWER_TIMEOUT).await;
+            }
+            Rc::into_inner(last).into_iter().for_each(|last| discard_index(&node, last.index));
+        });
+    }
+
+    fn look_up(&self, node: &Node, epoch: Epoch, range: Range<Sector>) -> Option<Patch> {
+        let last = self.0.borrow().upgrade().filter(|last| last.epoch == epoch)?;
+        last.asked.set(node.now());
+        let is_sound = !range.is_empty() && range.end <= SECTOR_LIMIT;
+        Some(patch(last.index.whole().ok().filter(|_| is_sound)?, range, page_pieces(node)))
+    }
+}
+
+/// Answers a migration's destination. Until the handover, the entry must name it as that.
 pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) -> Option<Reply> {
-    let intended = || disk.entry().is_some_and(|entry| entry.migration == Some(from));
-    disk.node.clock.within(INTENT_TIMEOUT, disk.changed.until(intended)).await?;
+    let is_intended = || disk.entry().is_some_and(|entry| entry.migration == Some(from));
+    let intended = || disk.node.clock.within(INTENT_TIMEOUT, disk.changed.until(is_intended));
     match request {
+        SourceRequest::LookUp(epoch, range) => {
+            disk.handed_over.look_up(&disk.node, epoch, range).map(Reply::Patch)
+        }
         SourceRequest::Read(range) => {
+            intended().await?;
             let owner = disk.serving()?;
             let fits = range.end.0 <= owner.entry().spec.size_bytes / SECTOR_BYTES;
             if range.is_empty() || !fits || range.bytes() > MAX_ARRAY_BYTES {
@@ -58,10 +98,8 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
             )
         }
         SourceRequest::Follow { after, hand_over } => {
-            // A destination whose guest arrives before the index has loaded takes the disk over.
-            let has_index =
-                |owner: &Rc<Owner>| owner.phase() > Phase::Opening && owner.is_index_loaded();
-            let owner = disk.claim().filter(has_index)?;
+            intended().await?;
+            let owner = disk.claim().filter(|owner| owner.phase() > Phase::Opening)?;
             unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
         }
     }
@@ -84,38 +122,54 @@ async fn follow(owner: &Rc<Owner>, after: Option<Step>, hand_over: bool) -> Opti
     }
 
     let step = Step(node.rng.borrow_mut().u64(..));
-    let (patches, caught_up) = {
+    let (patches, unsent) = {
         let mut follower = owner.follower.borrow_mut();
         // While this waited, the destination may have started again and been sent a first step.
         // Then this request is out of date.
         let follower = follower.as_mut().filter(|follower| follower.step.is_none())?;
         (follower.step, follower.asked) = (Some(step), node.now());
-        (take_patches(owner, &mut follower.changed), follower.changed.is_empty())
+        (take_patches(owner, &mut follower.changed), follower.changed.first().map(|it| it.start))
     };
-    let closed = (hand_over && caught_up).then(|| close(owner));
-    Some(Changes { step, patches, caught_up, closed })
+    let has_more = unsent.is_some() && !patches.is_empty();
+    let closed = hand_over.then(|| close(owner, unsent));
+    Some(Changes { step, patches, has_more, closed })
 }
 
+/// Small flash has short pages, so that small tests need several too.
+fn page_pieces(node: &Node) -> usize {
+    (node.geometry.segments as usize / 2).clamp(1, PIECES_PER_STEP)
+}
+
+/// All that an index has at the start of a range, up to a number of pieces.
+fn patch(index: &Index, mut range: Range<Sector>, most_pieces: usize) -> Patch {
+    let pieces: Vec<_> = index.pieces(range.clone()).take(most_pieces).collect();
+    if let Some(last) = pieces.last().filter(|_| pieces.len() == most_pieces) {
+        range.end = last.range.end;
+    }
+    Patch { range, pieces }
+}
+
+/// There are none while the index is loading.
 fn take_patches(owner: &Owner, changed: &mut RangeSet<Sector>) -> Vec<Patch> {
-    let index = owner.loaded_index();
-    let (mut patches, mut room) = (Vec::new(), PIECES_PER_STEP);
-    while let Some(mut range) = changed.first().filter(|_| room > 0).cloned() {
-        let pieces: Vec<_> = index.pieces(range.clone()).take(room).collect();
-        if let Some(last) = pieces.last().filter(|_| pieces.len() == room) {
-            range.end = last.range.end;
-        }
-        room -= pieces.len().max(1);
-        changed.remove(range.clone());
-        patches.push(Patch { range, pieces });
+    let index = owner.index.borrow();
+    let Ok(index) = index.whole() else { return Vec::new() };
+    let (mut patches, mut room) = (Vec::new(), page_pieces(&owner.node));
+    while let Some(range) = changed.first().filter(|_| room > 0).cloned() {
+        let patch = patches.push_mut(patch(index, range, room));
+        room -= patch.pieces.len().max(1);
+        changed.remove(patch.range.clone());
     }
     patches
 }
 
 /// Stops serving for good, and describes the end of the epoch. This host answers no read after the
 /// destination has this reply, so the destination has no lease to wait out.
-fn close(owner: &Owner) -> Closed {
+fn close(owner: &Owner, unsent: Option<Sector>) -> Closed {
     owner.disk.yielded_until.set(owner.node.now() + HANDOVER_TIMEOUT);
     owner.end("handed over");
+    if unsent.is_some() {
+        owner.disk.handed_over.keep(owner);
+    }
     let journal = owner.journal.borrow();
     Closed {
         epoch: owner.epoch,
@@ -124,5 +178,6 @@ fn close(owner: &Owner) -> Closed {
         next_fill: owner.clean.next_fill.get(),
         frames: journal.frames(),
         journal_tail: journal.tail(),
+        unsent,
     }
 }

@@ -47,7 +47,7 @@ pub struct Image {
 
 impl Drop for Image {
     fn drop(&mut self) {
-        super::load::discard(&self.node, self.index.take());
+        super::discard_index(&self.node, self.index.take());
     }
 }
 

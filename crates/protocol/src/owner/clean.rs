@@ -166,7 +166,9 @@ impl Owner {
     /// what was dirty then and has been destaged since.
     pub(super) async fn warm_up(self: Rc<Self>) {
         let Some(source) = self.warm_source.get() else { return };
-        for watermark in [Seq(0), self.committed()] {
+        let handed_over = self.committed();
+        self.index_loaded().await;
+        for watermark in [Seq(0), handed_over] {
             self.changed.until(|| self.watermark() >= watermark).await;
             let mut from = Sector(0);
             while let Some(pieces) = self.stride(&mut from).await {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tandem_log::excerpt::Excerpt;
 use tandem_log::index::{Piece, Version};
+use tandem_log::outline::Outline;
 use tandem_log::record::{BLOCK_BYTES, Header, MAX_RECORD_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span, buffer};
 
@@ -223,19 +224,27 @@ impl Owner {
         }
     }
 
-    /// Metadata of consecutive records, from the first that starts within `seqs`.
-    pub async fn fetch_metas(&self, seqs: Range<Seq>, urgency: Urgency) -> Vec<RecordMeta> {
+    /// The outline of the records that `seqs` touches, from its start and as far as one holder goes.
+    pub(super) async fn fetch_outline(
+        &self,
+        seqs: Range<Seq>,
+        urgency: Urgency,
+    ) -> Option<Outline> {
         for host in self.sources(seqs.start) {
-            let request = HolderRequest::RecordMetas(seqs.clone());
+            let request = HolderRequest::Outline(seqs.clone());
             if let Some(answer) = self.ask(host, urgency, FETCH_TIMEOUT, request).await
-                && let Reply::RecordMetas(metas) = answer.reply
-                && !metas.is_empty()
-                && metas.iter().all(|it| it.is_sound() && seqs.contains(&it.seqs.start))
+                && let Reply::Outline(outline) = answer.reply
+                && outline.seqs.contains(&seqs.start)
+                && self.metas(&outline).next().is_some_and(|it| it.seqs.contains(&seqs.start))
             {
-                return metas;
+                return Some(outline);
             }
         }
-        Vec::new()
+        None
+    }
+
+    pub(super) fn metas(&self, outline: &Outline) -> impl Iterator<Item = RecordMeta> {
+        outline.metas(self.node.geometry.sector_bytes)
     }
 
     /// Gives consecutive records to a holder. Returns whether they are durable there.

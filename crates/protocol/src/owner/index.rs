@@ -4,37 +4,43 @@
 //! not so until the adopted log has been replayed: the sector may be dirty in a record whose summary
 //! has yet to be read. So every look-up here can answer [`NotLoaded`].
 //!
-//! While it loads, the index knows exactly the ranges that this epoch has written. The adopted log's
-//! index is built apart (`super::load`), and is then given those ranges, a step at a time.
+//! While it loads, the index knows the ranges that this epoch has written, and those that the load has
+//! *revealed* because a read wanted them. The adopted index is built apart (`super::load`), and is
+//! then given the known ranges, a step at a time.
 
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use tandem_log::index::{Index, Piece};
+use tandem_log::index::{Index, Piece, REGION_SECTORS};
 use tandem_log::record::SECTOR_LIMIT;
-use tandem_log::{Sector, Seq};
+use tandem_log::{Sector, Seq, Span};
 
 use crate::rules::{Rule, holds};
 
 /// An entry in a B-tree whose nodes are two thirds full.
-const WRITTEN_RANGE_BYTES: u64 = 32;
+const RANGE_BYTES: u64 = 32;
 /// One step of a merge copies this many pieces at most.
 const MERGE_STEP_PIECES: usize = 16;
+/// Wanted ranges are cut at multiples of this, so that each is revealed in a few microseconds.
+const REVEAL_SECTORS: u64 = 256;
+const _: () = assert!(REGION_SECTORS.is_multiple_of(REVEAL_SECTORS), "one sort must cover each");
 
 /// The answer depends on records whose summaries have not been read yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NotLoaded;
 
 pub struct OwnerIndex {
-    /// While `loading` is set, this is right only within its written ranges.
+    /// While `loading` is set, this is right only within its known ranges.
     index: Index,
     loading: Option<Loading>,
 }
 
 #[derive(Default)]
 struct Loading {
-    /// What this epoch has written, zeroed or invalidated. No adopted record matters there.
-    written: RangeSet<Sector>,
+    /// What this epoch has written, zeroed or invalidated, and what has been revealed.
+    known: RangeSet<Sector>,
+    /// What reads are waiting for.
+    wanted: RangeSet<Sector>,
     /// The position whose summary no holder gave at the last try.
     stalled_at: Option<Seq>,
     merge: Option<Merge>,
@@ -64,10 +70,45 @@ impl OwnerIndex {
     ///
     /// Once a range is known, it stays so for as long as the epoch is open.
     pub fn look_up(&self, range: &Range<Sector>) -> Result<impl Iterator<Item = Piece>, NotLoaded> {
-        let is_known =
-            self.loading.as_ref().is_none_or(|it| it.written.gaps(range).next().is_none());
+        let is_known = self.loading.as_ref().is_none_or(|it| it.known.gaps(range).next().is_none());
         let may_answer = is_known || !holds(Rule::UnloadedIsUnknown);
         may_answer.then(|| self.index.pieces(range.clone())).ok_or(NotLoaded)
+    }
+
+    /// Asks the load to reveal a range. Whoever waits for it asks again at each look.
+    pub fn want(&mut self, range: Range<Sector>) {
+        self.loading.iter_mut().for_each(|it| it.wanted.insert(range.clone()));
+    }
+
+    /// The unknown ranges that have been asked for since the last call, in short parts.
+    pub fn take_wanted(&mut self) -> Vec<Range<Sector>> {
+        let Some(Loading { known, wanted, .. }) = &mut self.loading else { return Vec::new() };
+        let mut parts = Vec::new();
+        for Range { mut start, end } in std::mem::take(wanted).iter().flat_map(|it| known.gaps(it))
+        {
+            while start < end {
+                let cut = end.min(Sector((start.0 + 1).next_multiple_of(REVEAL_SECTORS)));
+                parts.push(std::mem::replace(&mut start, cut)..cut);
+            }
+        }
+        parts
+    }
+
+    /// Takes all that the adopted index has within a range, except where it knows better.
+    pub fn reveal(&mut self, range: Range<Sector>, pieces: impl IntoIterator<Item = Piece>) {
+        let Some(Loading { known, .. }) = &mut self.loading else { return };
+        for Piece { range: piece, version } in pieces {
+            let Some(piece) = piece.overlap(&range) else { continue };
+            known.gaps(&piece).for_each(|gap| self.index.set(gap, Some(version)));
+        }
+        known.insert(range);
+    }
+
+    /// The same from the index that is being merged.
+    pub fn reveal_from_merge(&mut self, range: Range<Sector>) {
+        let merge = self.loading.as_ref().and_then(|it| it.merge.as_ref());
+        let adopted = &merge.expect("the merge has begun").adopted;
+        self.reveal(range.clone(), adopted.pieces(range).collect::<Vec<_>>());
     }
 
     /// All of it, for whoever walks, counts or copies it.
@@ -79,8 +120,8 @@ impl OwnerIndex {
     /// Makes a change that decides all of `range`, and nothing outside it.
     pub fn change(&mut self, range: &Range<Sector>, change: impl Fn(&mut Index)) {
         change(&mut self.index);
-        if let Some(Loading { written, merge, .. }) = &mut self.loading {
-            written.insert(range.clone());
+        if let Some(Loading { known, merge, .. }) = &mut self.loading {
+            known.insert(range.clone());
             merge.iter_mut().for_each(|merge| change(&mut merge.adopted));
         }
     }
@@ -91,8 +132,8 @@ impl OwnerIndex {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        let written = self.loading.as_ref().map_or(0, |it| it.written.len() as u64);
-        self.indexes().map(Index::memory_bytes).sum::<u64>() + written * WRITTEN_RANGE_BYTES
+        let known = self.loading.as_ref().map_or(0, |it| it.known.len() as u64);
+        self.indexes().map(Index::memory_bytes).sum::<u64>() + known * RANGE_BYTES
     }
 
     fn indexes(&self) -> impl Iterator<Item = &Index> {
@@ -118,9 +159,9 @@ impl OwnerIndex {
     /// Copies a few of this epoch's changes over the adopted index. After the last, the index is
     /// complete, and this returns what it has replaced, for dismantling.
     pub fn merge_step(&mut self) -> Option<Self> {
-        let Loading { written, merge, .. } = self.loading.as_mut().expect("it is still loading");
+        let Loading { known, merge, .. } = self.loading.as_mut().expect("it is still loading");
         let Merge { adopted, reached } = merge.as_mut().expect("the merge has begun");
-        let next = written.overlapping(*reached..SECTOR_LIMIT).find(|it| it.end > *reached);
+        let next = known.overlapping(*reached..SECTOR_LIMIT).find(|it| it.end > *reached);
         let Some(next) = next.filter(|_| holds(Rule::LoadUnderWrites)) else {
             let complete = std::mem::take(adopted);
             return Some(std::mem::replace(self, complete.into()));
@@ -138,9 +179,9 @@ impl OwnerIndex {
 
     /// Frees a little more of its memory at each step.
     pub fn dismantle(self) -> impl Iterator<Item = ()> {
-        let Loading { written, merge, .. } = self.loading.unwrap_or_default();
+        let Loading { known, merge, .. } = self.loading.unwrap_or_default();
         let indexes = [self.index].into_iter().chain(merge.map(|it| it.adopted));
-        indexes.flat_map(Index::dismantle).chain(written.into_iter().map(drop))
+        indexes.flat_map(Index::dismantle).chain(known.into_iter().map(drop))
     }
 }
 
@@ -162,7 +203,7 @@ mod tests {
     }
 
     #[test]
-    fn it_knows_only_what_was_written_until_the_adopted_log_has_gone_under_that() {
+    fn it_knows_only_what_was_written_or_revealed_until_the_adopted_log_has_gone_under_that() {
         for seed in 0..200 {
             let rng = &mut fastrand::Rng::with_seed(seed);
             let (mut truth, mut adopted) = (Index::default(), Index::default());
@@ -175,10 +216,25 @@ mod tests {
             let sectors = |range: &Range<Sector>| range.start.0 as usize..range.end.0 as usize;
             let merge_from = rng.u64(100..400);
             for number in 100.. {
+                // The load answers a read's question some time after it has taken it.
+                let asked = record(0, rng).range;
+                index.want(asked.clone());
+                let wanted = index.take_wanted();
+
                 let meta = record(number, rng);
                 truth.apply(&meta);
                 index.change(&meta.range, |index| index.apply(&meta));
                 written[sectors(&meta.range)].fill(true);
+
+                if rng.u8(..4) == 0 {
+                    for range in wanted {
+                        match number > merge_from {
+                            true => index.reveal_from_merge(range),
+                            false => index.reveal(range.clone(), adopted.pieces(range)),
+                        }
+                    }
+                    written[sectors(&asked)].fill(true);
+                }
 
                 let range = record(0, rng).range;
                 let is_known = written[sectors(&range)].iter().all(|it| *it);

@@ -1,17 +1,20 @@
 //! Loading the index of an adopted log from the holders' summaries. No data is read.
 //!
 //! The epoch opens meanwhile, because a write needs nothing from the old index. `super::index` says
-//! what is known until the load ends.
+//! what is known until the load ends. A read waits until the summaries have been read, since any of
+//! them may list its range, and then only for its own region of the disk to be sorted.
 
 use std::cell::Ref;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
-use tandem_log::Seq;
-use tandem_log::index::{Index, Replay};
+use tandem_log::index::{Index, Piece, Replay};
+use tandem_log::outline::Outline;
 use tandem_log::record::RecordMeta;
+use tandem_log::{SECTOR_BYTES, Sector, Seq};
 
 use super::{Owner, OwnerIndex};
 use crate::Urgency;
@@ -19,6 +22,9 @@ use crate::node::Node;
 use crate::task::yield_now;
 
 const RETRY: Duration = Duration::from_millis(100);
+/// The log is outlined in spans of this many segments. One reply covers a span of 4 KiB writes.
+const SPAN_SEGMENTS: u64 = 32;
+const SPANS_AT_ONCE: usize = 3;
 /// Each of these takes a few microseconds.
 const RECORDS_IN_A_STEP: usize = 512;
 const MERGE_STEPS_AT_A_TIME: usize = 4;
@@ -40,37 +46,100 @@ impl Load {
     /// Reads on to the end of the log, or else returns the position whose summary no holder gave.
     async fn read_summaries(&mut self, owner: &Owner) -> Result<(), Seq> {
         while let Some(seqs) = self.unread.first().cloned() {
-            let pause = owner.node.tuning.get().index_load_pause;
-            if !pause.is_zero() {
-                owner.node.clock.sleep(pause).await;
-            }
-            let fetched;
-            let metas = match self.journaled.binary_search_by_key(&seqs.start, |it| it.seqs.start) {
-                Ok(at) => &self.journaled[at..],
-                Err(_) => {
-                    fetched = owner.metas_from_anywhere(seqs.clone()).await;
-                    &fetched[..]
+            pause(&owner.node, owner.node.tuning.get().index_load_pause).await;
+            let mut rest = seqs.clone();
+            match self.journaled.binary_search_by_key(&seqs.start, |it| it.seqs.start) {
+                Ok(at) => {
+                    replay(&mut self.replay, &mut rest, self.journaled[at..].iter().cloned()).await;
                 }
-            };
-            let mut next = seqs.start;
-            for (count, meta) in (1..).zip(metas) {
-                if meta.seqs.start != next || next >= seqs.end {
-                    break;
-                }
-                self.replay.push(meta);
-                next = meta.seqs.end;
-                if count % RECORDS_IN_A_STEP == 0 {
-                    yield_now().await;
-                }
+                Err(_) => self.read_from_holders(owner, &mut rest).await,
             }
-            if next == seqs.start {
-                return Err(next);
+            if rest == seqs {
+                // The takeover may have copied the tail to the journal, and its holders may be gone.
+                let records = owner.fetch_from_journal(seqs.clone()).await;
+                replay(&mut self.replay, &mut rest, records.iter().map(|it| it.meta().clone()))
+                    .await;
             }
-            self.unread.remove(seqs.start..next);
+            if rest == seqs {
+                return Err(seqs.start);
+            }
+            self.unread.remove(seqs.start..rest.start);
             owner.index.borrow_mut().set_stalled_at(None);
         }
         Ok(())
     }
+
+    /// Replays as much of `rest` as holders outline without a gap. Spans are cut anywhere, so a
+    /// record may be in two.
+    async fn read_from_holders(&mut self, owner: &Owner, rest: &mut Range<Seq>) {
+        let sectors = SPAN_SEGMENTS * owner.node.geometry.segment_bytes / SECTOR_BYTES;
+        let (starts, end) = ((rest.start.0..rest.end.0).step_by(sectors as usize), rest.end);
+        let spans = starts.map(Seq).map(|start| start..end.min(start + sectors));
+        let fetch = async |span: Range<Seq>| (span.end, owner.fetch_outlines(span).await);
+        let mut spans = stream::iter(spans).map(fetch).buffered(SPANS_AT_ONCE);
+        while let Some((end, outlines)) = spans.next().await {
+            for outline in outlines {
+                replay(&mut self.replay, rest, owner.metas(&outline)).await;
+                owner.index.borrow_mut().set_stalled_at(None);
+                if !rest.is_empty() {
+                    pause(&owner.node, owner.node.tuning.get().index_load_pause).await;
+                }
+            }
+            if rest.start < end {
+                return;
+            }
+        }
+    }
+}
+
+/// Replays the records that follow one another from the start of `rest`, and takes them out of it.
+async fn replay(
+    replay: &mut Replay,
+    rest: &mut Range<Seq>,
+    mut metas: impl Iterator<Item = RecordMeta>,
+) {
+    while replay_step(replay, rest, &mut metas) {
+        yield_now().await;
+    }
+}
+
+/// Returns whether more may follow. Records from before `rest` are passed over.
+fn replay_step(
+    replay: &mut Replay,
+    rest: &mut Range<Seq>,
+    metas: &mut impl Iterator<Item = RecordMeta>,
+) -> bool {
+    for _ in 0..RECORDS_IN_A_STEP {
+        let Some(meta) = metas.next() else { return false };
+        if meta.seqs.start == rest.start && !rest.is_empty() {
+            replay.push(&meta);
+            rest.start = meta.seqs.end;
+        } else if meta.seqs.end > rest.start {
+            return false;
+        }
+    }
+    true
+}
+
+async fn pause(node: &Node, span: Duration) {
+    if !span.is_zero() {
+        node.clock.sleep(span).await;
+    }
+}
+
+/// In tests, makes one of the many small steps of loading or copying an index take a while.
+pub async fn pause_between_steps(node: &Node) {
+    pause(node, node.tuning.get().index_load_pause / 64).await;
+}
+
+/// Freeing a large index in one go would hold up every guest.
+pub fn discard_index(node: &Node, index: OwnerIndex) {
+    let mut steps = index.dismantle();
+    node.spawn(Urgency::Background, async move {
+        while steps.nth(DISMANTLING_STEPS_AT_A_TIME).is_some() {
+            yield_now().await;
+        }
+    });
 }
 
 impl Owner {
@@ -83,7 +152,7 @@ impl Owner {
         let mut load = Load::new(log, journaled);
         load.read_summaries(self).await?;
         let index = load.replay.finish(yield_now).await;
-        self.discard(self.index.replace(index.into()));
+        discard_index(&self.node, self.index.replace(index.into()));
         Ok(())
     }
 
@@ -92,35 +161,71 @@ impl Owner {
     /// The load has the urgency of a large read, because guests' reads wait for it. In the
     /// background it would share its time with the repair that follows a takeover.
     pub fn start_loading_index(self: &Rc<Self>, log: &RangeSet<Seq>, journaled: &[RecordMeta]) {
-        self.discard(self.index.take());
+        discard_index(&self.node, self.index.take());
         let load = Load::new(log, journaled);
-        self.spawn(Urgency::GuestBulk, |owner| owner.keep_loading(load));
+        self.spawn(Urgency::GuestBulk, async |owner| owner.keep_loading(load).await);
+    }
+
+    /// Loads the index of the log that this epoch has opened with, under what it knows already.
+    pub async fn load_from_summaries(&self, log: &RangeSet<Seq>) {
+        self.keep_loading(Load::new(log, &[])).await;
     }
 
     /// A summary is never skipped: any sector might be dirty in the records that it lists.
-    async fn keep_loading(self: Rc<Self>, mut load: Load) {
+    async fn keep_loading(&self, mut load: Load) {
         let (began, mut logged) = (self.node.now(), None);
         let disk = self.entry().spec.name.clone();
-        while let Err(position) = load.read_summaries(&self).await {
+        while let Err(position) = load.read_summaries(self).await {
             self.index.borrow_mut().set_stalled_at(Some(position));
             if logged.replace(position) != Some(position) {
                 tracing::warn!(disk, %position, "reads wait: no holder gives the log's summary");
             }
             self.node.clock.sleep(RETRY).await;
         }
-        let adopted = load.replay.finish(yield_now).await;
+        let (mut adopted, read_in) = (Index::default(), self.node.now() - began);
+        while let Some(unwanted) = load.replay.unsorted() {
+            for range in self.take_wanted() {
+                load.replay.sort(range.start, &mut adopted, yield_now).await;
+                self.reveal(range.clone(), adopted.pieces(range));
+                yield_now().await;
+            }
+            pause_between_steps(&self.node).await;
+            load.replay.sort(unwanted, &mut adopted, yield_now).await;
+        }
         let dirty_sectors = adopted.dirty_sectors();
+        self.merge_index(adopted).await;
+        let took = self.node.now() - began;
+        tracing::info!(disk, dirty_sectors, summaries = ?read_in, ?took, "loaded the index");
+    }
+
+    /// The outlines of a span, as far as holders give them.
+    async fn fetch_outlines(&self, mut span: Range<Seq>) -> Vec<Outline> {
+        let mut outlines = Vec::new();
+        while !span.is_empty()
+            && let Some(outline) = self.fetch_outline(span.clone(), Urgency::GuestBulk).await
+        {
+            span.start = outlines.push_mut(outline).seqs.end;
+        }
+        outlines
+    }
+
+    /// Ends the load with the whole index of what the epoch opened with.
+    pub async fn merge_index(&self, adopted: Index) {
         self.index.borrow_mut().begin_merge(adopted);
         let merge_step = |_| self.index.borrow_mut().merge_step();
         let replaced = loop {
+            for range in self.take_wanted() {
+                self.index.borrow_mut().reveal_from_merge(range);
+                self.changed.notify();
+                yield_now().await;
+            }
             match (0..MERGE_STEPS_AT_A_TIME).find_map(merge_step) {
                 Some(replaced) => break replaced,
                 None => yield_now().await,
             }
         };
-        self.discard(replaced);
+        discard_index(&self.node, replaced);
         self.changed.notify();
-        tracing::info!(disk, dirty_sectors, took = ?self.node.now() - began, "loaded the index");
     }
 
     /// The index of a part of the log, however long its holders take to give their summaries.
@@ -132,13 +237,28 @@ impl Owner {
         load.replay.finish(yield_now).await
     }
 
-    /// The takeover may have copied the tail to the journal, and its holders may be gone since.
-    async fn metas_from_anywhere(&self, seqs: Range<Seq>) -> Vec<RecordMeta> {
-        let metas = self.fetch_metas(seqs.clone(), Urgency::GuestBulk).await;
-        if !metas.is_empty() {
-            return metas;
-        }
-        self.fetch_from_journal(seqs).await.iter().map(|record| record.meta().clone()).collect()
+    /// Waits until the index knows a range, and has the load see to that first.
+    pub(super) async fn index_knows(&self, range: &Range<Sector>) {
+        let is_known = || {
+            let mut index = self.index.borrow_mut();
+            let is_known = index.look_up(range).is_ok();
+            if !is_known && !range.is_empty() {
+                index.want(range.clone());
+            }
+            is_known
+        };
+        self.changed.until(is_known).await;
+    }
+
+    /// The ranges that reads wait for. Each lies in one region.
+    pub fn take_wanted(&self) -> Vec<Range<Sector>> {
+        self.index.borrow_mut().take_wanted()
+    }
+
+    /// Lets the reads of a range go on. `pieces` are all that the adopted index has there.
+    pub fn reveal(&self, range: Range<Sector>, pieces: impl IntoIterator<Item = Piece>) {
+        self.index.borrow_mut().reveal(range, pieces);
+        self.changed.notify();
     }
 
     pub fn is_index_loaded(&self) -> bool {
@@ -153,18 +273,4 @@ impl Owner {
     pub fn loaded_index(&self) -> Ref<'_, Index> {
         Ref::map(self.index.borrow(), |it| it.whole().expect("the caller has waited for the load"))
     }
-
-    pub(super) fn discard(&self, index: OwnerIndex) {
-        discard(&self.node, index);
-    }
-}
-
-/// Freeing a large index in one go would hold up every guest.
-pub(super) fn discard(node: &Node, index: OwnerIndex) {
-    let mut steps = index.dismantle();
-    node.spawn(Urgency::Background, async move {
-        while steps.nth(DISMANTLING_STEPS_AT_A_TIME).is_some() {
-            yield_now().await;
-        }
-    });
 }

@@ -39,6 +39,7 @@ pub use self::checkpoint::Image;
 pub use self::index::{NotLoaded, OwnerIndex};
 pub use self::inventory::SealReply;
 pub use self::journal::JournalDamage;
+pub use self::load::{discard_index, pause_between_steps};
 pub use self::read::{SLICE_SECTORS, read_urgency};
 pub use self::send_window::Unanswered;
 pub use self::superblock::JournalSuperblock;
@@ -378,6 +379,6 @@ impl Owner {
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.discard(self.index.take());
+        discard_index(&self.node, self.index.take());
     }
 }

@@ -123,7 +123,7 @@ impl Owner {
     pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
         let follows = self.clean.follows_last_read(&range);
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
-        self.changed.until(|| self.index.borrow().look_up(&range).is_ok()).await;
+        self.index_knows(&range).await;
         self.await_restore(&range).await;
         self.progress.until(|| !self.is_in_doubt(&range)).await;
         self.await_lease().await;

@@ -191,13 +191,11 @@ impl Owner {
             return run.end;
         }
         let journaled = self.journal.borrow().seqs().find(|frame| frame.contains(&nearby.start));
-        match journaled {
-            Some(frame) => frame.end.min(run.end),
-            None => self
-                .fetch_metas(nearby, Urgency::Background)
-                .await
-                .first()
-                .map_or(run.end, |it| it.seqs.start),
+        if let Some(frame) = journaled {
+            return frame.end.min(run.end);
         }
+        let outline = self.fetch_outline(nearby.clone(), Urgency::Background).await;
+        let mut starts = outline.iter().flat_map(|it| self.metas(it)).map(|meta| meta.seqs.start);
+        starts.find(|it| nearby.contains(it)).unwrap_or(run.end)
     }
 }

@@ -84,6 +84,7 @@ needed! {
         SupersedeUnloaded, a_write_through_precedes_the_load => LatestRead;
     a_sweep_passes_records_that_have_not_loaded: LoadBeforeWalking, random_run => LatestRead;
     the_adopted_log_hides_newer_writes: LoadUnderWrites, random_run => LatestRead;
+    an_index_that_was_not_sent_counts_as_clean: UnsentIsUnknown, random_run => LatestRead;
     a_stale_write_steals_the_disk: Intent, random_run => OneOwner;
     a_destination_keeps_stale_warm_data:
         FollowWriteThroughs, a_write_through_precedes_a_handover => LatestRead;
