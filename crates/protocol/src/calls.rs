@@ -54,7 +54,7 @@ enum Traffic {
 fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
     let records = |bytes| Some((Traffic::Records(urgency), bytes));
     match request {
-        Request::Holder(_, HolderRequest::Fetch(seqs)) | Request::Lend(seqs) => {
+        Request::Holder(_, HolderRequest::Fetch(seqs)) | Request::Lend { seqs, .. } => {
             records(seqs.bytes())
         }
         Request::Holder(_, HolderRequest::Put(bytes)) => records(bytes.len() as u64),
@@ -176,7 +176,8 @@ mod tests {
 
     /// Asks a peer for a whole window of records, and gives up at once. Returns whether it was sent.
     fn ask_and_give_up(node: &Node) -> bool {
-        let request = Request::Lend(Seq(0)..Seq(CALL_WINDOW_BYTES / tandem_log::SECTOR_BYTES));
+        let seqs = Seq(0)..Seq(CALL_WINDOW_BYTES / tandem_log::SECTOR_BYTES);
+        let request = Request::Lend { seqs, plan_until: None };
         let call = node.call("b".parse().unwrap(), Urgency::Guest, LIMIT, DiskId(1), request);
         assert!(call.now_or_never().is_none());
         node.actions.borrow_mut().pop().is_some()

@@ -271,7 +271,7 @@ async fn serve(
         Request::Holder(epoch, request) => {
             holder::serve(&disk, from.host, epoch, urgency, request).await
         }
-        Request::Lend(seqs) => Some(node.lend(disk.id, seqs).await),
+        Request::Lend { seqs, plan_until } => Some(node.lend(disk.id, seqs, plan_until).await),
         Request::Checkpoint(id, range) => disk.read_checkpoint_here(id, range).await,
         Request::Source(generation, request) => {
             migration::serve(&disk, Attachment { host: from.host, generation }, request).await

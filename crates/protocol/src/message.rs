@@ -255,8 +255,9 @@ pub(crate) enum Request {
     Holder(Epoch, HolderRequest),
     /// From the destination of the migration with this generation.
     Source(Generation, SourceRequest),
-    /// From a holder that has been told to copy the records in this range.
-    Lend(Range<Seq>),
+    /// From a holder that has been told to copy the records in `seqs`. If it has more to copy, up to
+    /// `plan_until`, it also wants to know how to ask for that.
+    Lend { seqs: Range<Seq>, plan_until: Option<Seq> },
     /// From a host that exports this checkpoint, to the disk's owner: read its image.
     Checkpoint(Generation, Range<Sector>),
 }
@@ -299,8 +300,16 @@ pub(crate) enum Reply {
     Inventory(Inventory),
     Outline(Outline),
     Changes(Changes),
-    Lent { records: Bytes, pause: Duration },
-    Copied { until: Seq, pause: Duration },
+    /// `next_ends` are the ends of the next chunks, each of which one request would get whole.
+    Lent {
+        records: Bytes,
+        next_ends: Vec<Seq>,
+        pause: Duration,
+    },
+    Copied {
+        until: Seq,
+        pause: Duration,
+    },
     Patch(Patch),
 }
 

@@ -83,7 +83,7 @@ impl Default for Tuning {
             partners: 24,
             rotate_bytes: 2 << 30,
             hold: Duration::from_secs(1),
-            repair_bytes_per_second: 500_000_000,
+            repair_bytes_per_second: 1_000_000_000,
             scrub_bytes_per_second: 16 << 20,
             large_write_window_bytes: 256 << 10,
             index_budget_bytes: 12 << 30,

@@ -130,3 +130,40 @@ fn a_log_is_not_heaped_on_the_emptiest_partner() -> Verdict {
     }
     Ok(())
 }
+
+/// How long one stream takes to repair 8 MiB, when each chunk's round trip takes 20 ms.
+fn time_to_repair(bytes_per_second: u64) -> Verdict<std::time::Duration> {
+    let mut layout = Layout::plain(3);
+    // Destage must not end the exposure first.
+    (layout.speeds.network, layout.speeds.array_ops_per_second) = (ms(10), 10);
+    layout.disks[0].spec.size_bytes = 8 << 20;
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.standbys, host.geometry.segments) = (secs(3600), 0, 512);
+        host.tuning.repair_bytes_per_second = bytes_per_second;
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    (0..8).try_for_each(|at| world.write(OWNER, DISK, at * 2048..(at + 1) * 2048))?;
+    world.inject(Fault::Destroyed(mirrors(&world)[0]));
+    let mut wait_until = |is_protected: bool| {
+        for _ in 0..1000 {
+            let figures = world.disk_report(DISK)?.and_then(|report| report.figures);
+            if figures.is_some_and(|it| (it.underprotected_bytes == 0) == is_protected) {
+                return Ok(world.now());
+            }
+            world.run_for(ms(10))?;
+        }
+        panic!("the loss was not noticed, or not repaired");
+    };
+    let noticed = wait_until(false)?;
+    Ok(wait_until(true)? - noticed)
+}
+
+#[test]
+fn one_copy_has_several_chunks_on_their_way_and_keeps_to_the_rate() -> Verdict {
+    let (unlimited, limited) = (time_to_repair(1 << 30)?, time_to_repair(4 << 20)?);
+    assert!(unlimited < ms(900), "{unlimited:?}, where one chunk at a time takes 1.5 s or more");
+    assert!((ms(1800)..ms(2800)).contains(&limited), "{limited:?}");
+    Ok(())
+}

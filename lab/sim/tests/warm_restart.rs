@@ -102,6 +102,8 @@ fn a_restored_cache_goes_along_with_a_migration() -> Verdict {
     world.read(OWNER, DISK, 0..8)?;
     world.require(Node(1), Command::PrepareMigration(DISK))?;
     world.require(Node(1), Command::FinishMigration(DISK))?;
+    // A read misses if it comes just while the destination writes its own copy of the block.
+    world.run_for(secs(1))?;
     assert_eq!(misses(&mut world, Node(1))?, 0);
     Ok(())
 }

@@ -3,14 +3,19 @@
 //! The owner only says what goes where, so a large disk is repaired at the rate of several hosts.
 //! Each host limits the rate at which it sends and takes in copies, over all disks. A host at its
 //! limit answers at once and says how long to pause, so that it is never mistaken for a dead one.
+//!
+//! A chunk passes through several threads on each host, and waits for guests at each. So several
+//! are on their way at a time. A chunk must start where a record does, which only the lender knows.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures_util::future::join;
+use futures_util::future::{join, ready};
+use futures_util::{StreamExt, stream};
 use tandem_log::record::Record;
-use tandem_log::{DiskId, HostId, Seq, Span};
+use tandem_log::{DiskId, HostId, SECTOR_BYTES, Seq, Span};
 
 use crate::disk::Disk;
 use crate::limits::{COPY_CHUNK_SECTORS, COPY_SLICE, LEND_TIMEOUT};
@@ -23,6 +28,11 @@ use crate::{Time, Urgency};
 pub const MAX_PAUSE: Duration = Duration::from_secs(30);
 /// Copies that only make reads local, and protect nothing, get this fraction of the repair rate.
 const OPTIONAL_SHARE: f64 = 0.25;
+const CHUNKS_AT_ONCE: usize = 4;
+/// A lender cuts this much into chunks at a time, which takes some microseconds.
+const PLAN_SECTORS: u64 = (16 << 20) / SECTOR_BYTES;
+/// A summary that is slow to read, or damaged, must not hold up records that have been read.
+const PLAN_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct CopyPace {
@@ -40,66 +50,129 @@ impl Node {
 
     /// Reads records for a holder that is copying them. The seal does not apply: a position always
     /// means the same bytes, and sending them promises nothing to any owner.
-    pub async fn lend(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Reply {
+    pub async fn lend(
+        self: &Rc<Self>,
+        disk: DiskId,
+        seqs: Range<Seq>,
+        plan_until: Option<Seq>,
+    ) -> Reply {
         let (_, records) =
-            self.read_records(disk, seqs, Urgency::Background).await.unwrap_or_default();
+            self.read_records(disk, seqs.clone(), Urgency::Background).await.unwrap_or_default();
+        let mut next_ends = Vec::new();
+        if let Some(until) = plan_until.filter(|_| !records.is_empty()) {
+            let from = seqs.start + records.len() as u64 / SECTOR_BYTES;
+            let plan = self.chunk_ends(disk, from..until.min(from + PLAN_SECTORS));
+            next_ends = self.clock.within(PLAN_TIMEOUT, plan).await.unwrap_or_default();
+        }
         let rate = self.tuning.get().repair_bytes_per_second as f64;
         let pace = self.shard.common().copy_pace.lock();
         let pause = pace.lent.charge(self.now(), records.len() as u64, rate) - self.now();
-        Reply::Lent { records, pause }
+        Reply::Lent { records, next_ends, pause }
+    }
+
+    /// Cuts the start of `seqs` into chunks of whole records, each of which lies in one run.
+    async fn chunk_ends(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Vec<Seq> {
+        let outline = self.outline(disk, seqs.clone(), Urgency::Background).await;
+        let Some(outline) = outline else { return Vec::new() };
+        let (mut ends, mut limit) = (Vec::new(), Seq(0));
+        for Range { start, end } in outline.metas(self.geometry.sector_bytes).map(|it| it.seqs) {
+            if end > limit {
+                let Some((run, _)) = self.store.borrow().locate(disk, start) else { break };
+                limit = run.end.min(start + COPY_CHUNK_SECTORS);
+            } else {
+                ends.pop();
+            }
+            ends.push(end);
+        }
+        ends
     }
 }
 
+/// One slice of a copy, at the holder that takes the records in.
+struct Copying<'a> {
+    disk: &'a Disk,
+    lender: HostId,
+    needed: bool,
+    /// No chunk is asked for after this.
+    end: Time,
+    /// Nor before this, so that both hosts keep to their rates.
+    resume: Cell<Time>,
+}
+
 impl Disk {
-    /// Copies as much of `seqs` from another holder as it can in `COPY_SLICE`. Each chunk is
-    /// fetched while the one before is being written.
+    /// Copies as much of `seqs` from another holder as it can in `COPY_SLICE`.
     pub(super) async fn copy_from(
         &self,
         lender: HostId,
         seqs: Range<Seq>,
         needed: bool,
     ) -> Option<Reply> {
-        let node = &self.node;
-        if lender == node.me.host || seqs.is_empty() {
+        let (node, now) = (&self.node, self.node.now());
+        if lender == node.me.host {
             return None;
         }
-        let (end, mut resume) = (node.now() + COPY_SLICE, node.now());
-        let (mut until, mut records) = (seqs.start, Vec::<Record>::new());
-        loop {
-            let next = records.last().map_or(until, |last| last.seqs().end);
-            let borrow = async {
-                if next >= seqs.end || resume.max(node.now()) > end {
-                    return None;
-                }
-                node.clock.sleep_until(resume).await;
-                self.borrow(lender, next..seqs.end.min(next + COPY_CHUNK_SECTORS), needed).await
-            };
-            let (borrowed, stored) = join(borrow, node.put(self.id, &records)).await;
-            until = if stored { next } else { until };
-            let Some(borrowed) = borrowed.filter(|_| stored) else { break };
-            (records, resume) = borrowed;
+        let copying =
+            Copying { disk: self, lender, needed, end: now + COPY_SLICE, resume: now.into() };
+        let mut rest = seqs.clone();
+        while !rest.is_empty() && copying.has_time() && copying.copy_some(&mut rest).await.is_some()
+        {
         }
         // The first chunks may have been found damaged since, so check that all are still here.
-        let intact = until > seqs.start && node.has_copy(self.id, &(seqs.start..until));
-        intact.then_some(Reply::Copied { until, pause: resume - node.now() })
+        let intact = rest.start > seqs.start && node.has_copy(self.id, &(seqs.start..rest.start));
+        intact.then_some(Reply::Copied {
+            until: rest.start,
+            pause: copying.resume.get() - node.now(),
+        })
+    }
+}
+
+impl Copying<'_> {
+    fn has_time(&self) -> bool {
+        self.resume.get().max(self.disk.node.now()) <= self.end
     }
 
-    /// Fetches and verifies records from the start of `seqs`. Returns them, and when to ask for
-    /// more.
+    /// Copies one chunk and those that the lender plans after it, and takes them out of `rest`.
+    /// Chunks are fetched while the one before them is being written.
+    async fn copy_some(&self, rest: &mut Range<Seq>) -> Option<()> {
+        let (node, limit) = (&self.disk.node, rest.end);
+        let (mut records, ends) = self.borrow(rest.clone(), Some(limit)).await?;
+        let chunks = ends.into_iter().scan(records.last()?.seqs().end, |start, end| {
+            Some(std::mem::replace(start, end)..end).filter(|it| !it.is_empty() && end <= limit)
+        });
+        let chunks = stream::iter(chunks).take_while(|_| ready(self.has_time()));
+        let mut chunks = chunks.map(|chunk| self.borrow(chunk, None)).buffered(CHUNKS_AT_ONCE);
+        loop {
+            // On a slow link the chunks queue for room in the window, and the owner wants its report.
+            let next = node.clock.within(self.end + LEND_TIMEOUT - node.now(), chunks.next());
+            let (next, stored) = join(next, node.put(self.disk.id, &records)).await;
+            rest.start = records.last().filter(|_| stored)?.seqs().end;
+            let Some(chunk) = next? else { return Some(()) };
+            (records, _) = chunk?;
+            if records.first()?.seqs().start != rest.start {
+                // The last chunk was short.
+                return Some(());
+            }
+        }
+    }
+
+    /// Fetches and verifies records from the start of `seqs`. Returns them, and the lender's plan.
     async fn borrow(
         &self,
-        lender: HostId,
         seqs: Range<Seq>,
-        needed: bool,
-    ) -> Option<(Vec<Record>, Time)> {
-        let (node, start) = (&self.node, seqs.start);
-        let answer =
-            node.call(lender, Urgency::Background, LEND_TIMEOUT, self.id, Request::Lend(seqs));
-        let Reply::Lent { records, pause } = answer.await?.reply else { return None };
-        let records = node.parse_run(self.id, records, Urgency::Background).await;
+        plan_until: Option<Seq>,
+    ) -> Option<(Vec<Record>, Vec<Seq>)> {
+        let Self { disk, lender, needed, ref resume, .. } = *self;
+        let (node, start) = (&disk.node, seqs.start);
+        node.clock.sleep_until(resume.get()).await;
+        let request =
+            Request::Lend { seqs: start..seqs.end.min(start + COPY_CHUNK_SECTORS), plan_until };
+        let answer = node.call(lender, Urgency::Background, LEND_TIMEOUT, disk.id, request);
+        let Reply::Lent { records, next_ends, pause } = answer.await?.reply else { return None };
+        let records = node.parse_run(disk.id, records, Urgency::Background).await;
         let seqs = records.first()?.seqs().start..records.last()?.seqs().end;
-        let resume = node.pace_copy(seqs.bytes(), needed).max(node.now() + pause.min(MAX_PAUSE));
-        let sound = seqs.start == start && records.iter().all(|record| self.fits(record));
-        sound.then_some((records, resume))
+        let paced = node.pace_copy(seqs.bytes(), needed).max(node.now() + pause.min(MAX_PAUSE));
+        resume.set(resume.get().max(paced));
+        let sound = seqs.start == start && records.iter().all(|record| disk.fits(record));
+        sound.then_some((records, next_ends))
     }
 }
