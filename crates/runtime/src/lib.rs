@@ -27,6 +27,7 @@ pub use flash::device::check_io_uring;
 pub use flash::{FlashContents, FlashError, Superblock, examine_flash};
 pub use handle::{Handle, RegistryCall, Stopped, Trace};
 pub use latency::Latencies;
+pub use pacing::scheduler::ask_for_short_slices;
 pub use runtime::{Error, Runtime};
 pub use settings::{FlashSettings, Polling, Settings};
 pub use tandem_tls::Credentials;
