@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -51,10 +52,24 @@ impl Origin {
 }
 
 /// The process that made a connection.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Process {
     pub pid: i32,
     pub started: Tick,
+}
+
+impl Process {
+    /// A descriptor that becomes readable when the process exits, unless it has already.
+    pub fn watch(self) -> Option<OwnedFd> {
+        let pidfd = pidfd_open(Pid::from_raw(self.pid)?, PidfdFlags::empty()).ok()?;
+        let started = start_time(&fs::read(format!("/proc/{}/stat", self.pid)).ok()?)?;
+        (started == self.started && !has_exited(&pidfd)).then_some(pidfd)
+    }
+}
+
+/// Takes a descriptor from [`Process::watch`].
+pub fn has_exited(pidfd: &OwnedFd) -> bool {
+    is(pidfd, PollFlags::IN).unwrap_or(false)
 }
 
 /// Why a connection's process cannot be identified.
@@ -98,17 +113,18 @@ pub fn behind(socket: &impl AsFd) -> io::Result<Process> {
 /// of the connection is closed.
 #[allow(unsafe_code)]
 fn has_gone(socket: &impl AsFd) -> io::Result<bool> {
-    let is = |fd: &dyn AsFd, state: PollFlags| {
-        let mut fds = [PollFd::from_borrowed_fd(fd.as_fd(), state)];
-        rustix::io::retry_on_intr(|| poll(&mut fds, Some(&Timespec::default())))?;
-        Ok(fds[0].revents().intersects(state))
-    };
     match socket_option(socket, libc::SO_PEERPIDFD) {
         // SAFETY: the kernel has just made this descriptor for the caller.
         Ok([pidfd]) => is(&unsafe { OwnedFd::from_raw_fd(pidfd) }, PollFlags::IN),
         Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => is(socket, PollFlags::HUP),
         Err(error) => Err(error),
     }
+}
+
+fn is(fd: &impl AsFd, state: PollFlags) -> io::Result<bool> {
+    let mut fds = [PollFd::new(fd, state)];
+    rustix::io::retry_on_intr(|| poll(&mut fds, Some(&Timespec::default())))?;
+    Ok(fds[0].revents().intersects(state))
 }
 
 /// Reads an option that consists of `N` integers. `rustix` lacks `SO_PEERPIDFD`, and its

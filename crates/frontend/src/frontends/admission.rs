@@ -86,6 +86,7 @@ impl Frontends {
         let generation = self.stamp(&socket, disk, scope)?;
         self.make_room(disk, generation, protocol)?;
         let export = Export { generation, ..self.offers[&disk].export.clone() };
+        let process = (protocol == Protocol::Nbd).then(|| process::behind(&*socket).ok()).flatten();
         let key = self.endpoints.vacant_key();
         let (registry, token) = (Rc::clone(&self.registry), self.token(key));
         let (connection, _relayed): (Box<dyn Connection>, _) = match protocol {
@@ -104,8 +105,9 @@ impl Frontends {
         let budget = offer.open_budget(generation);
         let session = Session { key, export, budget };
         offer.clients.push(key);
+        process.into_iter().for_each(|it| offer.absentees.has_returned(it));
         self.recount.insert(disk);
-        self.insert(Role::Client(Client { protocol, connection, session, _relayed }));
+        self.insert(Role::Client(Client { protocol, connection, session, process, _relayed }));
         Ok(())
     }
 

@@ -75,7 +75,13 @@ impl Frontends {
         let session =
             Session { key, export: offer.export.clone(), budget: offer.budget.open_connection() };
         let (protocol, connection) = (Protocol::Nbd, Box::new(server));
-        self.insert(Role::Client(Client { protocol, connection, session, _relayed: None }));
+        self.insert(Role::Client(Client {
+            protocol,
+            connection,
+            session,
+            process: None,
+            _relayed: None,
+        }));
         Ok(())
     }
 

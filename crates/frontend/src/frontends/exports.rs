@@ -13,6 +13,7 @@ use mio::net::UnixListener;
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
+use super::absentees::Absentees;
 use super::{Frontends, Role};
 use crate::budget::{Budget, DiskBudget};
 use crate::closer::{Closer, Guarded};
@@ -37,6 +38,8 @@ pub(super) struct Offer {
     listeners: Vec<usize>,
     /// Oldest first.
     pub clients: Vec<usize>,
+    /// Of the latest attachment.
+    pub absentees: Absentees,
     pub complaints: Complaints,
 }
 
@@ -97,7 +100,9 @@ impl Frontends {
     fn end_attachments(&mut self, dir: &mut Directory, disk: DiskId) {
         // An attachment that a namesake has ended may be an earlier run's, whose guest is on its way.
         let is_unused = |offer: &Offer| {
-            offer.clients.is_empty() && !offer.ended.contains_key(&offer.export.generation)
+            offer.clients.is_empty()
+                && offer.absentees.processes().len() == 0
+                && !offer.ended.contains_key(&offer.export.generation)
         };
         if self.offers.get(&disk).is_some_and(is_unused) {
             self.close(dir, disk);
@@ -164,11 +169,17 @@ impl Frontends {
             stale_budget: self.budget.open_disk(),
             listeners: Vec::new(),
             clients: Vec::new(),
+            absentees: Absentees::watch(
+                dir.log.nbd_clients(export),
+                &self.registry,
+                self.watch_token,
+            ),
             complaints: Complaints::default(),
         });
         if offer.export.generation != export.generation {
             // The connections that are open now keep the old one.
             offer.budget = self.budget.open_disk();
+            offer.absentees = Absentees::default();
         }
         offer.export.clone_from(export);
         offer.ended.remove(&export.generation);

@@ -1,5 +1,6 @@
 //! The table of sockets, and whose turn it is.
 
+mod absentees;
 mod admission;
 mod checkpoints;
 mod exports;
@@ -28,6 +29,7 @@ use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Session, Unanswered};
 use crate::directory::SocketDirectory;
 use crate::listener::Protocol;
+use crate::process::Process;
 
 /// A poll stops after the connection that brings it to this many requests. Answers can then leave
 /// between batches however much is offered.
@@ -38,7 +40,8 @@ pub struct Frontends {
     registry: Rc<Registry>,
     /// Wakes the loop and means nothing more.
     wake_token: Token,
-    /// Says that another shard has changed the directory. The endpoints' tokens follow it.
+    /// Says that another shard has changed the directory, or that an absent client has exited. The
+    /// endpoints' tokens follow it.
     watch_token: Token,
     _watcher: Arc<OwnedFd>,
     directory_changed: bool,
@@ -69,6 +72,8 @@ struct Client {
     protocol: Protocol,
     connection: Box<dyn Connection>,
     session: Session,
+    /// Who is behind an NBD connection, if that can be known.
+    process: Option<Process>,
     /// A vhost-user client's own socket, which the relay serves. With this copy, the relay's is not
     /// the last, and its closing is the business of the address's closer.
     _relayed: Option<Guarded<UnixStream>>,
@@ -145,6 +150,9 @@ impl Frontends {
         let stirred_before = mem::take(&mut self.stirred);
         if mem::take(&mut self.directory_changed) {
             self.expire(Instant::now());
+            for (disk, offer) in &mut self.offers {
+                self.recount.extend(offer.absentees.forget_exited().then_some(*disk));
+            }
         }
         let enough = requests.len() + POLL_REQUESTS;
         let mut first_served = None;
@@ -205,10 +213,17 @@ impl Frontends {
     pub fn next_client_count(&mut self) -> Option<Clients> {
         loop {
             let disk = self.recount.pop_first()?;
-            if let Some(generation) = self.offers.get(&disk).map(|offer| offer.export.generation) {
-                let count = self.clients(disk).filter(|it| it.generation() == generation).count();
-                return Some(Clients { disk, generation, count });
+            let Some(Offer { export, absentees, .. }) = self.offers.get(&disk) else { continue };
+            let generation = export.generation;
+            let connected = self.clients(disk).filter(|it| it.generation() == generation);
+            let count = connected.clone().count() + absentees.processes().len();
+            let processes = connected.filter_map(|it| it.process).chain(absentees.processes());
+            if let Err(error) =
+                self.directory.lock().log.set_nbd_clients(export, processes.collect())
+            {
+                tracing::debug!(disk = export.name, %error, "cannot note the disk's NBD clients");
             }
+            return Some(Clients { disk, generation, count });
         }
     }
 

@@ -8,7 +8,7 @@
 
 mod copies;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -20,7 +20,7 @@ use tandem_protocol::{Export, Generation};
 
 use self::copies::Copies;
 use crate::address::attachment_stem;
-use crate::process::{Origin, Tick};
+use crate::process::{Origin, Process, Tick};
 
 const EXTENSION: &str = "offer";
 /// A file has the disk's id, which QEMU's user must not read.
@@ -34,6 +34,9 @@ struct Record {
     /// Whether an earlier attachment's record was still here then. That proves the directory had
     /// not been wiped, so `first_offered` is exact and not merely an upper bound.
     exact: bool,
+    /// The processes that were connected over NBD when this was last written.
+    #[serde(default)]
+    nbd_clients: BTreeSet<Process>,
     /// Only its copy was left. That proves nothing about later offers, whose copies may be missing.
     #[serde(skip)]
     is_restored: bool,
@@ -94,6 +97,7 @@ impl OfferLog {
                 origin: self.origin.clone(),
                 first_offered: now,
                 exact,
+                nbd_clients: BTreeSet::new(),
                 is_restored: false,
             });
         record.export.clone_from(export);
@@ -102,6 +106,20 @@ impl OfferLog {
         let text = serde_json::to_vec(record)?;
         self.copies.iter().for_each(|copies| copies.write(&path, text.clone()));
         replace(&path, &text).map(drop)
+    }
+
+    pub fn nbd_clients(&self, export: &Export) -> impl Iterator<Item = Process> {
+        let record = self.records.get(&(export.disk, export.generation));
+        record.into_iter().flat_map(|it| it.nbd_clients.iter().copied())
+    }
+
+    /// No process outlives a reboot, so the record's copy is left as it is.
+    pub fn set_nbd_clients(&mut self, export: &Export, now: BTreeSet<Process>) -> io::Result<()> {
+        let path = self.path(export);
+        let record = self.records.get_mut(&(export.disk, export.generation));
+        let Some(record) = record.filter(|it| it.nbd_clients != now) else { return Ok(()) };
+        record.nbd_clients = now;
+        replace(&path, &serde_json::to_vec(record)?).map(drop)
     }
 
     /// Forgets an attachment that has ended.
@@ -174,6 +192,7 @@ impl Record {
         if self.origin.boot_id != origin.boot_id {
             // Every process has started since.
             self.first_offered = Tick(0);
+            self.nbd_clients.clear();
         } else if self.origin != *origin {
             (self.first_offered, self.exact) = (now, false);
         }

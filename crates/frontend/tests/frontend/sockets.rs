@@ -1,10 +1,11 @@
 //! The life of an export and of its connections.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use tandem_frontend::{Addresses, SocketStore, until_next_tick};
@@ -103,6 +104,40 @@ fn stale_guests_are_not_counted_as_clients_and_cannot_keep_one_out() {
     host.export("a", 2);
     assert_eq!(client_count(&host), Some(0));
     assert_eq!(RawNbd::open(&host, "a").write(0, &[1; 512]), 0);
+}
+
+#[test]
+fn an_idle_nbd_client_counts_through_restarts_until_it_exits() {
+    let dir = tempdir().unwrap();
+    let mut host = MemoryHost::start(dir.path());
+    let mut qemu = Command::new("qemu-io");
+    qemu.args(["-f", "raw", &addresses(dir.path(), "a", 1).nbd_uri]);
+    let mut qemu = qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    // It prompts once it has connected.
+    qemu.stdout.as_mut().unwrap().read_exact(&mut [0; 8]).unwrap();
+    wait_until("it has connected", || client_count(&host) == Some(1));
+    for _ in 0..2 {
+        host = restart(host, dir.path());
+        host.export("a", 1);
+        assert_eq!(client_count(&host), Some(1));
+    }
+    qemu.kill().unwrap();
+    qemu.wait().unwrap();
+    wait_until("its exit is seen", || client_count(&host) == Some(0));
+}
+
+#[test]
+fn a_client_that_has_come_back_after_a_restart_counts_only_while_it_is_connected() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let _broken = RawNbd::open(&host, "a");
+    assert_eq!(client_count(&host), Some(1));
+    let host = restart(host, dir.path());
+    host.export("a", 1);
+    let again = RawNbd::open(&host, "a");
+    assert_eq!(client_count(&host), Some(1));
+    drop(again);
+    wait_until("the hang-up is seen", || client_count(&host) == Some(0));
 }
 
 #[test]
