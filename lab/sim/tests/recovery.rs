@@ -387,3 +387,17 @@ fn a_guest_whose_attachment_a_recovery_has_forgotten_gets_errors_and_does_not_wa
     assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some());
     Ok(())
 }
+
+#[test]
+fn a_host_logs_that_a_write_of_its_ledger_is_overdue() -> Verdict {
+    let (mut world, ..) = scene(1)?;
+    let log = tempfile::NamedTempFile::new().expect("there is a temporary folder");
+    let logger = tracing_subscriber::fmt().with_writer(log.reopen().expect("it is there"));
+    let _logging = tracing::subscriber::set_default(logger.finish());
+    world.inject_for(Fault::FlashStalls(OWNER), ms(500));
+    world.set_weight(DISK, 2);
+    world.run_for(secs(1))?;
+    let log = std::fs::read_to_string(log).expect("it is text");
+    assert!(log.contains("the ledger is overdue") && log.contains("written again"), "{log}");
+    Ok(())
+}

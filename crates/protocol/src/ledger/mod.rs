@@ -286,7 +286,9 @@ async fn write(node: &Rc<Node>) {
     let succeeded = match node.clock.within(LEDGER_WRITE_TIMEOUT, &mut write).await {
         Some(result) => result.is_ok(),
         None => {
-            ledger.change(|state| state.failing = true);
+            if !ledger.change(|state| std::mem::replace(&mut state.failing, true)) {
+                tracing::warn!("a write of the ledger is overdue: this host goes on without it");
+            }
             write.await.is_ok()
         }
     };
@@ -301,6 +303,8 @@ async fn write(node: &Rc<Node>) {
             tracing::error!("cannot write the ledger: this host goes on without it");
         }
         node.clock.sleep(RETRY).await;
+    } else if was_failing {
+        tracing::info!("the ledger can be written again");
     }
 }
 
