@@ -166,3 +166,18 @@ fn a_volume_that_goes_back_in_time_stops_its_disk_until_it_is_put_right_or_accep
     assert!(guest.read(0, 8192)? == [[1; 4096], [0; 4096]].concat());
     Ok(())
 }
+
+#[test]
+fn a_drain_does_not_vouch_for_a_detached_disks_volume_that_has_gone_back_in_time() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8M")?;
+    let blank = fs::read(cluster.array_path("vm"))?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.run(&["disk", "detach", "vm", "--force"])?;
+    cluster.drain("vm")?;
+    cluster.kill("array")?;
+    fs::write(cluster.array_path("vm"), blank)?;
+    cluster.start("array")?;
+    assert!(cluster.refusal(&["disk", "drain", "vm"])?.contains("gone back in time"));
+    Ok(())
+}

@@ -204,3 +204,13 @@ fn a_slot_that_cannot_be_written_holds_no_drain_back_and_raises_no_alarm() -> Ve
     }
     Ok(())
 }
+
+#[test]
+fn the_drain_of_a_clean_disk_notices_it() -> Verdict {
+    let mut world = with_snapshot(Policy::WriteBack)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.inject(ROLLED_BACK);
+    assert!(is_refused(&mut world, OWNER, Command::Drain(DISK))?);
+    Ok(())
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tandem_log::HostId;
-use tandem_protocol::Entry;
+use tandem_protocol::{Entry, Stamp};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
@@ -23,9 +23,22 @@ impl Operator {
     /// Returns when all that was written before is in place on the array.
     pub async fn drain(&self, name: &str) -> Result<()> {
         let route = async |Disk { entry, .. }: &Disk| {
-            Ok(if entry.is_at_rest() { Step::Done } else { ask_the_owner(entry) })
+            if !entry.is_at_rest() {
+                return Ok(ask_the_owner(entry));
+            }
+            self.check_stamp(entry).await.map(|()| Step::Done)
         };
         self.route_to_owner(name, Verb::Drain, Overrides::default(), route).await
+    }
+
+    /// A disk at rest has no owner to notice that its volume has gone back in time.
+    async fn check_stamp(&self, Entry { spec, stamp, .. }: &Entry) -> Result<()> {
+        if *stamp == Stamp::default() {
+            return Ok(());
+        }
+        let array = self.array();
+        let facts = self.ask_array(|| array.read_facts(spec)).await?;
+        facts.superblock.check_stamp(spec, *stamp).map_err(Error::Unusable)
     }
 
     /// Drains a disk, and ends its attachment. Unless `force`, it refuses if a client is connected.

@@ -225,6 +225,7 @@ async fn drain(disk: &Disk) -> Result<(), Refusal> {
         if owner.is_past_checkpoint() && owner.entry().held_checkpoint().is_some() {
             return Err(Refusal::CheckpointHeld);
         }
+        owner.require_stamp();
         if unless(owner.ended(), owner.drain()).await.is_some() {
             break;
         }

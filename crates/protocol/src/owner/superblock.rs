@@ -121,6 +121,12 @@ impl JournalSuperblock {
         stamped.or((!self.slots.contains(&Slot::Damaged)).then(Stamp::default))
     }
 
+    /// Refuses a volume that is from before a stamp which it is `known` to have had.
+    pub fn check_stamp(&self, spec: &DiskSpec, known: Stamp) -> Result<(), Refusal> {
+        let behind = self.stamp(spec).filter(|found| *found < known);
+        behind.map_or(Ok(()), |found| Err(Refusal::VolumeRolledBack { found, known }))
+    }
+
     /// Where the slots start, in the order in which to write them: the one that matters less first.
     fn write_order(&self, spec: &DiskSpec) -> [u64; 2] {
         let [first, second] = self.own(spec).map(|it| it.map(|it| it.volume_stamp));
@@ -247,11 +253,9 @@ impl Owner {
         let superblock = self.read_superblock(token).await?;
         let is_ahead = |log: &LogVersion| !self.entry().log.descends_from(*log);
         let ahead = superblock.entry(&entry.spec).map(|it| it.log).filter(is_ahead);
-        Ok(match (ahead, superblock.stamp(&entry.spec)) {
+        Ok(match (ahead, superblock.check_stamp(&entry.spec, known)) {
             (Some(log), _) if holds(Rule::CheckSuperblock) => Finding::Ahead(log.opened),
-            (_, Some(found)) if found < known && holds(Rule::CheckStamp) => {
-                Finding::RolledBack(Refusal::VolumeRolledBack { found, known })
-            }
+            (_, Err(refusal)) if holds(Rule::CheckStamp) => Finding::RolledBack(refusal),
             _ => Finding::InOrder(superblock),
         })
     }
@@ -412,6 +416,12 @@ impl Owner {
     /// Data has become durable on the volume, and the next stamp must vouch for it.
     pub(super) fn note_durable_write(&self) {
         self.superblock.stamps.borrow_mut().note_write();
+    }
+
+    /// Has the next drain stamp the volume even if nothing was written. The old stamp is read first,
+    /// so that drain does not vouch for a volume that has gone back in time.
+    pub fn require_stamp(&self) {
+        self.note_durable_write();
     }
 
     /// Waits until the registry has a stamp that vouches for all that is durable on the volume now,

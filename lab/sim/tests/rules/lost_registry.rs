@@ -50,7 +50,8 @@ fn recover_and_read(world: &mut World, heir: Node) -> Verdict {
 fn write_through_behind(world: &mut World, mirror: Node) -> Verdict {
     world.inject(Fault::Down(mirror));
     world.run_for(secs(2))?;
-    world.require(OWNER, Command::Drain(DISK))?;
+    // A drain would also stamp the volume, and so put the watermark in the superblock.
+    assert!(world.run_until(TIMEOUT, |world| Ok(world.entry(DISK).watermark.0 > 0))?);
     world.write(OWNER, DISK, 0..8)
 }
 
