@@ -214,3 +214,33 @@ fn the_drain_of_a_clean_disk_notices_it() -> Verdict {
     assert!(is_refused(&mut world, OWNER, Command::Drain(DISK))?);
     Ok(())
 }
+
+/// The heir's sweep frees the old holders before a stamp is due, and its compare-and-swap is lost.
+/// The next one is made while a stamp is due and cannot be written.
+#[test]
+fn holders_are_not_dropped_under_a_watermark_that_waits_for_a_stamp() -> Verdict {
+    for seed in 0..16 {
+        let mut layout = Layout::plain(6);
+        for host in &mut layout.hosts {
+            (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
+            host.tuning.repair_bytes_per_second = 1;
+        }
+        layout.hosts[HEIR.0].tuning.hold = ms(100);
+        let mut world = World::new(layout, seed);
+        world.attach(OWNER, DISK)?;
+        world.write(OWNER, DISK, 0..1024)?;
+        world.write(OWNER, DISK, 1024..1032)?;
+        world.attach(HEIR, DISK)?;
+        world.inject(Fault::RegistryCut(HEIR));
+        world.run_for(ms(450))?;
+        world.inject(Fault::ArrayStalls(HEIR));
+        world.run_for(ms(200))?;
+        world.lift(Fault::RegistryCut(HEIR));
+        world.run_for(secs(4))?;
+        world.inject(Fault::Down(HEIR));
+        world.heal();
+        world.attach(HEIR, DISK)?;
+        world.read_back(HEIR, DISK)?;
+    }
+    Ok(())
+}
