@@ -105,6 +105,7 @@ fn describe(plan: &Plan) -> String {
     if plan.diagnosis.is_some() {
         lines.push("A disk that no host has ever served is known only to etcd. If one is missing here, add it again.".into());
     }
+    lines.extend(plan.ignored.iter().map(|why| format!("This has no effect: {why}.")));
     lines.extend(plan.applied.then(|| "This has been carried out.".into()));
     lines.join("\n") + "\n"
 }

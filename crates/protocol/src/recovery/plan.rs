@@ -23,6 +23,8 @@ pub struct Plan {
     pub lost_ledgers: Vec<HostId>,
     /// The disks that need something done.
     pub disks: Vec<DiskPlan>,
+    /// The operator's options that have no effect, each with the reason.
+    pub ignored: Vec<String>,
     /// Whether it has been carried out.
     pub applied: bool,
     /// The volumes that an old owner may still write to, each with a token that shuts it out.
@@ -169,7 +171,32 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
     // A name is given up before another disk takes it. Apart from that, the doubts go first.
     plan.rewrites.sort_by_key(|it| (it.gives_up.is_none(), it.entry.doubt.is_none()));
     plan.disks.sort_by(|a, b| a.name.cmp(&b.name));
+    plan.ignored = ignored_options(&plan, &survey, options);
     Ok(plan)
+}
+
+/// They are no error, because a command that has worked may be repeated.
+fn ignored_options(plan: &Plan, survey: &Survey<'_>, options: &Options) -> Vec<String> {
+    let is_in_doubt =
+        |name: &&String| plan.disks.iter().any(|it| it.name == **name && !it.unproved.is_empty());
+    let losses = options.accept_loss.iter().filter(|name| !is_in_doubt(name)).map(|name| {
+        format!("--accept-loss {name}: no such disk is in doubt. For one that is `lost`, give that flag to `disk attach`")
+    });
+    let discards = options.discard.iter().filter(|id| plan.disks.iter().all(|it| it.id != **id));
+    let discards = discards.map(|id| {
+        format!("--discard {id}: no such disk is stopped. `disk remove` removes any other")
+    });
+    let retires_nothing = !plan.has_work() && plan.disks.is_empty();
+    let hosts = options.gone.iter().filter(|_| retires_nothing).map(|host| {
+        format!("--gone {host}: there is nothing to recover. `host retire` gives up a host's flash")
+    });
+    let is_known = |id: &&ClusterId| {
+        survey.registry.clusters.contains(id)
+            || survey.ledgers.iter().any(|it| it.cluster == Some(**id))
+    };
+    let clusters = options.clusters.iter().filter(|id| !is_known(id));
+    let clusters = clusters.map(|id| format!("--cluster {id}: no host that answers has its flash"));
+    losses.chain(discards).chain(hosts).chain(clusters).collect()
 }
 
 /// Also returns whether the disk keeps its name and its volume.

@@ -374,6 +374,17 @@ mod doubts {
     const FORK: Unproved = Unproved::TwoHistories(Epoch(1), Epoch(2));
 
     #[test]
+    fn options_that_have_no_effect_are_named() {
+        assert!(owner_and_another_gone().accepting_loss().plan().ignored.is_empty());
+        let entry = attached_entry();
+        let mut sound = Scene::new(&[(1, &entry)]).registry(&entry, 1).gone(&[2]).accepting_loss();
+        sound.options.discard.push(DISK);
+        let ignored = sound.plan().ignored;
+        let flags: Vec<_> = ignored.iter().filter_map(|it| it.split(' ').next()).collect();
+        assert_eq!(flags, ["--accept-loss", "--discard", "--gone"]);
+    }
+
+    #[test]
     fn lost_ledgers_matter_only_if_they_can_hide_a_write_set() {
         assert_eq!(Scene::new(&[(1, &attached_entry())]).gone(&[3, 4, 5]).verdict(), PROVED);
         assert_eq!(owner_and_another_gone().verdict(), stopped(ledgers_lost(&[1, 3])));
