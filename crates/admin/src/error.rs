@@ -52,6 +52,10 @@ pub enum Error {
     )]
     ForgottenDisk(String),
     #[error(
+        "the volume was last used by a disk that etcd does not know, and has no journal at this --size. That disk's journal may hold acknowledged writes: give its size. If it was drained, or to do without them, pass --accept-loss"
+    )]
+    ForgottenSize,
+    #[error(
         "--size is needed, because the journal takes the 64M after the disk, and the end of a volume may be its guest's. To keep all {volume_bytes} bytes of this one, grow it by 64M and pass --size {volume_bytes}"
     )]
     SizeNeeded { volume_bytes: u64 },

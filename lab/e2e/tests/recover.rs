@@ -219,6 +219,19 @@ fn a_forgotten_disks_volume_is_taken_as_it_is_once_the_loss_is_accepted() -> Res
 }
 
 #[test]
+fn a_forgotten_disks_volume_is_not_taken_unnoticed_at_a_size_that_hides_its_journal() -> Result<()>
+{
+    let cluster = cluster(2)?;
+    let mut add = forget_a_dirty_disk(&cluster)?;
+    cluster.kill("array")?;
+    std::fs::File::options().write(true).open(cluster.array_path("vm"))?.set_len(256 << 20)?;
+    cluster.start("array")?;
+    add[6] = "128M";
+    ensure!(cluster.refusal(&add)?.contains("no journal at this --size"));
+    cluster.run(&[&add[..], &["--accept-loss"]].concat()).map(drop)
+}
+
+#[test]
 fn a_disk_on_a_copy_of_anothers_volume_is_recovered() -> Result<()> {
     let cluster = cluster(2)?;
     cluster.create_disk("vm", "8M")?;

@@ -8,7 +8,7 @@ use tandem_array::{AdminError, ArrayAdmin, ClientOptions, VolumeInfo, VolumeUri}
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
-use tandem_registry::Insertion;
+use tandem_registry::{Disk, Insertion};
 use tokio::time::{sleep, timeout};
 
 use super::{Operator, POLL, TIMEOUT};
@@ -42,7 +42,7 @@ pub struct AddRisks {
 }
 
 /// What becomes of a disk that only its volume remembers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ForgottenDisk {
     /// It comes back stopped, for `tandem recover` to open with what its journal holds.
     Recover,
@@ -190,6 +190,14 @@ impl Operator {
         facts: &VolumeFacts,
         choice: Option<ForgottenDisk>,
     ) -> Result<Option<Entry>> {
+        if facts.hides_its_last_entry() && choice != Some(ForgottenDisk::AcceptLoss) {
+            let known = self.with_retries(|| self.registry.entries()).await?;
+            let is_explained = known.iter().any(|Disk { entry, .. }| {
+                entry.spec.volume.identity == new.volume.identity
+                    && entry.epoch >= facts.fence.epoch
+            });
+            return if is_explained { Ok(None) } else { Err(Error::ForgottenSize) };
+        }
         let Some(last) = facts.unfinished_entry() else { return Ok(None) };
         if self.with_retries(|| self.registry.get(last.spec.id)).await?.entry.is_some() {
             return Ok(None);

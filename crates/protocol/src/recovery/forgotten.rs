@@ -16,8 +16,17 @@ impl VolumeFacts {
     /// The same, if that disk may have acknowledged writes that are not in place on the volume. A
     /// detach is not noted there, so only a removal shows that it has none.
     pub fn unfinished_entry(&self) -> Option<&Entry> {
-        let was_given_back = self.fence >= Token::giving_back(self.fence.epoch);
-        self.last_entry().filter(|it| it.spec.policy == Policy::WriteBack && !was_given_back)
+        self.last_entry().filter(|it| it.spec.policy == Policy::WriteBack && !self.was_given_back())
+    }
+
+    /// Whether some disk has fenced the volume, and has its superblock elsewhere or none. The place
+    /// that was read follows from a size, so that disk may have had another.
+    pub fn hides_its_last_entry(&self) -> bool {
+        self.fence.epoch > Epoch(0) && !self.was_given_back() && self.last_entry().is_none()
+    }
+
+    fn was_given_back(&self) -> bool {
+        self.fence >= Token::giving_back(self.fence.epoch)
     }
 
     /// Makes of such an entry one for a registry of `era`. It is detached, and stopped until a recovery
