@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tandem_log::DiskId;
-use tandem_protocol::{Attachment, Entry, Generation, GuestError, GuestId};
+use tandem_protocol::{Attachment, Entry, Era, Generation, GuestError, GuestId};
 
 use super::{Promise, Promises, Request, Tick, Verdict, ensure};
 use crate::stamp::{Content, ORIGIN};
@@ -24,6 +24,8 @@ pub(crate) struct Ownership {
 struct Rights {
     /// The attachment and the migration intent, as the registry has them now.
     live: [Option<Attachment>; 2],
+    /// The era of that entry.
+    era: Era,
     /// Every generation that has been the attachment.
     attached: BTreeSet<Generation>,
     /// The newest that a guest or the operator has seen being served.
@@ -33,7 +35,7 @@ struct Rights {
 impl Ownership {
     pub fn entry_changed(&mut self, entry: &Entry) {
         let rights = self.disks.entry(entry.spec.id).or_default();
-        rights.live = [entry.attachment, entry.migration];
+        (rights.live, rights.era) = ([entry.attachment, entry.migration], entry.era);
         rights.attached.extend(entry.attachment.map(|right| right.generation));
     }
 
@@ -46,11 +48,12 @@ impl Ownership {
     /// A restored entry is believed by a host that knows no better. It can show a live attachment as
     /// ended only if a recovery has forgotten the entry's history.
     pub fn restored(&mut self, entry: &Entry) {
+        let Rights { live, era, .. } = self.disks.entry(entry.spec.id).or_default();
         let has_ended = |right: &mut Attachment| {
-            right.generation <= entry.generation
+            (entry.era > *era || right.generation <= entry.generation)
                 && ![entry.attachment, entry.migration].contains(&Some(*right))
         };
-        for right in &mut self.disks.entry(entry.spec.id).or_default().live {
+        for right in live {
             right.take_if(has_ended);
         }
     }
