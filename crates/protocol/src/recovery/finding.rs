@@ -47,9 +47,10 @@ impl Floor {
         Self { era: entry.era, epoch: entry.epoch, generation: entry.generation }
     }
 
-    /// A fence does not say which era it is from, so it counts as from the first.
+    /// A fence does not say which era it is from, so it counts as from the first. Each attach made a
+    /// claim too, so the fence is also the best guess at a generation that is forgotten.
     fn of_fence(epoch: Epoch) -> Self {
-        Self { era: Era(0), epoch, generation: Generation::NONE }
+        Self { era: Era(0), epoch, generation: Generation(epoch.0) }
     }
 
     /// Each era in between began with a recovery that may be known to nobody now.
@@ -179,9 +180,16 @@ impl<'a> Survey<'a> {
         doubt.unheard.iter().copied().filter(move |host| !is_heard(*host))
     }
 
+    /// A recovery that has left no trace at all is repeated exactly by the next. But hosts can forget
+    /// one only by restarting, so their new incarnations most likely set the two apart.
+    fn scatter(&self) -> u64 {
+        self.ledgers.iter().fold(0, |all, it| all ^ it.identity.incarnation.0) % (SKIPPED / 8)
+    }
+
     fn rebuild(&self, newest: &Entry, all: &[Entry], fence: Epoch, floor: Floor) -> Entry {
         let mut entry = Entry { era: floor.era, ..newest.clone() };
-        (entry.epoch, entry.generation) = (Epoch(floor.epoch.0 + 1), floor.generation);
+        (entry.epoch, entry.generation) =
+            (Epoch(floor.epoch.0 + 1 + self.scatter()), floor.generation);
         if entry.removed {
             return entry;
         }

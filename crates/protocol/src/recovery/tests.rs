@@ -320,6 +320,20 @@ mod entries {
     }
 
     #[test]
+    fn a_recovery_that_repeats_a_forgotten_one_after_a_restart_has_another_epoch() {
+        let mut scene = Scene::new(&[(1, &attached_entry())]);
+        let forgotten = scene.written();
+        scene.answer(1).ledger.identity.incarnation = Incarnation(77);
+        assert_ne!(scene.written().epoch, forgotten.epoch);
+    }
+
+    #[test]
+    fn the_generations_that_went_with_a_forgotten_fence_are_not_used_again() {
+        let rebuilt = Scene::new(&[(1, &attached_entry())]).fence(5000).written();
+        assert!(rebuilt.generation.0 > 5000);
+    }
+
+    #[test]
     fn no_log_position_is_used_again() {
         let old = attached_entry();
         let rebuilt = Scene::new(&[(1, &old)]).written();
