@@ -122,27 +122,30 @@ fn attend(world: &mut World) -> Verdict {
         if world.wait_for_rest(secs(30))?.is_none() {
             break;
         }
-        for disk in world.disks() {
-            match world.state(disk)? {
-                Some(DiskState::Waiting) => retire_the_destroyed(world),
-                Some(DiskState::Lost) => world.accept_loss(disk)?,
-                _ => {}
-            }
-        }
+        world.disks().into_iter().try_for_each(|disk| do_as_asked(world, disk))?;
     }
     Ok(())
 }
 
 /// A clean disk is at rest even if its owner has yet to notice that one member's flash is gone and that
-/// another has restarted. A takeover at that moment must wait for the operator.
+/// another has restarted. A takeover at that moment must wait for the operator. So may the first
+/// takeover of a detached disk whose loss was accepted.
 fn attend_takeover(world: &mut World, node: Node, disk: DiskId) -> Verdict {
     let mut members = world.entry(disk).counted_members().iter();
-    if members.any(|member| world.has_lost_flash(Node::of(member.host))) {
+    let lists_lost_flash = members.any(|member| world.has_lost_flash(Node::of(member.host)));
+    if lists_lost_flash || world.promises.loss_possible.contains(&disk) {
         let id = world.command(node, Command::Attach { disk, force: true, accept_loss: false });
         world.run_until(secs(30), |world| Ok(id.is_some_and(|id| world.result(id).is_some())))?;
-        if world.state(disk)? == Some(DiskState::Waiting) {
-            retire_the_destroyed(world);
-        }
+        do_as_asked(world, disk)?;
+    }
+    Ok(())
+}
+
+fn do_as_asked(world: &mut World, disk: DiskId) -> Verdict {
+    match world.state(disk)? {
+        Some(DiskState::Waiting) => retire_the_destroyed(world),
+        Some(DiskState::Lost) => world.accept_loss(disk)?,
+        _ => {}
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
-use tandem_log::{DiskId, HostId};
+use tandem_log::{DiskId, Epoch, HostId};
 use tandem_protocol::recovery::{self, DiskPlan, Options, Plan, Refused, Remedy};
 use tandem_protocol::{Doubt, Entry, Era, Floor, Generation, Token, Unproved};
 use tracing::info;
@@ -142,6 +142,10 @@ impl World {
     fn add_again(&mut self, disk: DiskId) {
         info!("operator: adds d{} again", disk.0);
         let (now, volume) = (self.now(), self.array.volume(disk));
+        if volume.fence.epoch > Epoch(0) {
+            // `disk add` takes such a volume only from an operator who accepts a loss.
+            self.promises.loss_possible.insert(disk);
+        }
         volume.raise_fence(volume.fence.max(Token::ending(volume.fence.epoch, Era(0))), now);
         let Entry { spec, epoch, generation, .. } = self.entry(disk).clone();
         let (floor, found_in) = (Floor { era: Era(0), epoch, generation }, Era(0));
