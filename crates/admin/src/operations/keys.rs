@@ -1,7 +1,7 @@
 //! Revoking a host's key, and replacing the authority. Neither is taken on trust: each port is tried
 //! with keys that it must admit, and with keys that it must refuse.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ use crate::error::Result;
 
 /// How long a revocation may take to reach every daemon, and the files of etcd's machines.
 const SPREADING_TIME: Duration = Duration::from_secs(10);
+/// How long a daemon may take to read a bundle that has just been unpacked.
+const RELOADING_TIME: Duration = Duration::from_secs(3);
 /// A whole fleet's handshakes share one thread.
 const KNOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// etcd answers this without a quorum, and a host without its data path.
@@ -127,6 +129,30 @@ impl TrialKeys {
 impl Operator {
     /// Tries every port, and says what is not as the authority's folder has it.
     pub async fn check_keys(&self) -> Result<Vec<Finding>> {
+        self.check_until_mended(RELOADING_TIME, |flaw| flaw != Flaw::Silent).await
+    }
+
+    /// Tries a port again for as long as it has a flaw that `may_pass`, and `patience` lasts.
+    async fn check_until_mended(
+        &self,
+        patience: Duration,
+        may_pass: impl Fn(Flaw) -> bool,
+    ) -> Result<Vec<Finding>> {
+        let mut findings = self.check_ports(|_| true).await?;
+        let give_up_at = Instant::now() + patience;
+        loop {
+            let passing = findings.iter().filter(|it| may_pass(it.flaw));
+            let again: BTreeSet<_> = passing.map(|it| it.address.clone()).collect();
+            if again.is_empty() || Instant::now() >= give_up_at {
+                return Ok(findings);
+            }
+            sleep(3 * POLL).await;
+            findings.retain(|it| !again.contains(&it.address));
+            findings.extend(self.check_ports(|address| again.contains(address)).await?);
+        }
+    }
+
+    async fn check_ports(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Finding>> {
         let fleet = timeout(self.time_limit.get(), self.registry.fleet()).await;
         let fleet = fleet.ok().and_then(|it| it.ok()).unwrap_or_default();
         let in_service = fleet.into_iter().filter(|(_, it)| !it.record.is_retired());
@@ -144,11 +170,12 @@ impl Operator {
             let finding = |flaw| Finding { role: role.to_string(), address: address.into(), flaw };
             keys.flaws_of(role, address).await.into_iter().map(finding).collect::<Vec<_>>()
         };
-        Ok(join_all(self.config.services().chain(hosts).map(examine)).await.concat())
+        let ports = self.config.services().chain(hosts).filter(|(_, address)| is_wanted(address));
+        Ok(join_all(ports.map(examine)).await.concat())
     }
 
     /// Revokes every key that `host` has had, and returns when each port that answers refuses them.
-    /// Returns the ports that are silent. Their machines learn of it from etcd.
+    /// Returns the ports that could not be tried. Their machines learn of it from etcd.
     pub async fn revoke_key(&self, host: HostId) -> Result<Vec<Finding>> {
         self.client(host).await?;
         loop {
@@ -163,20 +190,14 @@ impl Operator {
                 break;
             }
         }
-        let give_up_at = Instant::now() + SPREADING_TIME;
-        loop {
-            let findings = self.check_keys().await?.into_iter();
-            let (open, mut others): (Vec<_>, Vec<_>) =
-                findings.partition(|it| it.flaw == Flaw::AdmitsRevokedKey);
-            if open.is_empty() {
-                others.retain(|it| it.flaw == Flaw::Silent);
-                return Ok(others);
-            }
-            if Instant::now() >= give_up_at {
-                return Err(Error::StillAdmitted { host, findings: open });
-            }
-            sleep(3 * POLL).await;
+        let is_open = |flaw| flaw == Flaw::AdmitsRevokedKey;
+        let findings = self.check_until_mended(SPREADING_TIME, is_open).await?.into_iter();
+        let (findings, mut others): (Vec<_>, Vec<_>) = findings.partition(|it| is_open(it.flaw));
+        if !findings.is_empty() {
+            return Err(Error::StillAdmitted { host, findings });
         }
+        others.retain(|it| matches!(it.flaw, Flaw::Silent | Flaw::RefusesAdmin));
+        Ok(others)
     }
 
     /// Takes one step of a rotation in the authority's folder, once every machine has had the last.
