@@ -228,6 +228,15 @@ impl Credentials {
         !contents.revokes(peer) && contents.authorities.iter().any(|it| peer.is_from(it))
     }
 
+    /// Returns when `peer` is no longer [admitted](Self::admits). Without TLS, that is never.
+    pub async fn until_barred(this: Option<&Self>, peer: Option<&Certificate>) {
+        let Some((this, peer)) = this.zip(peer) else { return std::future::pending().await };
+        let mut changes = this.changes();
+        while this.admits(peer) {
+            changes.next().await;
+        }
+    }
+
     /// Whether one authority has issued both this process's certificate and `other`.
     pub fn shares_authority_with(&self, other: &Certificate) -> bool {
         self.current.borrow().contents.own.issuer == other.issuer

@@ -173,12 +173,17 @@ fn a_retired_hosts_key_can_change_nothing_even_after_the_name_is_used_again() ->
     cluster.kill("h3")?;
     assert!(thief.can_use_array()?);
     assert_eq!(thief.post("h1", "/v1/disks/vm/abort-migration")?, Some(200));
-    let mut open = thief.call_as("h3", "h1")?.context("its hello is answered")?;
+    let to_peer = thief.call_as("h3", "h1")?.context("its hello is answered")?;
+    let mut to_array = thief.connect(&thief.config.array()?.address, Role::Array)?;
+    to_array.write_all(&tandem_array::wire::HELLO)?;
+    to_array.read_exact(&mut [0])?;
 
     cluster.run(&["host", "retire", "h3"])?;
     thief.assert_powerless()?;
-    let ended = open.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
-    assert_ne!(ended, Err(std::io::ErrorKind::WouldBlock), "its connection was left open");
+    for mut open in [to_peer, to_array] {
+        let ended = open.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+        assert_ne!(ended, Err(std::io::ErrorKind::WouldBlock), "its connection was left open");
+    }
 
     cluster.wipe_flash("h3")?;
     assert!(cluster.refusal(&["host", "run", "h3"])?.contains("tandem host bundle h3"));

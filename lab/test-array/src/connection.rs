@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tandem_protocol::{ArrayError, ArrayOp, Token};
+use tandem_tls::{Certificate, Credentials};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::Array;
@@ -58,13 +59,16 @@ impl Reply {
 pub(crate) async fn serve(
     array: &Array,
     connection: ConnectionId,
-    reader: FrameReader,
-    writer: FrameWriter,
+    (reader, writer): (FrameReader, FrameWriter),
+    caller: Option<Certificate>,
 ) {
     let (outbox, mut answers) = mpsc::unbounded_channel();
     let Err(error) = tokio::select! {
         ended = receive(array, connection, reader, outbox) => ended,
         ended = send(writer, &mut answers) => ended,
+        () = Credentials::until_barred(array.credentials.as_ref(), caller.as_ref()) => {
+            Err(std::io::Error::other("its certificate is no longer trusted"))
+        }
     };
     tracing::debug!(?connection, %error, "a connection ended");
     // As on a real array, what it has already sent still lands, unless it is fenced.

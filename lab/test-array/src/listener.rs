@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tandem_tls::{Role, Stream};
+use tandem_tls::{Certificate, Role, Stream};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
@@ -53,8 +53,8 @@ pub(crate) async fn accept(listener: TcpListener, array: Arc<Array>) {
         handshakes.push_back(tokio::spawn(async move {
             let greeted = timeout(HANDSHAKE_WITHIN, handshake(tcp, &array)).await;
             match (greeted.unwrap_or_else(|late| Err(late.into())), slots.try_acquire_owned()) {
-                (Ok((reader, writer)), Ok(slot)) => drop(tokio::spawn(async move {
-                    connection::serve(&array, id, reader, writer).await;
+                (Ok((frames, caller)), Ok(slot)) => drop(tokio::spawn(async move {
+                    connection::serve(&array, id, frames, caller).await;
                     drop(slot);
                 })),
                 (Ok(_), Err(_)) => tracing::warn!(%from, "too many connections"),
@@ -64,18 +64,22 @@ pub(crate) async fn accept(listener: TcpListener, array: Arc<Array>) {
     }
 }
 
-async fn handshake(tcp: TcpStream, array: &Array) -> io::Result<(FrameReader, FrameWriter)> {
+async fn handshake(
+    tcp: TcpStream,
+    array: &Array,
+) -> io::Result<((FrameReader, FrameWriter), Option<Certificate>)> {
     liveness::keep_alive(tcp.as_fd())?;
     tandem_tls::avoid_pacing(&tcp);
-    let stream: Box<dyn Stream> = match &array.credentials {
-        None => Box::new(tcp),
+    let (stream, caller): (Box<dyn Stream>, _) = match &array.credentials {
+        None => (Box::new(tcp), None),
         Some(credentials) => {
             let tls = TlsAcceptor::from(credentials.server_config()).accept(tcp).await?;
-            match credentials.admit(tls.get_ref().1)?.role() {
-                Some(Role::Host(_) | Role::Admin) => Box::new(tls),
+            let caller = credentials.admit(tls.get_ref().1)?;
+            match caller.role() {
+                Some(Role::Host(_) | Role::Admin) => (Box::new(tls), Some(caller)),
                 _ => return Err(wire::invalid("it is neither a host nor an admin")),
             }
         }
     };
-    wire::greet(stream, false).await
+    Ok((wire::greet(stream, false).await?, caller))
 }

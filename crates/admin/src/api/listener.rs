@@ -49,7 +49,7 @@ pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, dae
             tokio::spawn(async move {
                 tokio::select! {
                     biased;
-                    () = until_revoked(credentials.zip(certificate)) => {}
+                    () = Credentials::until_barred(credentials.as_ref(), certificate.as_ref()) => {}
                     () = converse(stream, router) => {}
                 }
                 drop(place);
@@ -68,14 +68,6 @@ async fn authenticate(
     let stream = TlsAcceptor::from(credentials.server_config()).accept(socket).await.ok()?;
     let certificate = credentials.admit(stream.get_ref().1).ok()?;
     Some((Box::new(stream), Some(certificate)))
-}
-
-async fn until_revoked(caller: Option<(Credentials, Certificate)>) {
-    let Some((credentials, certificate)) = caller else { return std::future::pending().await };
-    let mut changes = credentials.changes();
-    while credentials.admits(&certificate) {
-        changes.next().await;
-    }
 }
 
 /// A caller that hangs up drops its request's future, which abandons its command.
