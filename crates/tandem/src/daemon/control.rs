@@ -155,6 +155,10 @@ impl Control {
         while !credentials.is_revoked() {
             changes.next().await;
         }
+        // This stores the list, which an etcd on this machine needs as much as any.
+        if let Err(error) = credentials.reload() {
+            tracing::warn!(%error, "cannot store the revocation list");
+        }
         tandem_registry::Error::Revoked(self.host)
     }
 
