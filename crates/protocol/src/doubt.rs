@@ -11,6 +11,7 @@ use crate::{Entry, Era, Generation};
 
 /// Why a recovery left a disk stopped, and what a later one needs in order to open it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Doubt {
     /// What stands in the way. There is at least one.
     pub reasons: Vec<Unproved>,
@@ -36,6 +37,7 @@ impl Doubt {
 
 /// An epoch and a generation, and the era in which they were reached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 #[allow(missing_docs)]
 pub struct Floor {
     pub era: Era,
