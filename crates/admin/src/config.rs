@@ -11,7 +11,7 @@ use std::time::Duration;
 use documented::{Documented, DocumentedFields};
 use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
-use tandem_protocol::Tuning;
+use tandem_protocol::{Release, Tuning};
 use tandem_registry::{HostRecord, Registry};
 use tandem_runtime::{FlashSettings, Polling};
 use tandem_tls::{Credentials, Role, TlsError};
@@ -130,6 +130,7 @@ impl HostSection {
             flashes: vec![flash],
             peer: self.peer.clone(),
             admin: self.admin.clone(),
+            release: Some(Release::this()),
             evacuating: false,
             retired: Vec::new(),
             retired_at: None,

@@ -108,6 +108,10 @@ pub enum Error {
     KeyNotRevoked { host: HostId, cause: tandem_tls::TlsError },
     #[error("this machine has only a host's key: run this where admin.key is kept")]
     Forbidden,
+    #[error(
+        "these hosts cannot read the new format, as of their last start: {}. Upgrade and restart each, or retire it if it is gone for good", .0.iter().map(HostId::as_str).collect::<Vec<_>>().join(", ")
+    )]
+    NotAllUpgraded(Vec<HostId>),
     #[error("that step is not the next: run `tandem certs rotate {0}` first")]
     RotationStep(&'static str),
     #[error("this step would cut machines off. Mend them first; --force passes over those that do not answer:{}", lines(.0))]

@@ -49,6 +49,7 @@ mod takeover;
 mod task;
 mod timings;
 mod tuning;
+mod versions;
 mod write;
 
 pub use boundary::*;
@@ -60,8 +61,9 @@ pub use ledger::LedgerRecord;
 pub use limits::{
     JOURNAL_BYTES, MAX_ARRAY_BYTES, MAX_MESSAGE_BYTES, MAX_REQUEST_BYTES, SHUTDOWN_TIMEOUT,
 };
-pub use message::{BadMessage, Lane, Message, WIRE_VERSION};
+pub use message::{BadMessage, Lane, Message};
 pub use routing::{MAX_SHARDS, shard_of};
 pub use shard::Shard;
 pub use stamp::Stamp;
 pub use tuning::*;
+pub use versions::{FIRST_FORMAT, FORMATS, Release, Versions, WIRE_VERSIONS};

@@ -1,4 +1,4 @@
-//! What hosts say to each other.
+//! What hosts say to each other. Any change here needs a new [wire version](crate::WIRE_VERSIONS).
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,9 +15,6 @@ use crate::fullness::Fullness;
 use crate::journal::Frame;
 use crate::routing::{shard_of, shard_of_tag};
 use crate::{FlashState, Generation, Time, Urgency};
-
-/// The version of these messages. Peers compare it when they connect.
-pub const WIRE_VERSION: u16 = 5;
 
 /// Each lane has its own connection, so that bulk traffic never queues ahead of a guest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ const LAYERS: [&[&str]; 4] = [
         "sweeps",
         "timings",
         "tuning",
+        "versions",
         "write",
     ],
     // Waiting: the executor, and the queue for the array.

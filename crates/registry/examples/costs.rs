@@ -89,6 +89,7 @@ async fn main() {
             flashes,
             peer,
             admin,
+            release: Some(tandem_protocol::Release::this()),
             evacuating: false,
             retired,
             failed_over: Vec::new(),

@@ -47,7 +47,12 @@ impl Folder {
 impl Registry {
     /// Every host that has ever joined.
     pub async fn fleet(&self) -> Result<Fleet> {
-        Ok(self.read_fleet().await?.0.fleet())
+        Ok(self.fleet_and_revision().await?.0)
+    }
+
+    pub(crate) async fn fleet_and_revision(&self) -> Result<(Fleet, i64)> {
+        let (folder, read_at) = self.read_fleet().await?;
+        Ok((folder.fleet(), read_at))
     }
 
     /// Keeps `latest` current for as long as this is polled. A slow reader sees only the newest.

@@ -6,7 +6,7 @@ use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
 use tandem_protocol::recovery::FlashHistory;
-use tandem_protocol::{Era, HostInfo, Revision, UnknownFields};
+use tandem_protocol::{Era, HostInfo, Release, Revision, UnknownFields};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, encode};
@@ -28,6 +28,9 @@ pub struct HostRecord {
     pub peer: String,
     /// Where operators reach it.
     pub admin: String,
+    /// What it runs. Version 0.2.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<Release>,
     /// The operator is emptying it.
     pub evacuating: bool,
     /// Flash that the operator has declared gone for good.

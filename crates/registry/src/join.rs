@@ -19,6 +19,7 @@ use tandem_protocol::{Incarnation, Revision};
 use tokio::time::{Instant, sleep};
 
 use crate::disks::unchanged;
+use crate::format::format_in;
 use crate::keys::{decode, encode, reads_of};
 use crate::link::{REFUSED_PAUSE, RETRY_PAUSE};
 use crate::{Error, HostRecord, Registry, Result};
@@ -139,7 +140,8 @@ impl Registry {
     /// that run.
     ///
     /// It waits for etcd however long that takes, and for an earlier run's lease to lapse. It
-    /// refuses, having changed nothing, if that lease is being renewed or if the flash was retired.
+    /// refuses, having changed nothing, if that lease is being renewed, if the flash was retired, or if
+    /// the cluster has a format that the host's release lacks.
     pub async fn join(&self, host: HostId, fresh: &HostRecord, run: &Run) -> Result<()> {
         let mut bound = ExpiryBound::default();
         let mut has_waited = false;
@@ -165,10 +167,16 @@ impl Registry {
 
     async fn try_to_join(&self, host: HostId, fresh: &HostRecord, run: &Run) -> Result<Attempt> {
         let keys = self.keys();
-        let keys = [keys.record(host), keys.live(host), keys.run(host), keys.replaced_run(host)];
+        let keys = [
+            keys.record(host),
+            keys.live(host),
+            keys.run(host),
+            keys.replaced_run(host),
+            keys.format(),
+        ];
         let reads = keys.clone().map(|key| TxnOp::get(key, None));
         let found: Vec<_> = reads_of(&self.transact(Txn::new().and_then(reads)).await?).collect();
-        let [record, live, latest, replaced] = &found[..] else {
+        let [record, live, latest, replaced, format] = &found[..] else {
             return Err(Error::Unavailable("it left reads unanswered".into()));
         };
 
@@ -179,6 +187,11 @@ impl Registry {
         let old: Option<HostRecord> = record.as_ref().map(decode).transpose()?;
         if old.as_ref().is_some_and(|old| old.retired.contains(&fresh.flash)) {
             return Err(Error::Retired { host, flash: fresh.flash });
+        }
+        let cluster = format_in(format.as_ref())?;
+        let formats = fresh.release.as_ref().map(|release| release.formats);
+        if let Some(ours) = formats.filter(|ours| !ours.contains(cluster)) {
+            return Err(Error::OtherFormat { cluster, ours });
         }
         // Version 0.2.0 leaves this key empty, so its lease is always waited out.
         if let Some(live) = live
@@ -194,7 +207,7 @@ impl Registry {
         });
         let take_name = Txn::new().when(as_read.collect::<Vec<_>>());
         let lease = self.grant_lease().await?;
-        let [record_key, live_key, run_key, replaced_key] = keys;
+        let [record_key, live_key, run_key, replaced_key, _] = keys;
         let record = old.map_or_else(|| fresh.clone(), |old| old.restarted_as(fresh));
         let mut writes = vec![
             TxnOp::put(record_key, encode(&record), None),

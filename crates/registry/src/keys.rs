@@ -4,6 +4,7 @@
 //! cluster/ids/ID        empty; a host uses no etcd that lacks the id on its flash
 //! cluster/admission     the era whose entries may change, or why none may
 //! last-recovery         the era of the last recovery that began
+//! format                the format that hosts may write, once an operator has raised it
 //! revoked-keys          the revocation list, in PEM
 //! disks/ID              the entry, or a removed disk's tombstone
 //! names/NAME            ID; made and removed with the entry
@@ -45,6 +46,10 @@ impl Keys {
         format!("{}/last-recovery", self.prefix)
     }
 
+    pub fn format(&self) -> String {
+        format!("{}/format", self.prefix)
+    }
+
     pub fn revocations(&self) -> String {
         format!("{}/revoked-keys", self.prefix)
     }
@@ -81,8 +86,12 @@ impl Keys {
         format!("{}/fleet/", self.prefix)
     }
 
+    pub fn records(&self) -> String {
+        format!("{}records/", self.fleet())
+    }
+
     pub fn record(&self, host: HostId) -> String {
-        format!("{}records/{host}", self.fleet())
+        format!("{}{host}", self.records())
     }
 
     pub fn run(&self, host: HostId) -> String {

@@ -8,6 +8,7 @@ mod cluster;
 mod disks;
 mod fleet;
 mod follow;
+mod format;
 mod hosts;
 mod join;
 mod keys;
@@ -19,10 +20,12 @@ mod revocations;
 mod scan;
 
 use tandem_log::{ClusterId, FlashId, HostId};
+use tandem_protocol::Versions;
 
 pub use cluster::{Admission, Cluster};
 pub use disks::{Disk, Insertion};
 pub use follow::Watches;
+pub use format::FormatSurvey;
 pub use hosts::{Fleet, HostRecord, Member};
 pub use join::{BoundPort, Run};
 pub use link::{Registry, Settings};
@@ -50,6 +53,11 @@ pub enum Error {
          it on this machine. If {0} was retired, erase its flash too"
     )]
     Revoked(HostId),
+    #[error(
+        "the cluster uses format {cluster}, and this release has format {ours}: install the release \
+         that `tandem upgrade status` shows on the other hosts. This host's data is untouched"
+    )]
+    OtherFormat { cluster: u16, ours: Versions },
     #[error(
         "another daemon is running as {host}, at {peer}, and is renewing its lease in etcd: stop \
          that one first, or give this machine a name of its own"

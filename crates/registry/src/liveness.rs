@@ -44,7 +44,9 @@ impl Registry {
                 Some(Err(Error::NameInUse { .. } | Error::Displaced(_))) => {
                     return Error::Displaced(*host);
                 }
-                Some(Err(retired @ Error::Retired { .. })) => return retired,
+                Some(Err(refusal @ (Error::Retired { .. } | Error::OtherFormat { .. }))) => {
+                    return refusal;
+                }
                 Some(Err(error)) => {
                     tracing::info!(purpose = "lease", %error, "reconnecting to etcd");
                     link.broken.cancel();

@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
-    DiskSpec, Entry, Era, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Revision, Stored,
-    Volume,
+    DiskSpec, Entry, Era, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Release,
+    Revision, Stored, Versions, Volume,
 };
 use tandem_registry::{
     BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Registry, Run, Watches,
@@ -45,6 +45,7 @@ fn record(flash: u64) -> HostRecord {
         flashes,
         peer,
         admin,
+        release: Some(Release::this()),
         evacuating: false,
         retired: vec![],
         retired_at: None,
@@ -661,4 +662,28 @@ async fn evidence_from_before_the_last_recovery_halts_nothing() {
         while matches!(registry.serve(halt.clone()).await, RegistryReply::Unknown) {}
         assert_eq!(is_halted(&etcd).await, halts);
     }
+}
+
+/// The record of a release that reads the formats from 1 to `newest`.
+fn reading(newest: u16) -> HostRecord {
+    let release = Release { formats: Versions { oldest: 1, newest }, ..Release::this() };
+    HostRecord { release: Some(release), ..record(1) }
+}
+
+#[tokio::test]
+async fn a_host_can_go_back_until_the_format_is_raised_and_not_after() {
+    let etcd = Etcd::start(1);
+    let (registry, h1) = (etcd.registry(), host("h1"));
+    create(&registry, 1).await;
+    let survey = async || answered(async || registry.survey_format().await).await;
+    registry.join(h1, &reading(2), &run_on("a")).await.unwrap();
+    let before_it_went_back = survey().await;
+    registry.join(h1, &reading(1), &run_on("a")).await.unwrap();
+    assert!(!registry.raise_format(2, &before_it_went_back).await.unwrap());
+
+    registry.join(h1, &reading(2), &run_on("a")).await.unwrap();
+    assert!(registry.raise_format(2, &survey().await).await.unwrap());
+    let refusal = registry.join(h1, &reading(1), &run_on("a")).await;
+    assert!(matches!(refusal, Err(Error::OtherFormat { cluster: 2, .. })), "{refusal:?}");
+    assert_eq!(survey().await.fleet[&h1].record.release, reading(2).release);
 }

@@ -21,6 +21,7 @@ mod status;
 mod tables;
 mod top;
 mod trace;
+mod upgrade;
 
 use std::process::ExitCode;
 
@@ -60,6 +61,9 @@ enum Command {
     Certs(certs::Args),
     /// Check this machine as a host, and say what to mend
     Doctor(doctor::Args),
+    /// Follow a rolling upgrade, and commit the cluster to it
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Check the config, and print it with its defaults filled in
     Config,
     /// Verify every record on a host's flash, and list what is there
@@ -80,6 +84,7 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<ExitCode> {
         Command::Host(command) => host::run(&global, command),
         Command::Recover(args) => recover::run(&global, args),
         Command::Doctor(args) => doctor::run(&global, args),
+        Command::Upgrade(command) => upgrade::run(&global, command),
         Command::Top => top::run(&global),
         Command::Manual(command) => manual::run::<Cli>(command),
         Command::Certs(args) => certs::run(&global, args),

@@ -13,7 +13,7 @@ use tandem_admin::Config;
 use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until};
 use tandem_guest::Client;
 use tandem_log::{FlashId, HostId};
-use tandem_protocol::{Identity, Incarnation, Lane, WIRE_VERSION};
+use tandem_protocol::{Identity, Incarnation, Lane, WIRE_VERSIONS};
 use tandem_tls::{Credentials, Knock, PemPaths, RevocationList, Role, knock};
 
 type Tls = StreamOwned<ClientConnection, TcpStream>;
@@ -81,9 +81,10 @@ impl Thief {
     fn call_as(&self, name: &str, to: &str) -> Result<Option<Tls>> {
         let mut stream = self.connect(&self.config.host(host(to))?.peer, Role::Host(host(to)))?;
         let from = Identity { host: host(name), incarnation: Incarnation(1), flash: FlashId(1) };
-        let rest = postcard::to_stdvec(&(from, host(to), Lane::Fast, 512u64, 0u8))?;
+        let rest = postcard::to_stdvec(&(from, host(to), Lane::Fast, 512u64, 0u8, 0u16))?;
         let hello =
-            [&b"TANDEM"[..], &WIRE_VERSION.to_le_bytes(), &[rest.len() as u8], &rest].concat();
+            [&b"TANDEM"[..], &WIRE_VERSIONS.newest.to_le_bytes(), &[rest.len() as u8], &rest]
+                .concat();
         let answered = stream.write_all(&hello).and_then(|()| stream.read(&mut [0; 512]));
         Ok(answered.is_ok_and(|len| len > 0).then_some(stream))
     }
@@ -223,6 +224,7 @@ fn a_host_whose_key_alone_is_revoked_stops_and_comes_back_with_its_flash() -> Re
     assert_serves(&cluster, "h1")?;
     cluster.run(&["certs", "revoke", "h1"])?;
     wait_until("h1 to stop", || matches!(h1.daemon.try_wait(), Ok(Some(_))))?;
+    assert_eq!(h1.revocations()?, fs::read(RevocationList::path(&cluster.dir().join("certs")))?);
     let _h1 = Machine::start(&cluster, "h1")?;
     assert_serves(&cluster, "h1")
 }

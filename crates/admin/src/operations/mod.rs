@@ -13,6 +13,7 @@ mod record;
 mod recovery;
 mod reload;
 mod survey;
+mod upgrade;
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -26,6 +27,7 @@ use tandem_registry::{Disk, Registry};
 use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+pub use upgrade::{ReleaseInUse, UpgradeView};
 
 use crate::api::HostClient;
 use crate::error::Result;

@@ -95,6 +95,8 @@ pub struct Connection {
     /// The shard that dialled, at whichever end.
     pub caller: ShardIndex,
     pub lane: Lane,
+    /// The wire version that both ends agreed on.
+    pub version: u16,
     pub socket: TcpStream,
     /// What the peer showed, which may yet be revoked.
     pub certificate: Option<Box<Certificate>>,
@@ -116,6 +118,7 @@ impl Connection {
         peer: Identity,
         caller: ShardIndex,
         lane: Lane,
+        version: u16,
         socket: TcpStream,
         tls: Option<Session>,
     ) -> Self {
@@ -123,10 +126,11 @@ impl Connection {
             peer,
             caller,
             lane,
+            version,
             socket,
             certificate: None,
             tls,
-            reader: frame::Reader::default(),
+            reader: frame::Reader::new(version),
             partial_record: Vec::new(),
             unsent: Vec::new(),
             closing: false,
@@ -216,7 +220,7 @@ impl Connection {
         };
         self.short_sends_left = self.short_sends_left.saturating_sub(1);
         let mut sealer = Sealer::new(self.tls.as_mut(), scratch);
-        queue.write(sizes, limit, &mut sealer);
+        queue.write(sizes, limit, self.version, &mut sealer);
         let bytes = sealer.finish()?;
         let len = write(&mut self.socket, bytes)?;
         self.writable = len > 0;

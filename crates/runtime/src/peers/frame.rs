@@ -21,21 +21,22 @@ const KEPT_BYTES: usize = 16 << 10;
 
 /// What a link can carry.
 pub trait Payload: Sized {
-    /// Appends all but its data to `head`, and returns the data.
-    fn split(self, head: &mut Vec<u8>) -> Bytes;
+    /// Appends all but its data to `head`, as wire version `version` has it, and returns the data.
+    fn split(self, version: u16, head: &mut Vec<u8>) -> Bytes;
     /// Undoes [`Self::split`].
-    fn join(head: &[u8], data: Bytes) -> io::Result<Self>;
+    fn join(version: u16, head: &[u8], data: Bytes) -> io::Result<Self>;
     fn size_hint(&self) -> usize;
     /// The disk whose log it extends. Such messages must not overtake one another.
     fn appends_to(&self) -> Option<DiskId>;
 }
 
+/// This release speaks one wire version.
 impl Payload for Message {
-    fn split(self, head: &mut Vec<u8>) -> Bytes {
+    fn split(self, _version: u16, head: &mut Vec<u8>) -> Bytes {
         self.split(head)
     }
 
-    fn join(head: &[u8], data: Bytes) -> io::Result<Self> {
+    fn join(_version: u16, head: &[u8], data: Bytes) -> io::Result<Self> {
         Self::join(head, data).map_err(io::Error::other)
     }
 
@@ -79,13 +80,16 @@ pub struct Writer {
     data: Bytes,
     /// How much of the two has been written.
     written: usize,
+    /// The wire version that `head` is in.
+    version: u16,
 }
 
 impl Writer {
-    pub fn start(&mut self, message: impl Payload) {
+    pub fn start(&mut self, message: impl Payload, version: u16) {
         assert!(self.is_finished());
+        self.version = version;
         self.head.resize(PREFIX_BYTES, 0);
-        self.data = message.split(&mut self.head);
+        self.data = message.split(version, &mut self.head);
         let lengths = [self.head.len() - PREFIX_BYTES, self.data.len()];
         let lengths = lengths.map(|len| (len as u32).to_le_bytes());
         self.head[..PREFIX_BYTES].copy_from_slice(lengths.as_flattened());
@@ -104,6 +108,17 @@ impl Writer {
     /// Goes back to the start of the current message.
     pub fn rewind(&mut self) {
         self.written = 0;
+    }
+
+    /// Gives up the current message unless it is in `version`. A peer that was restarted in the
+    /// middle of a message may have come back as another release.
+    pub fn take_back_unless<M: Payload>(&mut self, version: u16) -> Option<M> {
+        if self.version == version {
+            return None;
+        }
+        assert!(!self.is_midway(), "a message is finished on the connection that it began on");
+        let Self { head, data, version, .. } = std::mem::take(self);
+        Some(M::join(version, &head[PREFIX_BYTES..], data).expect("this host has encoded it"))
     }
 
     /// Appends a chunk with up to `limit` bytes of the current message. Returns how many.
@@ -130,6 +145,8 @@ impl Writer {
 /// Finds messages in bytes that arrive in any pieces.
 #[derive(Default)]
 pub struct Reader {
+    /// The connection's wire version.
+    version: u16,
     header: Vec<u8>,
     /// The class of the current chunk, and how much of the chunk is still to come.
     class: usize,
@@ -138,6 +155,10 @@ pub struct Reader {
 }
 
 impl Reader {
+    pub fn new(version: u16) -> Self {
+        Self { version, ..Self::default() }
+    }
+
     /// Gives `deliver` every message that `bytes` completes.
     pub fn feed<M: Payload>(
         &mut self,
@@ -148,7 +169,7 @@ impl Reader {
             if self.left > 0 {
                 let piece = take(&mut bytes, self.left);
                 self.left -= piece.len();
-                self.streams[self.class].feed(piece, deliver)?;
+                self.streams[self.class].feed(piece, self.version, deliver)?;
             } else if fill(&mut self.header, CHUNK_HEADER_BYTES, &mut bytes) {
                 self.class = self.header[0].into();
                 self.left = u16::from_le_bytes([self.header[1], self.header[2]]).into();
@@ -175,6 +196,7 @@ impl Stream {
     fn feed<M: Payload>(
         &mut self,
         mut bytes: &[u8],
+        version: u16,
         deliver: &mut impl FnMut(M),
     ) -> io::Result<()> {
         while fill(&mut self.head, PREFIX_BYTES, &mut bytes) {
@@ -190,7 +212,7 @@ impl Stream {
                 }
             }
             let data = self.data.take().map(BytesMut::freeze).unwrap_or_default();
-            deliver(M::join(&self.head[PREFIX_BYTES..], data)?);
+            deliver(M::join(version, &self.head[PREFIX_BYTES..], data)?);
             self.head.clear();
             self.head.shrink_to(KEPT_BYTES);
         }
@@ -226,13 +248,13 @@ mod tests {
 
     /// These all keep their order.
     impl Payload for Vec<u8> {
-        fn split(self, head: &mut Vec<u8>) -> Bytes {
+        fn split(self, _: u16, head: &mut Vec<u8>) -> Bytes {
             let mut data = Bytes::from(self);
             head.extend_from_slice(&data.split_to(data.len().min(4)));
             data
         }
 
-        fn join(head: &[u8], data: Bytes) -> io::Result<Self> {
+        fn join(_: u16, head: &[u8], data: Bytes) -> io::Result<Self> {
             assert!(data.is_empty() || data.as_ptr().addr().is_multiple_of(buffer::ALIGN));
             Ok([head, &data].concat())
         }
@@ -252,7 +274,7 @@ mod tests {
         for chunk in [1, 2, 7, 11, 100] {
             let (mut writer, mut stream) = (Writer::default(), Vec::new());
             for message in &sent {
-                writer.start(message.clone());
+                writer.start(message.clone(), 0);
                 while !writer.is_finished() {
                     writer.write_chunk(Class::Long, chunk, &mut stream);
                 }
@@ -265,6 +287,15 @@ mod tests {
                 assert_eq!(received, sent, "chunks of {chunk} in pieces of {piece}");
             }
         }
+    }
+
+    #[test]
+    fn chunks_and_messages_have_the_layout_that_released_versions_read() {
+        let (mut writer, mut stream) = (Writer::default(), Vec::new());
+        writer.start(b"headdata".to_vec(), 0);
+        writer.write_chunk(Class::Records, 13, &mut stream);
+        writer.write_chunk(Class::Records, 13, &mut stream);
+        assert_eq!(stream, b"\x01\x0d\0\x04\0\0\0\x04\0\0\0headd\x01\x03\0ata");
     }
 
     fn is_refused(bytes: &[u8]) -> bool {

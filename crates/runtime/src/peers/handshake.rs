@@ -1,6 +1,7 @@
 //! From a TCP connection to a known peer: TLS, then a hello each way.
 //!
-//! The caller speaks first, and the other side answers only a hello that it accepts.
+//! The caller speaks first, and the other side answers only a hello that it accepts. Each hello says
+//! which wire versions its sender speaks, and the connection uses the newest that both do.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -9,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use tandem_log::HostId;
-use tandem_protocol::{Identity, Lane, WIRE_VERSION};
+use tandem_protocol::{Identity, Lane, Versions, WIRE_VERSIONS};
 use tandem_tls::{Certificate, Credentials, Role, Session};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
@@ -26,7 +27,8 @@ const BLACK_HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a connection that carries nothing finds out that its other end is gone.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
 
-/// A hello is this, the wire version (16 bits), the length of the rest (8 bits), and the rest.
+/// A hello is this, the newest wire version (16 bits), the length of the rest (8 bits), and the rest.
+/// That holds for every release to come. One may add fields to the end of the rest, and nothing else.
 const MAGIC: [u8; 6] = *b"TANDEM";
 
 /// Why there is no connection.
@@ -40,8 +42,8 @@ pub enum HandshakeError {
     NoAddress,
     #[error("it is not a Tandem host, or only one side uses TLS")]
     Garbage,
-    #[error("it speaks version {0}, and this host {WIRE_VERSION}: run the same release on both")]
-    Version(u16),
+    #[error("it speaks wire version {0}, and this host {WIRE_VERSIONS}: upgrade the older one")]
+    Version(Versions),
     #[error("its flash has sectors of {0} bytes: use one sector size in the whole cluster")]
     SectorSize(u64),
     #[error("it says that it is {0}, which is not the host expected: check the addresses")]
@@ -65,6 +67,7 @@ struct Hello {
     sector_bytes: u64,
     /// The shard that made the call. The answer repeats it.
     caller: ShardIndex,
+    oldest_version: u16,
 }
 
 /// This host, as it presents itself to others.
@@ -98,11 +101,11 @@ impl Local {
             }
             let mut channel = Channel::new(socket, secured);
             channel.write(&self.hello(caller, to, lane)?).await?;
-            let Hello { from, .. } = self.read_hello(&mut channel).await?;
+            let (Hello { from, .. }, version) = self.read_hello(&mut channel).await?;
             if from.host != to {
                 return Err(HandshakeError::WrongHost(from.host));
             }
-            Ok(channel.into_connection(from, caller, lane)?)
+            Ok(channel.into_connection(from, caller, lane, version)?)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
@@ -116,7 +119,7 @@ impl Local {
                 secured = Some(Session::accept(&mut socket, credentials).await?);
             }
             let mut channel = Channel::new(socket, secured);
-            let Hello { from, lane, caller, .. } = self.read_hello(&mut channel).await?;
+            let (Hello { from, lane, caller, .. }, version) = self.read_hello(&mut channel).await?;
             if channel
                 .certificate
                 .as_ref()
@@ -125,21 +128,23 @@ impl Local {
                 return Err(HandshakeError::Impostor(from.host));
             }
             channel.write(&self.hello(caller, from.host, lane)?).await?;
-            Ok(channel.into_connection(from, caller, lane)?)
+            Ok(channel.into_connection(from, caller, lane, version)?)
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 
     fn hello(&self, caller: ShardIndex, to: HostId, lane: Lane) -> io::Result<Vec<u8>> {
+        let Self { identity: from, sector_bytes, .. } = *self;
         let hello =
-            Hello { from: self.identity, to, lane, sector_bytes: self.sector_bytes, caller };
+            Hello { from, to, lane, sector_bytes, caller, oldest_version: WIRE_VERSIONS.oldest };
         let body = postcard::to_stdvec(&hello).map_err(io::Error::other)?;
         let len = u8::try_from(body.len()).map_err(io::Error::other)?;
-        Ok([&MAGIC[..], &WIRE_VERSION.to_le_bytes(), &[len], &body].concat())
+        Ok([&MAGIC[..], &WIRE_VERSIONS.newest.to_le_bytes(), &[len], &body].concat())
     }
 
-    /// Reads nothing beyond the hello, which with TLS is a record of its own.
-    async fn read_hello(&self, channel: &mut Channel) -> Result<Hello, HandshakeError> {
+    /// Reads nothing beyond the hello, which with TLS is a record of its own. Also returns the wire
+    /// version to use.
+    async fn read_hello(&self, channel: &mut Channel) -> Result<(Hello, u16), HandshakeError> {
         let Some(tls) = &mut channel.tls else {
             return self.parse_hello(&mut channel.socket).await;
         };
@@ -151,26 +156,29 @@ impl Local {
     async fn parse_hello(
         &self,
         stream: &mut (impl AsyncRead + Unpin),
-    ) -> Result<Hello, HandshakeError> {
+    ) -> Result<(Hello, u16), HandshakeError> {
         let mut magic = [0; MAGIC.len()];
         stream.read_exact(&mut magic).await?;
         if magic != MAGIC {
             return Err(HandshakeError::Garbage);
         }
-        let version = stream.read_u16_le().await?;
-        if version != WIRE_VERSION {
-            return Err(HandshakeError::Version(version));
+        let newest = stream.read_u16_le().await?;
+        // The hello of release 0.2 has other fields.
+        if newest < WIRE_VERSIONS.oldest {
+            return Err(HandshakeError::Version(Versions { oldest: newest, newest }));
         }
         let mut body = vec![0; stream.read_u8().await?.into()];
         stream.read_exact(&mut body).await?;
         let hello: Hello = postcard::from_bytes(&body).map_err(|_| HandshakeError::Garbage)?;
+        let theirs = Versions { oldest: hello.oldest_version, newest };
+        let version = WIRE_VERSIONS.agree_with(theirs).ok_or(HandshakeError::Version(theirs))?;
         if hello.to != self.identity.host || hello.from.host == self.identity.host {
             return Err(HandshakeError::Misdirected { from: hello.from.host, to: hello.to });
         }
         if hello.sector_bytes != self.sector_bytes {
             return Err(HandshakeError::SectorSize(hello.sector_bytes));
         }
-        Ok(hello)
+        Ok((hello, version))
     }
 }
 
@@ -208,6 +216,7 @@ impl Channel {
         peer: Identity,
         caller: ShardIndex,
         lane: Lane,
+        version: u16,
     ) -> io::Result<Connection> {
         if lane == Lane::Fast {
             // Nothing can overtake what the kernel already has. So on a link that is slower than
@@ -215,7 +224,7 @@ impl Channel {
             SockRef::from(&self.socket).set_tcp_notsent_lowat(SEND_BYTES as u32)?;
         }
         let socket = mio::net::TcpStream::from_std(self.socket.into_std()?);
-        let mut connection = Connection::new(peer, caller, lane, socket, self.tls);
+        let mut connection = Connection::new(peer, caller, lane, version, socket, self.tls);
         connection.certificate = self.certificate.map(Box::new);
         Ok(connection)
     }

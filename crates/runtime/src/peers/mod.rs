@@ -255,7 +255,7 @@ impl<M: Payload> Peers<M> {
             tracing::warn!(peer = %peer.host, %error, "cannot watch a connection");
             return self.events.push_back(PeerEvent::Unreachable(peer.host));
         }
-        tracing::debug!(peer = %peer.host, ?lane, "connected");
+        tracing::debug!(peer = %peer.host, ?lane, wire = connection.version, "connected");
         let key = self.connections.insert(connection);
         self.links.entry((peer.host, lane)).or_default().attach(origin, key);
         let agenda = &mut self.agendas[lane as usize];

@@ -136,15 +136,16 @@ impl<M: Payload> Queue<M> {
         self.bytes += bytes;
     }
 
-    /// Writes what should go next to `out`, up to `limit` bytes.
-    pub fn write(&mut self, sizes: Sizes, limit: usize, out: &mut impl Output) {
+    /// Writes what should go next to `out`, up to `limit` bytes, in wire version `version`.
+    pub fn write(&mut self, sizes: Sizes, limit: usize, version: u16, out: &mut impl Output) {
         let mut written = 0;
         while let room @ 1.. = limit.saturating_sub(written + CHUNK_HEADER_BYTES)
             && let Some(class) = self.next_class(sizes)
         {
             let writer = &mut self.writers[class as usize];
-            if let Some(message) = self.waiting[class as usize][0].message.take() {
-                writer.start(message);
+            let unstarted = self.waiting[class as usize][0].message.take();
+            if let Some(message) = unstarted.or_else(|| writer.take_back_unless(version)) {
+                writer.start(message, version);
             }
             let len = writer.write_chunk(class, room, out);
             written += CHUNK_HEADER_BYTES + len;
@@ -184,13 +185,14 @@ mod tests {
     }
 
     impl Payload for Numbered {
-        fn split(self, head: &mut Vec<u8>) -> Bytes {
-            postcard::to_io(&(self.number, self.disk), head).unwrap();
+        fn split(self, version: u16, head: &mut Vec<u8>) -> Bytes {
+            postcard::to_io(&(version, self.number, self.disk), head).unwrap();
             self.data
         }
 
-        fn join(head: &[u8], data: Bytes) -> io::Result<Self> {
-            let (number, disk) = postcard::from_bytes(head).unwrap();
+        fn join(version: u16, head: &[u8], data: Bytes) -> io::Result<Self> {
+            let (sent_in, number, disk): (u16, _, _) = postcard::from_bytes(head).unwrap();
+            assert_eq!(sent_in, version);
             assert!(data.iter().all(|byte| *byte == number as u8));
             Ok(Self { number, disk, data })
         }
@@ -209,6 +211,7 @@ mod tests {
     struct Wire {
         queue: Queue<Numbered>,
         reader: Reader,
+        version: u16,
         pushed: usize,
     }
 
@@ -221,7 +224,7 @@ mod tests {
 
         fn send(&mut self, sizes: Sizes, limit: usize) -> Vec<Numbered> {
             let (mut bytes, mut arrived) = (Vec::new(), Vec::new());
-            self.queue.write(sizes, limit, &mut bytes);
+            self.queue.write(sizes, limit, self.version, &mut bytes);
             assert!(bytes.len() <= limit);
             self.reader.feed(&bytes, &mut |message| arrived.push(message)).unwrap();
             arrived
@@ -269,7 +272,7 @@ mod tests {
     }
 
     #[test]
-    fn everything_arrives_once_and_each_log_in_order_across_changes_of_connection() {
+    fn everything_arrives_once_and_each_log_in_order_across_changes_of_connection_and_version() {
         for seed in 0..20 {
             let (mut rng, mut wire) = (fastrand::Rng::with_seed(seed), Wire::default());
             let mut arrived = Vec::new();
@@ -282,7 +285,8 @@ mod tests {
                 arrived.extend(wire.send(sizes, rng.usize(..STEP)));
                 if rng.u8(..20) == 0 {
                     wire.queue.rewind();
-                    wire.reader = Reader::default();
+                    wire.version = rng.u16(..2);
+                    wire.reader = Reader::new(wire.version);
                 }
             }
             assert!(wire.queue.records.is_empty() && !wire.queue.is_midway());

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use mio::{Events, Poll};
 use socket2::{SockFilter, SockRef};
 use tandem_log::FlashId;
-use tandem_protocol::{Incarnation, WIRE_VERSION};
+use tandem_protocol::{Incarnation, WIRE_VERSIONS};
 use tandem_tls::{Authority, Credentials, Role};
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -336,17 +336,19 @@ fn nothing_is_taken_from_a_caller_that_is_not_what_it_should_be() {
 }
 
 #[test]
-fn a_caller_of_another_version_gets_no_answer() {
+fn a_caller_is_answered_only_if_it_shares_a_wire_version() {
     let (a, b) = (Node::new("a", None), Node::new("b", None));
-    let body = postcard::to_stdvec(&(a.identity, host("b"), Lane::Fast, 512_u64, 0_u8)).unwrap();
-    let is_answered = |version: u16| {
+    let is_answered = |oldest: u16, newest: u16| {
+        let fields = (a.identity, host("b"), Lane::Fast, 512_u64, 0_u8, oldest, "a later field");
+        let body = postcard::to_stdvec(&fields).unwrap();
         let mut caller = TcpStream::connect(b.address).unwrap();
-        let hello = [&b"TANDEM"[..], &version.to_le_bytes(), &[body.len() as u8], &body].concat();
+        let hello = [&b"TANDEM"[..], &newest.to_le_bytes(), &[body.len() as u8], &body].concat();
         caller.write_all(&hello).unwrap();
         caller.read(&mut [0]).is_ok_and(|len| len > 0)
     };
-    assert!(!is_answered(WIRE_VERSION - 1) && !is_answered(WIRE_VERSION + 1));
-    assert!(is_answered(WIRE_VERSION));
+    let (oldest, newest) = (WIRE_VERSIONS.oldest, WIRE_VERSIONS.newest);
+    assert!(!is_answered(0, oldest - 1) && !is_answered(newest + 1, newest + 2));
+    assert!(is_answered(0, oldest) && is_answered(newest, newest + 2));
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! Following a rolling upgrade, and ending it.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tandem_log::HostId;
+use tandem_protocol::Release;
+use tandem_registry::FormatSurvey;
+
+use super::Operator;
+use crate::Error;
+use crate::error::Result;
+
+/// How far an upgrade has come.
+#[derive(Clone, Debug, Serialize)]
+pub struct UpgradeView {
+    /// The format that hosts write.
+    pub format: u16,
+    /// The newest that every host can read.
+    pub readable_by_all: u16,
+    /// What the hosts ran when they last joined, oldest first. Retired hosts are left out.
+    pub releases: Vec<ReleaseInUse>,
+}
+
+/// The hosts that run one release.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReleaseInUse {
+    /// `None` for release 0.2, which did not say.
+    pub release: Option<Release>,
+    /// In order of their names.
+    pub hosts: Vec<HostId>,
+}
+
+impl ReleaseInUse {
+    fn newest_format(&self) -> u16 {
+        self.release.as_ref().map_or(0, |release| release.formats.newest)
+    }
+}
+
+impl UpgradeView {
+    fn new(FormatSurvey { format, fleet, .. }: &FormatSurvey) -> Self {
+        let mut by_release = BTreeMap::<_, Vec<_>>::new();
+        for (host, member) in fleet.iter().filter(|(_, it)| !it.record.is_retired()) {
+            by_release.entry(member.record.release.clone()).or_default().push(*host);
+        }
+        let releases =
+            by_release.into_iter().map(|(release, hosts)| ReleaseInUse { release, hosts });
+        let mut releases: Vec<_> = releases.collect();
+        releases.sort_by_key(ReleaseInUse::newest_format);
+        let readable_by_all = releases.first().map_or(*format, ReleaseInUse::newest_format);
+        Self { format: *format, readable_by_all, releases }
+    }
+
+    /// The hosts that cannot read a format which others can.
+    pub fn laggards(&self) -> Vec<HostId> {
+        let newest = self.releases.last().map_or(0, ReleaseInUse::newest_format);
+        let behind = self.releases.iter().filter(|it| it.newest_format() < newest);
+        behind.flat_map(|it| it.hosts.iter().copied()).collect()
+    }
+}
+
+impl Operator {
+    /// The cluster's format, and which release each host runs.
+    pub async fn upgrade_status(&self) -> Result<UpgradeView> {
+        self.with_retries(|| self.registry.cluster()).await?.era()?;
+        Ok(UpgradeView::new(&self.with_retries(|| self.registry.survey_format()).await?))
+    }
+
+    /// Lets hosts write the newest format, if every one of them can read it. From then on no host can
+    /// go back to a release that can't.
+    pub async fn commit_upgrade(&self) -> Result<UpgradeView> {
+        loop {
+            let seen = self.with_retries(|| self.registry.survey_format()).await?;
+            let view = UpgradeView::new(&seen);
+            let (to, laggards) = (view.readable_by_all, view.laggards());
+            if !laggards.is_empty() {
+                return Err(Error::NotAllUpgraded(laggards));
+            }
+            if to <= view.format {
+                return self.upgrade_status().await;
+            }
+            self.with_retries(|| self.registry.raise_format(to, &seen)).await?;
+        }
+    }
+}
