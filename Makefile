@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb sim storms full-size chaos power-cuts flood alerts migrations paths restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb packages sim storms full-size chaos power-cuts flood alerts migrations paths restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -47,6 +47,10 @@ reference: build-deps ## Generate docs/settings.md from the code
 
 deb: binaries ## Build the two Debian packages into target/debian
 	@packaging/build-deb $(TANDEM) $(LAB) target/debian
+
+packages: deps deb ## Install, upgrade, roll back and purge the packages on systemd containers, under running guests; needs root
+	@scripts/install-deps containers
+	packaging/test/run target/debian
 
 bench: deps build ## Measure Tandem beside the floor and its peers, and redraw docs/plots
 	scripts/bench $(LAB) $(BASELINE)
