@@ -23,6 +23,8 @@ const MAX_WINDOW: f64 = 256.0;
 /// times `JITTER`, plus `SCHEDULING` for delays on this host.
 const JITTER: f64 = 1.35;
 const SCHEDULING: Duration = Duration::from_micros(500);
+/// The most permits that go to keeping one request queued, however slow this host's flash is.
+const MOST_PERMITS_EACH: f64 = 4.0;
 /// Destage stops reading from the array when guests' reads take this multiple of the unqueued
 /// latency.
 const READS_MAY_TAKE: f64 = 1.25;
@@ -134,16 +136,19 @@ impl ArrayShare {
     }
 
     /// Adjusts the window from the latency of a write that the array charged as one operation. Call
-    /// it while the write's permit is still held.
-    pub fn wrote_in(&self, latency: Duration) {
+    /// it while the write's permit is still held. It had been for `gathering` when the write was sent.
+    pub fn wrote_in(&self, latency: Duration, gathering: Duration) {
         let state = &self.0;
         state.best_latency.set(Some(state.best_latency.get().map_or(latency, |b| b.min(latency))));
         let unqueued = state.unqueued_latency().unwrap_or(latency);
-        let speed = (unqueued.as_secs_f64() / latency.as_secs_f64().max(1e-9)).min(JITTER);
+        let seconds = latency.as_secs_f64().max(1e-9);
+        let speed = (unqueued.as_secs_f64() / seconds).min(JITTER);
         state.write_latency.add(latency);
 
         let window = state.window();
-        let queued = (1.0 + 7.0 * state.need.get().fraction()) / state.shards as f64;
+        // A request that is still gathering its data has a permit, but no place in the array's queue.
+        let permits_each = (1.0 + gathering.as_secs_f64() / seconds).min(MOST_PERMITS_EACH);
+        let queued = permits_each * (1.0 + 7.0 * state.need.get().fraction()) / state.shards as f64;
         let step = (window * speed + queued - window) / window / 2.0;
         // A window that is not being used has not been tested, and must not grow.
         if step < 0.0 || !state.waiting.borrow().is_empty() {
@@ -184,5 +189,27 @@ impl ArrayShare {
 
     pub fn window(&self) -> u32 {
         self.0.window() as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Where the window of a full host with a backlog settles, if writes queue for 16 ms.
+    fn settled_window(gathering: Duration) -> u32 {
+        let share = ArrayShare::new(1);
+        share.set_need(Fullness::FULL);
+        share.0.in_flight.set(u32::MAX);
+        share.0.waiting.borrow_mut().insert((0, 0), oneshot::channel().0);
+        share.wrote_in(Duration::from_millis(4), gathering);
+        (0..5000).for_each(|_| share.wrote_in(Duration::from_millis(20), gathering));
+        share.window()
+    }
+
+    #[test]
+    fn a_host_whose_flash_is_busy_keeps_as_many_writes_at_the_array_within_a_limit() {
+        let windows = [0, 40, 5000].map(|ms| settled_window(Duration::from_millis(ms)));
+        assert_eq!(windows, [11, 34, 45]);
     }
 }

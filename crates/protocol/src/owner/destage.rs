@@ -218,8 +218,10 @@ impl Owner {
         before: Seq,
         pass: &Pass,
     ) -> Option<()> {
+        let began = self.node.now();
         let write = async |range, kind, data| {
-            self.write_around_bad_sectors(Payload { range, kind, data }, before, pass).await
+            let (payload, gathering) = (Payload { range, kind, data }, self.node.now() - began);
+            self.write_around_bad_sectors(payload, before, gathering, pass).await
         };
         let parts = match plan {
             Plan::Zeros(kind) => return write(range, kind, Bytes::new()).await,
@@ -252,11 +254,12 @@ impl Owner {
         parts.iter().all(|part| part.data.is_some() || !part.is_dirty()).then_some(())
     }
 
-    /// Writes what was chosen at the commit point `before`.
+    /// Writes what was chosen at the commit point `before`, and took `gathering` to read.
     async fn write_around_bad_sectors(
         &self,
         payload: Payload,
         before: Seq,
+        gathering: Duration,
         pass: &Pass,
     ) -> Option<()> {
         let (mut next, mut later) = (Some(payload.range.clone()), Vec::new());
@@ -265,7 +268,7 @@ impl Owner {
             let asked = self.node.now();
             match self.attempt(payload.slice(part.clone()).to_request(false)).await {
                 Ok((_, token)) => {
-                    self.node.share.wrote_in(self.node.now() - asked);
+                    self.node.share.wrote_in(self.node.now() - asked, gathering);
                     pass.unflushed.borrow_mut().push(Written { range: part, before, token });
                 }
                 Err(Failure::Disconnected) => return None,

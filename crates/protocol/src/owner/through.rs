@@ -9,6 +9,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures_channel::oneshot;
 use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
@@ -63,7 +64,7 @@ impl Owner {
                 let timed = async {
                     let asked = self.node.now();
                     let stored = write.await;
-                    self.node.share.wrote_in(self.node.now() - asked);
+                    self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
                     stored
                 };
                 self.fenced().await;
