@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb packages sim storms full-size chaos power-cuts flood alerts migrations paths restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb packages sim storms full-size chaos power-cuts flood alerts migrations paths checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -86,6 +86,9 @@ migrations: deps ## Migrate real guests 100 times while daemons are killed; take
 
 paths: deps ## Fail the active one of two iSCSI portals twenty times under load, and time guests' waits
 	cargo test --locked --package tandem-e2e --test arrays -- --ignored --nocapture paths::
+
+checkpoints: deps ## Time a busy guest's writes while checkpoints are made, read and put on the array
+	cargo test --locked --package tandem-e2e --test checkpoints -- --ignored --nocapture
 
 restarts: deps ## Restart the source's daemon in 50 long migrations, and time guests' waits; takes SEED and QEMU=backports
 	cargo test --locked --package tandem-e2e --test guests -- --ignored --nocapture fifty_long_migrations

@@ -38,6 +38,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [failed-flash.md](failed-flash.md): a device that fails or hangs while its host lives, and why that is never final.
 - [damaged-flash.md](damaged-flash.md): whose a damaged segment is, when scattered damage counts against a device, and testing bad segments.
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
+- [resize.md](resize.md): moving the array journal when a disk grows, and why a change is a new epoch.
 - [checkpoints.md](checkpoints.md): holding a position in the log as an image, with no cost to a write.
 - [lazy-index.md](lazy-index.md): serving writes while the index loads, and why reads still wait for all of it.
 

@@ -4,7 +4,7 @@ use std::io;
 
 use tandem_log::Epoch;
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
-use tandem_protocol::{DiskSpec, Refusal, Token, Volume};
+use tandem_protocol::{DiskSpec, Growth, Refusal, Token, Volume};
 
 use crate::backend::{self, Backend};
 use crate::journal_area::{ForeignData, foreign_sectors};
@@ -99,8 +99,15 @@ impl ArrayAdmin {
         if !spec.has_journal() {
             return Err(AdminError::Refused(Refusal::NoJournal(spec.size_bytes).to_string()));
         }
-        let (fence, slots) = self.of(&spec.volume)?.peek(JournalSuperblock::slots(spec)).await?;
-        Ok(VolumeFacts::new(fence, &slots))
+        let backend = self.of(&spec.volume)?;
+        let (fence, slots) = backend.peek(JournalSuperblock::slots(spec)).await?;
+        Ok(VolumeFacts::new(fence, backend.inspect().await?.size_bytes, &slots))
+    }
+
+    /// Makes room on a volume for a disk of `size_bytes`, where the array lets Tandem do that, and
+    /// otherwise checks that there is room. It changes no data.
+    pub async fn grow(&self, volume: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
+        self.of(volume)?.grow(volume, size_bytes).await
     }
 
     /// Fences a volume against every lower token. A later fence is left as it is.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume, VolumeId};
+use tandem_protocol::{ArrayError, ArrayOp, Growth, OpId, Token, Volume, VolumeId};
 
 use crate::test_array::{Links, TestVolume};
 use crate::{AdminError, Adopted, BadUri, ClientOptions, VolumeInfo, iscsi};
@@ -54,6 +54,10 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// to put in that disk's entry. It changes none of the volume's data.
     async fn adopt(&self, journal: Range<u64>, allow_no_abort: bool)
     -> Result<Adopted, AdminError>;
+
+    /// Makes room for a disk of `size_bytes` on the volume of the entry, `from`, or checks that there is
+    /// room. It can be repeated, and does no harm if the disk never grows.
+    async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError>;
 
     /// Reads the journal's place without a fence. It also returns the offset of any other sector
     /// that this back end would overwrite, and that holds foreign data.

@@ -58,6 +58,12 @@ pub enum Call {
         volume: String,
         fault: VolumeFault,
     },
+    /// Makes the volume at least this large, if it has `identity`. Connections learn that at a fence.
+    Grow {
+        volume: String,
+        identity: Option<VolumeId>,
+        size_bytes: u64,
+    },
 }
 
 /// A way for one of the test array's volumes to misbehave, until it is healed or the array restarts.

@@ -69,6 +69,8 @@ pub trait Connection {
     fn needs(&self) -> Needs;
     /// Whether it has got through its handshake.
     fn is_established(&self) -> bool;
+    /// The disk has grown. `is_relayed` says whether a relay stands between it and its client.
+    fn grow(&mut self, _size_bytes: u64, _is_relayed: bool) {}
     /// It is about to be closed for good, which is not the same as the daemon's end.
     fn dismiss(&mut self) {}
     /// Makes sure that new requests cause an event. Returns false if some have come already.
@@ -77,7 +79,7 @@ pub trait Connection {
     }
 }
 
-/// The terms on which a connection was accepted. They last as long as it does.
+/// The terms on which a connection was accepted. They last as long as it does, but the disk may grow.
 #[derive(Debug)]
 pub struct Session {
     /// The connection's place in the table of endpoints.

@@ -55,6 +55,11 @@ pub enum Unproved {
     /// The volume lacks what this disk's owners left on it, or has what a later disk's owners left.
     #[error("its volume does not show that it is still this disk's, and may have another use now")]
     VolumeDisowned,
+    /// The disk may have grown, so that its guest has data where the entry has the journal.
+    #[error(
+        "it may have been resized in a change that no ledger has, so where its journal is cannot be known: give it to --discard, and add its volume again with the size that its guest last saw"
+    )]
+    JournalMoved,
     /// Another disk has its name or its volume.
     #[error(
         "disk {0} is in use with the same name or volume, and one of them must be given to --discard"

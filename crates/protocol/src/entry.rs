@@ -132,7 +132,7 @@ impl std::fmt::Debug for Volume {
     }
 }
 
-/// What the operator chose for a disk. Only the limit and the weight may change.
+/// What the operator chose for a disk. Its size, copies and policy change only between epochs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpec {
     /// Its identity.
@@ -160,6 +160,11 @@ impl DiskSpec {
     /// Version 0.2 allowed a disk to have no journal. No host acts on the entry of such a disk.
     pub fn has_journal(&self) -> bool {
         self.volume.journal_bytes > JOURNAL_SUPERBLOCK_BYTES
+    }
+
+    /// Where the array journal ends on the volume.
+    pub fn journal_end(&self) -> u64 {
+        self.size_bytes + self.volume.journal_bytes
     }
 
     /// The bytes of the volume that the array journal's ring takes.
@@ -256,6 +261,9 @@ pub struct Entry {
     /// The read cache that the last clean shutdown saved, which may be out of date.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved_cache: Option<SavedCache>,
+    /// Where the journal was before the disk grew. The next takeover zeroes that before it opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub old_journal: Option<Range<u64>>,
     /// The last checkpoint that was made.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<Checkpoint>,
@@ -303,6 +311,7 @@ impl Entry {
             journal_head: 0,
             stamp: Stamp::default(),
             saved_cache: None,
+            old_journal: None,
             checkpoint: None,
             log: LogVersion::default(),
             era: Era::default(),
@@ -331,7 +340,12 @@ impl Entry {
 
     /// Whether no epoch is open and the volume has everything.
     pub fn is_at_rest(&self) -> bool {
-        self.owner.is_none() && self.watermark >= self.committed
+        self.owner.is_none() && self.watermark >= self.committed && self.old_journal.is_none()
+    }
+
+    /// The size that guests are told. It has the new space only once that reads as zeros.
+    pub fn usable_bytes(&self) -> u64 {
+        self.old_journal.as_ref().map_or(self.spec.size_bytes, |old| old.start)
     }
 
     /// The saved cache, if nothing can have changed the disk's data since it was saved.
@@ -460,6 +474,7 @@ impl Entry {
             self.skip(SKIP_AFTER_LOSS_SECTORS);
         }
         self.saved_cache = None;
+        self.old_journal = None;
         self.pass_on_checkpoint();
         self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });
         self.set_write_set(write_set);

@@ -18,6 +18,7 @@
 
 mod boundary;
 mod calls;
+mod change;
 mod checkpoint;
 mod disk;
 mod doubt;
@@ -53,6 +54,7 @@ mod versions;
 mod write;
 
 pub use boundary::*;
+pub use change::{Change, Growth};
 pub use checkpoint::{Breakage, Checkpoint};
 pub use doubt::{Doubt, Floor, Unproved};
 pub use entry::*;

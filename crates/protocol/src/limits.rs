@@ -88,6 +88,15 @@ const _: () = {
     );
 };
 
+// Growing a disk.
+
+/// Moving the journal skips this many epochs. A registry that is restored may have the old size, and
+/// claims on that entry must not reach the new fence, even if many fail before they meet the array.
+/// A recovery also knows from such a fence that the disk may have grown.
+pub const EPOCHS_SKIPPED_BY_GROWTH: u64 = 64;
+/// How long a change of size, copies or policy may keep a guest waiting before it is given up.
+pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+
 // Drafts of large writes. A draft that is dropped too soon costs a resend, and never data.
 
 /// An owner has at most this much in drafts, and more in proportion to a long round trip.

@@ -117,6 +117,16 @@ pub enum Rule {
     SuperblockBeforeWritingPast,
     /// A read of a checkpoint counts only if the checkpoint is still held when it ends.
     CheckAfterReadingImage,
+    /// Before the journal moves, every record that it holds has its copies on flash, or is destaged.
+    EmptyJournalFirst,
+    /// The journal's old place is zeroed before a guest can read it.
+    ZeroOldJournal,
+    /// The superblock is at its new place, with a stamp, before the entry points there.
+    StampNewSuperblock,
+    /// A recovery opens no disk whose journal may have moved since its newest entry.
+    DoubtMovedJournal,
+    /// A host that finds no record of any fence on its volume reads the entry again before it writes.
+    ConfirmFirstFence,
 }
 
 #[cfg(feature = "sabotage")]

@@ -8,6 +8,7 @@ const LAYERS: [&[&str]; 4] = [
     // Types, and state machines that are told the time and return decisions.
     &[
         "boundary",
+        "change",
         "checkpoint",
         "doubt",
         "drain_rate",

@@ -108,17 +108,34 @@ pub enum Command {
         /// The disk
         name: String,
     },
-    /// Change a disk's limits
-    #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
+    /// Grow a disk, in use or not. A LUN must have been grown first, to 64M more than the new size
+    Resize {
+        /// The disk
+        name: String,
+        /// Its new size, as in 8G
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Change a disk's limits, copies, policy or portals, in use or not
+    #[command(group = clap::ArgGroup::new("changes").required(true).multiple(true))]
     Set {
         /// The disk
         name: String,
         /// The most writes a second, counting one for each started 32 KiB; 0 for no limit
-        #[arg(long, group = "limits", value_name = "IOPS")]
+        #[arg(long, group = "changes", value_name = "IOPS")]
         write_limit: Option<u32>,
         /// Its share of flash and of the array, against other disks on its host
-        #[arg(long, group = "limits", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+        #[arg(long, group = "changes", value_parser = clap::value_parser!(u32).range(1..=10_000))]
         weight: Option<u32>,
+        /// On how many hosts each write must be: 2 or 3
+        #[arg(long, group = "changes")]
+        copies: Option<usize>,
+        /// Whether writes are acknowledged from flash or from the array
+        #[arg(long, group = "changes", value_parser = policy_parser())]
+        policy: Option<Policy>,
+        /// A further path to the LUN, once for each, in place of all that it has. The URI's own stays
+        #[arg(long, group = "changes", value_name = "HOST:PORT")]
+        portal: Vec<String>,
     },
     /// Forget a detached disk, and leave its volume as a plain image
     Remove {
@@ -138,10 +155,13 @@ pub struct Choices {
     #[arg(long, default_value_t = 2)]
     copies: usize,
     /// Whether writes are acknowledged from flash or from the array
-    #[arg(long, default_value = "write-back")]
-    #[arg(value_parser = PossibleValuesParser::new(["write-back", "write-through"])
-        .try_map(|word| serde_json::from_value::<Policy>(word.into())))]
+    #[arg(long, default_value = "write-back", value_parser = policy_parser())]
     policy: Policy,
+}
+
+fn policy_parser() -> impl TypedValueParser<Value = Policy> {
+    let words = PossibleValuesParser::new(["write-back", "write-through"]);
+    words.try_map(|word| serde_json::from_value(word.into()))
 }
 
 #[derive(clap::Args)]
@@ -222,10 +242,21 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
         Command::Show { name } => {
             global.print(&look(global, async |it| it.show(&name).await)?, tables::disk)
         }
-        Command::Set { name, write_limit, weight } => {
+        Command::Resize { name, size } => {
+            print_spec(global, &act(global, MOVE_LIMIT, async |it| it.resize(&name, size).await)?)
+        }
+        Command::Set { name, write_limit, weight, copies, policy, portal } => {
             let write_limit = write_limit.map(|iops| Some(iops).filter(|iops| *iops > 0));
             let limits = Limits { write_limit, weight };
-            let spec = act(global, CHANGE_LIMIT, async |it| it.set_limits(&name, limits).await)?;
+            let spec = act(global, CHANGE_LIMIT, async |it| {
+                if !portal.is_empty() {
+                    it.set_portals(&name, &portal).await?;
+                }
+                if copies.is_some() || policy.is_some() {
+                    it.set_protection(&name, copies, policy).await?;
+                }
+                it.set_limits(&name, limits).await
+            })?;
             print_spec(global, &spec)
         }
         Command::Remove { name, keep_fence } => {

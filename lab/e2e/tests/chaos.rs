@@ -60,6 +60,8 @@ mod promises_hold_when {
         mirror_space_full
         full_journal
         write_through_policy
+        resized_alone
+        copies_and_policy_changed
         etcd_down
         etcd_deleted
         etcd_restored

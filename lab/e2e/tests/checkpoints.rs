@@ -1,7 +1,7 @@
 //! `disk checkpoint` on real processes, under a guest that is faster than the array.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
@@ -57,6 +57,7 @@ fn back_up(cluster: &Cluster, uri: &str) -> Result<Vec<u8>> {
 #[derive(Default)]
 struct Guest {
     acknowledged: AtomicU64,
+    longest_wait_us: AtomicU64,
 }
 
 impl Guest {
@@ -65,7 +66,9 @@ impl Guest {
         thread::scope(|scope| {
             let writer = scope.spawn(|| {
                 while !is_done.load(SeqCst) {
+                    let sent = Instant::now();
                     write(disk, self.acknowledged.load(SeqCst) + 1)?;
+                    self.longest_wait_us.fetch_max(sent.elapsed().as_micros() as u64, SeqCst);
                     self.acknowledged.fetch_add(1, SeqCst);
                     thread::sleep(Duration::from_micros(500));
                 }
@@ -184,5 +187,35 @@ fn a_checkpoint_that_is_forgotten_expires_and_the_disk_drains() -> Result<()> {
     write(&mut disk, 1)?;
     cluster.wait_for_disk("vm", "a clean disk", |view| view.dirty_bytes == Some(0))?;
     assert!(cluster.refusal(&["disk", "checkpoint", "vm", "--release"])?.contains("in time"));
+    Ok(())
+}
+
+/// Each round is followed by as long without a checkpoint, which shows the machine's own pauses.
+#[test]
+#[ignore = "it times requests: run `make checkpoints` on a quiet machine"]
+fn no_write_waits_over_ten_milliseconds_for_a_checkpoint() -> Result<()> {
+    let cluster = builder().array_iops(100).up()?;
+    let (mut disk, guest) = (open_disk(&cluster)?, Guest::default());
+    let take_longest = || Duration::from_micros(guest.longest_wait_us.swap(0, SeqCst));
+    let longest = guest.run_during(&mut disk, || {
+        guest.wait_for_writes(5000)?;
+        take_longest();
+        let round = |_| {
+            let (began, before) = (Instant::now(), guest.acknowledged.load(SeqCst));
+            moment_of(&back_up(&cluster, &checkpoint(&cluster, &[])?)?)?;
+            checkpoint(&cluster, &["--to-array"])?;
+            cluster.run(&["disk", "checkpoint", "vm", "--release"])?;
+            let (with, took) = (take_longest(), began.elapsed());
+            let writes = guest.acknowledged.load(SeqCst) - before;
+            thread::sleep(took);
+            let without = take_longest();
+            println!(
+                "{writes} writes in {took:.1?}: at most {with:.1?}, and {without:.1?} without"
+            );
+            Ok(with)
+        };
+        (0..5).map(round).collect::<Result<Vec<_>>>()
+    })?;
+    assert!(longest.iter().all(|it| *it <= Duration::from_millis(10)));
     Ok(())
 }

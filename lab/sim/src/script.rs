@@ -57,7 +57,7 @@ impl World {
 
     /// Reads a whole disk.
     pub fn read_back(&mut self, node: Node, disk: DiskId) -> Verdict {
-        let end = self.entry(disk).spec.size_bytes / SECTOR_BYTES;
+        let end = self.entry(disk).usable_bytes() / SECTOR_BYTES;
         (0..end)
             .step_by(READ_BACK_SECTORS as usize)
             .try_for_each(|first| self.read(node, disk, first..end.min(first + READ_BACK_SECTORS)))

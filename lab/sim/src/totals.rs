@@ -23,6 +23,10 @@ pub struct Totals {
     pub image_reads: u64,
     /// Times that a volume was checked against the checkpoint that it was said to hold.
     pub images_on_array: u64,
+    /// Changes of size, copies or policy that were carried out.
+    pub changes: u64,
+    /// Runs that ended early, because a recovery rightly could not tell a disk's size.
+    pub sizes_lost: u64,
     /// Losses that a host reported and the operator accepted.
     pub accepted_losses: u64,
     /// Write operations that the array charged.
@@ -54,6 +58,8 @@ impl Totals {
         self.steps += other.steps;
         self.requests += other.requests;
         self.barriers += other.barriers;
+        self.changes += other.changes;
+        self.sizes_lost += other.sizes_lost;
         self.image_reads += other.image_reads;
         self.images_on_array += other.images_on_array;
         self.accepted_losses += other.accepted_losses;
@@ -79,6 +85,8 @@ impl fmt::Display for Totals {
             ("barriers checked", self.barriers),
             ("checkpoint reads", self.image_reads),
             ("images on the array", self.images_on_array),
+            ("disks changed", self.changes),
+            ("sizes lost", self.sizes_lost),
             ("losses accepted", self.accepted_losses),
             ("entry changes", self.registry_swaps),
             ("faults injected", self.faults.values().sum()),

@@ -132,6 +132,11 @@ fn dispatch(array: &Array, connection: ConnectionId, call: Call, reply: Reply) {
         Call::Create { volume, size_bytes } => {
             administer(array, reply, move |store| store.create(&volume, size_bytes));
         }
+        Call::Grow { volume, identity, size_bytes } => {
+            administer(array, reply, move |store| {
+                store.volume(&volume)?.grow(identity, size_bytes)
+            });
+        }
         Call::Inspect { volume } => administer(array, reply, move |store| store.inspect(&volume)),
         Call::Peek { volume, offset, len } => {
             let volume = array.store.volume(&volume);

@@ -65,12 +65,7 @@ impl Volume {
     /// Raises the fence: on disk first, so that no restart lowers one that anybody has seen.
     pub(crate) fn fence(&self, claim: Claim, expected: Option<VolumeId>) -> Result<(), ArrayError> {
         let _fencing = self.fencing.lock();
-        if let Some(expected) = expected {
-            let found = self.identity()?;
-            if found != expected {
-                return Err(ArrayError::WrongVolume { expected, found });
-            }
-        }
+        self.check_identity(expected)?;
         match self.stored_fence()? {
             Some(fence) if claim.token < fence => return Err(ArrayError::Fenced),
             Some(fence) if claim.token == fence => {
@@ -78,7 +73,7 @@ impl Volume {
             }
             _ => {}
         }
-        // Opened anew, in case the operator has replaced or grown the file between two disks.
+        // Opened anew, in case the operator has replaced or grown the file.
         let (file, size_bytes) = self.open()?;
         fence_file::store(&self.fence_path(), claim.token).map_err(|error| self.failed(error))?;
         let tenure = Tenure { claim, file, size_bytes, syncs: Mutex::default() };
@@ -153,6 +148,27 @@ impl Volume {
         let size_bytes = size_bytes.max(old_bytes);
         file.set_len(size_bytes).and_then(|()| file.sync_all()).map_err(|e| self.failed(e))?;
         Ok(VolumeInfo { identity: self.identity()?, size_bytes, fence: fence.unwrap_or_default() })
+    }
+
+    /// Makes the file at least this large, durably.
+    pub(crate) fn grow(
+        &self,
+        expected: Option<VolumeId>,
+        size_bytes: u64,
+    ) -> Result<VolumeInfo, ArrayError> {
+        let fencing = self.fencing.lock();
+        self.check_identity(expected)?;
+        let (file, old_bytes) = self.open()?;
+        let grown = file.set_len(size_bytes.max(old_bytes)).and_then(|()| file.sync_all());
+        grown.map_err(|error| self.failed(error))?;
+        drop(fencing);
+        self.inspect()
+    }
+
+    fn check_identity(&self, expected: Option<VolumeId>) -> Result<(), ArrayError> {
+        let Some(expected) = expected else { return Ok(()) };
+        let found = self.identity()?;
+        (found == expected).then_some(()).ok_or(ArrayError::WrongVolume { expected, found })
     }
 
     /// Reads, whatever the fence is.

@@ -9,7 +9,7 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Doubt, Era, Witness};
+use tandem_protocol::{Change, Doubt, Era, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
@@ -91,6 +91,12 @@ impl HostClient {
     /// Has it take a disk that is attached to `from`, however long that takes.
     pub async fn take_from(&self, disk: &str, from: HostId) -> Result<Sockets, CallError> {
         self.call(Method::POST, &format!("/v1/disks/{disk}/take-from/{from}")).await
+    }
+
+    /// Has it change a disk's size, copies or policy, however long that takes.
+    pub async fn change(&self, disk: &str, change: &Change) -> Result<(), CallError> {
+        let (path, body) = (format!("/v1/changes/{disk}"), serde_json::json!(change).to_string());
+        self.send::<serde::de::IgnoredAny>(Method::POST, &path, body.into()).await.map(drop)
     }
 
     /// Has the host look for a removed disk's tombstone.

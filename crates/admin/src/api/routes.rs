@@ -13,7 +13,7 @@ use serde::Serialize;
 use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Command, Entry, Era, HostReport, Outcome, Refusal, Witness};
+use tandem_protocol::{Change, Command, Entry, Era, HostReport, Outcome, Refusal, Witness};
 use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{Handle, Stopped};
 use tandem_tls::{Credentials, Role};
@@ -96,6 +96,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(note_removal))
         .routes(routes!(log_command))
         .routes(routes!(command))
+        .routes(routes!(change))
         .routes(routes!(witness))
         .routes(routes!(take_from))
 }
@@ -300,6 +301,36 @@ async fn command(
     }
     let disk = entry.spec.id;
     daemon.carry_out(verb.command(disk, overrides), &name, disk).await
+}
+
+/// Have this host change a disk's size, copies or policy
+///
+/// `tandem disk resize` and `tandem disk set` send this to the disk's owner or, if it needs none, to any
+/// host. The body is for the same version of `tandem` only. It can be repeated.
+#[utoipa::path(
+    post,
+    path = "/v1/changes/{name}",
+    params(("name" = String, Path, description = "The disk.")),
+    request_body(content = Object, description = "The change."),
+    responses(
+        (status = OK, description = "It is done.", body = Done),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
+        (status = CONFLICT, description = "The disk's state forbids it, or another host must be asked.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn change(
+    State(daemon): State<Arc<Daemon>>,
+    Path(name): Path<String>,
+    body: axum::body::Bytes,
+) -> Answer<Response> {
+    let bad =
+        |cause| Problem::new(ProblemCode::Conflict, format!("the change cannot be read: {cause}"));
+    let change: Change = serde_json::from_slice(&body).map_err(bad)?;
+    let disk = daemon.entry_of(&name).await?.spec.id;
+    tracing::info!(disk = name, ?change, "an operator changes a disk");
+    daemon.carry_out(Command::Change(disk, change.into()), &name, disk).await
 }
 
 /// Whether this host hears another, and what it could do for that host's disks

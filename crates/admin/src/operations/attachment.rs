@@ -58,7 +58,7 @@ impl Operator {
             .await
     }
 
-    async fn is_live(&self, host: HostId) -> Result<bool> {
+    pub(super) async fn is_live(&self, host: HostId) -> Result<bool> {
         let fleet = self.with_retries(|| self.registry.fleet()).await?;
         Ok(fleet.get(&host).is_some_and(|member| member.live))
     }

@@ -68,9 +68,7 @@ impl NewDisk {
         {
             return Err(Error::BadName(self.name.clone()));
         }
-        if !(2..=3).contains(&self.copies) {
-            return Err(Error::BadCopies(self.copies));
-        }
+        check_copies(self.copies)?;
         size_bytes.map_or(Ok(()), check_size)
     }
 
@@ -118,7 +116,11 @@ impl NewDisk {
     }
 }
 
-fn check_size(bytes: u64) -> Result<()> {
+pub(super) fn check_copies(copies: usize) -> Result<()> {
+    if (2..=3).contains(&copies) { Ok(()) } else { Err(Error::BadCopies(copies)) }
+}
+
+pub(super) fn check_size(bytes: u64) -> Result<()> {
     let valid = (1..=MAX_SIZE_BYTES).contains(&bytes) && bytes.is_multiple_of(SECTOR_BYTES);
     if valid { Ok(()) } else { Err(Error::BadSize(bytes)) }
 }

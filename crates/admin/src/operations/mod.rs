@@ -3,6 +3,7 @@
 
 mod attachment;
 mod catalog;
+mod change;
 mod checkpoint;
 mod failover;
 mod keys;

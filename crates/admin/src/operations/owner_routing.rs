@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 use super::{Operator, POLL, Progress};
 use crate::Error;
-use crate::api::{CallError, Overrides, ProblemCode, Verb};
+use crate::api::{CallError, HostClient, Overrides, ProblemCode, Verb};
 use crate::error::Result;
 use crate::units::format_size;
 use crate::view::{DiskView, State};
@@ -94,19 +94,32 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<T> {
+        let for_the_owner = matches!(verb, Verb::Drain | Verb::Detach);
+        let call = async |client: &HostClient| client.command(name, verb, overrides).await;
+        self.retry_call(host, name, for_the_owner, call).await
+    }
+
+    /// The same for any request about a disk.
+    pub(super) async fn retry_call<T>(
+        &self,
+        host: HostId,
+        name: &str,
+        for_the_owner: bool,
+        call: impl AsyncFn(&HostClient) -> std::result::Result<T, CallError>,
+    ) -> Result<T> {
         let client = self.client(host).await?;
         self.with_retries(|| self.registry.cluster()).await?.era()?;
         self.note(format!("{host} has not answered"));
         loop {
             let error = tokio::select! {
-                answer = client.command(name, verb, overrides) => match answer {
+                answer = call(&client) => match answer {
                     Ok(answer) => return Ok(answer),
                     Err(error) => error,
                 },
                 never = self.narrate(name, Some(host)) => match never {},
             };
             match error {
-                CallError::Answered(problem) if !may_pass(problem.code, verb) => {
+                CallError::Answered(problem) if !may_pass(problem.code, for_the_owner) => {
                     return Err(Error::Refused { host, problem });
                 }
                 CallError::Answered(problem) => self.note(format!("{host}: {}", problem.message)),
@@ -144,8 +157,7 @@ impl Operator {
 }
 
 /// Whether a refusal only means that the host and the entry are out of step for a moment.
-fn may_pass(code: ProblemCode, verb: Verb) -> bool {
-    let for_the_owner = matches!(verb, Verb::Drain | Verb::Detach);
+fn may_pass(code: ProblemCode, for_the_owner: bool) -> bool {
     match code {
         ProblemCode::Unavailable | ProblemCode::NotOwner => true,
         ProblemCode::NotAttached => for_the_owner,

@@ -3,6 +3,9 @@
 //! Some targets forget their reservations when they restart. A stale owner would then find a LUN
 //! with no keys, and take it. So whoever takes the reservation also reads this sector and then
 //! writes it, both under that reservation.
+//!
+//! The sector moves when the disk grows, and its old place becomes the guest's. So a host that finds
+//! no copy writes none until it has read the disk's entry again.
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use tandem_log::SECTOR_BYTES;
@@ -28,13 +31,18 @@ pub(super) async fn read(session: &Session, offset: u64) -> Result<Option<Key>, 
     Ok((sector == encode(key)).then_some(key))
 }
 
-/// Raises the mark to `own`, which holds the reservation.
-pub(super) async fn raise(session: &Session, offset: u64, own: Key) -> Result<(), Fault> {
+/// Raises the mark to `own`, which holds the reservation. Returns whether there was one to raise.
+pub(super) async fn raise(session: &Session, offset: u64, own: Key) -> Result<bool, Fault> {
     match read(session, offset).await? {
         Some(key) if key > own => Err(Fault::Fenced),
         Some(key) if key == own => Err(Fault::TokenUsed),
-        _ => session.run(&Command::write(offset, encode(own).into(), true)).await.map(drop),
+        Some(_) => session.run(&write(offset, own)).await.map(|_| true),
+        None => Ok(false),
     }
+}
+
+pub(super) fn write(offset: u64, own: Key) -> Command {
+    Command::write(offset, encode(own).into(), true)
 }
 
 fn encode(key: Key) -> Vec<u8> {

@@ -23,7 +23,7 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, Token};
+use tandem_protocol::{ArrayError, ArrayOp, Growth, Token, Volume};
 
 use self::reservation::Key;
 use self::tenure::Tenure;
@@ -69,6 +69,10 @@ impl Backend for Lun {
         probe::adopt(self.clone(), journal, allow_no_abort).await
     }
 
+    async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
+        probe::grow(self.clone(), from.clone(), size_bytes).await
+    }
+
     async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
         probe::read_spare(self.clone(), journal).await
     }
@@ -93,11 +97,14 @@ impl Login for Lun {
     type Tenure = Tenure;
 
     async fn begin(&self, token: Token) -> Result<Tenure, ArrayError> {
-        let begin = async { Tenure::begin(self, Key::of(token)?).await };
+        let begin = async { Tenure::take(self, Key::of(token)?).await };
         begin.await.map_err(|fault| fault.to_array_error(self))
     }
 
     async fn apply(&self, tenure: &Tenure, request: ArrayOp) -> Result<Bytes, ArrayError> {
+        if matches!(request, ArrayOp::Fence) && tenure.lacks_mark() {
+            return Err(ArrayError::FirstFence);
+        }
         wire::check_range(&request, tenure.limits.size_bytes)?;
         tenure.apply(request).await.map_err(|fault| fault.to_array_error(self))
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tandem_log::{Epoch, SECTOR_BYTES};
-use tandem_protocol::{Token, Volume};
+use tandem_protocol::{Growth, JOURNAL_BYTES, Token, Volume};
 use tokio::task::{LocalSet, spawn_blocking};
 
 use super::initiator::{self, login, login_and_take};
@@ -119,6 +119,36 @@ pub(super) async fn give_back(lun: Lun, epoch: Epoch) -> Result<(), AdminError> 
     .await
 }
 
+/// Lays a larger disk out on a LUN that has grown. It writes nothing.
+pub(super) async fn grow(
+    mut lun: Lun,
+    from: Volume,
+    size_bytes: u64,
+) -> Result<Growth, AdminError> {
+    let lun_bytes = inspect(lun.clone()).await?.size_bytes;
+    let mut journal = size_bytes..size_bytes + JOURNAL_BYTES;
+    if journal.end > lun_bytes {
+        return Err(AdminError::Refused(format!(
+            "the LUN has {lun_bytes} bytes, and the disk and its journal would need {}: grow the LUN \
+             on the SAN first",
+            journal.end
+        )));
+    }
+    let moves_journal_until = Some(place_mark(&mut lun, &mut journal, lun_bytes) + SECTOR_BYTES);
+    let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
+    let volume = Volume { uri, journal_bytes, ..from.clone() };
+    Ok(Growth { size_bytes, from, volume, moves_journal_until })
+}
+
+/// Puts the mark after the journal, and returns its offset.
+fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
+    if journal.end >= lun_bytes {
+        journal.end -= MARK_ROOM_BYTES;
+    }
+    lun.mark_sector = Some(journal.end / SECTOR_BYTES);
+    journal.end
+}
+
 async fn examine(
     mut lun: Lun,
     mut journal: Range<u64>,
@@ -128,11 +158,7 @@ async fn examine(
     initiator::check_paths(&lun).await?;
     let session = login(&lun).await?;
     let lun_bytes = Limits::read(&session).await?.size_bytes;
-    if journal.end >= lun_bytes {
-        journal.end -= MARK_ROOM_BYTES;
-    }
-    let mark_offset = journal.end;
-    lun.mark_sector = Some(mark_offset / SECTOR_BYTES);
+    let mark_offset = place_mark(&mut lun, &mut journal, lun_bytes);
 
     let aborts = try_fencing(&lun).await?;
     lun.abort = aborts;

@@ -34,6 +34,8 @@ pub(crate) struct Tenure {
     pub(super) limits: Limits,
     identity: Option<VolumeId>,
     key: Key,
+    /// Where the mark belongs, while the LUN has none.
+    missing_mark: Cell<Option<u64>>,
     classes: [Semaphore; RequestClass::COUNT],
     confirming: Cell<bool>,
     /// When the reservation was last seen to be ours.
@@ -80,8 +82,14 @@ impl Limits {
 }
 
 impl Tenure {
-    /// Logs in, and raises the fence to `key`.
+    /// Logs in, and raises the fence to `key`, for a caller that has just read the disk's entry.
     pub(super) async fn begin(lun: &Lun, key: Key) -> Result<Self, Fault> {
+        let tenure = Self::take(lun, key).await?;
+        tenure.write_first_mark().await.map(|()| tenure)
+    }
+
+    /// The same for a host. If the LUN has no mark, that is written before the next operation.
+    pub(super) async fn take(lun: &Lun, key: Key) -> Result<Self, Fault> {
         let session = initiator::login_and_take(lun, key).await?;
         let limits = Limits::read(&session).await?;
         let classes = [(); RequestClass::COUNT].map(|()| Semaphore::new(CLASS_DEPTH));
@@ -92,6 +100,7 @@ impl Tenure {
             limits,
             identity,
             key,
+            missing_mark: Cell::default(),
             classes,
             confirming,
             confirmed_at: Instant::now().into(),
@@ -106,14 +115,28 @@ impl Tenure {
             // A target whose queue is full of slow commands is silent too, and would be on any path.
             tenure.session.be_patient_for(2 * started.elapsed());
             // If it was preempted meanwhile, that is the better reason.
-            tenure.confirm().await.and(raised)?;
+            let was_there = tenure.confirm().await.and(raised)?;
+            tenure.missing_mark.set((!was_there).then_some(offset));
         }
         Ok(tenure)
+    }
+
+    pub(super) fn lacks_mark(&self) -> bool {
+        self.missing_mark.get().is_some()
+    }
+
+    async fn write_first_mark(&self) -> Result<(), Fault> {
+        if let Some(offset) = self.missing_mark.get() {
+            self.run(&mark::write(offset, self.key)).await?;
+            self.missing_mark.set(None);
+        }
+        Ok(())
     }
 
     /// Carries out an operation whose range has been checked.
     pub(super) async fn apply(&self, op: ArrayOp) -> Result<Bytes, Fault> {
         let _turn = self.classes[RequestClass::of(&op) as usize].acquire().await;
+        self.write_first_mark().await?;
         let mut read = Bytes::new();
         match op {
             ArrayOp::Write { offset, data, durable } => {

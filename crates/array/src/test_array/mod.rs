@@ -12,7 +12,9 @@ use std::{fmt, io};
 use async_trait::async_trait;
 use bytes::Bytes;
 use tandem_log::Epoch;
-use tandem_protocol::{ArrayError, ArrayOp, MAX_ARRAY_BYTES, OpId, Token, Volume, VolumeId};
+use tandem_protocol::{
+    ArrayError, ArrayOp, Growth, MAX_ARRAY_BYTES, OpId, Token, Volume, VolumeId,
+};
 
 use self::dial::dial;
 use self::link::ArrayConnection;
@@ -105,6 +107,14 @@ impl Backend for TestVolume {
         let (uri, identity) = (self.to_stored(), self.identity.clone());
         let volume = Volume { uri, identity, journal_bytes: journal.end - journal.start };
         Ok(Adopted { volume, fence_epoch: self.inspect().await?.fence.epoch, warnings: Vec::new() })
+    }
+
+    async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
+        let end = size_bytes + from.journal_bytes;
+        let (volume, identity) = (self.name.clone(), self.identity.clone());
+        self.array.volume_call(Call::Grow { volume, identity, size_bytes: end }).await?;
+        let (from, volume) = (from.clone(), from.clone());
+        Ok(Growth { size_bytes, from, volume, moves_journal_until: Some(end) })
     }
 
     async fn read_spare(&self, journal: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {

@@ -104,7 +104,10 @@ impl Host {
     }
 
     pub fn fence(&mut self, token: Token) {
-        self.run(token, ArrayOp::Fence).unwrap();
+        match self.run(token, ArrayOp::Fence) {
+            Err(ArrayError::FirstFence) => self.run(token, ArrayOp::Probe).unwrap(),
+            fenced => fenced.unwrap(),
+        };
     }
 
     pub fn read(&mut self, token: Token, offset: u64, len: u64) -> Bytes {

@@ -89,7 +89,7 @@ impl Frontends {
         let process = (protocol == Protocol::Nbd).then(|| process::behind(&*socket).ok()).flatten();
         let key = self.endpoints.vacant_key();
         let (registry, token) = (Rc::clone(&self.registry), self.token(key));
-        let (connection, _relayed): (Box<dyn Connection>, _) = match protocol {
+        let (connection, relayed): (Box<dyn Connection>, _) = match protocol {
             Protocol::Nbd => (Box::new(nbd::Server::accept(socket, registry, token)?), None),
             Protocol::VhostUser => {
                 let (mut socket, relayed) = match self.interpose_relay(&export, &socket)? {
@@ -107,7 +107,7 @@ impl Frontends {
         offer.clients.push(key);
         process.into_iter().for_each(|it| offer.absentees.has_returned(it));
         self.recount.insert(disk);
-        self.insert(Role::Client(Client { protocol, connection, session, process, _relayed }));
+        self.insert(Role::Client(Client { protocol, connection, session, process, relayed }));
         Ok(())
     }
 

@@ -80,7 +80,7 @@ impl Frontends {
             connection,
             session,
             process: None,
-            _relayed: None,
+            relayed: None,
         }));
         Ok(())
     }

@@ -77,6 +77,11 @@ impl Frontends {
         }
         self.with_directory(|this, dir| {
             listener::create_directory(&dir.path)?;
+            // An entry that has gone back in time may have a smaller size than the guest was told.
+            let same = |it: &&Export| (it.disk, it.generation) == (export.disk, export.generation);
+            let sizes = dir.log.exports().filter(same).map(|it| it.size_bytes);
+            let export =
+                &Export { size_bytes: sizes.fold(export.size_bytes, u64::max), ..export.clone() };
             let noted = dir.log.note(export, Tick::now());
             // A removed disk of the same name has the fixed addresses, and a record to clear away.
             dir.supersede_namesakes(export);
@@ -84,10 +89,23 @@ impl Frontends {
             let listening =
                 this.open(dir, export).and_then(|()| this.listen(dir, export.disk, Scope::Fixed));
             dir.store.discard_inherited(export.disk);
+            this.grow_clients(export);
             this.recount.insert(export.disk);
             this.close_expired(dir, Instant::now());
             listening.and(noted)
         })
+    }
+
+    /// NBD cannot tell a client of a new size, but one that has learnt it otherwise may use it.
+    fn grow_clients(&mut self, export: &Export) {
+        for key in self.offers[&export.disk].clients.clone() {
+            let client = self.client(key).expect("an offer lists only clients");
+            let told = &mut client.session.export;
+            if told.generation == export.generation && told.size_bytes < export.size_bytes {
+                told.size_bytes = export.size_bytes;
+                client.connection.grow(export.size_bytes, client.relayed.is_some());
+            }
+        }
     }
 
     /// Declares every attachment of a disk over. Its sockets go at once, unless a guest is

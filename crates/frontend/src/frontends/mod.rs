@@ -76,7 +76,7 @@ struct Client {
     process: Option<Process>,
     /// A vhost-user client's own socket, which the relay serves. With this copy, the relay's is not
     /// the last, and its closing is the business of the address's closer.
-    _relayed: Option<Guarded<UnixStream>>,
+    relayed: Option<Guarded<UnixStream>>,
 }
 
 impl Client {

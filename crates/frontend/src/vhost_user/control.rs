@@ -59,6 +59,11 @@ impl Control {
         relay::dismiss(&self.socket);
     }
 
+    /// Has the relay tell the VMM that the disk has grown.
+    pub fn announce_size(&self, size_bytes: u64) {
+        relay::announce_size(&self.socket, size_bytes);
+    }
+
     /// Whether the VMM is waiting for the requests in flight to finish.
     pub fn is_stopping(&self) -> bool {
         self.front == Front::Stop

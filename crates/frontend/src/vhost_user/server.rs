@@ -95,6 +95,13 @@ impl Connection for Server {
         !self.device.slots.is_empty()
     }
 
+    fn grow(&mut self, size_bytes: u64, is_relayed: bool) {
+        self.device.export.size_bytes = size_bytes;
+        if is_relayed {
+            self.control.announce_size(size_bytes);
+        }
+    }
+
     fn dismiss(&mut self) {
         self.control.dismiss();
     }

@@ -96,4 +96,9 @@ pub enum ArrayError {
     /// one token, so the registry has given out an epoch twice.
     #[error("another connection has used this token")]
     TokenUsed,
+    /// A fence found no record of any earlier one, and has written none. The volume may be new, or may
+    /// have forgotten its fence after the disk grew and the record moved. Any further request under
+    /// the token says that the registry has since shown it to be the newest, and completes the fence.
+    #[error("the volume has no record of a fence")]
+    FirstFence,
 }

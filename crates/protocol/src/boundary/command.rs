@@ -5,7 +5,9 @@ use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
 use crate::recovery::HostLedger;
-use crate::{Breakage, Doubt, Era, FlashState, Generation, Policy, Slowdown, Stamp, Timings};
+use crate::{
+    Breakage, Change, Doubt, Era, FlashState, Generation, Policy, Slowdown, Stamp, Timings,
+};
 
 /// Chosen by the driver, and unique among its unanswered commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,6 +41,9 @@ pub enum Command {
     Checkpoint { disk: DiskId, keep_for_seconds: u64, to_array: bool },
     /// For the owner: let the checkpoint go. It is refused if that had broken, and is gone all the same.
     ReleaseCheckpoint(DiskId),
+    /// For the owner or, if the disk needs none, any host. Done when the entry has the change and,
+    /// if the disk is attached here, it is served again.
+    Change(DiskId, Box<Change>),
     /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
     NoteRemoval(DiskId),
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
@@ -71,6 +76,7 @@ impl Command {
             | Self::NoteRemoval(disk)
             | Self::Checkpoint { disk, .. }
             | Self::ReleaseCheckpoint(disk)
+            | Self::Change(disk, _)
             | Self::Detach { disk, .. } => Some(*disk),
             Self::ProbeReplicas
             | Self::Witness(_)
@@ -167,6 +173,18 @@ pub enum Refusal {
     /// Somebody released the checkpoint while this command waited.
     #[error("the checkpoint was released meanwhile: make another")]
     CheckpointReleased,
+    /// A disk only grows.
+    #[error("the disk has {0} bytes, and cannot shrink: copy its data to a smaller disk instead")]
+    Shrink(u64),
+    /// The new superblock would overlap the old.
+    #[error("the disk cannot grow by so little: choose a size that is at least 2M larger")]
+    TooLittleGrowth,
+    /// Another command has changed the disk's volume since this one looked at it.
+    #[error("another command changed the disk meanwhile: repeat this one")]
+    ChangedMeanwhile,
+    /// The array failed, or kept waiting, a request that the change needs.
+    #[error("the disk is as it was, because {0}: mend that, and repeat the command")]
+    NotChanged(String),
     /// Waiting will not bring the data back.
     #[error("acknowledged data is lost ({0}): attach with --accept-loss to open what is left")]
     DataLost(String),

@@ -186,6 +186,7 @@ pub enum Action {
     /// Stop reporting it.
     Unwatch(DiskId),
     /// Offer an attachment to guests. The addresses of earlier ones keep their own generation.
+    /// It comes again when the disk has grown. An attachment never shrinks, whatever size it names.
     /// If the generation is a checkpoint's, offer that over NBD, read-only, beside the attachment.
     Export(Export),
     /// No attachment of this disk is here any more. Guests that remain may be kept, to get errors.

@@ -30,11 +30,15 @@ fn needs_owner(entry: &Entry) -> bool {
 impl Disk {
     /// Whether the disk needs an owner, while its attached host and its last taker are both absent.
     pub(super) fn is_orphan(&self) -> bool {
+        self.entry().is_some_and(|entry| needs_owner(&entry)) && self.is_unattended()
+    }
+
+    /// Whether no other host that runs has the disk's attachment or its newest claim.
+    pub(super) fn is_unattended(&self) -> bool {
         let Some(entry) = self.entry() else { return false };
         let fleet = self.node.fleet.borrow();
         let absent = |host| fleet.is_absent(host, self.node.now());
-        needs_owner(&entry)
-            && entry.attachment.is_none_or(|attachment| absent(attachment.host))
+        entry.attachment.is_none_or(|attachment| absent(attachment.host))
             && entry.taker.is_none_or(|taker| taker == self.node.me.host || absent(taker))
     }
 

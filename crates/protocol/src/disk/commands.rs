@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use tandem_log::{DiskId, HostId};
 
-use super::{Disk, checkpoints};
+use super::{Disk, change, checkpoints};
 use crate::fullness::Fullness;
 use crate::node::{Node, Stage};
 use crate::owner::Owner;
@@ -39,6 +39,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         | Command::Drain(disk)
         | Command::Checkpoint { disk, .. }
         | Command::ReleaseCheckpoint(disk)
+        | Command::Change(disk, _)
         | Command::Detach { disk, .. } => disk,
     };
     node.reached(Stage::Running).await;
@@ -71,6 +72,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
                 .await
                 .map(Outcome::Exported);
         }
+        Command::Change(_, change) => change::make(&disk, *change).await,
         Command::ReleaseCheckpoint(_) => checkpoints::release(&disk).await,
         Command::FinishMigration(_) => finish_migration(&disk).await,
         Command::AbortMigration(_) => {

@@ -42,7 +42,7 @@ impl Disk {
         }
         let Some(entry) = self.entry() else { return answer(Err(GuestError::Moved)) };
         let Some(range) = sectors(&request.op, entry.spec.size_bytes) else {
-            return answer(Err(GuestError::Invalid));
+            return self.refuse_range(request, doubt);
         };
         let is_read = matches!(request.op, GuestOp::Read { .. });
         let stamped = |right: &Attachment| {
@@ -84,6 +84,23 @@ impl Disk {
         } else {
             answer(Err(GuestError::Moved));
         }
+    }
+
+    /// A guest that knows of a larger size than the entry's may be right, if the registry has gone back
+    /// in time. Only a claim that serves has shown that it has not.
+    #[cold]
+    fn refuse_range(&self, request: GuestRequest, doubt: Option<InDoubt>) {
+        let is_well_formed = sectors(&request.op, u64::MAX).is_some();
+        let entry = self.entry().expect("the request was measured against it");
+        let mut rights = self.attached().into_iter().chain(self.incoming());
+        let is_rightful = rights.any(|right| right.generation == request.generation)
+            || request.generation > entry.generation && !request.generation.is_checkpoint();
+        let error = match is_well_formed {
+            true if is_rightful && self.serving().is_none() => return self.hold(request, doubt),
+            true if !is_rightful => GuestError::Moved,
+            _ => GuestError::Invalid,
+        };
+        self.node.act(Action::Answer { id: request.id, result: Err(error) });
     }
 
     /// Keeps a request until this host owns the disk.
@@ -149,10 +166,17 @@ impl Disk {
         let entry = self.entry().filter(|entry| entry.attachment.is_some());
         let Some(entry) = entry else { return self.withdraw() };
         let Some(right) = self.attached().or(self.incoming()) else { return };
-        if self.export.borrow().as_ref().is_some_and(|it| it.generation == right.generation) {
+        let size_bytes = entry.usable_bytes();
+        if let Some(export) = &mut *self.export.borrow_mut()
+            && export.generation == right.generation
+        {
+            if export.size_bytes < size_bytes {
+                export.size_bytes = size_bytes;
+                self.node.act(Action::Export(export.clone()));
+            }
             return;
         }
-        let DiskSpec { name, size_bytes, .. } = entry.spec.clone();
+        let name = entry.spec.name.clone();
         for other in self.node.disks.borrow().values().filter(|other| other.id != self.id) {
             if other.export.borrow().as_ref().is_some_and(|export| export.name == name) {
                 other.withdraw();

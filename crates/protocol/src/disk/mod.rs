@@ -1,6 +1,7 @@
 //! A disk as one host knows it: its entry, and whatever role that gives this host.
 
 mod caretaker;
+mod change;
 mod checkpoints;
 mod clients;
 mod commands;
@@ -25,7 +26,7 @@ use crate::holder::{Drafts, ReadWindows};
 use crate::node::Node;
 use crate::owner::{Image, Owner, Phase};
 use crate::takeover::{ClaimRate, LastCommit};
-use crate::task::Signal;
+use crate::task::{Signal, Window};
 use crate::write::admission::InDoubt;
 use crate::*;
 
@@ -47,6 +48,8 @@ pub struct Disk {
     pub claim: RefCell<Option<Rc<Owner>>>,
     /// The checkpoint that the claim obeys.
     pub image: RefCell<Option<Rc<Image>>>,
+    /// Lets one change of size, copies or policy go on at a time.
+    pub changes: Window,
     pub claim_rate: RefCell<ClaimRate>,
     pub last_commit: LastCommit,
     /// A claim of this host that the array has shown to be behind, and how.
@@ -108,6 +111,7 @@ impl Disk {
             read_windows: ReadWindows::new(&node.batches.borrow().large_read_window),
             claim: RefCell::default(),
             image: RefCell::default(),
+            changes: Window::new(1),
             claim_rate: RefCell::default(),
             last_commit: LastCommit::default(),
             outdated_claim: RefCell::default(),

@@ -70,7 +70,8 @@ pub(super) enum Failure {
 pub(super) struct MediumError;
 
 pub struct Connection {
-    volume: Arc<Volume>,
+    /// As the entry had it at the last login. Its paths may have changed since.
+    volume: RefCell<Arc<Volume>>,
     number: Cell<u64>,
     /// The fence is in place, and the superblock has shown that the volume can be used.
     fenced: Cell<bool>,
@@ -88,7 +89,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(volume: &Volume, deadline: Duration) -> Self {
         let (number, fenced, checking, changed, fence_error, errors, timings) = Default::default();
-        let (volume, deadline) = (Arc::new(volume.clone()), Deadline::new(deadline).into());
+        let (volume, deadline) = (Arc::new(volume.clone()).into(), Deadline::new(deadline).into());
         let misses = Misses::default();
         Self {
             volume,
@@ -150,10 +151,11 @@ impl Owner {
         let mut backoff = Backoff::default();
         loop {
             self.node.counters.borrow_mut().array_logins += 1;
-            match self.send_with_deadline(self.token(), ArrayOp::Fence).await {
+            match self.fence().await {
                 Ok(_) => {
                     array.fence_error.take();
                     self.prepare_connection().await;
+                    self.follow_portals();
                     let since = self.node.now();
                     array.changed.until(|| !array.fenced.get()).await;
                     // A login that works proves little: the next command may break it again.
@@ -188,7 +190,22 @@ impl Owner {
                 array.number.set(array.number.get() + 1);
             }
             self.back_off(&mut backoff).await;
+            array.volume.replace(Arc::new(self.entry().spec.volume.clone()));
         }
+    }
+
+    async fn fence(&self) -> Result<Bytes, ArrayError> {
+        let fenced = self.send_with_deadline(self.token(), ArrayOp::Fence).await;
+        if fenced != Err(ArrayError::FirstFence) {
+            return fenced;
+        }
+        if holds(Rule::ConfirmFirstFence) {
+            let entry = self.disk.refresh().await;
+            if !entry.is_ok_and(|it| it.epoch == self.epoch) {
+                return Err(ArrayError::Fenced);
+            }
+        }
+        self.send_with_deadline(self.token(), ArrayOp::Probe).await
     }
 
     /// Opens a connection that has just been fenced to other commands, if the volume can be used.
@@ -208,8 +225,10 @@ impl Owner {
     }
 
     pub(super) fn release_volume(&self) {
-        self.node
-            .act(Action::ReleaseVolume { volume: self.array.volume.clone(), token: self.token() });
+        self.node.act(Action::ReleaseVolume {
+            volume: self.array.volume.borrow().clone(),
+            token: self.token(),
+        });
     }
 
     pub async fn fenced(&self) {
@@ -222,6 +241,13 @@ impl Owner {
         self.fenced().await;
         self.log_in_again();
         self.fenced().await;
+    }
+
+    /// Leaves a connection that was made by other portals than the entry's.
+    pub(super) fn follow_portals(&self) {
+        if self.array.fenced.get() && **self.array.volume.borrow() != self.entry().spec.volume {
+            self.log_in_again();
+        }
     }
 
     /// Has the connection replaced, under a new fence.
@@ -251,7 +277,8 @@ impl Owner {
         let (node, array) = (&self.node, &self.array);
         let (sent, limit) = (node.now(), array.deadline.borrow().current());
         let _in_flight = InFlight::new(&array.timings, sent);
-        let answer = node.clock.within(limit, node.array(array.volume.clone(), token, request));
+        let volume = array.volume.borrow().clone();
+        let answer = node.clock.within(limit, node.array(volume, token, request));
         let Some(result) = answer.await else {
             node.counters.borrow_mut().array_timeouts += 1;
             array.deadline.borrow_mut().missed(limit);
@@ -339,6 +366,7 @@ impl Owner {
             }
             ArrayError::Fenced
             | ArrayError::TokenUsed
+            | ArrayError::FirstFence
             | ArrayError::WrongVolume { .. }
             | ArrayError::Broken(_) => Failure::Disconnected,
         };

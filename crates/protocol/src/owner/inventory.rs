@@ -83,11 +83,21 @@ impl Owner {
     /// The committed log with fewer than `copies` copies in different fault domains, on hosts
     /// that answer, are in service and have working flash. What the array journal has needs no copies.
     pub(super) fn underprotected(&self) -> RangeSet<Seq> {
-        let (log, fleet) = (self.log_outside_journal(), self.node.fleet.borrow());
+        self.short_on_flash(&self.log_outside_journal())
+    }
+
+    /// The committed log that would be underprotected if the journal were gone, and is not now.
+    pub(super) fn short_without_journal(&self) -> RangeSet<Seq> {
+        let (log, journaled) = (self.entry().log_until(self.committed()), self.journal.borrow());
+        self.short_on_flash(&log.intersection(&journaled.seqs().collect()).collect())
+    }
+
+    fn short_on_flash(&self, log: &RangeSet<Seq>) -> RangeSet<Seq> {
+        let fleet = self.node.fleet.borrow();
         self.survey(|holders| {
             let counted = holders.iter().filter(|(host, _)| self.node.counts_as_copy(*host));
             let copies = counted.filter_map(|(host, state)| Some((*host, state.have()?)));
-            short_of_copies(&log, self.copies(), copies, |one, other| fleet.same_domain(one, other))
+            short_of_copies(log, self.copies(), copies, |one, other| fleet.same_domain(one, other))
         })
     }
 

@@ -4,6 +4,7 @@
 //! tasks, which end with the claim.
 
 mod array;
+mod change;
 mod checkpoint;
 mod clean;
 mod destage;
@@ -297,6 +298,7 @@ impl Owner {
         }
         self.journal.borrow_mut().release(entry.journal_head);
         self.entry.replace(entry);
+        self.follow_portals();
         self.changed.notify();
     }
 

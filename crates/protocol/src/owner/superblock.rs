@@ -46,7 +46,7 @@ enum Slot {
     /// It cannot be read, or its write was torn.
     #[default]
     Damaged,
-    /// It has never been written.
+    /// It has never been written: it has zeros, or data that is not Tandem's.
     Blank,
     Intact(Box<Contents>),
 }
@@ -69,7 +69,8 @@ impl Slot {
             let intact = *magic == MAGIC && u32::from_le_bytes(*sum) == checksum(json);
             serde_json::from_slice(intact.then_some(json)?).ok()
         };
-        let is_blank = bytes.starts_with(&[0; SECTOR_BYTES as usize]);
+        // A sector is written whole, so even a torn slot starts with the magic.
+        let is_blank = !bytes.is_empty() && !bytes.starts_with(&MAGIC);
         if is_blank { Self::Blank } else { intact().map_or(Self::Damaged, Self::Intact) }
     }
 
@@ -387,6 +388,20 @@ impl Owner {
             return Err(Failure::Disconnected);
         };
         self.in_turn(share, self.overwrite_slots(&found, both_slots)).await
+    }
+
+    /// What to put in the slots of a superblock that is new, and its stamp. That vouches for this
+    /// volume, so the one that is in use is examined first.
+    pub(super) async fn next_superblock(&self) -> (Bytes, Stamp) {
+        loop {
+            self.fenced().await;
+            if let Ok(Finding::InOrder(found)) = self.examine_superblock(self.token()).await {
+                let entry = self.entry();
+                let stamp = self.superblock.stamps.borrow_mut().issue(found.stamp(&entry.spec));
+                return (JournalSuperblock::encode(&entry, stamp), stamp);
+            }
+            self.log_in_again();
+        }
     }
 
     async fn overwrite_slots(

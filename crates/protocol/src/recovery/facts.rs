@@ -68,6 +68,8 @@ pub struct RegistryFacts {
 pub struct VolumeFacts {
     /// Its fence.
     pub fence: Token,
+    /// Its size, the journal included.
+    pub size_bytes: u64,
     /// The superblock of its journal.
     pub superblock: JournalSuperblock,
     /// A slot of that could not be read. Unlike a torn one, it may hold an entry that was relied on.
@@ -76,9 +78,9 @@ pub struct VolumeFacts {
 
 impl VolumeFacts {
     /// Decodes the slots of [`JournalSuperblock::slots`]. One that has a bad sector is `None`.
-    pub fn new(fence: Token, slots: &[Option<Bytes>; 2]) -> Self {
+    pub fn new(fence: Token, size_bytes: u64, slots: &[Option<Bytes>; 2]) -> Self {
         let superblock = JournalSuperblock::decode_slots(slots);
-        Self { fence, superblock, has_bad_sector: slots.contains(&None) }
+        Self { fence, size_bytes, superblock, has_bad_sector: slots.contains(&None) }
     }
 
     /// The latest era that has left a mark: a recovery's fence, or an owner's superblock.

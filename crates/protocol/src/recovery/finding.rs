@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use tandem_log::{DiskId, Epoch, FlashId, HostId};
 
-use super::VolumeFacts;
 use super::survey::Survey;
+use super::{JournalSuperblock, VolumeFacts};
+use crate::limits::EPOCHS_SKIPPED_BY_GROWTH;
+use crate::rules::{Rule, holds};
 use crate::{
-    Attachment, Breakage, Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord,
-    Revision, Token, Unproved,
+    Attachment, Breakage, DiskSpec, Doubt, Entry, Era, Floor, Generation, Holder, Identity,
+    LedgerRecord, Revision, Stamp, Token, Unproved,
 };
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
@@ -97,6 +99,21 @@ fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock, .. }: &VolumeF
     }
 }
 
+/// Whether the disk may be larger than `spec`, by which its volume was read. Growing zeroes the old
+/// superblock, under a fence far above every entry that has the old size. Where the journal stays in
+/// its place, the superblock itself says so.
+fn may_have_grown(spec: &DiskSpec, all: &[Entry], volume: &VolumeFacts) -> bool {
+    if let Some(found) = volume.superblock.entry(spec) {
+        return found.spec.size_bytes > spec.size_bytes;
+    }
+    // Until a superblock is known to have been written, a claim that never opened explains the fence.
+    let had_superblock = all.iter().any(|it| it.stamp != Stamp::default());
+    let last_use = |it: &Entry| if had_superblock { it.log.opened } else { it.epoch };
+    let is_far_below = |it| last_use(it).0 + EPOCHS_SKIPPED_BY_GROWTH < volume.fence.epoch.0;
+    volume.size_bytes >= spec.journal_end() + JournalSuperblock::BYTES
+        && all.iter().all(is_far_below)
+}
+
 impl<'a> Survey<'a> {
     /// The newest of the ledgers' entries and the registry's, which says where the volume is.
     pub fn newest(&self, disk: DiskId) -> &'a Entry {
@@ -135,6 +152,10 @@ impl<'a> Survey<'a> {
             Ok(facts) => (!is_own_volume(&newest, facts)).then_some(Unproved::VolumeDisowned),
             Err(why) => Some(Unproved::VolumeUnreadable(why.into())),
         });
+        let has_moved = volume.is_ok_and(|it| may_have_grown(&self.newest(disk).spec, &all, it));
+        if has_moved && reasons.is_empty() && holds(Rule::DoubtMovedJournal) {
+            reasons.push(Unproved::JournalMoved);
+        }
         let kept = |is_kind: fn(&Unproved) -> bool, stands: &dyn Fn(&Doubt) -> bool| {
             let standing = earlier.iter().filter(|doubt| stands(doubt));
             standing.flat_map(|doubt| &doubt.reasons).find(|it| is_kind(it)).cloned()

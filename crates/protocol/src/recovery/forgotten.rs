@@ -16,7 +16,10 @@ impl VolumeFacts {
     /// The same, if that disk may have acknowledged writes that are not in place on the volume. A
     /// detach is not noted there, so only a removal shows that it has none.
     pub fn unfinished_entry(&self) -> Option<&Entry> {
-        self.last_entry().filter(|it| it.spec.policy == Policy::WriteBack && !self.was_given_back())
+        // A disk that writes through may still have a log from when it did not.
+        let may_be_dirty =
+            |it: &Entry| it.spec.policy == Policy::WriteBack || it.watermark < it.committed;
+        self.last_entry().filter(|it| may_be_dirty(it) && !self.was_given_back())
     }
 
     /// Whether some disk has fenced the volume, and has its superblock elsewhere or none. The place

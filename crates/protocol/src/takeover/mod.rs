@@ -72,9 +72,10 @@ async fn take_over(owner: Rc<Owner>) {
     let previous = owner.entry().owner.map(|tenure| tenure.host);
 
     // Step 2, at the array: read its journal. No command goes there before the fence.
+    owner.zero_old_journal().await;
     let (journaled, journal_committed) = owner.load_journal().await;
 
-    let mut no_space = false;
+    let (mut no_space, has_grown) = (false, owner.entry().old_journal.is_some());
     loop {
         match attempt(&owner, &journaled, journal_committed, &mut no_space).await {
             Ok(()) => break,
@@ -82,6 +83,11 @@ async fn take_over(owner: Rc<Owner>) {
             Err(AttemptError::Blocked(reason)) => report(&owner, reason),
         }
         node.clock.sleep(RETRY).await;
+    }
+    if has_grown {
+        // A restored registry may still ask for the old journal's place to be zeroed. A takeover from
+        // that entry must find the volume ahead of it, before a guest has data there.
+        owner.write_superblock().await;
     }
     owner.serve();
     node.counters.borrow_mut().takeovers += 1;

@@ -1,5 +1,6 @@
 //! Named faults. Each strikes under load, shows that it bit, and ends in [`Trial`]'s calm.
 
+mod changes;
 mod etcd_loss;
 mod flash;
 mod interface;
@@ -79,6 +80,8 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("mirror-space-full", SMALL_FLASH, write_through::mirror_space_full),
     scenario("full-journal", THREE.netns(), write_through::full_journal),
     scenario("write-through-policy", THREE, write_through::policy),
+    scenario("resized-alone", THREE.netns().array_iops(SLOW_IOPS), changes::resized_alone),
+    scenario("copies-and-policy-changed", THREE.array_iops(SLOW_IOPS), changes::copies_and_policy),
     scenario("etcd-down", THREE, services::etcd_down),
     scenario("etcd-deleted", CROWDED, etcd_loss::deleted),
     scenario("etcd-restored", CROWDED, etcd_loss::restored),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tandem_cluster::harness::CableFault::{Closed, Cut, Silent};
-use tandem_cluster::harness::{Builder, Cable, San, wait_for};
+use tandem_cluster::harness::{Builder, Cable, San, wait_for, wait_until};
 
 use crate::load::{Load, longest_wait};
 
@@ -58,4 +58,34 @@ fn fail_the_active_path(cluster: Builder, policy: &str, times: usize) -> Result<
     let lun = std::fs::read(san.lun_path())?;
     guests.iter().try_for_each(|guest| guest.check(&lun))?;
     Ok(longest_wait(&guests))
+}
+
+#[test]
+fn a_portal_that_is_added_under_load_carries_it_when_the_first_fails() -> Result<()> {
+    let (san, cluster) = (San::lio(DISK_BYTES + (65 << 20))?, crate::cluster());
+    let cluster = cluster.set("array_deadline", "15m");
+    let (other_san, cluster) = (San::tgt(1 << 20)?, cluster.flash_size("64M").up()?);
+    let [first, second] = [Cable::new(san.portal())?, Cable::new(san.second_portal())?];
+    let uri = san.uri_at(first.address());
+    let through = ["--policy", "write-through"];
+    cluster.run(
+        &[&["disk", "add", "vm", "--size", "128M", "--volume", &uri][..], &through].concat(),
+    )?;
+    let load = Load::start(&cluster.attach("vm", "h1")?.nbd, DISK_BYTES)?;
+    load.progress()?;
+
+    let [wrong, portal] = [other_san.portal(), second.address()].map(|it| it.to_string());
+    let refusal = cluster.refusal(&["disk", "set", "vm", "--portal", &wrong, "--copies", "3"])?;
+    assert!(refusal.contains(&wrong), "{refusal}");
+    for _ in 0..2 {
+        let set: serde_json::Value = cluster.json(&["disk", "set", "vm", "--portal", &portal])?;
+        assert_eq!(set["copies"], 2);
+    }
+    first.fail(Silent)?;
+    wait_until("data on the new path", || second.sent_bytes() > 1 << 20)?;
+    load.progress()?;
+    let guests = load.stop()?;
+    cluster.drain("vm")?;
+    let lun = std::fs::read(san.lun_path())?;
+    guests.iter().try_for_each(|guest| guest.check(&lun))
 }

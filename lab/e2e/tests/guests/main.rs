@@ -169,6 +169,25 @@ fn a_databases_checkpoint_checks_clean_from_its_export_and_from_the_volume(
     Ok(())
 }
 
+/// NBD has no way to tell a guest. The second time, the guest's connection has changed daemons.
+#[test]
+fn a_running_vhost_user_guest_is_told_that_its_disk_has_grown_and_uses_the_space() -> Result<()> {
+    Site::run(FrontEnd::VhostUser, |site| {
+        let cluster = &site.cluster;
+        cluster.create_disk("small", "32M")?;
+        let vm = site.machine("expand").boot(&cluster.attach("small", "h1")?)?;
+        vm.wait_for_progress(1)?;
+        cluster.run(&["disk", "resize", "small", "--size", "48M"])?;
+        vm.wait_for_progress(2)?;
+        cluster.kill("h1")?;
+        cluster.start("h1")?;
+        cluster.run(&["disk", "resize", "small", "--size", "64M"])?;
+        let used_kib = vm.wait_for_progress(3)?;
+        assert!(used_kib > 42 << 10, "the guest has used only {used_kib} KiB");
+        Ok(())
+    })
+}
+
 /// Three hosts, and a disk on the first.
 struct Site {
     cluster: Cluster,

@@ -67,6 +67,8 @@ pub(crate) struct History {
     /// When the operator last accepted a loss.
     pub forgiven: Tick,
     initial: Version,
+    /// The size that the disk began with. What it has gained since began as zeros.
+    initial_sectors: u64,
     /// Empty for a sector that has never been written.
     sectors: Vec<Vec<Version>>,
     /// `sectors` as it was before the last accepted loss, for the reads that were in flight then.
@@ -80,6 +82,7 @@ impl History {
         Self {
             forgiven: 0,
             initial: Version::settled(Some(initial), 0),
+            initial_sectors: sectors,
             sectors: vec![Vec::new(); sectors as usize],
             before_loss: Vec::new(),
             looks: BTreeSet::new(),
@@ -91,8 +94,18 @@ impl History {
     }
 
     /// What a sector held before anything was written to it.
-    pub fn initial_content(&self, _sector: u64) -> Content {
-        self.initial.content.expect("no loss precedes a disk")
+    pub fn initial_content(&self, sector: u64) -> Content {
+        let content = self.initial.content.filter(|_| sector < self.initial_sectors);
+        content.unwrap_or(Content::Zeros)
+    }
+
+    /// The disk has this size now, unless it has had a larger one.
+    pub fn grow(&mut self, sectors: u64) {
+        let (count, zeros) = (self.sectors().max(sectors) as usize, Some(Content::Zeros));
+        self.sectors.resize(count, vec![Version::settled(zeros, 0)]);
+        if self.forgiven > 0 {
+            self.before_loss.resize(count, vec![Version::settled(zeros, 0)]);
+        }
     }
 
     pub fn begin_look(&mut self, began: Tick) {

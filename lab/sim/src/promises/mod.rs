@@ -19,7 +19,7 @@ use tandem_protocol::{Entry, Generation, GuestError, GuestId, Time};
 
 use crate::stamp::{Content, ORIGIN, SECTOR};
 use crate::world::{Medium, Process};
-use crate::{Ask, Connection, Layout};
+use crate::{Ask, Connection, Layout, Node};
 
 /// What a run can be found to have broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
@@ -100,6 +100,8 @@ pub(crate) struct Promises {
     /// When the array last failed to read each disk's journal. A record there may have no other copy.
     unreadable_journals: BTreeMap<DiskId, Tick>,
     histories: BTreeMap<DiskId, History>,
+    /// The largest size that each disk's entry has had.
+    sizes: BTreeMap<DiskId, u64>,
     /// Request `n` is at `n - 1`.
     requests: Vec<Request>,
     /// The requests that a running host has yet to answer.
@@ -124,6 +126,7 @@ impl Promises {
             written_off: BTreeSet::new(),
             unreadable_journals: BTreeMap::new(),
             histories: histories.collect(),
+            sizes: BTreeMap::new(),
             requests: Vec::new(),
             unanswered: BTreeSet::new(),
             shown_elsewhere: BTreeSet::new(),
@@ -138,6 +141,10 @@ impl Promises {
 
     pub fn history(&mut self, disk: DiskId) -> &mut History {
         self.histories.get_mut(&disk).expect("every disk has a history")
+    }
+
+    pub fn largest_size(&self, disk: DiskId) -> u64 {
+        self.sizes.get(&disk).copied().unwrap_or(0)
     }
 
     pub fn request(&self, id: GuestId) -> &Request {
@@ -161,7 +168,7 @@ impl Promises {
                 let content =
                     if matches!(ask, Ask::Zero(_)) { Content::Zeros } else { Content::Written(id) };
                 self.history(disk).begin_write(id, sectors.clone(), content, began);
-                self.protection.watch(disk, id, sectors.clone(), content);
+                self.protection.watch(connection.process.node, disk, id, sectors.clone(), content);
             }
             _ => {}
         }
@@ -276,6 +283,11 @@ impl Promises {
     pub fn entry_changed(&mut self, old: &Entry, new: &Entry) {
         self.ownership.entry_changed(new);
         self.images.stored(old, new);
+        self.sizes.insert(new.spec.id, self.largest_size(new.spec.id).max(new.spec.size_bytes));
+        self.history(new.spec.id).grow(new.usable_bytes() / SECTOR_BYTES);
+        if let Some(owner) = new.owner.filter(|_| new.owner != old.owner) {
+            self.protection.epoch_opened(Node::of(owner.host), &new.spec);
+        }
         let (disk, Some(right), Some(owner)) = (new.spec.id, new.attachment, new.owner) else {
             return;
         };

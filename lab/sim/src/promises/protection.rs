@@ -7,7 +7,7 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 use tandem_log::DiskId;
 use tandem_log::record::{Header, Kind};
-use tandem_protocol::{GuestId, Policy};
+use tandem_protocol::{DiskSpec, GuestId, Policy};
 
 use super::{Promise, Verdict, ensure};
 use crate::stamp::{Content, SECTOR, Stamp, ZEROS};
@@ -16,11 +16,21 @@ use crate::{Layout, Node};
 /// Follows each unanswered write's sectors to wherever they become durable.
 pub(crate) struct Protection {
     domains: Vec<u16>,
-    terms: BTreeMap<DiskId, (usize, Policy)>,
+    /// What each disk's entry asked when each host last opened it.
+    terms: BTreeMap<(DiskId, Node), Terms>,
     watched: BTreeMap<(DiskId, GuestId), Write>,
 }
 
+#[derive(Clone, Copy)]
+struct Terms {
+    copies: usize,
+    may_write_back: bool,
+}
+
 struct Write {
+    node: Node,
+    /// The least that its host's epochs have asked while it was unanswered, once there has been one.
+    terms: Option<Terms>,
     first: u64,
     content: Content,
     sectors: Vec<Copies>,
@@ -44,17 +54,38 @@ impl Write {
 
 impl Protection {
     pub fn new(layout: &Layout) -> Self {
-        let specs = layout.disks.iter().map(|disk| &disk.spec);
         Self {
             domains: layout.hosts.iter().map(|host| host.domain).collect(),
-            terms: specs.map(|spec| (spec.id, (spec.copies, spec.policy))).collect(),
+            terms: BTreeMap::new(),
             watched: BTreeMap::new(),
         }
     }
 
-    pub fn watch(&mut self, disk: DiskId, id: GuestId, sectors: Range<u64>, content: Content) {
+    pub fn epoch_opened(&mut self, node: Node, spec: &DiskSpec) {
+        let new = Terms { copies: spec.copies, may_write_back: spec.policy == Policy::WriteBack };
+        self.terms.insert((spec.id, node), new);
+        let writes = self.watched.range_mut((spec.id, GuestId(0))..=(spec.id, GuestId(u64::MAX)));
+        for (_, write) in writes.filter(|(_, write)| write.node == node) {
+            let old = write.terms.unwrap_or(new);
+            let may_write_back = old.may_write_back || new.may_write_back;
+            write.terms = Some(Terms { copies: old.copies.min(new.copies), may_write_back });
+        }
+    }
+
+    pub fn watch(
+        &mut self,
+        node: Node,
+        disk: DiskId,
+        id: GuestId,
+        sectors: Range<u64>,
+        content: Content,
+    ) {
         let copies = vec![Copies::default(); (sectors.end - sectors.start) as usize];
-        self.watched.insert((disk, id), Write { first: sectors.start, content, sectors: copies });
+        let terms = self.terms.get(&(disk, node)).copied();
+        self.watched.insert(
+            (disk, id),
+            Write { node, terms, first: sectors.start, content, sectors: copies },
+        );
     }
 
     pub fn forget(&mut self, disk: DiskId, id: GuestId) {
@@ -105,11 +136,14 @@ impl Protection {
     }
 
     pub fn check_acknowledged(&self, disk: DiskId, id: GuestId) -> Verdict {
-        let (write, (needed, policy)) = (&self.watched[&(disk, id)], self.terms[&disk]);
+        let write = &self.watched[&(disk, id)];
+        let unowned =
+            || Promise::OneOwner.broken(format!("#{} was acknowledged by no owner", id.0));
+        let Terms { copies: needed, may_write_back } = write.terms.ok_or_else(unowned)?;
         for (sector, copies) in (write.first..).zip(&write.sectors) {
             let logged = copies.in_journal || copies.domains.len() >= needed;
             ensure!(
-                copies.in_place || (logged && policy == Policy::WriteBack),
+                copies.in_place || (logged && may_write_back),
                 Promise::Protection,
                 "#{} was acknowledged with sector {sector} in only {copies:?}",
                 id.0

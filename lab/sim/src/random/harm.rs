@@ -1,6 +1,8 @@
 //! Keeps the faults that destroy data within what the promises cover: no disk has more than
 //! `copies - 1` harmed hosts at a time.
 
+use std::collections::BTreeSet;
+
 use tandem_log::{DiskId, FlashId, Seq};
 use tandem_protocol::Time;
 
@@ -8,7 +10,11 @@ use crate::dice::secs;
 use crate::{Fault, Node, Verdict, World};
 
 #[derive(Default)]
-pub struct Harms(Vec<Harm>);
+pub struct Harms {
+    harms: Vec<Harm>,
+    /// The disks that may have records with only two copies, whatever their entries say now.
+    once_had_two_copies: BTreeSet<DiskId>,
+}
 
 /// What one fault may have done to one disk.
 struct Harm {
@@ -28,11 +34,13 @@ impl Harms {
     pub fn admit(&mut self, world: &mut World, node: Node, fault: Fault) -> Verdict<bool> {
         self.forget_healed(world)?;
         let covered = world.disks().into_iter().all(|disk| {
-            let harmed = self.0.iter().filter(|harm| harm.disk == disk).map(|harm| harm.node);
-            world.layout.domains(harmed.chain([node])) < world.entry(disk).spec.copies
+            let harmed = self.harms.iter().filter(|harm| harm.disk == disk).map(|harm| harm.node);
+            let had_two = self.once_had_two_copies.contains(&disk);
+            let copies = if had_two { 2 } else { world.entry(disk).spec.copies };
+            world.layout.domains(harmed.chain([node])) < copies
         });
         if covered {
-            self.0.extend(world.disks().into_iter().map(|disk| Harm {
+            self.harms.extend(world.disks().into_iter().map(|disk| Harm {
                 disk,
                 node,
                 fault,
@@ -44,11 +52,20 @@ impl Harms {
         Ok(covered)
     }
 
+    /// Whether a disk's copies may be changed now, to or from two. If so, that is counted.
+    pub fn admit_change_of_copies(&mut self, world: &mut World, disk: DiskId) -> Verdict<bool> {
+        self.forget_healed(world)?;
+        let harmed = self.harms.iter().filter(|harm| harm.disk == disk).map(|harm| harm.node);
+        let covered = world.layout.domains(harmed) < 2;
+        self.once_had_two_copies.extend(covered.then_some(disk));
+        Ok(covered)
+    }
+
     /// Whether some host may lack records without anybody being able to tell. If the other copies
     /// go too, no takeover can see that something is missing.
     pub fn any_hidden(&mut self, world: &mut World) -> Verdict<bool> {
         self.forget_healed(world)?;
-        Ok(self.0.iter().any(|harm| {
+        Ok(self.harms.iter().any(|harm| {
             matches!(
                 harm.fault,
                 Fault::RolledBack(_)
@@ -61,9 +78,9 @@ impl Harms {
     }
 
     fn forget_healed(&mut self, world: &mut World) -> Verdict {
-        for mut harm in std::mem::take(&mut self.0) {
+        for mut harm in std::mem::take(&mut self.harms) {
             if !harm.has_healed(world)? {
-                self.0.push(harm);
+                self.harms.push(harm);
             } else if world.has_lost_flash(harm.node) || world.flash_id(harm.node) != harm.flash {
                 world.promises.written_off.insert((harm.disk, harm.flash));
             }

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use tandem_log::DiskId;
-use tandem_protocol::{Action, ArrayOp, Command, CommandId, RegistryOp};
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Action, ArrayOp, Change, Command, CommandId, Policy, RegistryOp};
 
 use super::harm::Harms;
 use crate::dice::{Dice, ms, secs, us};
-use crate::{Fault, Node, Trap, Verdict, World};
+use crate::{DiskLayout, Fault, Node, Trap, Verdict, World};
 
 /// Something that the nemesis can do.
 #[derive(Clone, Copy, Debug)]
@@ -153,6 +153,8 @@ pub struct Nemesis {
     makes_checkpoints: bool,
     /// The same, for reloads that change every setting of a host.
     retunes: bool,
+    /// The same, for one who changes disks' sizes, copies and policies.
+    changes_disks: bool,
     pub harms: Harms,
     commands: Vec<CommandId>,
 }
@@ -171,6 +173,7 @@ impl Nemesis {
             restarts_cleanly: rng.one_in(4),
             makes_checkpoints: rng.one_in(3),
             retunes: rng.one_in(4),
+            changes_disks: rng.one_in(3),
             rng,
             moves,
             longest_gap,
@@ -214,6 +217,9 @@ impl Nemesis {
         if self.retunes && self.rng.bool() {
             let host = self.rng.pick(&[node, other]);
             world.retune(host, super::draw::tuning(&mut self.rng));
+        }
+        if self.changes_disks && self.rng.one_in(3) {
+            self.change_disk(world, disk, lasts)?;
         }
         let chosen = self.rng.pick(&self.moves);
         self.make(world, chosen, disk, (node, other), lasts)?;
@@ -341,6 +347,40 @@ impl Nemesis {
         if let Some(&command) = self.commands.last().filter(|_| self.rng.one_in(6)) {
             world.abandon(command);
         }
+    }
+
+    /// Half of the time, a fault strikes at one of the change's steps. The next move follows soon.
+    fn change_disk(&mut self, world: &mut World, disk: DiskId, lasts: Duration) -> Verdict {
+        let entry = world.entry(disk);
+        let owner = entry.attachment.map(|right| right.host).or(entry.taker).map(Node::of);
+        // With neither enough peers nor room in the journal, a disk is allowed to wait for ever.
+        let may_have_three = entry.spec.volume.journal_bytes >= DiskLayout::JOURNAL_BYTES
+            || world.layout.domains(world.layout.nodes()) >= 3;
+        let protection =
+            |copies, policy| Command::Change(disk, Change::Protection { copies, policy }.into());
+        let command = match self.rng.u32(..4) {
+            0 if may_have_three && self.harms.admit_change_of_copies(world, disk)? => {
+                protection(Some(self.rng.usize(2..=3)), None)
+            }
+            1 => protection(
+                None,
+                Some(self.rng.pick(&[Policy::WriteBack, Policy::WriteBack, Policy::WriteThrough])),
+            ),
+            _ => world.grow_volume(disk, self.rng.scaled(100..3000) * SECTOR_BYTES),
+        };
+        let node = owner.unwrap_or_else(|| self.anyone(world));
+        self.give(world, node, command);
+        world.run_for(self.rng.span(us(100)..ms(200)))?;
+        if self.rng.one_in(4) {
+            world.set_portal(disk, self.rng.u32(..3));
+        }
+        if self.rng.bool() {
+            let faults: [fn(Node) -> Fault; 4] =
+                [Fault::Down, Fault::Paused, Fault::ArrayStalls, Fault::RegistryStalls];
+            let ambush = Move::Ambush(self.rng.pick(&faults));
+            self.make(world, ambush, disk, (node, node), lasts)?;
+        }
+        Ok(())
     }
 
     /// Every checkpoint expires within the calm, and some during the storm.

@@ -102,9 +102,15 @@ fn may_be_real(world: &World, doubt: &Unproved) -> bool {
 
 /// A recovery cannot know that a machine with foreign flash never had a ledger of ours. It may
 /// report that one as missing, but no write is forgiven on that account.
-fn check(world: &World, losses: &[(DiskId, Unproved)]) -> Verdict {
-    let is_stranger = |host: &HostId| world.layout.find(*host).is_none();
+fn check(world: &mut World, losses: &[(DiskId, Unproved)]) -> Verdict {
     for (disk, doubt) in losses {
+        if *doubt == Unproved::JournalMoved {
+            // The operator must give the disk a new identity, which ends what a run can check.
+            let has_grown = world.promises.largest_size(*disk) > world.entry(*disk).spec.size_bytes;
+            world.totals.sizes_lost += u64::from(has_grown && may_be_real(world, doubt));
+            return Err(Promise::Protection.broken(format!("d{} is stopped: {doubt}", disk.0)));
+        }
+        let is_stranger = |host: &HostId| world.layout.find(*host).is_none();
         let names_stranger =
             matches!(doubt, Unproved::LedgersLost(hosts) if hosts.iter().any(is_stranger));
         ensure!(

@@ -103,7 +103,7 @@ impl Array {
     }
 
     pub fn disk_at(&self, uri: &str) -> DiskId {
-        self.names[uri]
+        self.names[uri.split_once('?').map_or(uri, |(place, _)| place)]
     }
 
     pub fn volume(&mut self, disk: DiskId) -> &mut Volume {
@@ -256,11 +256,16 @@ impl Array {
         let reaches_snapshot =
             request.op.is_some() && agenda.suffers(Fault::VolumeRolledBack(request.disk));
         match &request.what {
-            ArrayOp::Fence => volume.raise_fence(request.token, completes),
+            ArrayOp::Fence => {
+                volume.raise_fence(request.token, completes);
+                if volume.has_no_fence {
+                    return Ok(Err(ArrayError::FirstFence));
+                }
+            }
             _ if request.token > volume.fence => {
                 return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
             }
-            ArrayOp::Probe => {}
+            ArrayOp::Probe => volume.has_no_fence = false,
             ArrayOp::Read { .. } if reaches_snapshot => {
                 return Ok(Ok(volume.snapshot.read(first, len / SECTOR_BYTES)));
             }

@@ -52,7 +52,7 @@ impl World {
     pub(super) fn spoil_some_sectors(&mut self, disk: DiskId, fault: Fault) {
         let head = self.entry(disk).journal_head / SECTOR_BYTES;
         let volume = self.array.volume(disk);
-        let (disk_sectors, ring) = (volume.disk_sectors, volume.sectors - volume.disk_sectors);
+        let (disk_sectors, ring) = (volume.disk_sectors, volume.journal_sectors);
         for _ in 0..self.agenda.rng.scaled(1..16) {
             let rng = &mut self.agenda.rng;
             let in_journal = match fault {

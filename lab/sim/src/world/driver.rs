@@ -297,8 +297,11 @@ impl World {
                 info!("{by:?} exports {} as g{}", export.name, export.generation.0);
                 let Export { disk, generation, .. } = export;
                 daemon.listening.insert(disk);
-                if daemon.exports.insert(disk, generation) != Some(generation) {
-                    machine.offered.insert((disk, generation), export);
+                let is_new = daemon.exports.insert(disk, generation) != Some(generation);
+                let offered = machine.offered.entry((disk, generation)).or_insert(export.clone());
+                offered.size_bytes = offered.size_bytes.max(export.size_bytes);
+                self.guests.grow(by, offered);
+                if is_new {
                     self.boot_vm(by.node, disk);
                     self.reconnect_stale_vm(by, disk);
                 }

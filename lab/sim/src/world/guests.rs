@@ -85,6 +85,16 @@ struct Vm {
 }
 
 impl Guests {
+    /// Tells an attachment's VMs its size.
+    pub fn grow(&mut self, process: Process, export: &Export) {
+        for vm in &mut self.vms {
+            let Connection { process: at, disk, generation, .. } = vm.connection;
+            if (at, disk, generation) == (process, export.disk, export.generation) {
+                vm.disk_sectors = export.size_bytes / SECTOR_BYTES;
+            }
+        }
+    }
+
     pub fn disconnect(&mut self, process: Process, disk: DiskId) {
         for vm in &mut self.vms {
             if (vm.connection.process, vm.connection.disk) == (process, disk) {

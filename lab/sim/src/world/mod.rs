@@ -4,6 +4,7 @@ mod agenda;
 mod array;
 mod bad_sectors;
 mod census;
+mod changes;
 mod checkpoints;
 mod driver;
 mod fault;
@@ -53,7 +54,7 @@ pub struct World {
     operator: operator::Operator,
     trap: Option<Trap>,
     tamper: Option<Box<dyn FnMut(Message) -> Message>>,
-    totals: Totals,
+    pub(crate) totals: Totals,
     step_limit: u64,
 }
 
@@ -194,9 +195,9 @@ impl World {
             Step::Registry(step) if refused => step.refuse(agenda),
             Step::Registry(step) => {
                 let runs = |process: Process| self.machines[process.node.0].runs(process);
-                if let Some((to, event)) =
-                    self.registry.step(step, runs, agenda, &mut self.promises)
-                {
+                let answer = self.registry.step(step, runs, agenda, &mut self.promises);
+                self.note_sizes();
+                if let Some((to, event)) = answer {
                     self.deliver(to, event)?;
                 }
             }

@@ -302,6 +302,7 @@ impl World {
                 ensure!(!is_early, Promise::Checkpoint, "d{}'s image is not on the array", disk.0);
                 self.check_checkpoint_on_array(disk)?;
             }
+            Command::Change(..) => self.totals.changes += 1,
             // A daemon that a twin has displaced takes only itself down.
             Command::Shutdown if self.daemon(node).is_some_and(|it| it.process == pending.to) => {
                 self.stop(node);

@@ -12,6 +12,9 @@ use super::{Fault, Medium, World};
 use crate::promises::{Promise, Verdict, ensure};
 use crate::{Node, TIMEOUT};
 
+/// The magic of a superblock, and a checksum that is wrong.
+const DAMAGED_SLOT: &[u8; 8] = b"TDE1????";
+
 fn is_stopped_for_rollback(report: &DiskReport) -> bool {
     let says_so = report.detail.as_ref().is_some_and(|it| it.contains("volume has gone back"));
     report.state == DiskState::Stopped && says_so
@@ -33,7 +36,9 @@ impl World {
         let first = JournalSuperblock::extent(spec).start / SECTOR_BYTES;
         let mut bytes = copy.read(first, JournalSuperblock::BYTES / SECTOR_BYTES).to_vec();
         let slots = bytes.chunks_mut(JournalSuperblock::BYTES as usize / 2).zip(readable);
-        slots.filter(|(_, is_readable)| !is_readable).for_each(|(slot, _)| slot[0] = 0xff);
+        slots
+            .filter(|(_, is_readable)| !is_readable)
+            .for_each(|(slot, _)| slot[..8].copy_from_slice(DAMAGED_SLOT));
         JournalSuperblock::decode(&bytes).stamp(spec)
     }
 
@@ -46,6 +51,12 @@ impl World {
     /// Checks that no power loss and no bad sector could make a sound volume look rolled back now.
     pub(crate) fn check_stamp(&self, disk: DiskId) -> Verdict {
         let (volume, known) = (&self.array.volumes[&disk], self.entry(disk).stamp);
+        // A restored entry may look for the superblock where the guest has its data now.
+        if self.needs_recovery()
+            && self.entry(disk).spec.journal_end() < volume.sectors * SECTOR_BYTES
+        {
+            return Ok(());
+        }
         for copy in [&volume.visible, &volume.durable] {
             for readable in [[true, false], [false, true], [true, true]] {
                 if let Some(found) = self.stamp_on(disk, copy, readable) {

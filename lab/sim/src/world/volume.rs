@@ -19,7 +19,11 @@ pub(crate) struct Volume {
     pub disk: DiskId,
     /// The size of the disk, without the journal.
     pub disk_sectors: u64,
+    pub journal_sectors: u64,
+    /// The size of the volume, which grows before its disk does.
     pub sectors: u64,
+    /// It has lost its record of the fence, and no host has made a new one.
+    pub has_no_fence: bool,
     pub fence: Token,
     pub visible: Medium,
     pub durable: Medium,
@@ -59,6 +63,8 @@ impl Volume {
             disk: spec.id,
             disk_sectors,
             sectors: disk_sectors + spec.volume.journal_bytes / SECTOR_BYTES,
+            journal_sectors: spec.volume.journal_bytes / SECTOR_BYTES,
+            has_no_fence: false,
             fence: Token::default(),
             visible: durable.clone(),
             snapshot: durable.clone(),
@@ -71,7 +77,16 @@ impl Volume {
 
     /// The sectors of the journal that take frames.
     pub fn ring(&self) -> Range<u64> {
-        self.disk_sectors..self.sectors - JournalSuperblock::BYTES / SECTOR_BYTES
+        self.disk_sectors
+            ..self.disk_sectors + self.journal_sectors - JournalSuperblock::BYTES / SECTOR_BYTES
+    }
+
+    /// The new space has whatever its last user left there.
+    pub fn grow(&mut self, sectors: u64) {
+        let junk = vec![0xa5; sectors.saturating_sub(self.sectors) as usize * SECTOR];
+        self.visible.write(self.sectors, &junk);
+        self.durable.write(self.sectors, &junk);
+        self.sectors = self.sectors.max(sectors);
     }
 
     pub fn write(

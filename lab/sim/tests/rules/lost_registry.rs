@@ -165,3 +165,41 @@ pub fn a_released_checkpoint_is_restored(seed: u64) -> Verdict {
     world.start_backup(mirror, DISK);
     world.run_for(secs(1))
 }
+
+/// The disk grows, and its guest fills the new space. Only the owner and the volume know.
+fn grow_behind(world: &mut World, owner: Node) -> Verdict {
+    let resize = world.grow_volume(DISK, 2 << 20);
+    world.require(owner, resize)?;
+    world.write(owner, DISK, 2048..4400)?;
+    world.require(owner, Command::Drain(DISK))
+}
+
+/// The only ledger that is left has the old size, and an entry from before any stamp.
+pub fn only_the_owner_hears_that_the_disk_has_grown(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 2)?;
+    world.inject(Fault::Down(mirror));
+    world.run_for(secs(2))?;
+    grow_behind(&mut world, OWNER)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    world.recover(true)?;
+    world.retire(OWNER);
+    world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: true });
+    world.run_for(secs(10))
+}
+
+/// An owner is paused, and replaced by one that grows the disk. It wakes after the array has restarted
+/// without its reservations, and before its watch has told it anything.
+pub fn an_owner_sleeps_through_a_resize(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 2)?;
+    for fault in [Fault::WatchStalls(OWNER), Fault::RegistryCut(OWNER), Fault::Paused(OWNER)] {
+        world.inject(fault);
+    }
+    world.attach(mirror, DISK)?;
+    grow_behind(&mut world, mirror)?;
+    world.inject(Fault::Down(mirror));
+    world.forget_fence(DISK);
+    world.lift(Fault::Paused(OWNER));
+    try_at(&mut world, OWNER, Ask::Write(8..16))
+}

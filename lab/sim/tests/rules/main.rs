@@ -116,4 +116,12 @@ needed! {
         SuperblockBeforeWritingPast, a_released_checkpoint_is_restored => Checkpoint;
     a_slow_read_of_a_checkpoint_sees_what_came_after_its_end:
         CheckAfterReadingImage, random_run => Checkpoint;
+    a_journal_that_moves_loses_its_records:
+        EmptyJournalFirst, an_owner_without_mirrors_dies_as_its_disk_grows => Protection;
+    a_guest_reads_the_old_journal: ZeroOldJournal, a_disk_without_mirrors_grows => LatestRead;
+    a_disk_that_has_grown_passes_for_rolled_back: StampNewSuperblock, a_disk_without_mirrors_grows => Drain;
+    a_recovery_puts_the_journal_over_a_guests_data:
+        DoubtMovedJournal, only_the_owner_hears_that_the_disk_has_grown => OneOwner;
+    a_stale_owner_puts_its_journal_over_a_guests_data:
+        ConfirmFirstFence, an_owner_sleeps_through_a_resize => OneOwner;
 }

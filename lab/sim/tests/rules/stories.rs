@@ -336,3 +336,28 @@ pub fn a_checkpoint_is_made_during_a_sweep(seed: u64) -> Verdict {
     world.run_for(secs(1))?;
     world.back_up(OWNER, DISK)
 }
+
+/// A write is in the journal, and on the owner's flash alone, when the disk grows.
+pub fn an_owner_without_mirrors_dies_as_its_disk_grows(seed: u64) -> Verdict {
+    grow_without_mirrors(seed, |world| {
+        world.run_until(secs(5), |it| Ok(it.entry(DISK).old_journal.is_some())).map(drop)
+    })
+}
+
+pub fn a_disk_without_mirrors_grows(seed: u64) -> Verdict {
+    grow_without_mirrors(seed, |world| world.run_for(secs(5)))
+}
+
+fn grow_without_mirrors(seed: u64, until_death: fn(&mut World) -> Verdict) -> Verdict {
+    let Scene { mut world, mirror, .. } = scene(seed, 1)?;
+    world.write(OWNER, DISK, 0..16)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.write(OWNER, DISK, 0..8)?;
+    let resize = world.grow_volume(DISK, 1 << 20);
+    world.command(OWNER, resize);
+    until_death(&mut world)?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.retire(OWNER);
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}

@@ -26,6 +26,10 @@ const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
 /// The pause after a daemon has refused the device's set-up, which it may well do again.
 const REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How long a VMM must have been silent before it is told of a new size. QEMU 7.2 serves that request
+/// even while it waits for a reply, and then takes one reply for the other.
+const QUIET: Duration = Duration::from_millis(50);
+
 #[derive(Debug)]
 pub struct Sockets {
     /// Dropped first, so that a refused connection is closed while the daemon still has its copy.
@@ -84,7 +88,8 @@ impl Connection<'_> {
             // A VMM sends nothing while it waits for a reply. If it does, that waits its turn.
             let wanted = if unanswered.is_some() { PollFlags::RDHUP } else { PollFlags::IN };
             let vmm = self.sockets.vmm();
-            let [_, from_daemon] = wait([(&vmm, wanted), (daemon, PollFlags::IN)], None)?;
+            let quiet = (unanswered.is_none() && self.state.owes_new_size()).then_some(QUIET);
+            let [from_vmm, from_daemon] = wait([(&vmm, wanted), (daemon, PollFlags::IN)], quiet)?;
             if from_daemon {
                 match Received::read(daemon) {
                     Ok(Received::Message(mut reply)) => {
@@ -94,11 +99,14 @@ impl Connection<'_> {
                         unanswered = None;
                         self.reply(&reply)?;
                     }
+                    Ok(Received::NewSize(size_bytes)) => self.state.size_bytes = size_bytes,
                     // The daemon has logged why.
                     Ok(_) => return Err(ErrorKind::ConnectionReset.into()),
                     Err(error) if is_hangup(&error) => break,
                     Err(error) => return Err(error),
                 }
+            } else if !from_vmm {
+                self.state.tell_new_size();
             } else if unanswered.is_some() {
                 return Err(ErrorKind::UnexpectedEof.into());
             } else if let Some(mut message) = self.accept_message()? {
@@ -165,7 +173,7 @@ impl Connection<'_> {
                 let former = std::mem::replace(&mut *self.sockets.vmm.lock(), Arc::new(socket));
                 former.shutdown(Shutdown::Both).map(|()| None)
             }
-            Received::Dismissal => Err(malformed("an unknown message")),
+            Received::Dismissal | Received::NewSize(_) => Err(malformed("an unknown message")),
         }
     }
 

@@ -14,6 +14,7 @@ use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags,
     SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketType, recvmsg, sendmsg,
 };
+use vhost::vhost_user::message::BackendReq;
 use vhost::vhost_user::message::{
     FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE, VhostUserHeaderFlag, VhostUserMemoryRegion,
 };
@@ -24,10 +25,11 @@ const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENT
 
 /// A region's description follows a count or padding.
 pub const FIRST_REGION_AT: usize = 8;
-/// Tandem's own two messages, far from the protocol's numbers. Relays of different releases
+/// Tandem's own messages, far from the protocol's numbers. Relays of different releases
 /// exchange the first, so it must never change.
 const HAND_OVER: u32 = 0x7a9e_0001;
 const DISMISSAL: u32 = 0x7a9e_0002;
+const NEW_SIZE: u32 = 0x7a9e_0003;
 
 /// What a relay can read from a connection.
 pub enum Received {
@@ -36,6 +38,8 @@ pub enum Received {
     HandOver(UnixStream),
     /// From the daemon: it closes this connection on purpose, so nothing is to be replayed.
     Dismissal,
+    /// From the daemon: the disk has grown to this many bytes.
+    NewSize(u64),
 }
 
 #[derive(Clone, Debug)]
@@ -60,6 +64,20 @@ pub fn dismiss(socket: &UnixStream) {
     let _ = send(socket, ByteValued::as_slice(&[DISMISSAL, PROTOCOL_VERSION, 0]), &[]);
 }
 
+/// Tells the relay the disk's new size.
+pub fn announce_size(socket: &UnixStream, size_bytes: u64) {
+    let header = [NEW_SIZE, PROTOCOL_VERSION, size_of::<u64>() as u32];
+    // The relay reads all that it is sent, so this fails only if it has hung up.
+    let _ = send(socket, &[ByteValued::as_slice(&header), size_bytes.as_slice()].concat(), &[]);
+}
+
+/// Asks a VMM, over the channel that it gave for the back end's requests, to read the configuration again.
+pub fn announce_new_config(channel: impl AsFd) -> io::Result<()> {
+    let header = [BackendReq::CONFIG_CHANGE_MSG.into(), PROTOCOL_VERSION, 0];
+    let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
+    Ok(rustix::net::send(channel, ByteValued::as_slice(&header), flags).map(drop)?)
+}
+
 impl Received {
     pub fn read(socket: &UnixStream) -> io::Result<Self> {
         let (mut header, mut files) = ([0u32; 3], Vec::new());
@@ -72,6 +90,10 @@ impl Received {
         receive(socket, &mut body, &mut files)?;
         match code {
             DISMISSAL => Ok(Self::Dismissal),
+            NEW_SIZE => match body.try_into() {
+                Ok(size_bytes) => Ok(Self::NewSize(u64::from_ne_bytes(size_bytes))),
+                Err(_) => Err(malformed("a short message")),
+            },
             HAND_OVER => match files.pop().filter(is_unix_stream) {
                 Some(socket) => Ok(Self::HandOver(socket.into())),
                 None => Err(malformed("a hand-over without a Unix socket")),
@@ -179,6 +201,10 @@ impl Message {
                 let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
                 if target.as_os_str() != "anon_inode:[eventfd]" {
                     return Err(malformed("a ring's notifier is not an eventfd"));
+                }
+            } else if self.request == SET_BACKEND_REQ_FD {
+                if !is_unix_stream(file) {
+                    return Err(malformed("the back end's channel is not a Unix socket"));
                 }
             } else if fstatfs(file)?.f_type == libc::FUSE_SUPER_MAGIC
                 || !FileType::from_raw_mode(fstat(file)?.st_mode).is_file()

@@ -36,7 +36,7 @@ use tandem_protocol::{Export, Generation};
 
 use self::address_space::AddressSpace;
 use self::connection::Sockets;
-pub(super) use self::message::dismiss;
+pub(super) use self::message::{announce_size, dismiss};
 
 /// Four times the daemon's own limit, which does not count those that wait to be closed.
 const MAX_CONNECTIONS_PER_ATTACHMENT: usize = 16;

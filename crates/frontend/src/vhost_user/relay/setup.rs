@@ -13,7 +13,8 @@ use super::message::{FIRST_REGION_AT, Message};
 ///
 /// The log comes before the feature that turns logging on, because the other order tells a relay
 /// that part of the log was lost. Rings come last, so that all that they write is logged.
-const ORDER: [FrontendReq; 9] = [
+const ORDER: [FrontendReq; 10] = [
+    SET_BACKEND_REQ_FD,
     SET_STATUS,
     SET_LOG_BASE,
     SET_FEATURES,

@@ -14,19 +14,23 @@ use vm_memory::ByteValued;
 use super::Attachment;
 use super::address_space::Share;
 use super::marker::Marker;
-use super::message::{FIRST_REGION_AT, Message, malformed};
+use super::message::{FIRST_REGION_AT, Message, announce_new_config, malformed};
 use super::setup::Setup;
+use crate::connection::SECTOR_BYTES;
 use crate::vhost_user::block::{self, FEATURES, MAX_QUEUE_SIZE, MAX_QUEUES};
 use crate::vhost_user::memory::{MAX_REGIONS, Memory};
 use crate::vhost_user::messages::PROTOCOL_FEATURES;
 use crate::vhost_user::outstanding::Rings;
 
-/// The relay offers these features itself, and the daemon never hears of them. Both serve the
+/// The relay offers these features itself, and the daemon never hears of them. The channel for the
+/// back end's requests tells the VMM that the disk has grown. The other two serve the
 /// [`Marker`]. With a status, QEMU 7.2 waits for a reply between naming its rings and running the
 /// guest. The in-flight region stays blank, but QEMU asks for one only if it has not run the device
 /// before, which tells a migration's destination from its source.
-pub const RELAY_FEATURES: u64 =
-    VhostUserProtocolFeatures::STATUS.union(VhostUserProtocolFeatures::INFLIGHT_SHMFD).bits();
+pub const RELAY_FEATURES: u64 = VhostUserProtocolFeatures::STATUS
+    .union(VhostUserProtocolFeatures::INFLIGHT_SHMFD)
+    .union(VhostUserProtocolFeatures::BACKEND_REQ)
+    .bits();
 const OFFERED_FEATURES: u64 = PROTOCOL_FEATURES.bits() | RELAY_FEATURES;
 const REPLY_ACK: u64 = VhostUserProtocolFeatures::REPLY_ACK.bits();
 const INFLIGHT_BYTES: u64 = 4096;
@@ -51,7 +55,10 @@ impl Queue {
 
 #[derive(Debug)]
 pub struct VmmState<'a> {
-    size_bytes: u64,
+    pub size_bytes: u64,
+    /// The size that the VMM has, or has been asked to read.
+    told_bytes: u64,
+    channel: Option<File>,
     /// The daemon acknowledges no message before the VMM has asked for the features.
     has_features: bool,
     protocol_features: u64,
@@ -71,6 +78,8 @@ impl<'a> VmmState<'a> {
     pub fn new(attachment: &Attachment, share: Share<'a>) -> Self {
         Self {
             size_bytes: attachment.export.size_bytes,
+            told_bytes: attachment.export.size_bytes,
+            channel: None,
             has_features: false,
             protocol_features: 0,
             event_index: false,
@@ -87,7 +96,10 @@ impl<'a> VmmState<'a> {
 
     /// Whether a message belongs to one of the [`RELAY_FEATURES`].
     pub fn is_for_the_relay(message: &Message) -> bool {
-        matches!(message.request, GET_STATUS | SET_STATUS | GET_INFLIGHT_FD | SET_INFLIGHT_FD)
+        matches!(
+            message.request,
+            GET_STATUS | SET_STATUS | GET_INFLIGHT_FD | SET_INFLIGHT_FD | SET_BACKEND_REQ_FD
+        )
     }
 
     /// Takes note of a message from the VMM, before anyone acts on it.
@@ -103,6 +115,13 @@ impl<'a> VmmState<'a> {
                 self.memory.logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
                 self.event_index = features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
                 self.put_markers()?;
+            }
+            SET_BACKEND_REQ_FD => self.channel = Some(message.file()?),
+            // No guest writes the capacity. An earlier relay does, to say what the VMM has.
+            SET_CONFIG if message.field::<VhostUserConfig>(0)?.offset == 0 => {
+                let sectors = message.field::<u64>(size_of::<VhostUserConfig>());
+                self.told_bytes =
+                    sectors.map_or(self.told_bytes, |it| it.saturating_mul(SECTOR_BYTES));
             }
             SET_STATUS => self.status = message.field(0)?,
             GET_INFLIGHT_FD => self.is_first_start = true,
@@ -172,6 +191,17 @@ impl<'a> VmmState<'a> {
         self.marker(rings).put(&self.memory, false).map_err(io::Error::other)
     }
 
+    /// Whether the VMM can be told of a new size, and has yet to be.
+    pub fn owes_new_size(&self) -> bool {
+        self.channel.is_some() && self.told_bytes < self.size_bytes
+    }
+
+    pub fn tell_new_size(&mut self) {
+        self.told_bytes = self.size_bytes;
+        // A VMM that has closed its channel, or does not read it, does not want to know.
+        self.channel.iter().for_each(|channel| drop(announce_new_config(channel)));
+    }
+
     /// Whether the guest has come from a migration that did not send all of its pages.
     pub fn has_stale_memory(&self) -> bool {
         self.has_stale_memory
@@ -222,6 +252,12 @@ impl<'a> VmmState<'a> {
             Message::new(SET_VRING_BASE, state.as_slice())
         }));
         messages.extend(self.setup.messages());
+        if self.channel.is_some() {
+            let capacity = (self.told_bytes / SECTOR_BYTES).to_ne_bytes();
+            let field =
+                VhostUserConfig::new(0, capacity.len() as u32, VhostUserConfigFlags::empty());
+            messages.push(Message::new(SET_CONFIG, &[field.as_slice(), &capacity].concat()));
+        }
         // This comes after the rings that have been named, whose markers have been inspected.
         if self.is_first_start {
             messages.push(Message::new(GET_INFLIGHT_FD, &[0; size_of::<VhostUserInflight>()]));

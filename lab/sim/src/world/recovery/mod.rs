@@ -6,9 +6,9 @@ use std::cell::RefCell;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker};
 
-use tandem_log::{DiskId, Epoch, HostId};
+use tandem_log::{DiskId, Epoch, HostId, SECTOR_BYTES};
 use tandem_protocol::recovery::{self, DiskPlan, Options, Plan, Refused, Remedy};
-use tandem_protocol::{Doubt, Entry, Era, Floor, Generation, Token, Unproved};
+use tandem_protocol::{DiskSpec, Doubt, Entry, Era, Floor, Generation, Token, Unproved};
 use tracing::info;
 
 use self::site::{Site, Stop};
@@ -95,6 +95,10 @@ impl World {
                     let stopped: Vec<_> = stopped.collect();
                     let reasons =
                         || stopped.iter().flat_map(|it| it.unproved.iter().map(|why| (it.id, why)));
+                    let has_moved = |why: &Unproved| *why == Unproved::JournalMoved;
+                    if let Some((disk, _)) = reasons().find(|(_, why)| has_moved(why)) {
+                        return Ok(vec![(disk, Unproved::JournalMoved)]);
+                    }
                     if reasons().all(|(_, why)| why.is_possible_loss()) {
                         losses.extend(reasons().map(|(disk, why)| (disk, why.clone())));
                         if !accepts || stopped.is_empty() {
@@ -147,7 +151,9 @@ impl World {
             self.promises.loss_possible.insert(disk);
         }
         volume.raise_fence(volume.fence.max(Token::ending(volume.fence.epoch, Era(0))), now);
+        let size_bytes = volume.disk_sectors * SECTOR_BYTES;
         let Entry { spec, epoch, generation, .. } = self.entry(disk).clone();
+        let spec = DiskSpec { size_bytes, ..spec };
         let (floor, found_in) = (Floor { era: Era(0), epoch, generation }, Era(0));
         let doubt = Doubt { reasons: Vec::new(), unheard: Vec::new(), found_in, floor };
         let entry = Entry {

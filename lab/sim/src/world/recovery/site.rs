@@ -216,7 +216,7 @@ impl World {
             let (first, end) = (slot.start / SECTOR_BYTES, slot.end / SECTOR_BYTES);
             Some(volume.visible.read(first, end - first))
         });
-        Ok(VolumeFacts::new(volume.fence, &slots))
+        Ok(VolumeFacts::new(volume.fence, volume.sectors * SECTOR_BYTES, &slots))
     }
 
     fn rewrite(&mut self, what: &Rewrite, only_if: Precondition) -> Verdict<bool> {

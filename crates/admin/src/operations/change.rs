@@ -1,0 +1,97 @@
+//! Changing a disk's size, copies, policy or portals, in use or not.
+
+use std::collections::BTreeSet;
+
+use tandem_array::VolumeUri;
+use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::{Change, DiskSpec, Policy, Refusal};
+use tandem_registry::Disk;
+
+use super::Operator;
+use super::attachment::ask_the_owner;
+use super::catalog::{check_copies, check_size};
+use super::owner_routing::Step;
+use crate::Error;
+use crate::api::HostClient;
+use crate::error::Result;
+
+/// The journal's new superblock must be clear of its old one.
+const MIN_GROWTH_BYTES: u64 = JournalSuperblock::BYTES;
+
+impl Operator {
+    /// Grows a disk, and returns when its guest can use the new space, which reads as zeros.
+    pub async fn resize(&self, name: &str, size_bytes: u64) -> Result<DiskSpec> {
+        check_size(size_bytes)?;
+        // Nothing is done to a volume on the word of an etcd that has lost data.
+        self.with_retries(|| self.registry.cluster()).await?.era()?;
+        let entry = self.disk(name).await?.entry;
+        if size_bytes < entry.spec.size_bytes {
+            return Err(Error::Unusable(Refusal::Shrink(entry.spec.size_bytes)));
+        }
+        if let Some(intent) = entry.migration.filter(|_| size_bytes > entry.spec.size_bytes) {
+            return Err(Error::Unusable(Refusal::Migrating(intent.host)));
+        }
+        if (1..MIN_GROWTH_BYTES).contains(&(size_bytes - entry.spec.size_bytes)) {
+            return Err(Error::Unusable(Refusal::TooLittleGrowth));
+        }
+        let array = self.array();
+        let growth = self.ask_array(|| array.grow(&entry.spec.volume, size_bytes)).await?;
+        self.change(name, Change::Growth(growth)).await
+    }
+
+    /// Changes on how many hosts a write must be, or when it is acknowledged. It returns when that
+    /// holds for every new write. Repair then gives the dirty data its copies.
+    pub async fn set_protection(
+        &self,
+        name: &str,
+        copies: Option<usize>,
+        policy: Option<Policy>,
+    ) -> Result<DiskSpec> {
+        copies.map_or(Ok(()), check_copies)?;
+        self.change(name, Change::Protection { copies, policy }).await
+    }
+
+    /// Replaces a LUN's further portals. Its owner logs in again within moments.
+    pub async fn set_portals(&self, name: &str, portals: &[String]) -> Result<()> {
+        let (array, mut checked) = (self.array(), None);
+        loop {
+            let disk = self.disk(name).await?;
+            let mut entry = disk.entry.clone();
+            let uri: VolumeUri = entry.spec.volume.uri.parse()?;
+            entry.spec.volume.uri = uri.with_portals(portals)?.to_stored();
+            if entry == disk.entry {
+                return Ok(());
+            }
+            // A check can take longer than a busy disk's entry stays the same.
+            if checked.as_ref() != Some(&entry.spec.volume) {
+                self.ask_array(|| array.check_paths(&entry.spec.volume)).await?;
+                checked = Some(entry.spec.volume);
+                continue;
+            }
+            // Whatever came of it, the next reading shows.
+            let _ =
+                self.with_retries(|| self.registry.compare_and_swap(disk.revision, &entry)).await?;
+        }
+    }
+
+    async fn change(&self, name: &str, change: Change) -> Result<DiskSpec> {
+        let route = async |Disk { entry, .. }: &Disk| {
+            let is_complete = change.is_complete_in(entry).map_err(Error::Unusable)?;
+            let claimant = entry.attachment.map(|right| right.host).or(entry.taker);
+            match claimant {
+                // Its answer says that the disk is served again, or else closed again.
+                Some(host) if self.is_live(host).await? => Ok(Step::Ask(host)),
+                _ if is_complete => Ok(Step::Done),
+                _ if !entry.is_at_rest() && entry.taker.is_some() => Ok(ask_the_owner(entry)),
+                _ => {
+                    let host = self.any_live_host(entry, &BTreeSet::new()).await?;
+                    Ok(host.map_or(Step::Wait, Step::Ask))
+                }
+            }
+        };
+        let call = async |client: &HostClient| client.change(name, &change).await;
+        self.route(name, route, async |host| self.retry_call(host, name, true, &call).await)
+            .await?;
+        Ok(self.disk(name).await?.entry.spec)
+    }
+}

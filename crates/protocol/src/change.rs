@@ -1,0 +1,70 @@
+//! Changes to a disk that an open epoch cannot bear: its size, its copies and its policy.
+//!
+//! Each is made in the compare-and-swap that closes an epoch (`owner/change.rs`), so that every
+//! epoch has one journal and one rule for committing, and an ordinary takeover opens the next.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::JOURNAL_SUPERBLOCK_BYTES;
+use crate::{DiskSpec, Entry, Policy, Refusal, Volume};
+
+/// What the operator wants of a disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+#[allow(missing_docs)]
+pub enum Change {
+    /// `None` leaves one as it is.
+    Protection {
+        copies: Option<usize>,
+        policy: Option<Policy>,
+    },
+    Growth(Growth),
+}
+
+/// A larger disk, on a volume that has room for it already.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Growth {
+    /// The new size.
+    pub size_bytes: u64,
+    /// The entry's volume, from which the rest was worked out.
+    pub from: Volume,
+    /// What takes its place.
+    pub volume: Volume,
+    /// Where all that Tandem will use of the volume ends, if the journal lies on it after the disk
+    /// and so must move. Otherwise the array has made the new space zeros.
+    pub moves_journal_until: Option<u64>,
+}
+
+impl Change {
+    /// What it makes of a disk. That is the same disk if the change has been made.
+    pub fn applied_to(&self, old: &DiskSpec) -> Result<DiskSpec, Refusal> {
+        let growth = match self {
+            Self::Protection { copies, policy } => {
+                let (copies, policy) = (copies.unwrap_or(old.copies), policy.unwrap_or(old.policy));
+                return Ok(DiskSpec { copies, policy, ..old.clone() });
+            }
+            Self::Growth(growth) if growth.size_bytes == old.size_bytes => return Ok(old.clone()),
+            Self::Growth(growth) => growth,
+        };
+        let Growth { size_bytes, from, volume, moves_journal_until } = growth.clone();
+        let new = DiskSpec { size_bytes, volume, ..old.clone() };
+        if size_bytes < old.size_bytes {
+            Err(Refusal::Shrink(old.size_bytes))
+        } else if from != old.volume {
+            Err(Refusal::ChangedMeanwhile)
+        } else if moves_journal_until.is_some()
+            && new.journal_end() < old.journal_end() + JOURNAL_SUPERBLOCK_BYTES
+        {
+            // The new superblock is written while the old one is still in use.
+            Err(Refusal::TooLittleGrowth)
+        } else {
+            Ok(new)
+        }
+    }
+
+    /// Whether nothing is left to do for it.
+    pub fn is_complete_in(&self, entry: &Entry) -> Result<bool, Refusal> {
+        Ok(self.applied_to(&entry.spec)? == entry.spec && entry.old_journal.is_none())
+    }
+}

@@ -1,0 +1,30 @@
+//! The command that changes a disk's size, copies or policy.
+
+use std::rc::Rc;
+
+use super::Disk;
+use super::commands::owner;
+use crate::{Change, Entry, Refusal, takeover};
+
+/// A disk that is not in use is opened for the change, as by a caretaker, and then closed again.
+pub async fn make(disk: &Rc<Disk>, change: Change) -> Result<(), Refusal> {
+    while !change.is_complete_in(&*disk.usable_entry()?)? {
+        if disk.claim().is_none() && disk.attached().is_none() && disk.is_unattended() {
+            takeover::begin(disk).await;
+        } else {
+            owner(disk).await?.change(change.clone()).await?;
+        }
+    }
+    if disk.attached().is_none() && disk.claim().is_none() {
+        return Ok(());
+    }
+    let owner = owner(disk).await?;
+    if disk.attached().is_none() && owner.entry().log_until(owner.committed()).is_empty() {
+        let step_down = |entry: &mut Entry| {
+            entry.taker = None;
+            Ok(())
+        };
+        owner.close(false, step_down).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,211 @@
+//! Changing a disk's size, copies or policy. The owner closes its epoch with the change in the same
+//! compare-and-swap, and the guest waits for the takeover that follows.
+//!
+//! When the disk grows, its journal moves to the new end:
+//!
+//! 1. While the guest runs, the owner zeroes all that lies past the old journal, and sees to it that
+//!    no record depends on the journal.
+//! 2. It stops the guest's writes, does the latter again, and writes the superblock at its new place.
+//! 3. The compare-and-swap switches size and journal, and notes where the old journal was.
+//! 4. The takeover fences the volume, zeroes that place, and opens. Only then is the guest told.
+//!
+//! Nothing before step 3 touches what the old entry uses, and any host can do step 4.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use futures_channel::oneshot;
+use futures_util::future::join_all;
+use tandem_log::record::MAX_RANGE_SECTORS;
+use tandem_log::{SECTOR_BYTES, Seq};
+
+use super::array::Failure;
+use super::{JournalSuperblock, Owner, Phase};
+use crate::limits::{CHANGE_TIMEOUT, EPOCHS_SKIPPED_BY_GROWTH, TAIL_CHUNK_SECTORS};
+use crate::rules::{Rule, holds};
+use crate::task::OnDrop;
+use crate::{ArrayOp, Change, DiskSpec, Entry, Growth, Policy, Refusal, Stamp, Urgency};
+
+/// The requests that zero a range of the volume, in order.
+fn zeros(Range { start, end }: Range<u64>, durable: bool) -> impl Iterator<Item = ArrayOp> {
+    let most = MAX_RANGE_SECTORS * SECTOR_BYTES;
+    let request =
+        move |offset| ArrayOp::Zero { offset, len: most.min(end - offset), unmap: true, durable };
+    (start..end).step_by(most as usize).map(request)
+}
+
+impl Owner {
+    /// Returns `Ok` when the claim has ended, with or without the change, or the entry has it already.
+    ///
+    /// The work goes on if the caller gives up. Otherwise a write of zeros could be left on its way,
+    /// and land on the superblock of the next change.
+    pub async fn change(self: &Rc<Self>, change: Change) -> Result<(), Refusal> {
+        let (done, result) = oneshot::channel();
+        self.spawn(Urgency::Guest, async move |owner| {
+            let _one_at_a_time = owner.disk.changes.take(1).await;
+            // A change that waited for its turn is not begun for a caller that has gone.
+            if !done.is_canceled() {
+                let _ = owner.make_change(&change, done).await;
+            }
+        });
+        result.await.map_or(Ok(()), Err)
+    }
+
+    /// Sends `refused` the reason if it does not make the change.
+    async fn make_change(
+        self: &Rc<Self>,
+        change: &Change,
+        refused: oneshot::Sender<Refusal>,
+    ) -> Result<(), Refusal> {
+        let moves_journal_until = match change {
+            Change::Growth(Growth { moves_journal_until, .. }) => *moves_journal_until,
+            Change::Protection { .. } => None,
+        };
+        let spec = match self.prepare_change(change, moves_journal_until).await {
+            Ok(spec) if spec == self.entry().spec => return Ok(()),
+            Ok(spec) => spec,
+            Err(refusal) => return refused.send(refusal),
+        };
+
+        // An owner that has stopped its guest's writes never serves again.
+        let _end = OnDrop(|| self.end("closed for a change"));
+        let last_steps = async {
+            self.quiesce().await;
+            let Some(_) = moves_journal_until else { return Ok(None) };
+            self.empty_journal().await?;
+            self.copy_superblock(&spec).await.map(Some)
+        };
+        let too_slow =
+            || Err(Refusal::NotChanged("the array or the mirrors kept its guest waiting".into()));
+        match self.node.clock.within(CHANGE_TIMEOUT, last_steps).await.unwrap_or_else(too_slow) {
+            Ok(stamp) => {
+                self.close_at_commit_point(|entry| self.switch(entry, change, stamp)).await;
+                Ok(())
+            }
+            Err(refusal) => refused.send(refusal),
+        }
+    }
+
+    /// Does all that can be done while the guest runs, and returns what the disk is to become.
+    async fn prepare_change(
+        &self,
+        change: &Change,
+        moves_journal_until: Option<u64>,
+    ) -> Result<DiskSpec, Refusal> {
+        let old = self.entry();
+        let spec = changed_spec(&old, change)?;
+        if spec == old.spec {
+            return Ok(spec);
+        }
+        // The takeover will need the array, so the guest is not stopped until that answers. A new
+        // connection also learns the volume's new size.
+        self.flush_all_that_landed().await;
+        if let Some(end) = moves_journal_until {
+            for request in zeros(old.spec.journal_end()..end, true) {
+                let permit = self.array_turn().await;
+                self.on_permit(permit, self.insist_on(request)).await?;
+            }
+            self.empty_journal().await?;
+        }
+        self.changed.until(|| self.phase() == Phase::Serving).await;
+        changed_spec(&self.entry(), change)
+    }
+
+    /// Tries a request through a few broken connections.
+    async fn insist_on(&self, request: ArrayOp) -> Result<(), Refusal> {
+        const TRIES: usize = 8;
+        for _ in 0..TRIES {
+            match self.attempt(request.clone()).await {
+                Ok(_) => return Ok(()),
+                Err(Failure::Disconnected) => {}
+                Err(Failure::Medium | Failure::Rejected) => break,
+            }
+        }
+        let detail = self.array.detail(self.node.now());
+        Err(Refusal::NotChanged(detail.unwrap_or("the array keeps failing".into())))
+    }
+
+    /// Returns when no committed record needs the journal. A drain may take hours, so that is only for
+    /// a disk whose mirrors do not take the journal's records.
+    async fn empty_journal(&self) -> Result<(), Refusal> {
+        let mut last = None;
+        while let Some(short) = self.short_without_journal().first().cloned()
+            && holds(Rule::EmptyJournalFirst)
+        {
+            if last.replace(short.start) < Some(short.start) {
+                self.copy_to_write_set(short).await;
+            } else if self.is_past_checkpoint() {
+                return Err(Refusal::CheckpointHeld);
+            } else {
+                self.drain().await;
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn copy_to_write_set(&self, Range { start, end }: Range<Seq>) {
+        let chunk = start..end.min(start + TAIL_CHUNK_SECTORS);
+        let (records, entry) = (self.fetch(chunk, Urgency::Guest).await, self.entry());
+        join_all(entry.write_set.iter().map(|member| self.put(member.host, &records))).await;
+    }
+
+    /// Writes both slots of the superblock at their place for `spec`, and returns their stamp.
+    async fn copy_superblock(&self, spec: &DiskSpec) -> Result<Stamp, Refusal> {
+        let (data, stamp) = self.next_superblock().await;
+        for slot in
+            JournalSuperblock::slots(spec).into_iter().filter(|_| holds(Rule::StampNewSuperblock))
+        {
+            self.insist_on(ArrayOp::Write {
+                offset: slot.start,
+                data: data.clone(),
+                durable: true,
+            })
+            .await?;
+        }
+        Ok(stamp)
+    }
+
+    /// The rest of the compare-and-swap that closes the epoch. There is a `stamp` if the journal moves.
+    fn switch(
+        &self,
+        entry: &mut Entry,
+        change: &Change,
+        stamp: Option<Stamp>,
+    ) -> Result<(), Refusal> {
+        let spec = changed_spec(entry, change)?;
+        entry.claim(self.node.me.host);
+        entry.taker = None;
+        if let Some(stamp) = stamp {
+            entry.epoch.0 += EPOCHS_SKIPPED_BY_GROWTH;
+            entry.old_journal = Some(entry.spec.size_bytes..entry.spec.journal_end());
+            (entry.journal_head, entry.stamp) = (self.journal.borrow().tail(), stamp);
+        }
+        entry.spec = spec;
+        Ok(())
+    }
+
+    /// For a takeover: zeroes the journal's old place, if the disk has grown since the last epoch.
+    ///
+    /// The old superblock goes first. While it is there, a recovery may use the old journal.
+    pub async fn zero_old_journal(&self) {
+        let Some(Range { start, end }) = self.entry().old_journal.clone() else { return };
+        let superblock = end - JournalSuperblock::BYTES;
+        let requests = zeros(superblock..end, true).chain(zeros(start..superblock, true));
+        for request in requests.filter(|_| holds(Rule::ZeroOldJournal)) {
+            self.retry(request).await;
+        }
+    }
+}
+
+fn changed_spec(entry: &Entry, change: &Change) -> Result<DiskSpec, Refusal> {
+    let spec = change.applied_to(&entry.spec)?;
+    // A destination that has not heard of the new size would fail its guest's requests.
+    if let Some(intent) = entry.migration.filter(|_| spec.size_bytes != entry.spec.size_bytes) {
+        return Err(Refusal::Migrating(intent.host));
+    }
+    if spec.policy == Policy::WriteThrough && entry.held_checkpoint().is_some() {
+        return Err(Refusal::CheckpointHeld);
+    }
+    Ok(spec)
+}

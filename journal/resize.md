@@ -1,0 +1,41 @@
+# Growing a disk, and changing its copies or policy
+
+## The problem
+
+The array journal, its superblock and the copy of the fence lie directly after the disk. Growing the disk gives their place to the guest. So at some instant the
+same sectors change their meaning, and every host that might still believe the old meaning must be kept from them. That includes a host that learns it from a
+restored etcd or an old ledger.
+
+## The choices
+
+Only the first of each pair was built, so the others have no numbers.
+
+| choice | instead of | why |
+| --- | --- | --- |
+| A change closes the epoch, in the same compare-and-swap | changing an open epoch | Each epoch keeps one journal and one rule for committing, and the takeover that follows is the one that every crash already runs. Copies and policy cost no further code. The price is a pause, and the read cache. |
+| The new journal starts empty | copying its frames | A frame is needed only while its records lack copies on flash. Giving them those, or draining, is what repair does anyway. |
+| The old place is zeroed by the next takeover, as `old_journal` in the entry tells it | zeroing it before the switch | Until the switch lands, and its answer may be lost, the old entry needs its superblock. |
+| The new space is zeroed on the array | a record of zeros in the log | The volume stays a plain image after a detach, with no long drain, and nothing of the LUN's last user can be read. |
+| The epoch jumps by 64 | the next number | Claims on a restored entry stay below the fence, and a recovery can tell from the fence that the disk may have grown. It is well under the 1,024 that a recovery skips. |
+| A recovery that suspects growth stops the disk, and `--accept-loss` does not open it | searching the volume for a superblock | A guest can write a convincing superblock anywhere in its own space. |
+| Portals are a plain change of the entry | a new epoch | They change no guarantee, and must be changeable while the array cannot be reached, when no epoch can open. |
+
+## What needs care
+
+**A restored entry can still say `old_journal`.** Its takeover would zero what is by now the guest's. So the takeover that zeroes writes the new superblock before it serves,
+and a later one from the stale entry finds the volume ahead of it.
+
+**The copy of the fence is zeroed with the old journal.** An owner that slept through the resize, on a target that has forgotten its reservations, finds neither
+reservation nor copy, as on a LUN that was never used. It would write its copy over the guest's data. So a host that finds no copy reads its entry from etcd again, after it has taken the reservation
+and before it writes anything.
+
+**A missing superblock proves little.** The first test for hidden growth was a missing superblock under a fence far above the last epoch that had opened. In 4 of 4,000 seeds that stopped a disk
+whose first owner had never written one, and whose fence came from a claim after an earlier recovery. Such a claim now explains the fence, unless a superblock is known to have been written.
+
+**QEMU 7.2 serves a back end's request even while it waits for a reply,** and then takes one reply for the other. The relay therefore announces a new size only after 50 ms in which QEMU has sent nothing.
+
+## What is left
+
+- NBD cannot tell a client of a new size.
+- The read cache does not survive a change.
+- A recovery cannot see growth if no entry that it finds knows of a superblock, and an earlier recovery has raised one of them above the fence. That takes two restores of etcd and the loss of every ledger that had the resize.

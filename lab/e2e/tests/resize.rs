@@ -1,0 +1,258 @@
+//! `disk resize` and `disk set` on real processes.
+
+use std::fs::{self, File, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::Value;
+use tandem_cluster::harness::{Builder, Cluster, San, TIMEOUT, wait_for, wait_until};
+use tandem_guest::{Client, Stamp};
+
+const MIB: u64 = 1 << 20;
+const JOURNAL: u64 = 64 * MIB;
+
+fn builder() -> Builder {
+    Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).flash_size("256M").set("hold", "1h")
+}
+
+fn resize(cluster: &Cluster, bytes: u64) -> Result<String> {
+    cluster.run(&["disk", "resize", "vm", "--size", &bytes.to_string()])
+}
+
+/// What a guest has written, and its address.
+struct Disk {
+    uri: String,
+    image: Vec<u8>,
+    version: u64,
+}
+
+impl Disk {
+    fn attach(cluster: &Cluster, size_bytes: u64) -> Result<Self> {
+        let uri = cluster.attach("vm", "h1")?.nbd;
+        Ok(Self { uri, image: vec![0; size_bytes as usize], version: 0 })
+    }
+
+    fn connect(&self) -> Result<Client> {
+        wait_for("the disk's socket", || Ok(Client::connect(&self.uri, TIMEOUT)?))
+    }
+
+    /// Writes the last MiB, which a resize has just given it and the next must leave alone.
+    fn write_end(&mut self) -> Result<()> {
+        self.version += 1;
+        let offset = self.image.len() as u64 - MIB;
+        let data =
+            Stamp { run: 1, disk: 0, sector: offset / 512, version: self.version }.sectors(2048);
+        self.connect()?.write(offset, &data)?;
+        self.image[offset as usize..].copy_from_slice(&data);
+        Ok(())
+    }
+
+    /// Checks that the disk has this size, all that was written, and zeros elsewhere.
+    fn check(&mut self, size_bytes: u64) -> Result<()> {
+        self.image.resize(size_bytes as usize, 0);
+        let mut client = self.connect()?;
+        ensure!(client.size_bytes() == size_bytes, "it has {} bytes", client.size_bytes());
+        for (offset, expected) in (0..).step_by(MIB as usize).zip(self.image.chunks(MIB as usize)) {
+            ensure!(client.read(offset, MIB as u32)? == expected, "the MiB at {offset} is wrong");
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_dirty_disk_grows_under_its_client_and_keeps_what_only_its_journal_had() -> Result<()> {
+    let cluster = builder().up()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    let mut client = disk.connect()?;
+    disk.write_end()?;
+    ["h2", "h3"].iter().try_for_each(|host| cluster.pause(host))?;
+    disk.write_end()?;
+    ["h2", "h3"].iter().try_for_each(|host| cluster.resume(host))?;
+
+    // The first overlaps the old journal, and the second does not.
+    for size in [10 * MIB, 100 * MIB] {
+        for _ in 0..2 {
+            resize(&cluster, size)?;
+        }
+        disk.check(size)?;
+        disk.write_end()?;
+        client.read(0, 4096)?;
+    }
+    cluster.kill("h1")?;
+    disk.uri = cluster.force_attach("vm", "h2")?.nbd;
+    disk.check(100 * MIB)?;
+    cluster.drain("vm")?;
+    assert!(fs::read(cluster.array_path("vm"))?.starts_with(&disk.image));
+    Ok(())
+}
+
+#[test]
+fn a_resize_loses_nothing_whichever_process_is_killed_at_whichever_step() -> Result<()> {
+    // Each step then takes long enough to be struck.
+    let cluster = builder().array_latency("30ms").up()?;
+    cluster.create_disk("vm", "2M")?;
+    let (mut size, mut disk) = (2 * MIB, Disk::attach(&cluster, 2 * MIB)?);
+    for (step, victim) in (0..20).zip(["h1", "array", "h1", "etcd", "h2"].iter().cycle()) {
+        disk.write_end()?;
+        size += 2 * MIB;
+        let mut command = cluster.command(&["disk", "resize", "vm", "--size", &size.to_string()]);
+        let mut command = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+        wait_until("the volume to grow", || {
+            cluster.array_path("vm").metadata().is_ok_and(|it| it.len() == size + JOURNAL)
+        })?;
+        std::thread::sleep(Duration::from_millis(35) * step);
+        cluster.kill(victim)?;
+        command.kill().and_then(|()| command.wait())?;
+        cluster.start(victim)?;
+        resize(&cluster, size)?;
+        disk.check(size)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_is_not_attached_grows_and_a_shrink_changes_nothing() -> Result<()> {
+    let cluster = builder().up()?;
+    cluster.create_disk("vm", "8M")?;
+    resize(&cluster, 16 * MIB)?;
+    let mut disk = Disk::attach(&cluster, 16 * MIB)?;
+    disk.write_end()?;
+    cluster.detach("vm")?;
+    resize(&cluster, 32 * MIB)?;
+    cluster.run(&["disk", "set", "vm", "--copies", "3"])?;
+    let before = cluster.show("vm")?;
+    assert_eq!((before.size, before.state.as_str()), (32 * MIB, "detached"));
+
+    for (size, why) in
+        [("16M", "cannot shrink"), ("32772K", "so little"), ("1000", "multiple of 512")]
+    {
+        let refusal = cluster.refusal(&["disk", "resize", "vm", "--size", size])?;
+        assert!(refusal.contains(why), "{refusal}");
+    }
+    assert_eq!(cluster.show("vm")?.epoch, before.epoch);
+    assert_eq!(cluster.array_path("vm").metadata()?.len(), 32 * MIB + JOURNAL);
+    disk.image.resize(32 << 20, 0);
+    assert!(fs::read(cluster.array_path("vm"))?.starts_with(&disk.image));
+    cluster.run(&["disk", "remove", "vm"]).map(drop)
+}
+
+#[test]
+fn a_recovery_finds_the_new_size_or_else_leaves_the_volume_alone() -> Result<()> {
+    let cluster = builder().hosts(2).up()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    disk.write_end()?;
+    let snapshot = cluster.snapshot_etcd()?;
+    let old_flash = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
+    resize(&cluster, 72 * MIB)?;
+    disk.check(72 * MIB)?;
+    disk.write_end()?;
+    let restore_etcd = || {
+        cluster.kill("etcd")?;
+        cluster.replace_etcd_data(Some(&snapshot))?;
+        cluster.start("etcd")
+    };
+    restore_etcd()?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
+    disk.check(72 * MIB)?;
+    cluster.drain("vm")?;
+
+    cluster.kill_together(&["h1", "h2"])?;
+    let volume = fs::read(cluster.array_path("vm"))?;
+    restore_etcd()?;
+    for (host, flash) in ["h1", "h2"].into_iter().zip(old_flash) {
+        cluster.roll_back_flash(host, &flash?)?;
+        cluster.start(host)?;
+    }
+    wait_for("the recovery to refuse", || {
+        let accept = ["recover", "--yes", "--restored", "--accept-loss", "vm"];
+        let output = cluster.command(&accept).output()?;
+        let said = String::from_utf8([output.stdout, output.stderr].concat())?;
+        ensure!(!output.status.success() && said.contains("may have been resized"), "{said}");
+        Ok(())
+    })?;
+    assert!(fs::read(cluster.array_path("vm"))? == volume && volume.starts_with(&disk.image));
+    Ok(())
+}
+
+fn grow_on_a_lun(mut san: San, flags: &[&str]) -> Result<()> {
+    let (cluster, uri) = (builder().up()?, san.uri());
+    cluster.run(&[&["disk", "add", "vm", "--size", "8M", "--volume", &uri], flags].concat())?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    disk.write_end()?;
+    let epoch = cluster.show("vm")?.epoch;
+    let refusal = cluster.refusal(&["disk", "resize", "vm", "--size", "80M"])?;
+    assert!(refusal.contains("grow the LUN") && cluster.show("vm")?.epoch == epoch, "{refusal}");
+
+    // The old owner sleeps through the resize. The new space has its last user's data.
+    let mut stale = disk.connect()?;
+    cluster.pause("h1")?;
+    disk.uri = cluster.force_attach("vm", "h2")?.nbd;
+    let lun = OpenOptions::new().write(true).open(san.lun_path())?;
+    lun.write_all_at(&vec![0xa5; 72 << 20], 8 * MIB + JOURNAL)?;
+    san.restart()?;
+    resize(&cluster, 80 * MIB)?;
+    disk.check(80 * MIB)?;
+    disk.write_end()?;
+    cluster.detach("vm")?;
+
+    // It wakes to a LUN with no reservation, and with the guest's zeros where its copy of the fence was.
+    san.restart()?;
+    cluster.pause("etcd")?;
+    cluster.resume("h1")?;
+    stale.submit(0, tandem_guest::Request::Write { offset: 0, data: &[9; 512], fua: false })?;
+    stale.poll(|_| {})?;
+    std::thread::sleep(Duration::from_secs(5));
+    cluster.resume("etcd")?;
+    wait_until("the stale guest's answer", || {
+        stale.poll(|_| {}).is_err() || stale.in_flight() == 0
+    })?;
+    let mut found = vec![0; disk.image.len()];
+    File::open(san.lun_path())?.read_exact_at(&mut found, 0)?;
+    assert!(found == disk.image, "the LUN has changed");
+    disk.uri = cluster.attach("vm", "h3")?.nbd;
+    disk.check(80 * MIB)
+}
+
+#[test]
+fn a_disk_on_tgt_grows_once_its_lun_has_and_an_owner_that_slept_changes_nothing() -> Result<()> {
+    grow_on_a_lun(San::tgt(8 * MIB + JOURNAL)?, &["--allow-preempt-without-abort"])
+}
+
+#[test]
+fn a_disk_on_lio_grows_once_its_lun_has_and_an_owner_that_slept_changes_nothing() -> Result<()> {
+    grow_on_a_lun(San::lio(8 * MIB + JOURNAL)?, &[])
+}
+
+#[test]
+fn copies_and_policy_change_under_a_client() -> Result<()> {
+    let cluster = builder().hosts(4).up()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    let mut client = disk.connect()?;
+    disk.write_end()?;
+    assert!(cluster.refusal(&["disk", "set", "vm", "--copies", "4"])?.contains("2 or 3"));
+    let set: Value = cluster.json(&["disk", "set", "vm", "--copies", "3", "--weight", "2"])?;
+    assert_eq!((&set["copies"], &set["weight"]), (&3.into(), &2.into()));
+    wait_for("a third copy of the dirty data", || {
+        let has_it = |host: &String| {
+            cluster
+                .find_in_flash(host, &disk.image[7 << 20..][..512])
+                .is_ok_and(|it| !it.is_empty())
+        };
+        ensure!(cluster.hosts().into_iter().filter(has_it).count() >= 3);
+        Ok(())
+    })?;
+
+    for (policy, byte, is_in_place) in [("write-through", 1, true), ("write-back", 2, false)] {
+        cluster.run(&["disk", "set", "vm", "--policy", policy])?;
+        cluster.wait_for_disk("vm", policy, |view| view.state == policy)?;
+        client.write(0, &[byte; 512])?;
+        assert_eq!(fs::read(cluster.array_path("vm"))?[0] == byte, is_in_place);
+        disk.image[..512].fill(byte);
+    }
+    disk.check(8 * MIB)
+}

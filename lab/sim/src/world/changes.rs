@@ -1,0 +1,45 @@
+//! Growing a disk, and what a volume that forgets its fence does to that.
+
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::{Change, Command, Growth, Token};
+use tracing::info;
+
+use super::World;
+
+impl World {
+    /// Grows a disk's volume, and returns the command that gives the disk that much more.
+    pub fn grow_volume(&mut self, disk: DiskId, more_bytes: u64) -> Command {
+        let spec = self.entry(disk).spec.clone();
+        let (size_bytes, end) = (spec.size_bytes + more_bytes, spec.journal_end() + more_bytes);
+        info!("operator: d{}'s volume grows to {end} bytes", disk.0);
+        self.array.volume(disk).grow(end / SECTOR_BYTES);
+        let (from, volume) = (spec.volume.clone(), spec.volume);
+        let growth = Growth { size_bytes, from, volume, moves_journal_until: Some(end) };
+        Command::Change(disk, Change::Growth(growth).into())
+    }
+
+    /// Gives a disk another further portal, as the operator does: with no word to its owner.
+    pub fn set_portal(&mut self, disk: DiskId, portal: u32) {
+        info!("operator: d{} gets portal {portal}", disk.0);
+        let Some(mut entry) = self.registry.stored(disk).entry else { return };
+        entry.spec.volume.uri = format!("{}?portal={portal}", entry.spec.volume.place());
+        if self.registry.era == Some(entry.era) {
+            self.registry.put(entry, &mut self.agenda);
+        }
+    }
+
+    /// The array restarts without its reservations, and the next host finds no copy of the fence. So
+    /// it is for a host that knows only the size that the disk had before it grew.
+    pub fn forget_fence(&mut self, disk: DiskId) {
+        self.array.stop(false, &mut self.agenda);
+        let volume = self.array.volume(disk);
+        (volume.fence, volume.has_no_fence) = (Token::default(), true);
+    }
+
+    /// From when an epoch has opened with a larger size, that much of the volume is the guest's.
+    pub(super) fn note_sizes(&mut self) {
+        for (disk, volume) in &mut self.array.volumes {
+            volume.disk_sectors = self.promises.history(*disk).sectors();
+        }
+    }
+}

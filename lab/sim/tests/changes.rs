@@ -1,0 +1,186 @@
+//! A disk in use changes its size, its copies and its policy.
+
+use tandem_log::DiskId;
+use tandem_protocol::{Change, Command, DiskState, Policy, Refusal};
+use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, ms, secs, us};
+
+const DISK: DiskId = DiskId(1);
+const OWNER: Node = Node(0);
+const SECTORS: u64 = 2048;
+/// Less than the journal, so that its old and new places overlap.
+const LITTLE: u64 = 256 << 10;
+const MUCH: u64 = 3 << 20;
+
+/// The disk is dirty, and nothing is destaged unasked. Its last write is in the journal.
+fn scene() -> Verdict<World> {
+    let mut layout = Layout::plain(3);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..64)?;
+    world.inject(Fault::Isolated(OWNER));
+    world.write(OWNER, DISK, 8..16)?;
+    world.lift(Fault::Isolated(OWNER));
+    world.run_for(secs(3))?;
+    assert!(world.report(OWNER)?.is_some_and(|it| it.counters.journal_bytes > 0));
+    Ok(world)
+}
+
+fn protection(copies: Option<usize>, policy: Option<Policy>) -> Command {
+    Command::Change(DISK, Change::Protection { copies, policy }.into())
+}
+
+#[test]
+fn a_dirty_disk_grows_without_a_drain_and_its_new_space_is_zeros_and_usable() -> Verdict {
+    for more in [LITTLE, MUCH] {
+        let mut world = scene()?;
+        let (guest, watermark) = (world.connect(OWNER, DISK), world.entry(DISK).watermark);
+        let resize = world.grow_volume(DISK, more);
+        for _ in 0..2 {
+            world.require(OWNER, resize.clone())?;
+        }
+        assert_eq!(world.entry(DISK).watermark, watermark);
+        world.read_back(OWNER, DISK)?;
+        let write =
+            world.ask(guest.expect("it is attached"), Ask::Write(SECTORS - 8..SECTORS + 64));
+        assert!(world.succeeds(write, secs(1))?);
+        world.inject(Fault::Destroyed(OWNER));
+        world.attach(Node(1), DISK)?;
+        world.require(Node(1), Command::Drain(DISK))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_resize_loses_nothing_whenever_its_host_or_the_array_loses_power() -> Verdict {
+    for fault in [Fault::Down(OWNER), Fault::Wiped(OWNER), Fault::ArrayPowerLoss] {
+        let mut sizes = std::collections::BTreeSet::new();
+        for step in 0..80 {
+            let mut world = scene()?;
+            let resize = world.grow_volume(DISK, LITTLE);
+            world.command(OWNER, resize.clone());
+            world.run_for(us(1900) * step)?;
+            let entry = world.entry(DISK);
+            sizes.insert((entry.spec.size_bytes, entry.usable_bytes()));
+            world.inject_for(fault, ms(50));
+            world.run_for(secs(2))?;
+            world.read_back(OWNER, DISK)?;
+            world.require(OWNER, resize)?;
+            world.read_back(OWNER, DISK)?;
+        }
+        assert_eq!(sizes.len(), 3, "some step of the resize was never struck");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_is_not_attached_grows_and_is_left_at_rest() -> Verdict {
+    let mut world = scene()?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: false })?;
+    let resize = world.grow_volume(DISK, MUCH);
+    for command in [resize, protection(Some(3), None)] {
+        world.require(Node(2), command)?;
+        let entry = world.entry(DISK);
+        assert!(entry.is_at_rest() && entry.attachment.is_none() && entry.taker.is_none());
+    }
+    world.check_drain()
+}
+
+#[test]
+fn a_volume_that_is_full_refuses_the_resize_and_the_guest_is_never_stopped() -> Verdict {
+    let mut world = scene()?;
+    let (resize, epoch) = (world.grow_volume(DISK, MUCH), world.entry(DISK).epoch);
+    world.inject(Fault::VolumeFull(DISK));
+    let refusal = world.order(OWNER, resize)?.expect_err("nothing can be zeroed");
+    assert!(refusal.to_string().contains("out of space"), "{refusal}");
+    world.write(OWNER, DISK, 0..8)?;
+    assert_eq!(world.entry(DISK).epoch, epoch);
+    Ok(())
+}
+
+#[test]
+fn a_change_waits_for_the_array_before_it_stops_the_guest() -> Verdict {
+    let mut world = scene()?;
+    world.inject(Fault::ArrayDown);
+    world.command(OWNER, protection(Some(3), None));
+    world.run_for(secs(10))?;
+    world.write(OWNER, DISK, 0..8)
+}
+
+#[test]
+fn a_resize_is_refused_by_too_little_during_a_migration_and_after_a_larger_one() -> Verdict {
+    let mut world = scene()?;
+    let [tiny, little, much] = [4096, LITTLE, MUCH].map(|more| world.grow_volume(DISK, more));
+    assert_eq!(world.order(OWNER, tiny)?, Err(Refusal::TooLittleGrowth));
+    world.require(Node(1), Command::PrepareMigration(DISK))?;
+    assert_eq!(world.order(OWNER, much.clone())?, Err(Refusal::Migrating(Node(1).id())));
+    world.require(Node(1), Command::AbortMigration(DISK))?;
+    world.require(OWNER, much)?;
+    assert_eq!(world.order(OWNER, little)?, Err(Refusal::Shrink(SECTORS * 512 + MUCH)));
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_keeps_its_size_and_its_data_when_the_disk_grows() -> Verdict {
+    let mut world = scene()?;
+    let checkpoint = Command::Checkpoint { disk: DISK, keep_for_seconds: 600, to_array: true };
+    world.require(OWNER, checkpoint.clone())?;
+    let resize = world.grow_volume(DISK, MUCH);
+    world.require(OWNER, resize)?;
+    world.write(OWNER, DISK, SECTORS - 8..SECTORS + 8)?;
+    world.back_up(OWNER, DISK)?;
+    let through = protection(None, Some(Policy::WriteThrough));
+    assert_eq!(world.order(OWNER, through)?, Err(Refusal::CheckpointHeld));
+    world.require(OWNER, checkpoint)
+}
+
+#[test]
+fn a_guests_request_in_the_new_space_waits_while_a_restored_entry_has_the_old_size() -> Verdict {
+    let mut world = scene()?;
+    world.snapshot_registry();
+    let resize = world.grow_volume(DISK, MUCH);
+    world.require(OWNER, resize)?;
+    world.write(OWNER, DISK, SECTORS..SECTORS + 2200)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    // No host that runs has heard of the resize.
+    (1..3).for_each(|node| world.inject(Fault::Down(Node(node))));
+    world.inject_for(Fault::Wiped(OWNER), ms(10));
+    world.inject(Fault::RegistryRestored);
+    world.run_for(secs(1))?;
+    let read = world.reconnect(guest).map(|it| world.ask(it, Ask::Read(SECTORS..SECTORS + 8)));
+    world.run_for(secs(30))?;
+    world.heal();
+    assert_eq!(world.recover(false)?, []);
+    assert!(world.succeeds(read.expect("the old address is open"), secs(10))?);
+    world.read_back(OWNER, DISK)
+}
+
+#[test]
+fn raising_the_copies_gives_the_dirty_log_a_third_copy_so_that_two_hosts_can_be_lost() -> Verdict {
+    let mut world = scene()?;
+    world.require(OWNER, protection(Some(3), None))?;
+    world.write(OWNER, DISK, 32..96)?;
+    world.run_for(secs(5))?;
+    for node in [OWNER, Node(1)] {
+        world.inject(Fault::Destroyed(node));
+    }
+    world.attach(Node(2), DISK)?;
+    world.read_back(Node(2), DISK)
+}
+
+#[test]
+fn a_dirty_disk_goes_over_to_write_through_and_back() -> Verdict {
+    let mut world = scene()?;
+    for (policy, state) in
+        [(Policy::WriteThrough, DiskState::WriteThrough), (Policy::WriteBack, DiskState::WriteBack)]
+    {
+        world.require(OWNER, protection(None, Some(policy)))?;
+        world.write(OWNER, DISK, 4..40)?;
+        assert_eq!(world.state(DISK)?, Some(state));
+        world.inject_for(Fault::Down(OWNER), ms(10));
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
