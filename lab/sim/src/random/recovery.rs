@@ -61,6 +61,10 @@ pub fn finish(world: &mut World, rng: &mut Rng) -> Verdict {
 /// nothing unless it finds such evidence.
 pub fn after_forgotten_history(world: &mut World, rng: &mut Rng) -> Verdict {
     world.run_for(secs(10))?;
+    // Such a fence would stop the disk only at its next login, so the operator rebuilds every entry.
+    let is_fenced_out = |disk| world.array.volumes[&disk].fence.epoch > world.entry(disk).epoch;
+    let is_any_fenced_out = world.disks().into_iter().any(is_fenced_out);
+    world.registry.is_damaged |= is_any_fenced_out;
     finish(world, rng)
 }
 
