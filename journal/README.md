@@ -71,6 +71,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
 - [separate-machines.md](separate-machines.md): power cuts, a slow network and 240 hosts, and the herd that they found.
 - [power-cuts.md](power-cuts.md): fault tests through io_uring on drives that lose unsynced writes, and the broken builds that they catch.
+- [forgotten-histories.md](forgotten-histories.md): the last failing seeds, a denser mix of faults, and what a recovery can do about a past that nobody remembers.
 - [last-commit.md](last-commit.md): why an owner needs no mirror to take over from itself after a recovery.
 - [review.md](review.md): what an adversarial reading of the protocol found, left and ruled out.
 - [load-generator.md](load-generator.md): a generator that can see a 100 µs tail.
