@@ -201,3 +201,28 @@ fn a_disk_that_writes_through_gets_none() -> Verdict {
     assert_eq!(refusal, Err(Refusal::NoCheckpoint(Breakage::WriteThrough)));
     Ok(())
 }
+
+#[test]
+fn reads_of_an_export_wait_quietly_while_its_disk_has_no_owner() -> Verdict {
+    let mut world = scene()?;
+    let heir = Node(3);
+    world.require(heir, Command::PrepareMigration(DISK))?;
+    world.write(heir, DISK, 0..16)?;
+    // The heir's flash is intact, but no new claim can reach the array.
+    world.inject_for(Fault::ArrayDown, secs(30));
+    world.inject_for(Fault::Down(heir), ms(100));
+    let steps_in = |world: &mut World, span| {
+        let before = world.totals().steps;
+        world.run_for(span).map(|()| world.totals().steps - before)
+    };
+    world.run_for(secs(5))?;
+    let idle = steps_in(&mut world, secs(10))?;
+    let export = world.connect_to_checkpoint(OWNER, DISK).expect("the first host still offers it");
+    let reads: Vec<_> = (0..64).map(|n| world.ask(export, Ask::Read(n..n + 1))).collect();
+    let waiting = steps_in(&mut world, secs(10))?;
+    assert!(waiting < idle + 64 * 500, "{waiting} steps, against {idle} with no reads");
+    for read in reads {
+        assert!(world.succeeds(read, TIMEOUT)?);
+    }
+    Ok(())
+}

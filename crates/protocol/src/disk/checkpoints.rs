@@ -14,7 +14,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Span};
 use super::Disk;
 use super::commands::owner;
 use crate::message::{Reply, Request};
-use crate::owner::{Phase, SLICE_SECTORS};
+use crate::owner::{Backoff, Phase, SLICE_SECTORS};
 use crate::task::{either, unless};
 use crate::write::cut;
 use crate::*;
@@ -22,7 +22,6 @@ use crate::*;
 const SLICES_AT_ONCE: usize = 8;
 /// How long the owner has to answer a read. It may have to load the image's index first.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY: Duration = Duration::from_millis(20);
 
 /// Returns the checkpoint's id. If the claim ends meanwhile, it goes on with the same checkpoint.
 pub async fn make(disk: &Rc<Disk>, seconds: u64, to_array: bool) -> Result<Generation, Refusal> {
@@ -110,7 +109,7 @@ impl Disk {
 
     /// Reads from whichever host owns the disk, for as long as the checkpoint is held.
     async fn read_slice(&self, id: Generation, range: Range<Sector>) -> Result<Bytes, GuestError> {
-        let node = &self.node;
+        let (node, mut backoff) = (&self.node, Backoff::default());
         let owner = || self.entry().and_then(|entry| entry.owner);
         loop {
             self.check_held(id, &range)?;
@@ -128,7 +127,10 @@ impl Disk {
             match reply {
                 Some(Reply::Bytes(data)) if data.len() as u64 == range.bytes() => return Ok(data),
                 Some(Reply::Damaged) => return Err(GuestError::Damaged),
-                _ => either(changed, node.clock.sleep(RETRY)).await,
+                _ => {
+                    let pause = backoff.next(&mut node.rng.borrow_mut());
+                    either(changed, node.clock.sleep(pause)).await;
+                }
             }
         }
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
-pub(super) use self::backoff::Backoff;
+pub use self::backoff::Backoff;
 use self::deadline::Deadline;
 use self::errors::RecentErrors;
 use super::misses::Misses;

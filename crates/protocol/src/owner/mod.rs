@@ -36,6 +36,7 @@ use std::rc::Rc;
 use tandem_log::index::Index;
 use tandem_log::{Epoch, HostId, Sector, Seq};
 
+pub use self::array::Backoff;
 pub use self::checkpoint::Image;
 pub use self::index::{NotLoaded, OwnerIndex};
 pub use self::inventory::SealReply;
