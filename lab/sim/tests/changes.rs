@@ -184,3 +184,15 @@ fn a_dirty_disk_goes_over_to_write_through_and_back() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_host_that_is_being_evacuated_finishes_the_change_of_a_detached_disk() -> Verdict {
+    let mut world = scene()?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: false })?;
+    world.set_evacuating(OWNER, true);
+    world.run_for(secs(1))?;
+    let resize = world.grow_volume(DISK, MUCH);
+    world.require(OWNER, resize)?;
+    assert!(world.entry(DISK).is_at_rest());
+    Ok(())
+}

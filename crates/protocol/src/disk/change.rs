@@ -4,10 +4,13 @@ use std::rc::Rc;
 
 use super::Disk;
 use super::commands::owner;
+use crate::task::OnDrop;
 use crate::{Change, Entry, Refusal, takeover};
 
 /// A disk that is not in use is opened for the change, as by a caretaker, and then closed again.
 pub async fn make(disk: &Rc<Disk>, change: Change) -> Result<(), Refusal> {
+    disk.changers.set(disk.changers.get() + 1);
+    let _leave = OnDrop(|| disk.changers.set(disk.changers.get() - 1));
     while !change.is_complete_in(&*disk.usable_entry()?)? {
         if disk.claim().is_none() && disk.attached().is_none() && disk.is_unattended() {
             takeover::begin(disk).await;

@@ -50,6 +50,8 @@ pub struct Disk {
     pub image: RefCell<Option<Rc<Image>>>,
     /// Lets one change of size, copies or policy go on at a time.
     pub changes: Window,
+    /// How many commands wait for a change. A caretaker does not step down under them.
+    pub changers: Cell<u32>,
     pub claim_rate: RefCell<ClaimRate>,
     pub last_commit: LastCommit,
     /// A claim of this host that the array has shown to be behind, and how.
@@ -112,6 +114,7 @@ impl Disk {
             claim: RefCell::default(),
             image: RefCell::default(),
             changes: Window::new(1),
+            changers: Cell::default(),
             claim_rate: RefCell::default(),
             last_commit: LastCommit::default(),
             outdated_claim: RefCell::default(),

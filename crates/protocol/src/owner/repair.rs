@@ -126,7 +126,8 @@ impl Owner {
         let fleet = self.node.fleet.borrow();
         let can_be_relieved = !fleet.in_service(self.node.me.host)
             && fleet.hosts().any(|info| fleet.takes_duty(info.host));
-        if can_be_relieved && self.disk.attached().is_none() && self.phase() == Phase::Serving {
+        let is_wanted = self.disk.attached().is_some() || self.disk.changers.get() > 0;
+        if can_be_relieved && !is_wanted && self.phase() == Phase::Serving {
             let owner = self.clone();
             self.node.spawn(Urgency::Background, async move {
                 owner
