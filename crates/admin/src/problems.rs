@@ -213,10 +213,7 @@ fn of_disks(
 ) -> Option<Problem> {
     let hit: Vec<_> = view.disks.iter().filter_map(|it| Some((&it.name, evidence(it)?))).collect();
     let disks: Vec<_> = hit.iter().map(|(name, _)| (*name).clone()).collect();
-    let mut blame = BTreeMap::<_, usize>::new();
-    hit.iter().flat_map(|(_, it)| &it.hosts).for_each(|it| *blame.entry(*it).or_default() += 1);
-    let mut hosts: Vec<_> = blame.keys().copied().collect();
-    hosts.sort_by_key(|host| std::cmp::Reverse(blame[host]));
+    let hosts = commonest_first(hit.iter().flat_map(|(_, it)| it.hosts.iter().copied()));
     let at = match kind {
         _ if hosts.is_empty() => String::new(),
         Kind::DiskWaiting | Kind::Caretaker => format!(" for {}", place(view, &hosts)),
@@ -226,6 +223,15 @@ fn of_disks(
     let words = hit.iter().filter_map(|(name, it)| Some(format!("{name}: {}", it.words.as_ref()?)));
     let examples = words.take(EXAMPLES).collect();
     (!hit.is_empty()).then(|| Problem { hosts, disks, examples, ..Problem::new(kind, summary) })
+}
+
+/// Each distinct item once.
+fn commonest_first<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    items.for_each(|item| *counts.entry(item).or_default() += 1);
+    let mut counts = Vec::from_iter(counts);
+    counts.sort_by_key(|(_, number)| std::cmp::Reverse(*number));
+    counts.into_iter().map(|(item, _)| item).collect()
 }
 
 /// Some hosts by name or, if they are many and share a fault domain, by that.
@@ -293,10 +299,10 @@ fn hosts_down(view: &ClusterView) -> Option<Problem> {
     let dead = dead_domains(view);
     let is_hit = |host: &HostView| host.state == HostState::Down && !is_in(host, &dead);
     let down: Vec<_> = view.hosts.iter().filter(|host| is_hit(host)).collect();
-    let domains: BTreeSet<_> = down.iter().filter_map(|host| host.domain.as_ref()).collect();
+    let domains = commonest_first(down.iter().filter_map(|host| host.domain.as_ref()));
     // Domains are worth naming when hosts that are down share them.
     let what = match (1..down.len()).contains(&domains.len()) {
-        true => format!("down in {}", some_of(&Vec::from_iter(domains))),
+        true => format!("down in {}", some_of(&domains)),
         false => "down".into(),
     };
     of_hosts(view, Kind::HostDown, &what, is_hit)
@@ -410,9 +416,10 @@ mod tests {
     }
 
     #[test]
-    fn a_rack_is_named_if_only_some_of_it_is_down() {
-        let view = cluster(|n| if n == 1 || n == 4 { HostState::Down } else { HostState::Up });
-        assert_eq!(summaries(&view), ["2 hosts down in rack1: h1, h4"]);
+    fn a_rack_is_named_first_if_only_some_of_it_is_down() {
+        let view =
+            cluster(|n| if [0, 1, 4].contains(&n) { HostState::Down } else { HostState::Up });
+        assert_eq!(summaries(&view), ["3 hosts down in rack1, rack0: h0, h1, h4"]);
     }
 
     #[test]

@@ -116,18 +116,19 @@ fn reload(global: &Global, names: Vec<HostId>) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Hosts that did the same share their lines.
+/// Hosts that did the same share their lines, and so do all that failed.
 fn describe_reloads(hosts: &[HostReload]) -> String {
+    let first_problem = hosts.iter().find_map(|it| it.problem.as_ref());
     let mut outcomes = BTreeMap::<_, Vec<_>>::new();
     for HostReload { name, reload, problem } in hosts {
         let applied = reload.applied.iter().map(|it| format!("  changed {it}\n"));
         let pending =
             reload.need_restart.iter().map(|it| format!("  a restart would change {it}\n"));
-        let failed = problem.iter().map(|why| format!("  {}\n", why.trim_end()));
-        outcomes
-            .entry(applied.chain(pending).chain(failed).collect::<String>())
-            .or_default()
-            .push(name);
+        let failed = first_problem.filter(|_| problem.is_some());
+        let failed =
+            failed.map(|why| format!("  not reloaded; the first says: {}\n", why.trim_end()));
+        let lines: String = applied.chain(pending).chain(failed).collect();
+        outcomes.entry(lines).or_default().push(name);
     }
     let describe = |(lines, names): (String, Vec<_>)| {
         let lines = if lines.is_empty() { "  nothing to change\n" } else { &lines };

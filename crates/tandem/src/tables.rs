@@ -81,13 +81,15 @@ pub fn host_row(host: &HostView) -> [String; 11] {
 }
 
 pub fn disk_row(disk: &DiskView) -> [String; 10] {
+    let stands_in = disk.attached_to.filter(|host| disk.owner.is_some_and(|it| it != *host));
+    let stands_in = stands_in.map(|host| format!(" for {host}")).unwrap_or_default();
     let moving = disk.migrating_to.map(|to| format!(" -> {to}")).unwrap_or_default();
     [
         disk.name.clone(),
         disk.state.to_string(),
         causes(disk),
         format_size(disk.size),
-        known(disk.owner) + &moving,
+        known(disk.owner) + &stands_in + &moving,
         list(&disk.holders),
         size(disk.dirty_bytes),
         size(disk.underprotected_bytes),
