@@ -126,8 +126,9 @@ fn a_disk_without_a_mirror_says_so() -> Result<()> {
 
 #[test]
 fn a_healthy_disk_under_load_has_measurements_and_no_cause() -> Result<()> {
-    let cluster = hosts(3).up()?;
-    cluster.create_disk("db", "32M")?;
+    let cluster = hosts(3).set("hold", "10ms").up()?;
+    // Each sweep of so small a disk is brief, so the cache does not fill however fast the machine is.
+    cluster.create_disk("db", "1M")?;
     let _guest = Writer::flat_out(&cluster.attach("db", "h1")?.nbd)?;
     wait_for("every part to be measured", || {
         let disk: Value = cluster.json(&["disk", "show", "db"])?;
