@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
-use tandem_protocol::{Command, Counters, DiskReport, DiskState, GuestError, Policy};
+use tandem_protocol::{Cause, Command, Counters, DiskReport, DiskState, GuestError, Policy};
 use tandem_sim::{
     Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, Weather, World, ms, secs,
 };
@@ -368,5 +368,25 @@ fn reads_that_queue_for_longer_than_the_deadline_finish_although_logins_are_prom
         (0..1000).map(|at| world.ask(guest, Ask::Read(at * 16..at * 16 + 8))).collect();
     let all_done = |world: &mut World| Ok(reads.iter().all(|read| world.answer(*read).is_some()));
     assert!(world.run_until(TIMEOUT, all_done)?);
+    Ok(())
+}
+
+#[test]
+fn an_error_from_the_array_is_timed_as_an_answer_and_a_lost_command_as_silence() -> Verdict {
+    let mut world = attached(never_sweep_unasked)?;
+    world.run_for(secs(10))?;
+    world.spoil_sector(DISK, 0, UNREADABLE);
+    assert!(try_read(&mut world, 0..1)?.is_some_and(|it| it.is_err()));
+    assert!(report(&mut world)?.figures.is_some_and(|it| it.timings.array.is_some()));
+
+    world.inject(Fault::ArrayStalls(OWNER));
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(4096..4104));
+    world.run_for(secs(4))?;
+    // Through missed deadlines, and the pauses before each new login.
+    for _ in 0..600 {
+        let causes: Vec<_> = report(&mut world)?.slow.iter().map(|it| it.cause).collect();
+        assert_eq!(causes, [Cause::ArrayUnreachable]);
+        world.run_for(ms(100))?;
+    }
     Ok(())
 }

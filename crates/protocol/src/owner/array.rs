@@ -286,7 +286,8 @@ impl Owner {
             return Err(ArrayError::Broken(format!("no answer within {limit:?}")));
         };
         array.deadline.borrow_mut().met(node.now(), node.now() - sent);
-        if result.is_ok() {
+        // A refusal is an answer too.
+        if !matches!(result, Err(ArrayError::Broken(_))) {
             array.timings.borrow_mut().answered(node.now(), sent);
         }
         result
