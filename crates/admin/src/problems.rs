@@ -225,13 +225,17 @@ fn of_disks(
     (!hit.is_empty()).then(|| Problem { hosts, disks, examples, ..Problem::new(kind, summary) })
 }
 
-/// Each distinct item once.
-fn commonest_first<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+/// How many there are of each item, the commonest first.
+pub fn tally<T: Ord>(items: impl Iterator<Item = T>) -> Vec<(T, usize)> {
     let mut counts = BTreeMap::<_, usize>::new();
     items.for_each(|item| *counts.entry(item).or_default() += 1);
     let mut counts = Vec::from_iter(counts);
     counts.sort_by_key(|(_, number)| std::cmp::Reverse(*number));
-    counts.into_iter().map(|(item, _)| item).collect()
+    counts
+}
+
+fn commonest_first<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+    tally(items).into_iter().map(|(item, _)| item).collect()
 }
 
 /// Some hosts by name or, if they are many and share a fault domain, by that.

@@ -1,10 +1,8 @@
 //! `tandem status`: what is wrong, and then a summary, on one screen whatever the cluster's size.
 
-use std::collections::BTreeMap;
-use std::fmt::Display;
 use std::process::ExitCode;
 
-use tandem_admin::problems::{Problem, Severity, count};
+use tandem_admin::problems::{Problem, Severity, count, tally};
 use tandem_admin::view::{ClusterView, DiskView};
 
 use crate::global::Global;
@@ -86,8 +84,8 @@ fn height(text: &str) -> usize {
 }
 
 fn summary(view: &ClusterView) -> String {
-    let hosts = tally(view.hosts.iter().map(|host| word(&host.state)));
-    let disks = tally(view.disks.iter().map(|disk| disk.state));
+    let hosts = by_state(view.hosts.iter().map(|host| word(&host.state)));
+    let disks = by_state(view.disks.iter().map(|disk| word(&disk.state)));
     let data = format!(
         "{} dirty, {} underprotected",
         total(view, |disk| disk.dirty_bytes),
@@ -102,13 +100,10 @@ fn summary(view: &ClusterView) -> String {
     ])
 }
 
-/// How many there are of each, the commonest first.
-fn tally(all: impl Iterator<Item = impl Display>) -> String {
-    let mut counts = BTreeMap::<_, usize>::new();
-    all.for_each(|it| *counts.entry(it.to_string()).or_default() += 1);
-    let mut counts = Vec::from_iter(counts);
-    counts.sort_by_key(|(_, number)| std::cmp::Reverse(*number));
-    counts.iter().map(|(what, number)| format!("{number} {what}")).collect::<Vec<_>>().join(", ")
+/// As in `220 up, 20 down`.
+fn by_state(states: impl Iterator<Item = String>) -> String {
+    let counts = tally(states).into_iter().map(|(state, number)| format!("{number} {state}"));
+    counts.collect::<Vec<_>>().join(", ")
 }
 
 /// The sum of a figure over all disks. If some disk's is missing, the rest give only a lower bound.
