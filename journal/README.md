@@ -23,6 +23,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
 - [guest-queues.md](guest-queues.md): what a request costs in a front end, the buffer pool, small requests passing large ones, and overload.
 - [overload.md](overload.md): a bound for every queue, and deadlines that leave out the wait in them.
+- [slow-links.md](slow-links.md): timers that allow for the queue on a link, what starved destage in a flood, and a drain on a full flash.
 - [vhost-migration.md](vhost-migration.md): keeping a migrating guest's memory and rings right when its daemon dies, without completing in order.
 - [relay-replay.md](relay-replay.md): hiding a daemon's restart from QEMU, by replaying the set-up to the next one.
 - [hostile-clients.md](hostile-clients.md): descriptors that will not close, address space, and stale clients' requests.

@@ -89,5 +89,4 @@ lost under `peak` (322 against 288), so the default stayed at one shard.
 ## What is left
 
 - A large request makes about 87 small allocations for each MiB, and a device with sectors of 4 KiB needs one more copy of a staged record.
-- The wait before a record is sent again assumes a link of 1 Gbit/s. With 48 flooding disks on 300 Mbit/s, links drop repeatedly and carry 9 MB/s.
 - The hand-offs between threads have tests on real threads, and no model that tries every interleaving.

@@ -32,3 +32,4 @@ requests made hosts take gigabytes of memory, give up healthy flash and drop lin
 
 The neighbour's goal of 50 ms is not shown. The machine itself stalled, but in some slow spells the generator was on time.
 The run with 48 disks ends in an error: in a full cache, a disk's queued writes took longer than the 180 s that a fail-over waits for them.
+[slow-links.md](slow-links.md) has the causes.
