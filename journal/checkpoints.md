@@ -41,6 +41,9 @@ The simulator's checker knows no log positions. From the guests' requests it wor
 and demands one instant that fits them all, between the operator's order and the owner's compare-and-swap. Each of the five rules has a test that
 fails without it.
 
+`make checkpoints` times a guest that writes about 1,500 times a second to an array that does 100 operations. In each of five rounds of 6 s, a checkpoint is made, copied, put on the
+array and released. On ten quiet cores, with flash in RAM and the tests' build, the rounds' longest writes took 0.4, 0.4, 4.1, 0.8 and 6.3 ms. In as long without a checkpoint, they took 0.3 to 2.6 ms.
+
 ## What is left
 
 - A disk whose guest is already being slowed gets no checkpoint. Its log cannot grow, so the checkpoint would break at once.

@@ -34,6 +34,12 @@ whose first owner had never written one, and whose fence came from a claim after
 
 **QEMU 7.2 serves a back end's request even while it waits for a reply,** and then takes one reply for the other. The relay therefore announces a new size only after 50 ms in which QEMU has sent nothing.
 
+**A caretaker that is not in service steps down as soon as it can.** It did so under the change for which it had opened a detached disk, and opened it again, for ever. One seed in 10,000 found it.
+
+## What a guest waits
+
+With one 4 KiB write at a time, flash in RAM and the test array, the longest write during each of five resizes by 1 GiB took 52 to 54 ms. For a change of copies it took 16 to 18 ms.
+
 ## What is left
 
 - NBD cannot tell a client of a new size.
