@@ -47,20 +47,30 @@ pub fn run(global: &Global, Args { command }: Args) -> anyhow::Result<()> {
         None => issue(global),
         Some(Command::Check) => check(global),
         Some(Command::Revoke { host }) => {
-            let silent = act(global, CHANGE_LIMIT, async |it| it.revoke_key(host).await)?;
-            global
-                .confirm(host.as_str(), &format!("has had {}", describe_revocation(host, &silent)))
+            let untried = act(global, CHANGE_LIMIT, async |it| it.revoke_key(host).await)?;
+            print_revocation(global, host, "", Some(untried))
         }
         Some(Command::Rotate { step, force }) => rotate(global, step, force),
     }
 }
 
-pub fn describe_revocation(host: HostId, silent: &[Finding]) -> String {
-    let unchecked: String = silent.iter().map(|it| format!("Not checked: {it}.\n")).collect();
-    format!(
-        "its key revoked; `tandem host bundle {host}` makes a new one.\n{unchecked}\
-         etcd keeps connections that are open: if the key may be in other hands, restart its members in turn"
-    )
+/// `untried` has the ports that could not be tried with the key, or is `None` if no key was revoked.
+pub fn print_revocation(
+    global: &Global,
+    host: HostId,
+    preamble: &str,
+    untried: Option<Vec<Finding>>,
+) -> anyhow::Result<()> {
+    let document =
+        json!({ "name": host, "key_revoked": untried.is_some(), "not_checked": untried });
+    global.print(&document, |_| {
+        let Some(untried) = &untried else { return preamble.into() };
+        let untried: String = untried.iter().map(|it| format!("Not checked: {it}.\n")).collect();
+        format!(
+            "{preamble}{host}'s key is revoked; `tandem host bundle {host}` makes a new one.\n{untried}\
+             etcd keeps connections that are open. If the key may be in other hands, restart its members in turn."
+        )
+    })
 }
 
 fn issue(global: &Global) -> anyhow::Result<()> {

@@ -95,10 +95,8 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
                 true => it.retire_flash(name).await.map(|()| None),
                 false => it.retire(name).await,
             })?;
-            let key = revoked.map(|silent| certs::describe_revocation(name, &silent));
-            let key = key.map(|it| format!(".\nIt has had {it}")).unwrap_or_default();
-            let outcome = format!("is retired; it can join again only with new flash{key}");
-            global.confirm(name.as_str(), &outcome)
+            let retired = format!("{name} is retired; it can join again only with new flash.\n");
+            certs::print_revocation(global, name, &retired, revoked)
         }
     }
 }

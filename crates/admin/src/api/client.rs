@@ -1,5 +1,6 @@
 //! Calling one host.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -25,7 +26,8 @@ const MAX_ANSWER_BYTES: usize = 32 << 20;
 /// Who runs this process, for the hosts' logs.
 static USER: LazyLock<String> = LazyLock::new(|| {
     let name = ["SUDO_USER", "LOGNAME", "USER"].iter().find_map(|it| std::env::var(it).ok());
-    name.unwrap_or_default().escape_default().to_string()
+    let number = || Some(format!("uid {}", std::fs::metadata("/proc/self").ok()?.uid()));
+    name.or_else(number).unwrap_or_default().escape_default().to_string()
 });
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;
