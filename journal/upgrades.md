@@ -27,10 +27,15 @@ encoded in, and encodes again if that differs. This was found by reading, before
 A Cargo feature would have put a pretended future into the code that ships. A patch does not, and a test in `make test` says when it no longer applies. Merely raising the number would
 prove nothing, so its messages have a prefix that each version refuses from the other.
 
+Running the documents' own commands on containers found two defects that no test of processes had. A step of a rotation was refused if it followed its bundles at once, because daemons
+had not read them yet. And when `tandem` refused to replace 0.2, `tandem-lab` was unpacked all the same, and took the old test array's unit.
+
 ## Fixtures
 
 A list of sample messages lacks exactly the message that somebody has just added. The test instead feeds the decoder random bytes, keeps each message that shows a new field or variant, and
 fails if the set of those differs from the frozen one. Flash is frozen as a whole cluster, cut off with dirty data on flash and a frame in a journal, because what matters is that a later build serves it.
+Serving alone proved too little: with the summaries' or the journal's magic spoilt, the first version of the test passed, because the daemon scanned the segments and used another copy. It now loses each
+copy in turn, and reads summaries, ledgers and superblocks directly. Spoiling any of those four magics fails it.
 
 The entries' test adds an unknown field to every object of every frozen entry, and demands that it is kept or that the entry is refused. It found that a recovery's doubt silently dropped such fields.
 
