@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference deb packages sim storms full-size chaos power-cuts flood alerts migrations paths checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference fixtures deb packages sim storms full-size chaos power-cuts flood alerts migrations paths checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -44,6 +44,9 @@ openapi: build-deps ## Generate docs/openapi.json from the code
 reference: build-deps ## Generate docs/settings.md from the code
 	cargo run --quiet --locked --package tandem-admin --example settings >target/settings.md
 	mv target/settings.md docs/
+
+fixtures: run-deps ## Freeze this build's messages, entries and flash; only for a version that no release has shipped
+	cargo test --locked --package tandem-e2e --test fixtures -- --ignored freeze
 
 deb: binaries ## Build the two Debian packages into target/debian
 	@packaging/build-deb $(TANDEM) $(LAB) target/debian
