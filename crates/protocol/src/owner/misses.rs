@@ -214,19 +214,26 @@ impl Owner {
         let _room = misses.window.take(operations(range)).await;
         self.fenced().await;
         let asked = node.now();
-        let permit = share.admit(asked, demand, operations(range), self.weight()).await;
+        let mut permit = share.admit(asked, demand, operations(range), self.weight()).await;
         let (sent, mut read) = (node.now(), std::pin::pin!(read));
         let result = match node.clock.within(share.overdue_after(), &mut read).await {
             Some(result) => result,
             None => {
                 demand.charge_overdue(self.weight());
-                drop(permit);
+                permit.take();
                 read.await
             }
         };
         // A failure can be quick, and says nothing of the array's queue.
         if result.is_ok() {
-            share.took(node.now(), node.now() - sent);
+            let rest = share.took(node.now(), node.now() - sent);
+            if let Some(permit) = permit.filter(|_| !rest.is_zero()) {
+                let clock = node.clock.clone();
+                node.spawn(Urgency::Guest, async move {
+                    clock.sleep(rest).await;
+                    drop(permit);
+                });
+            }
             node.share.read_in(node.now(), node.now() - asked);
         }
         result

@@ -13,18 +13,20 @@ use crate::Time;
 use crate::task::Window;
 
 /// A disk misses seldom if it makes at most one operation in this time, with bursts of `LIGHT_BURST`.
-/// That is twice an average disk's share of the array.
+/// That is twice an average disk's share of the array. A miss of several operations always needs a permit.
 const LIGHT_INTERVAL: Duration = Duration::from_millis(16);
-const LIGHT_BURST: u32 = 4;
+const LIGHT_BURST: u32 = 16;
 /// The window shrinks while reads take longer than this multiple of the baseline, plus `SCHEDULING`.
-const TOLERANCE: f64 = 1.15;
+const TOLERANCE: f64 = 1.02;
 const SCHEDULING: Duration = Duration::from_micros(100);
 /// Every window grows by this much in a round trip, so that hosts' windows come to be equal.
 const FAIRNESS_STEP: f64 = 0.05;
-/// The baseline is the lowest mean of this many reads. The lowest single one would be a hit in the
-/// array's own cache.
-const READS_IN_A_MEAN: u32 = 32;
-/// A mean is forgotten after one or two of these, in case the array has become slower for good.
+/// With three shards and 4 ms, this is over half of a host's share of the array.
+const LEAST_WINDOW: f64 = 0.5;
+/// The baseline is the lowest that the mean and the standard deviation of this many reads have added up
+/// to. So an array that is uneven by nature, as one with a cache of its own is, does not seem to queue.
+const READS_IN_A_BATCH: u32 = 32;
+/// A batch is forgotten after one or two of these, in case the array has become slower for good.
 const BASELINE_PERIOD: Duration = Duration::from_secs(600);
 /// A read gives up its permit after this many baselines, or a volume that hangs would keep them all.
 const OVERDUE_BASELINES: u32 = 16;
@@ -33,6 +35,8 @@ const SHORTEST_OVERDUE: Duration = Duration::from_millis(50);
 /// One shard's window.
 pub struct MissShare {
     queue: ArrayShare,
+    /// Below one, the one permit rests between reads.
+    window: Cell<f64>,
     baseline: Baseline,
 }
 
@@ -58,7 +62,7 @@ impl MissDemand {
         // A disk that has just arrived has earned no burst. Many arrive together, and all are cold.
         let owed = self.paid_at.get().map_or(burst - LIGHT_INTERVAL, |at| at - now);
         self.paid_at.set(Some(now + (owed + LIGHT_INTERVAL * operations as u32).min(2 * burst)));
-        owed < burst && self.gate.try_take(1).is_some()
+        operations == 1 && owed < burst && self.gate.try_take(1).is_some()
     }
 
     /// Puts the disk as far back in the queue as if its overdue read had been many timely ones.
@@ -71,25 +75,27 @@ impl MissDemand {
 /// How long a read takes while the array has no queue.
 #[derive(Default)]
 struct Baseline {
-    /// The latencies of the mean that is being taken, and their number.
-    sum: Cell<(Duration, u32)>,
-    /// The lowest mean of this period, and of the one before.
+    /// Of the batch that is being collected: its number of reads, their seconds, and the squares of those.
+    sums: Cell<(u32, f64, f64)>,
+    /// The lowest figure of this period, and of the one before.
     lowest: Cell<[Option<Duration>; 2]>,
     period_ends: Cell<Time>,
 }
 
 impl Baseline {
     fn add(&self, now: Time, latency: Duration) {
-        let (sum, count) = (self.sum.get().0 + latency, self.sum.get().1 + 1);
-        if count < READS_IN_A_MEAN {
-            return self.sum.set((sum, count));
+        let ((count, sum, squares), seconds) = (self.sums.take(), latency.as_secs_f64());
+        let (count, sum, squares) = (count + 1, sum + seconds, squares + seconds * seconds);
+        if count < READS_IN_A_BATCH {
+            return self.sums.set((count, sum, squares));
         }
-        self.sum.take();
-        let (mean, [this, last]) = (sum / count, self.lowest.get());
+        let mean = sum / f64::from(count);
+        let deviation = (squares / f64::from(count) - mean * mean).max(0.0).sqrt();
+        let (usual, [this, last]) = (Duration::from_secs_f64(mean + deviation), self.lowest.get());
         if now < self.period_ends.get() {
-            self.lowest.set([this.map(|lowest| lowest.min(mean)), last]);
+            self.lowest.set([this.map(|lowest| lowest.min(usual)), last]);
         } else {
-            self.lowest.set([Some(mean), this]);
+            self.lowest.set([Some(usual), this]);
             self.period_ends.set(now + BASELINE_PERIOD);
         }
     }
@@ -101,7 +107,7 @@ impl Baseline {
 
 impl Default for MissShare {
     fn default() -> Self {
-        Self { queue: ArrayShare::new(1), baseline: Baseline::default() }
+        Self { queue: ArrayShare::new(1), window: 1.0.into(), baseline: Baseline::default() }
     }
 }
 
@@ -127,18 +133,22 @@ impl MissShare {
     }
 
     /// Adjusts the window from a miss's time at the array. Call it while the permit is still held.
-    pub fn took(&self, now: Time, latency: Duration) {
+    /// Returns how much longer that must be.
+    pub fn took(&self, now: Time, latency: Duration) -> Duration {
         self.baseline.add(now, latency);
-        // The window stays at one until then, or the first mean would include its own queue.
-        let Some(baseline) = self.baseline.get() else { return };
+        // The window stays at one until then, or the first batch would include its own queue.
+        let Some(baseline) = self.baseline.get() else { return Duration::ZERO };
         let (queue, target) = (&self.queue.0, baseline.mul_f64(TOLERANCE) + SCHEDULING);
         let speed = (target.as_secs_f64() / latency.as_secs_f64().max(1e-9)).min(2.0);
-        let step = speed - 1.0 + FAIRNESS_STEP / queue.window();
+        let window = self.window.get();
+        let step = (speed - 1.0 + FAIRNESS_STEP / window) * window.min(1.0);
         // A window that is not being used has not been tested, and must not grow.
-        if step < 0.0 || !queue.waiting.borrow().is_empty() {
-            queue.extra_window.set((queue.extra_window.get() + step).clamp(0.0, MAX_WINDOW - 1.0));
+        if step < 0.0 || window < 1.0 || !queue.waiting.borrow().is_empty() {
+            self.window.set((window + step).clamp(LEAST_WINDOW, MAX_WINDOW));
+            queue.extra_window.set((self.window.get() - 1.0).max(0.0));
             queue.grant();
         }
+        baseline.mul_f64((1.0 / self.window.get() - 1.0).max(0.0))
     }
 }
 
@@ -151,23 +161,26 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_needs_permits_only_while_it_misses_often() {
+    fn a_disk_needs_permits_only_for_large_misses_and_while_it_misses_often() {
         let disk = MissDemand::default();
-        assert!((0..100).all(|miss| disk.is_light(at(20 * miss), 1)));
-        assert_eq!((0..100).filter(|miss| disk.is_light(at(3000 + miss), 1)).count(), 5);
-        assert!(disk.is_light(at(3200), 1));
+        let light_ones = |from| (0..100).filter(|_| disk.is_light(at(from), 1)).count() as u32;
+        assert_eq!(light_ones(0), 1, "it has just arrived");
+        assert!((0..100).all(|miss| disk.is_light(at(1000 + 20 * miss), 1)));
+        assert!(!disk.is_light(at(4000), 2));
+        assert_eq!(light_ones(5000), LIGHT_BURST);
     }
 
     #[test]
-    fn the_baseline_ignores_single_fast_reads_and_follows_an_array_that_has_become_slower() {
+    fn the_baseline_allows_for_an_uneven_array_and_follows_one_that_has_become_slower() {
         let baseline = Baseline::default();
         let read =
-            |second: u64, micros| baseline.add(at(1000 * second), Duration::from_micros(micros));
-        (0..192).for_each(|second| read(second, if second % 2 == 0 { 200 } else { 7800 }));
-        assert_eq!(baseline.get(), Some(Duration::from_millis(4)));
-        (192..1000).for_each(|second| read(second, 9000));
-        assert_eq!(baseline.get(), Some(Duration::from_millis(4)));
-        (1000..1400).for_each(|second| read(second, 9000));
-        assert_eq!(baseline.get(), Some(Duration::from_millis(9)));
+            |second: u64, millis| baseline.add(at(1000 * second), Duration::from_millis(millis));
+        let millis = || baseline.get().map(|it| (it.as_secs_f64() * 1e3).round());
+        (0..192).for_each(|second| read(second, if second % 2 == 0 { 1 } else { 7 }));
+        assert_eq!(millis(), Some(7.0));
+        (192..1000).for_each(|second| read(second, 9));
+        assert_eq!(millis(), Some(7.0));
+        (1000..1400).for_each(|second| read(second, 9));
+        assert_eq!(millis(), Some(9.0));
     }
 }
