@@ -5,20 +5,6 @@ use std::time::Duration;
 use documented::{Documented, DocumentedFields};
 use serde::{Deserialize, Serialize};
 
-/// What a read that misses the cache fetches from the array.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum MissFetch {
-    /// Only what it lacks.
-    Asked,
-    /// Each aligned 64 KiB that it touches.
-    Aligned,
-    /// What it lacks, and onwards to a multiple of 64 KiB.
-    Onward,
-    /// The same, but 256 KiB if it follows another read.
-    Ahead,
-}
-
 /// Settings that trade one good thing for another. None affects safety, and hosts may differ in them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
@@ -51,8 +37,9 @@ pub struct Tuning {
     pub index_load_pause: Duration,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,
-    /// What a miss fetches.
-    pub miss_fetch: MissFetch,
+    /// Whether a read that misses also caches what follows it, up to a multiple of 64 KiB. Turn it off if
+    /// the array is short of bandwidth rather than of operations.
+    pub fetch_ahead: bool,
     /// How many shards a host has. With 0, it has one for each of its `cores` but the first or, if it
     /// has been given none, up to three.
     pub shards: usize,
@@ -89,7 +76,7 @@ impl Default for Tuning {
             index_budget_bytes: 12 << 30,
             index_load_pause: Duration::ZERO,
             bridge_from_array: true,
-            miss_fetch: MissFetch::Onward,
+            fetch_ahead: true,
             shards: 0,
             array_deadline: Duration::from_secs(15),
             stamp_interval: Duration::from_secs(10),

@@ -49,10 +49,6 @@ impl Clean {
         !header.meta.seqs.start.is_fill() || header.epoch == self.lineage.get()
     }
 
-    pub fn follows_last_read(&self, read: &Range<Sector>) -> bool {
-        read.start == self.run.get().1
-    }
-
     /// Where a read's misses should be kept.
     pub fn stream_for(&self, read: &Range<Sector>) -> Stream {
         let (start, end) = self.run.get();

@@ -21,7 +21,7 @@ use crate::holder::Stream;
 use crate::limits::MISS_WINDOW_OPERATIONS;
 use crate::share::MissDemand;
 use crate::task::{Signal, Window};
-use crate::{ArrayOp, MissFetch, Urgency};
+use crate::{ArrayOp, Urgency};
 
 /// How long misses wait for flash to take the data that was fetched ahead for them.
 const FILL_WAIT: Duration = Duration::from_millis(10);
@@ -52,7 +52,7 @@ pub(super) struct FetchAhead {
     owner: Rc<Owner>,
     key: u64,
     range: Range<Sector>,
-    /// What the index said, under the lock, of the sectors that the read did not ask for.
+    /// What the index said, under the lock, of the sectors beyond the read that are worth caching.
     unasked: Vec<Part>,
     _lock: Lock,
 }
@@ -100,14 +100,9 @@ impl Owner {
 
     /// Gives a guest's read what no flash had, and fetches ahead of it. The caller has a lock on the
     /// parts. Returns whether any needed the array.
-    pub(super) async fn read_guests_misses(
-        self: &Rc<Self>,
-        parts: &mut [Part],
-        follows: bool,
-    ) -> bool {
+    pub(super) async fn read_guests_misses(self: &Rc<Self>, parts: &mut [Part]) -> bool {
         let Some(last) = spans_to_read(parts).pop() else { return false };
-        let asked = parts[0].range.start..parts[parts.len() - 1].range.end;
-        let ahead = self.plan_ahead(&last, &asked, follows).await;
+        let ahead = self.plan_ahead(last, parts[parts.len() - 1].range.end).await;
         self.read_misses(parts, &self.array.misses.demand, ahead).await;
         true
     }
@@ -135,39 +130,26 @@ impl Owner {
         }
     }
 
-    /// Widens a read's last miss, if that is free and of some use.
+    /// Lengthens the last miss of a read that ends at `asked_end`, if that is free and of some use.
     async fn plan_ahead(
         self: &Rc<Self>,
-        miss: &Range<Sector>,
-        asked: &Range<Sector>,
-        follows: bool,
+        miss: Range<Sector>,
+        asked_end: Sector,
     ) -> Option<FetchAhead> {
-        let paid_end = miss.start + operations(miss) * OPERATION_SECTORS;
-        let mut range = match self.node.tuning.get().miss_fetch {
-            MissFetch::Asked => return None,
-            MissFetch::Aligned => {
-                let start = miss.start.0 / OPERATION_SECTORS * OPERATION_SECTORS;
-                Sector(start)..Sector(miss.end.0.next_multiple_of(OPERATION_SECTORS))
-            }
-            MissFetch::Ahead if follows => miss.start..miss.start + 4 * OPERATION_SECTORS,
-            MissFetch::Onward | MissFetch::Ahead => miss.start..paid_end,
-        };
-        range.end = range.end.min(Sector(self.entry().spec.size_bytes / SECTOR_BYTES));
-        // The read holds a lock already, so waiting for this one could deadlock with a write-through.
-        if !self.may_fill()
-            || self.array.misses.ahead.borrow().len() >= MOST_FETCHES_AHEAD
-            || self.locks.borrow().has_writer(&range)
-            || self.index.borrow().look_up(&range).is_err()
-        {
-            return None;
-        }
-        let _lock = self.lock(range.clone(), Mode::Shared).await;
-        let sides = [range.start..asked.start, asked.end..range.end];
-        let sides = sides.into_iter().filter(|side| !side.is_empty());
-        let mut unasked: Vec<_> = sides.flat_map(|side| self.parts(&side)).collect();
+        let paid_end = miss.start + operations(&miss) * OPERATION_SECTORS;
+        let beyond = asked_end..paid_end.min(Sector(self.entry().spec.size_bytes / SECTOR_BYTES));
+        let is_possible = self.node.tuning.get().fetch_ahead
+            && !beyond.is_empty()
+            && self.may_fill()
+            && self.array.misses.ahead.borrow().len() < MOST_FETCHES_AHEAD
+            && self.index.borrow().look_up(&beyond).is_ok()
+            // The read holds a lock already, so a wait for another could deadlock with a write-through.
+            && !self.locks.borrow().has_writer(&beyond);
+        is_possible.then_some(())?;
+        let _lock = self.lock(beyond.clone(), Mode::Shared).await;
+        let mut unasked = self.parts(&beyond);
         unasked.retain(|part| part.version.is_none_or(|version| self.is_worth_filling(version)));
-        let wanted = missing_span(&unasked)?;
-        let range = wanted.start.min(miss.start)..wanted.end.max(miss.end);
+        let range = miss.start..unasked.last()?.range.end;
 
         let misses = &self.array.misses;
         let key = misses.next_key.replace(misses.next_key.get() + 1);
@@ -186,8 +168,7 @@ impl Owner {
                 .within_windows(&ahead.range, demand, self.attempt_optional_read(&ahead.range))
                 .await
         {
-            let skip = (ahead.range.start..span.start).bytes() as usize;
-            let wanted = bytes.slice(skip..skip + span.bytes() as usize);
+            let wanted = bytes.slice(..span.bytes() as usize);
             ahead.owner.clone().spawn(Urgency::GuestBulk, |_| ahead.cache(bytes));
             return Ok(wanted);
         }

@@ -121,7 +121,6 @@ impl Owner {
 
     /// Any read. The caller must give up on it when the claim ends.
     pub async fn read(self: &Rc<Self>, range: Range<Sector>) -> Result<ReadData, GuestError> {
-        let follows = self.clean.follows_last_read(&range);
         let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
         self.index_knows(&range).await;
         self.await_restore(&range).await;
@@ -133,7 +132,7 @@ impl Owner {
             any_missed |= missed;
         };
         if range.sectors() <= SLICE_SECTORS {
-            take(self.read_slice(range, stream, urgency, follows).await?);
+            take(self.read_slice(range, stream, urgency).await?);
         } else {
             let slices = cut(range, SLICE_SECTORS).map(|it| self.spawn_slice(it, stream));
             let mut slices = stream::iter(slices).buffered(SLICES_AT_ONCE);
@@ -154,7 +153,7 @@ impl Owner {
     ) -> impl Future<Output = Result<Slice, GuestError>> + use<> {
         let (mut sender, slice) = oneshot::channel();
         self.spawn(Urgency::GuestBulk, |owner| async move {
-            let read = owner.read_slice(range, stream, Urgency::GuestBulk, false);
+            let read = owner.read_slice(range, stream, Urgency::GuestBulk);
             if let Some(result) = unless(sender.cancellation(), read).await {
                 drop(sender.send(result));
             }
@@ -173,7 +172,6 @@ impl Owner {
         range: Range<Sector>,
         stream: Stream,
         urgency: Urgency,
-        follows: bool,
     ) -> Result<Slice, GuestError> {
         let (mut backoff, mut earlier) = (Backoff::default(), Vec::new());
         let mut has_waited = false;
@@ -192,7 +190,7 @@ impl Owner {
                     has_waited = true;
                     continue;
                 }
-                let missed = self.read_guests_misses(&mut parts, follows).await || has_waited;
+                let missed = self.read_guests_misses(&mut parts).await || has_waited;
                 self.admit_fills(&parts, stream).await;
                 let unreadable = || parts.iter().filter(|part| part.data.is_none());
                 if unreadable().next().is_none() {

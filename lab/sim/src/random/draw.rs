@@ -57,6 +57,7 @@ pub fn tuning(rng: &mut Rng) -> Tuning {
         index_budget_bytes: rng.pick(&[1 << 20, 12 << 30]),
         index_load_pause: if rng.bool() { rng.span(ms(5)..secs(2)) } else { ms(0) },
         bridge_from_array: !rng.one_in(4),
+        fetch_ahead: !rng.one_in(4),
         array_deadline: rng.pick(&[ms(300), secs(2), secs(15)]),
         stamp_interval: rng.pick(&[ms(100), secs(10)]),
         ..Tuning::default()
