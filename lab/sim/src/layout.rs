@@ -8,6 +8,7 @@ use tandem_log::{DiskId, Geometry, HostId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{DiskSpec, Policy, Tuning, Volume};
 
+use crate::Processors;
 use crate::dice::{ms, us};
 
 /// A host, by its place in the layout. The first is called `h1`.
@@ -100,8 +101,12 @@ pub struct Speeds {
     pub array: Duration,
     /// The array's budget for writes, and again for reads. It charges for each started 64 KiB.
     pub array_ops_per_second: u64,
+    /// Whether reads of journals and superblocks count against that budget.
+    pub charges_journal_reads: bool,
     /// A request to the registry, there and back.
     pub registry: Duration,
+    /// Without these, hosts' code takes no time.
+    pub processors: Option<Processors>,
 }
 
 impl Default for Speeds {
@@ -113,7 +118,9 @@ impl Default for Speeds {
             flash_depth: usize::MAX,
             array: ms(4),
             array_ops_per_second: 150_000,
+            charges_journal_reads: true,
             registry: ms(2),
+            processors: None,
         }
     }
 }

@@ -26,4 +26,4 @@ pub use script::TIMEOUT;
 pub use storm::{Plan, Report, Storm};
 pub use totals::Totals;
 pub use trace::traced;
-pub use world::{Afterlife, Ask, Connection, Defect, Fault, Trap, Workload, World};
+pub use world::{Afterlife, Ask, Connection, Defect, Fault, Processors, Trap, Workload, World};

@@ -33,7 +33,7 @@ fn rolling_maintenance_with_stale_owners_leaves_nothing_underprotected() {
 
 #[test]
 fn a_dead_rack_loses_nothing_and_repair_leaves_room() {
-    assert_eq!(misses("--storm rack --hosts 24 --shrink 50000"), [""; 0]);
+    assert_eq!(misses("--storm rack --hosts 24 --shrink 50000 --slow 1000"), [""; 0]);
 }
 
 #[test]
@@ -44,4 +44,9 @@ fn a_full_cache_slows_the_heavy_disks_and_spares_the_modest() {
 #[test]
 fn a_dead_hosts_data_is_repaired_by_many_hosts_within_two_minutes() {
     assert_eq!(misses("--storm reprotection --hosts 28"), [""; 0]);
+}
+
+#[test]
+fn the_benchmarks_fail_over_can_be_simulated() {
+    assert_eq!(misses("--storm benchmark --hosts 4 --shrink 32 --slow 32"), [""; 0]);
 }

@@ -1,15 +1,52 @@
 //! Hosts die at peak, and what they held is left with one copy.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tandem_protocol::Command;
+
+use super::Storm;
 use super::fleet::{Fleet, PEAK_WRITES_PER_SECOND};
 use super::load::Shape;
 use super::report::Goal::AtMost;
 use crate::promises::ensure;
-use crate::{Fault, Promise, TIMEOUT, Verdict, ms};
+use crate::{Fault, Node, Promise, TIMEOUT, Verdict, ms};
+
+/// `tandem host failover` waits this long for a sign of life.
+const FAILOVER_AFTER: Duration = ms(250);
+
+/// Who takes the dead hosts' disks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Response {
+    /// Nobody steps in.
+    Caretakers,
+    /// The operator moves them at once, and their guests go on.
+    Failover,
+}
 
 impl Fleet {
-    /// Destroys up to `count` hosts of one rack. Nobody steps in: repair is left to caretakers.
-    pub fn death(&mut self, shape: Shape, count: usize) -> Verdict {
+    pub fn death_at_peak(&mut self, shape: Shape, count: usize, response: Response) -> Verdict {
         self.fill(self.habits(shape, PEAK_WRITES_PER_SECOND))?;
+        self.death(count, response)
+    }
+
+    /// Gives each disk of a dead host to a host that has been given fewest, a holder if there is one.
+    fn fail_over(&mut self, dead: &[Node]) {
+        let mut given = vec![0; self.report.hosts];
+        for disk in self.world.disks() {
+            let from = self.home(disk);
+            let holders = self.world.entry(disk).holders.iter().map(|it| Node::of(it.host));
+            let heirs = holders.chain(self.world.layout.nodes()).filter(|it| !dead.contains(it));
+            if let Some(heir) = heirs.min_by_key(|it| given[it.0]).filter(|_| dead.contains(&from))
+            {
+                given[heir.0] += 1;
+                self.world.command(heir, Command::TakeFrom { disk, from: from.id() });
+            }
+        }
+    }
+
+    /// Destroys up to `count` hosts of one rack.
+    pub fn death(&mut self, count: usize, response: Response) -> Verdict {
         let dead: Vec<_> = self.rack(0).into_iter().take(count).collect();
         let scale = self.report.scale;
         let exposed = self.world.exposed_bytes_by_keeper(&dead);
@@ -26,6 +63,11 @@ impl Fleet {
         let before = self.watch_for(ms(1))?;
         dead.iter().for_each(|node| self.world.inject(Fault::Destroyed(*node)));
         let (mut adopted, died) = (None, self.world.now());
+        let busy_before: BTreeMap<_, _> = self.world.workloads.busy().collect();
+        if response == Response::Failover {
+            self.watch_for(FAILOVER_AFTER)?;
+            self.fail_over(&dead);
+        }
         let after = loop {
             let sample = self.watch_for(ms(200))?;
             let owned = self.watch.disks.values().filter(|it| it.figures.is_some()).count();
@@ -44,24 +86,24 @@ impl Fleet {
             "{left} bytes are said to have two copies, but lack one"
         );
 
-        // Noticing a death takes as long at any size. Copying takes longer, and some of it, by
-        // the owners that live, is done while the caretakers still wait. So this counts all the
-        // time as copying, unless the waiting can be told apart.
         let (report, adopted) = (&mut self.report, adopted.unwrap_or_default());
-        let moving = report.samples.windows(2).filter(|pair| {
-            pair[1].seconds > adopted || pair[1].underprotected_gb < pair[0].underprotected_gb
-        });
-        let copying: f64 = moving.map(|pair| pair[1].seconds - pair[0].seconds).sum();
-        let full_size = adopted + copying * scale.haste();
         report.note("until every disk has an owner, s", adopted);
         report.note("until everything has two copies, s", after.seconds);
-        if dead.len() == 1 {
+        if report.storm != Storm::Benchmark {
+            let full_size = report.stretch_copying(adopted);
             report.note("the same at full size, s", full_size);
-            let for_600_gb = adopted + (full_size - adopted) * 600.0 / exposed_gb;
-            report.judge("the same for 600 GB, s", for_600_gb, AtMost(120.0));
-        } else {
-            report.note("the same at full size, s", full_size);
+            if dead.len() == 1 {
+                let for_600_gb = adopted + (full_size - adopted) * 600.0 / exposed_gb;
+                let goal = if response == Response::Failover { 60.0 } else { 120.0 };
+                report.judge("the same for 600 GB, s", for_600_gb, AtMost(goal));
+            }
         }
+        let since = |(node, busy)| busy - busy_before.get(&node).copied().unwrap_or_default();
+        let busiest: Duration = self.world.workloads.busy().map(since).max().unwrap_or_default();
+        report.note(
+            "the busiest host's cores meanwhile, %",
+            100.0 * busiest.as_secs_f64() / after.seconds,
+        );
         report.note("fullest host before, %", before.most_full_percent);
         let fullest = report.highest(|it| it.most_full_percent);
         report.judge("fullest host after, %", fullest, AtMost(90.0));

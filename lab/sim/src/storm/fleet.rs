@@ -8,9 +8,10 @@ use tandem_protocol::{Command, JOURNAL_BYTES, Tuning};
 
 use super::load::{Habit, Load, Shape};
 use super::watch::Watch;
-use super::{Report, Storm};
+use super::{Report, Storm, benchmark};
 use crate::{
-    DiskLayout, HostLayout, Layout, Node, Promise, Speeds, TIMEOUT, Verdict, World, ms, secs,
+    DiskLayout, HostLayout, Layout, Node, Processors, Promise, Speeds, TIMEOUT, Verdict, World, ms,
+    secs,
 };
 
 pub const GB: f64 = 1e9;
@@ -20,6 +21,8 @@ const DISK_BYTES: f64 = 300.0 * GB;
 pub const PEAK_WRITES_PER_SECOND: f64 = 2e6 / 240.0;
 pub const ARRAY_OPS_PER_SECOND: f64 = 150e3 / 240.0;
 pub const RACKS: usize = 12;
+/// A host's cores: three shards and the bulk thread.
+const THREADS: u32 = 4;
 
 /// Two of the largest records and their summary.
 const SEGMENT_BYTES: u64 = 68 << 10;
@@ -59,7 +62,10 @@ pub struct Fleet {
 /// A disk's writes, where an average host's add up to one. The busiest hosts make 1.5 times the
 /// mean and the first just the mean. A tenth of the disks make 40%.
 fn activity(report: &Report, index: usize) -> f64 {
-    let host = [1.0, 1.5, 0.5, 1.25, 0.75][index % report.hosts % 5];
+    let host = match report.storm {
+        Storm::Benchmark => 1.0,
+        _ => [1.0, 1.5, 0.5, 1.25, 0.75][index % report.hosts % 5],
+    };
     let weight = |index: usize| if index / report.hosts % 10 == 5 { 6.0 } else { 1.0 };
     let neighbours = (index % report.hosts..report.disks).step_by(report.hosts);
     host * weight(index) / neighbours.map(weight).sum::<f64>()
@@ -72,18 +78,28 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     tuning.repair_bytes_per_second /= slow;
     tuning.scrub_bytes_per_second /= slow;
     tuning.stamp_interval *= slow as u32;
-    let segments = (FLASH_BYTES as u64 / shrink / SEGMENT_BYTES) as u32;
+    let (flash_bytes, segment_bytes, shards) = match report.storm {
+        Storm::Benchmark => (benchmark::FLASH_BYTES, 1 << 20, THREADS as usize - 1),
+        _ => (FLASH_BYTES, SEGMENT_BYTES, 1),
+    };
+    let segments = (flash_bytes as u64 / shrink / segment_bytes) as u32;
     let host = |index| HostLayout {
         domain: (index % RACKS) as u16,
-        geometry: Geometry { sector_bytes: 512, segment_bytes: SEGMENT_BYTES, segments },
+        geometry: Geometry { sector_bytes: 512, segment_bytes, segments },
         tuning,
         clock_rate: 1000,
-        shards: 1,
+        shards,
     };
     let disk = |index| {
         let bytes = match report.storm {
             // The checkers' RAM grows with the disks, and repair does not care how large they are.
             Storm::Reprotection | Storm::Rack => 2.0 * burst_bytes * activity(report, index),
+            Storm::Benchmark => {
+                let is_doomed = index % report.hosts == 0;
+                let host =
+                    if is_doomed { benchmark::DOOMED_BYTES } else { benchmark::SURVIVOR_BYTES };
+                host / shrink as f64 * activity(report, index)
+            }
             _ => DISK_BYTES / shrink as f64,
         };
         let mut disk =
@@ -96,6 +112,10 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
         link_bytes_per_second: real.link_bytes_per_second / slow,
         array: real.array * slow.min(MAX_ARRAY_DILATION) as u32,
         array_ops_per_second: (ARRAY_OPS_PER_SECOND as u64 * report.hosts as u64).div_ceil(slow),
+        // A takeover reads as much of a journal at any scale. In the queue of a slowed array, that
+        // would take a thousand times as long as it really does.
+        charges_journal_reads: slow <= MAX_ARRAY_DILATION,
+        processors: Some(Processors { threads: THREADS, slowdown: slow as u32 }),
         ..real
     };
     let (hosts, disks) = ((0..report.hosts).map(host), (0..report.disks).map(disk));
@@ -115,14 +135,19 @@ impl Fleet {
             fleet.require_all(disks.map(|disk| (fleet.home(disk), attach(disk))).collect())?;
             fleet.world.run_for(secs(1))
         })?;
-        for disk in fleet.world.disks() {
-            fleet.world.boot_vm(fleet.home(disk), disk);
-        }
+        fleet.boot_vms();
         Ok(fleet)
     }
 
+    /// They stop again if they find no workload.
+    pub fn boot_vms(&mut self) {
+        for disk in self.world.disks() {
+            self.world.boot_vm(self.home(disk), disk);
+        }
+    }
+
     /// For what comes before and after the part that is measured.
-    fn at_full_speed(&mut self, steps: impl FnOnce(&mut Self) -> Verdict) -> Verdict {
+    pub fn at_full_speed(&mut self, steps: impl FnOnce(&mut Self) -> Verdict) -> Verdict {
         // The simulated array keeps unflushed writes in RAM, which bounds this.
         let array_ops_per_second = 37_500;
         self.world.agenda.speeds = Speeds { array_ops_per_second, ..Speeds::default() };
@@ -165,13 +190,14 @@ impl Fleet {
         self.world.set_workload(Some(Box::new(Load(habits))));
     }
 
-    /// Leaves a burst's dirty data, in a few seconds of larger writes over unscaled links.
+    /// Leaves a burst's dirty data, in a few seconds of larger writes that links and processors do not limit.
     pub fn fill(&mut self, then: Vec<Habit>) -> Verdict {
         if self.burst_bytes > 0.0 {
             let writes = self.burst_bytes / Shape::FILL_BYTES * self.report.scale.slow as f64;
             self.set_load(self.habits(Shape::Fill, writes / FILL_TAKES.as_secs_f64()));
-            self.world.agenda.speeds.link_bytes_per_second =
-                Speeds::default().link_bytes_per_second;
+            let speeds = &mut self.world.agenda.speeds;
+            speeds.link_bytes_per_second = Speeds::default().link_bytes_per_second;
+            speeds.processors = None;
             self.world.run_for(FILL_TAKES)?;
         }
         self.set_load(then);

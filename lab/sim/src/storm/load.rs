@@ -22,6 +22,9 @@ pub enum Shape {
     /// Writes from 512 B to 1 MiB, sequential runs, and one guest in five misaligned. It reads
     /// little, since a cold cache at this rate would wait for the array's reads alone.
     Mixed,
+    /// The same with the traces' mean size, and as many reads as writes.
+    #[value(skip)]
+    Traced,
     /// Random 16 KiB writes.
     #[value(skip)]
     Fill,
@@ -40,16 +43,19 @@ impl Shape {
         match self {
             Self::Peak => 0.1,
             Self::Mixed => 0.05,
+            Self::Traced => 1.0,
             _ => 0.0,
         }
     }
 
     fn sectors(self, rng: &mut Rng) -> u64 {
         match (self, rng.u32(..100)) {
-            (Self::Peak, ..8) | (Self::Mixed, ..24) => rng.u64(1..8),
-            (Self::Peak, ..20) | (Self::Mixed, ..48) => rng.u64(2..=4) * BLOCK_SECTORS,
-            (Self::Mixed, ..62) => rng.scaled(5..32) * BLOCK_SECTORS,
-            (Self::Mixed, 62) => rng.scaled(32..257) * BLOCK_SECTORS,
+            (Self::Peak, ..8) | (Self::Mixed | Self::Traced, ..24) => rng.u64(1..8),
+            (Self::Peak, ..20) | (Self::Mixed | Self::Traced, ..48) => {
+                rng.u64(2..=4) * BLOCK_SECTORS
+            }
+            (Self::Mixed | Self::Traced, ..62) => rng.scaled(5..32) * BLOCK_SECTORS,
+            (Self::Mixed, 62) | (Self::Traced, 62 | 63) => rng.scaled(32..257) * BLOCK_SECTORS,
             (Self::Fill, _) => 32,
             (Self::Bulk, _) => 128,
             _ => BLOCK_SECTORS,
@@ -86,8 +92,8 @@ impl Workload for Load {
         let anywhere = rng.u64(..disk_sectors / BLOCK_SECTORS) * BLOCK_SECTORS;
         let start = match habit.shape {
             Shape::Peak if rng.one_in(30) => anywhere + rng.u64(1..BLOCK_SECTORS),
-            Shape::Mixed if rng.one_in(5) => habit.cursor,
-            Shape::Mixed if disk.0.is_multiple_of(5) => anywhere + 7,
+            Shape::Mixed | Shape::Traced if rng.one_in(5) => habit.cursor,
+            Shape::Mixed | Shape::Traced if disk.0.is_multiple_of(5) => anywhere + 7,
             Shape::Hot if rng.bool() => rng.u64(..64) * (disk_sectors / 64),
             _ => anywhere,
         };

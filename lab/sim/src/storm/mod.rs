@@ -2,6 +2,7 @@
 //!
 //! A storm fails only if it breaks a promise. A goal that it misses is reported as missed.
 
+mod benchmark;
 mod death;
 mod debt;
 mod fleet;
@@ -17,6 +18,7 @@ use anyhow::{Context, ensure};
 use serde::Serialize;
 use tandem_protocol::Tuning;
 
+use self::death::Response;
 use self::fleet::{Fleet, Scale};
 use self::load::Shape;
 pub use self::report::Report;
@@ -31,6 +33,8 @@ pub enum Storm {
     Reprotection,
     /// A whole rack does.
     Rack,
+    /// The benchmark's `host-failover`, to check the simulator against real processes.
+    Benchmark,
     /// Every host is emptied and switched off, a rack at a time, and some are cut off meanwhile.
     Maintenance,
     /// The peak lasts until it has left a burst's dirty data, which then drains.
@@ -63,6 +67,9 @@ pub struct Plan {
     /// The dirty data of an average host before a storm that needs some, at full size.
     #[arg(long, default_value_t = 400, requires = "storm", value_parser = clap::value_parser!(u64).range(..=1200))]
     dirty_gb: u64,
+    /// Fail dead hosts over at once, as `tandem host failover` does, and do not wait for caretakers.
+    #[arg(long, requires = "storm")]
+    failover: bool,
     /// What guests do.
     #[arg(long, default_value = "peak", requires = "storm")]
     workload: Shape,
@@ -79,7 +86,11 @@ impl Storm {
     fn scale(self) -> Scale {
         let (shrink, slow) = match self {
             Self::Debt | Self::Burst | Self::Calm | Self::Island => (50_000, 10),
-            Self::Reprotection | Self::Rack => (10_000, 1000),
+            Self::Reprotection => (10_000, 1000),
+            // On processors that were slower still, its copies would queue for longer than the
+            // protocol's timeouts, which are not slowed.
+            Self::Rack => (10_000, 200),
+            Self::Benchmark => (4, 4),
             Self::Maintenance => (100_000, 200),
         };
         Scale { shrink, slow }
@@ -99,10 +110,12 @@ impl Storm {
 
         let report = Report::new(self, hosts, disks, scale, seed);
         let mut fleet = Fleet::start(report, tuning, plan.dirty_gb)?;
+        let response = if plan.failover { Response::Failover } else { Response::Caretakers };
         match self {
             Self::Debt => fleet.debt(plan.workload),
-            Self::Reprotection => fleet.death(plan.workload, 1),
-            Self::Rack => fleet.death(plan.workload, usize::MAX),
+            Self::Reprotection => fleet.death_at_peak(plan.workload, 1, response),
+            Self::Rack => fleet.death_at_peak(plan.workload, usize::MAX, response),
+            Self::Benchmark => fleet.benchmark(),
             Self::Maintenance => fleet.maintenance(plan.workload),
             Self::Burst => fleet.burst(plan.workload),
             Self::Calm => fleet.calm(),

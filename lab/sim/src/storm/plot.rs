@@ -26,7 +26,9 @@ impl Report {
 
     fn draw_on(&self, page: &DrawingArea<SVGBackend<'_>, Shift>) -> anyhow::Result<()> {
         let panels = match self.storm {
-            Storm::Reprotection | Storm::Rack | Storm::Maintenance => [EXPOSED, &PERCENTS[..2]],
+            Storm::Reprotection | Storm::Rack | Storm::Benchmark | Storm::Maintenance => {
+                [EXPOSED, &PERCENTS[..2]]
+            }
             _ => [PERCENTS, WRITES],
         };
         let areas = page.titled(&self.title(), TITLE_FONT)?.split_evenly((panels.len(), 1));
@@ -40,7 +42,10 @@ impl Report {
                 .margin(10)
                 .x_label_area_size(40)
                 .y_label_area_size(60)
-                .build_cartesian_2d(0.0..self.highest(|it| it.seconds), 0.0..top * 1.05)?;
+                .build_cartesian_2d(
+                    0.0..self.highest(|it| it.full_size_seconds),
+                    0.0..top * 1.05,
+                )?;
             chart
                 .configure_mesh()
                 .label_style(FONT)
@@ -48,10 +53,10 @@ impl Report {
                 .y_labels(6)
                 .x_label_formatter(&|seconds| format!("{seconds:.0}"))
                 .y_label_formatter(&|value| format!("{value:.0}"))
-                .x_desc("simulated seconds")
+                .x_desc("seconds at full size")
                 .draw()?;
             let curves = lines.iter().map(|(name, value)| {
-                (*name, self.samples.iter().map(|it| (it.seconds, value(it))).collect())
+                (*name, self.samples.iter().map(|it| (it.full_size_seconds, value(it))).collect())
             });
             tandem_plot::lines(&mut chart, curves)?;
             tandem_plot::legend(&mut chart, corner)?;

@@ -39,6 +39,8 @@ pub(super) enum Goal {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(super) struct Sample {
     pub seconds: f64,
+    /// How long it would have taken to get here at full size.
+    pub full_size_seconds: f64,
     pub writes_per_host_second: f64,
     pub array_busy_percent: f64,
     pub registry_writes_per_second: f64,
@@ -74,6 +76,25 @@ impl Report {
 
     pub(super) fn highest(&self, of: impl Fn(&Sample) -> f64) -> f64 {
         self.samples.iter().map(of).fold(0.0, f64::max)
+    }
+
+    /// Works out the samples' times at full size after a death, and returns the last.
+    ///
+    /// Noticing a death and taking disks over, which end at `adopted`, take as long at any size.
+    /// Copying takes longer, and the owners that live do some of it meanwhile. Such a stretch
+    /// counts both ways, which errs high.
+    pub(super) fn stretch_copying(&mut self, adopted: f64) -> f64 {
+        let (haste, mut so_far) = (self.scale.haste(), 0.0);
+        let mut last = self.samples[0];
+        for sample in &mut self.samples {
+            let is_waiting = sample.seconds <= adopted;
+            let is_copying = !is_waiting || sample.underprotected_gb < last.underprotected_gb;
+            let factor = f64::from(is_waiting) + haste * f64::from(is_copying);
+            so_far += (sample.seconds - last.seconds) * factor;
+            sample.full_size_seconds = so_far;
+            last = *sample;
+        }
+        so_far
     }
 
     pub(super) fn title(&self) -> String {

@@ -82,6 +82,7 @@ impl Fleet {
             (self.report.hosts as f64, self.world.layout.speeds.array_ops_per_second);
         let sample = Sample {
             seconds: (now - watch.began).as_secs_f64(),
+            full_size_seconds: (now - watch.began).as_secs_f64() * scale.haste(),
             writes_per_host_second: (writes * scale.slow) as f64 / seconds / hosts,
             array_busy_percent: 100.0 * (last.1 - array_ops) as f64 / seconds / budget as f64,
             registry_writes_per_second: (last.2 - swaps) as f64 / seconds,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use slab::Slab;
-use tandem_protocol::{Event, Identity, Message, OpId, Time};
+use tandem_protocol::{Event, FlashOp, Identity, Message, OpId, Time};
 
 use super::registry::RegistryStep;
 use super::{Fault, Process};
@@ -22,6 +22,8 @@ pub(crate) enum Step {
     Arrive { from: Identity, to: Node, message: Message },
     /// A process gets to do its work.
     Wake(Process),
+    /// A process has had the time to make a flash operation.
+    Submit(Process, OpId, FlashOp),
     /// A flash operation takes effect.
     Flash(Process, OpId),
     /// A request reaches the array.

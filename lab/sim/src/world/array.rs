@@ -166,7 +166,12 @@ impl Array {
 
     /// When the budget lets a request in.
     fn admit(&mut self, request: &Request, agenda: &Agenda) -> Time {
+        let is_beyond_disk =
+            request.extent().0 >= self.volumes[&request.disk].disk_sectors * SECTOR_BYTES;
         let ops = match request.what {
+            ArrayOp::Read { .. } if is_beyond_disk && !agenda.speeds.charges_journal_reads => {
+                return agenda.now;
+            }
             ArrayOp::Read { .. } | ArrayOp::Write { .. } => {
                 request.extent().1.div_ceil(CHARGE_BYTES)
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tandem_log::{ClusterId, DiskId, FlashId};
 use tandem_protocol::{
     Action, Event, Export, FlashFailure, FlashOp, Generation, HostConfig, Identity, Incarnation,
-    ReadData, RegistryOp, Time, Urgency,
+    OpId, ReadData, RegistryOp, Time, Urgency,
 };
 use tracing::info;
 
@@ -15,6 +15,7 @@ use super::agenda::{Agenda, Step};
 use super::array::Request;
 use super::flash::Flash;
 use super::network::Envelope;
+use super::processors::Work;
 use super::registry::RegistryStep;
 use super::shards::Shards;
 use super::twin::Displaced;
@@ -221,6 +222,14 @@ impl World {
         Ok(())
     }
 
+    pub(super) fn submit_to_flash(&mut self, by: Process, op: OpId, request: FlashOp) -> Verdict {
+        if let Some((_, flash)) = self.machines[by.node.0].running(by) {
+            flash.submit(by, op, request)?;
+            self.feed_flash(by);
+        }
+        Ok(())
+    }
+
     /// Gives the device a queued operation if it has room, and tells the host so.
     pub(super) fn feed_flash(&mut self, by: Process) {
         let (daemon, flash) = self.machines[by.node.0].running(by).expect("it runs");
@@ -250,7 +259,7 @@ impl World {
 
     fn carry_out(&mut self, by: Process, action: Action) -> Verdict {
         let (machine, agenda) = (&mut self.machines[by.node.0], &mut self.agenda);
-        let (daemon, flash) = machine.running(by).expect("only a running host acts");
+        let (daemon, _) = machine.running(by).expect("only a running host acts");
         match action {
             Action::Answer { id, result } => self.answered(id, result.map(ReadData::into_bytes))?,
             Action::Send { to, lane, message } => {
@@ -271,10 +280,17 @@ impl World {
                     self.totals.guest_flash_reads += 1;
                     self.totals.guest_flash_read_bytes += len;
                 }
-                flash.submit(by, op, request)?;
-                self.feed_flash(by);
+                let work = Work::of_flash(&request, urgency);
+                let takes = work.map(|work| self.workloads.charge(by.node, work, agenda));
+                // Only background work is held up. The protocol's timers are not slowed with the
+                // processors, so it would take a log write that was for a failure.
+                match takes.filter(|takes| urgency == Urgency::Background && !takes.is_zero()) {
+                    Some(takes) => agenda.after(takes, Step::Submit(by, op, request)),
+                    None => self.submit_to_flash(by, op, request)?,
+                }
             }
             Action::Array { op, volume, token, request: what } => {
+                self.workloads.charge(by.node, Work::ARRAY_REQUEST, agenda);
                 let disk = self.array.disk_at(&volume.uri);
                 let request = Request { by, op: Some(op), disk, token, what, sent: agenda.now };
                 self.array.submit(request, agenda)?;

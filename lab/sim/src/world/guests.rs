@@ -13,6 +13,7 @@ use tandem_protocol::{
 use tracing::debug;
 
 use super::agenda::Step;
+use super::processors::Work;
 use super::{Process, World};
 use crate::Node;
 use crate::dice::{Dice, ms, secs, us};
@@ -148,6 +149,7 @@ impl World {
         debug!("guest: #{} on d{} at {process:?}/g{}: {ask:?}", id.0, disk.0, generation.0);
         let offset = |sectors: &Range<u64>| sectors.start * SECTOR_BYTES;
         let len = |sectors: &Range<u64>| (sectors.end - sectors.start) * SECTOR_BYTES;
+        let takes = self.workloads.charge(process.node, Work::of_guest(&ask), &self.agenda);
         let op = match ask {
             Ask::Read(at) => GuestOp::Read { offset: offset(&at), len: len(&at) },
             Ask::Write(at) => {
@@ -160,7 +162,7 @@ impl World {
             Ask::Arrive => GuestOp::Arrive,
         };
         let event = Event::Guest(GuestRequest { id, disk, generation: stamp, op });
-        self.agenda.after(Duration::ZERO, Step::Deliver(process, event));
+        self.agenda.after(takes, Step::Deliver(process, event));
         id
     }
 

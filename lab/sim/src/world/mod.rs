@@ -13,6 +13,7 @@ mod guests;
 mod medium;
 mod network;
 mod operator;
+mod processors;
 mod recovery;
 mod registry;
 mod removal;
@@ -31,6 +32,7 @@ pub use flash::Defect;
 use flash::Flash;
 pub use guests::{Ask, Connection, Workload};
 pub(crate) use medium::Medium;
+pub use processors::Processors;
 pub(crate) use registry::describe;
 pub use removal::Afterlife;
 use tandem_log::DiskId;
@@ -49,6 +51,7 @@ pub struct World {
     pub(crate) array: array::Array,
     pub(crate) promises: Promises,
     pub(crate) registry: registry::Registry,
+    pub(crate) workloads: processors::Workloads,
     network: network::Network,
     guests: guests::Guests,
     operator: operator::Operator,
@@ -68,6 +71,7 @@ impl World {
             machines: flashes.map(Machine::new).collect(),
             array: array::Array::new(&layout.disks),
             promises: Promises::new(&layout),
+            workloads: processors::Workloads::default(),
             network: network::Network::default(),
             registry: registry::Registry::new(&layout, &mut agenda),
             guests: guests::Guests::default(),
@@ -174,6 +178,7 @@ impl World {
                 }
             }
             Step::Wake(process) => self.wake(process)?,
+            Step::Submit(by, op, request) => self.submit_to_flash(by, op, request)?,
             Step::Flash(by, _) if !self.machines[by.node.0].runs(by) => {}
             Step::Flash(by, _) if agenda.suffers(Fault::FlashHangs(by.node)) => {}
             Step::Flash(by, _) if agenda.suffers(Fault::FlashStalls(by.node)) => {
