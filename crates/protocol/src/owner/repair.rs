@@ -30,8 +30,10 @@ const ROUND: Duration = Duration::from_secs(10);
 const OPTIONAL_ROUND: Duration = Duration::from_millis(500);
 const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
 /// Once hosts are filling up, copies go only to those whose fullness is within this many
-/// thousandths of the emptiest one's.
-const EVEN_ENOUGH: u16 = 20;
+/// thousandths of the emptiest one's. The nearer the two, the fewer hosts take copies at once. So
+/// they are near only where a host that took more would have to slow its writers.
+const EVEN_ENOUGH: u16 = 100;
+const EVEN_ENOUGH_WHEN_SLOWED: u16 = 20;
 
 /// Why a round of repair copied nothing. Each got further than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -56,6 +58,13 @@ struct Round {
 struct Stretch {
     seqs: Range<Seq>,
     keepers: Vec<HostId>,
+}
+
+/// How full a holder must be to get no copies, if the emptiest that could take them is this full.
+fn too_full_beside(emptiest: Fullness) -> Fullness {
+    let above = |thousandths| Fullness(emptiest.0.saturating_add(thousandths));
+    let limit = above(EVEN_ENOUGH).min(Fullness::SLOW).max(above(EVEN_ENOUGH_WHEN_SLOWED));
+    limit.clamp(Fullness::SHORT, Fullness::REPAIR)
 }
 
 /// Any copy is progress. Without one, the try that got furthest says most about why.
@@ -256,8 +265,7 @@ impl Owner {
             .filter_map(|host| Some((self.node.standing_of(host)?.1.fullness, host)))
             .collect();
         let Some((emptiest, _)) = able.iter().min() else { return Vec::new() };
-        let limit = Fullness(emptiest.0.saturating_add(EVEN_ENOUGH))
-            .clamp(Fullness::SHORT, Fullness::REPAIR);
+        let limit = too_full_beside(*emptiest);
         able.into_iter().filter(|(fullness, _)| *fullness < limit).map(|(_, host)| host).collect()
     }
 }
@@ -265,6 +273,12 @@ impl Owner {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn copies_keep_hosts_closely_even_only_where_writers_would_be_slowed() {
+        let limits = [0, 600, 750, 850, 940].map(|it| too_full_beside(Fullness(it)).0);
+        assert_eq!(limits, [Fullness::SHORT.0, 700, Fullness::SLOW.0, 870, Fullness::REPAIR.0]);
+    }
 
     #[test]
     fn one_targets_copy_outweighs_anothers_failure() {
