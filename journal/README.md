@@ -12,6 +12,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [shards.md](shards.md): several threads for the data path, with one identity and one pool of flash, and the order of a turn.
 - [tail.md](tail.md): tracing the slowest writes, comparing designs within one run, and why one thread missed 200 µs.
 - [reads.md](reads.md): a checksum for each block, finding a block without its header, and reads without a task.
+- [cold-start.md](cold-start.md): what a miss fetches, and keeping cold disks' queue off the array.
 - [warm-restart.md](warm-restart.md): keeping the read cache across a clean restart, and what ends its token.
 - [standby.md](standby.md): a standby mirror that takes late records, against replacing the mirror through etcd.
 - [large-writes.md](large-writes.md): how large writes were first kept from delaying small ones.
@@ -36,6 +37,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [credit.md](credit.md): pacing writers as the cache fills, the heaviest first.
 - [array-journal.md](array-journal.md): why the array journal carries invalidation records ("notes") and not data.
 - [repair.md](repair.md): who copies after a death, and among how many partners.
+- [storm-costs.md](storm-costs.md): a cost for each kind of work in the storms, and why a rack's repair had become slower.
 - [failed-flash.md](failed-flash.md): a device that fails or hangs while its host lives, and why that is never final.
 - [damaged-flash.md](damaged-flash.md): whose a damaged segment is, when scattered damage counts against a device, and testing bad segments.
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
