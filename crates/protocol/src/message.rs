@@ -117,11 +117,6 @@ impl Message {
         }
     }
 
-    /// Whether it carries records that are being copied from one holder to another.
-    pub fn is_repair(&self) -> bool {
-        matches!(self.0, Body::Reply { reply: Reply::Lent { .. }, .. })
-    }
-
     /// About how long it is when encoded.
     pub fn size_hint(&self) -> usize {
         let payload = match &self.0 {

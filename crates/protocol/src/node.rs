@@ -195,14 +195,13 @@ impl Node {
     pub async fn compute<T: Send + 'static>(
         &self,
         bytes: u64,
-        urgency: Urgency,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         if bytes <= SMALL_REQUEST_BYTES {
             return work();
         }
         let ((sender, mut result), (done, finished)) = (oneshot::channel(), oneshot::channel());
-        let work = Computation { urgency, work: Box::new(move || drop(sender.send(work()))) };
+        let work = Computation(Box::new(move || drop(sender.send(work()))));
         self.act(Action::Compute { op: self.expect(Op::Compute(done)), work });
         // Waiting for the result itself would have the other thread wake this shard's task.
         completion(finished).await;

@@ -5,8 +5,6 @@
 //! on with its small requests. The *bulk thread*, which has no disks, takes the jobs. When it falls
 //! behind, or the host has none, shards take them too, one in a turn.
 //!
-//! Guests' jobs pass those of repair and destage, but only for so long, so that neither starves.
-//!
 //! Each thread sends on bulk connections of its own, which lead to its counterpart at the peer. So
 //! receiving is spread as sending is. The thread that receives a message verifies it, and passes it
 //! on to the disk's shard.
@@ -20,7 +18,7 @@ use std::time::Duration;
 use mio::{Events, Poll};
 use tandem_frontend::CopyJob;
 use tandem_log::HostId;
-use tandem_protocol::{Event, Lane, Message, Time, Urgency};
+use tandem_protocol::{Event, Lane, Message, Time};
 
 use crate::doorbell::Doorbell;
 use crate::event_loop::FIRST_PEER;
@@ -34,9 +32,6 @@ use crate::{Polling, clock};
 const HELP_AFTER: Duration = Duration::from_micros(100);
 /// The shard that has handed work out is the busy one, so it also leaves that to the other shards.
 const SELF_HELP_AFTER: Duration = Duration::from_millis(1);
-/// A background job counts as queued this much later than it was. So guests' jobs go first, and
-/// shards leave it to the bulk thread for that much longer.
-const BACKGROUND_HANDICAP: Duration = Duration::from_millis(1);
 const NOTHING_WAITS: u64 = u64::MAX;
 
 /// Work that any thread can do.
@@ -54,7 +49,7 @@ pub enum Job {
 
 pub type Work = Box<dyn FnOnce() + Send>;
 /// Queues work for one shard.
-pub type HandOut = Box<dyn Fn(Work, Urgency)>;
+pub type HandOut = Box<dyn Fn(Work)>;
 
 struct Waiting {
     job: Job,
@@ -89,25 +84,17 @@ impl BulkQueue {
 
     /// Queues a job. The shard does not sleep beyond [`Self::help_due`], so no job is ever left.
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
-        self.push_with(Urgency::GuestBulk, job, from_shard, now);
-    }
-
-    /// The same for a job that no guest may be waiting for.
-    pub fn push_with(&self, urgency: Urgency, job: Job, from_shard: usize, now: Time) {
-        // Without a bulk thread nobody would take it meanwhile, even with nothing else to do.
-        let gives_way = urgency == Urgency::Background && self.bulk_thread.is_some();
-        let since = if gives_way { now + BACKGROUND_HANDICAP } else { now };
-        self.insert(Waiting { job, since, from_shard, has_begun: false }, now);
+        self.insert(Waiting { job, since: now, from_shard, has_begun: false });
     }
 
     /// A job that has begun keeps its lead, because small requests may be waiting in the same stream.
     /// But a client decides how long it lasts, so it lets one job that has not begun go first.
-    fn insert(&self, job: Waiting, now: Time) {
+    fn insert(&self, job: Waiting) {
+        let now = job.since;
         self.change(|waiting| {
             let next_new = || waiting.iter().position(|it| !it.has_begun);
             let place = job.has_begun.then(next_new).flatten();
-            let last_earlier = || waiting.iter().rposition(|it| it.since <= job.since);
-            waiting.insert(place.or_else(last_earlier).map_or(0, |place| place + 1), job);
+            waiting.insert(place.map_or(waiting.len(), |place| place + 1), job);
         });
         self.bulk_thread.iter().for_each(|bell| bell.ring());
         self.call_for_help(now);
@@ -160,7 +147,7 @@ impl BulkQueue {
             Job::Copy(copy) => match copy.step() {
                 Some(rest) => {
                     let (job, since) = (Job::Copy(rest), clock::now());
-                    self.insert(Waiting { job, since, from_shard, has_begun: true }, since);
+                    self.insert(Waiting { job, since, from_shard, has_begun: true });
                 }
                 None => self.shards[from_shard].ring(),
             },
@@ -252,26 +239,6 @@ mod tests {
         queue.push(nothing(), 0, Time(6));
         let due = [HELP_AFTER, SELF_HELP_AFTER].map(|patience| Some(Time(5) + patience));
         assert_eq!([0, 1].map(|shard| queue.help_due(shard)), due);
-    }
-
-    #[test]
-    fn a_guests_job_passes_background_work_unless_that_has_waited_long_enough() {
-        let (queue, (report, steps)) = (queue(true, 2), mpsc::channel());
-        let push = |name: char, urgency, now| {
-            let report = report.clone();
-            queue.push_with(
-                urgency,
-                Job::Run(Box::new(move || report.send(name).unwrap())),
-                0,
-                now,
-            );
-        };
-        push('r', Urgency::Background, Time(0));
-        assert_eq!(queue.help_due(1), Some(Time(0) + BACKGROUND_HANDICAP + HELP_AFTER));
-        push('a', Urgency::GuestBulk, Time(0) + BACKGROUND_HANDICAP / 2);
-        push('b', Urgency::GuestBulk, Time(0) + BACKGROUND_HANDICAP * 2);
-        while queue.take_step(|_, _| {}) {}
-        assert_eq!(steps.try_iter().collect::<String>(), "arb");
     }
 
     #[test]

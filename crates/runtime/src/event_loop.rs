@@ -295,10 +295,7 @@ impl EventLoop {
         match action {
             Action::Answer { id, result } => self.guests.answer(id, result),
             Action::Send { to, lane: Lane::Bulk, message } => {
-                let urgency =
-                    if message.is_repair() { Urgency::Background } else { Urgency::GuestBulk };
-                let job = Job::Send { to, message };
-                self.bulk.push_with(urgency, job, self.control.shard(), clock::now());
+                self.bulk.push(Job::Send { to, message }, self.control.shard(), clock::now());
             }
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
@@ -308,12 +305,12 @@ impl EventLoop {
                 self.flash.enqueue(op, urgency, request);
             }
             Action::Compute { op, work } => {
-                let (shards, urgency) = (self.control.shards(), work.urgency);
+                let shards = self.control.shards();
                 let job = Job::Run(Box::new(move || {
                     work.run();
                     shards.deliver(Event::Computed { op });
                 }));
-                self.bulk.push_with(urgency, job, self.control.shard(), clock::now());
+                self.bulk.push(job, self.control.shard(), clock::now());
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),

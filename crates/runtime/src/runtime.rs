@@ -245,9 +245,7 @@ impl Common {
         let (Inbox { poll, bell, messages }, index, count) = (inbox, shard.index(), shard.count());
         let tokens = || poll.registry().try_clone();
         let bulk = self.bulk.clone();
-        let hand_out = Box::new(move |work, urgency| {
-            bulk.push_with(urgency, Job::Run(work), index, clock::now())
-        });
+        let hand_out = Box::new(move |work| bulk.push(Job::Run(work), index, clock::now()));
         let device = self.drive.device(poll.registry(), WAKE, &bell, hand_out)?;
         // Only now, because threads that the device has started would inherit these.
         self.settings.shard_cores[index].map_or(Ok(()), scheduler::pin_to)?;

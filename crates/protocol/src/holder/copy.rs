@@ -168,7 +168,7 @@ impl Copying<'_> {
             Request::Lend { seqs: start..seqs.end.min(start + COPY_CHUNK_SECTORS), plan_until };
         let answer = node.call(lender, Urgency::Background, LEND_TIMEOUT, disk.id, request);
         let Reply::Lent { records, next_ends, pause } = answer.await?.reply else { return None };
-        let records = node.parse_run(disk.id, records, Urgency::Background).await;
+        let records = node.parse_run(disk.id, records).await;
         let seqs = records.first()?.seqs().start..records.last()?.seqs().end;
         let paced = node.pace_copy(seqs.bytes(), needed).max(node.now() + pause.min(MAX_PAUSE));
         resume.set(resume.get().max(paced));

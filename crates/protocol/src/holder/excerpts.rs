@@ -228,7 +228,7 @@ impl Node {
         let (parts, reads): (Vec<_>, _) = (parts.collect(), std::mem::take(&mut batch.reads));
         let verify =
             move || parts.iter().map(|(record, part)| find(&reads, *record, part)).collect();
-        let verified: Vec<_> = self.compute(bytes, urgency, verify).await;
+        let verified: Vec<_> = self.compute(bytes, verify).await;
 
         let mut unread = Vec::new();
         for ((wanted, place), found) in batch.wanted.iter().zip(places).zip(verified) {

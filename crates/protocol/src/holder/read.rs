@@ -79,7 +79,7 @@ impl Node {
         if self.store.borrow_mut().segment(at.segment).life != life {
             return None;
         }
-        let records = self.parse_run(disk, bytes.clone(), urgency).await;
+        let records = self.parse_run(disk, bytes.clone()).await;
         if let Some(last) = records.last().filter(|_| records[0].seqs().start == seqs.start) {
             let verified = bytes.slice(..(seqs.start..last.seqs().end).bytes() as usize);
             return Some((records, verified));
@@ -92,8 +92,8 @@ impl Node {
     }
 
     /// Verifies records as [`Record::parse_run`] does, on whichever thread has time.
-    pub async fn parse_run(&self, disk: DiskId, bytes: Bytes, urgency: Urgency) -> Vec<Record> {
-        self.compute(bytes.len() as u64, urgency, move || Record::parse_run(disk, &bytes)).await
+    pub async fn parse_run(&self, disk: DiskId, bytes: Bytes) -> Vec<Record> {
+        self.compute(bytes.len() as u64, move || Record::parse_run(disk, &bytes)).await
     }
 
     /// Enough for a segment of 4 KiB writes.

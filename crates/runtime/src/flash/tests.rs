@@ -330,7 +330,7 @@ impl Rig {
             let device: Box<dyn Device> = match kind {
                 "inline" => Box::new(Inline::new(
                     MemoryFile::new(file, SIZE).unwrap(),
-                    Box::new(|work, _| work()),
+                    Box::new(|work| work()),
                 )),
                 "threads" => {
                     Box::new(Threads::new(file.into(), &FailedSyncs::default(), &bell).unwrap())
@@ -351,14 +351,14 @@ impl Rig {
     /// Flash in memory on a host where no thread has time for bulk.
     fn never_helped() -> Flash {
         let file = MemoryFile::new(Scratch::new().open().unwrap().file, SIZE).unwrap();
-        Flash::new(Box::new(Inline::new(file, Box::new(|_, _| {}))), Duration::ZERO)
+        Flash::new(Box::new(Inline::new(file, Box::new(drop))), Duration::ZERO)
     }
 
     fn on(drive: &Drive) -> Self {
         let poll = Poll::new().unwrap();
         let bell = Doorbell::new(poll.registry(), Token(0)).unwrap();
         let device =
-            drive.device(poll.registry(), Token(0), &bell, Box::new(|work, _| work())).unwrap();
+            drive.device(poll.registry(), Token(0), &bell, Box::new(|work| work())).unwrap();
         Self { flash: Flash::new(device, Duration::ZERO), poll, bell, scratch: Scratch::new() }
     }
 

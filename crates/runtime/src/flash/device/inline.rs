@@ -9,7 +9,7 @@ use std::io;
 use std::sync::mpsc;
 
 use bytes::Bytes;
-use tandem_protocol::{FlashOp, SMALL_REQUEST_BYTES, Urgency};
+use tandem_protocol::{FlashOp, SMALL_REQUEST_BYTES};
 
 use super::buffer::Buffer;
 use super::memory_file::{MemoryFile, View};
@@ -67,18 +67,13 @@ impl Device for Inline {
             let bulk = std::mem::take(&mut self.bulk);
             let (file, results) = (self.file.clone(), self.results.0.clone());
             self.jobs += 1;
-            let is_background = bulk.iter().all(|(ticket, _)| ticket.class == Class::Background);
-            let work = Box::new(move || {
+            (self.hand_out)(Box::new(move || {
                 let view = file.view();
                 let done =
                     bulk.into_iter().map(|(ticket, request)| (ticket, copy(&view, &request)));
                 // The shard may have ended.
                 results.send(done.collect()).unwrap_or_default();
-            });
-            (self.hand_out)(
-                work,
-                if is_background { Urgency::Background } else { Urgency::GuestBulk },
-            );
+            }));
         }
         true
     }
