@@ -31,5 +31,7 @@ pub fn run(global: &Global) -> anyhow::Result<()> {
     // that has once been listened for is ignored from then on.
     let stop_signals = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
     block_on(async { stop_signals.into_iter().try_for_each(|kind| signal(kind).map(drop)) })??;
+    // It shares the bulk thread's core, and a migrating guest waits for the start of its ring.
+    tandem_runtime::ask_for_short_slices();
     Relay::serve(std::io::stdin()).context("cannot hear from the daemon")
 }
