@@ -185,12 +185,6 @@ impl<'a> Plan<'a> {
         self.dirty_bytes.unwrap_or((self.ordinary_flash_bytes() as f64 * DIRTY_SHARE) as u64)
     }
 
-    /// Sizes the flash as if one host alone held the dirty data.
-    pub fn with_one_dirty_host(mut self) -> Self {
-        self.flash_bytes = Some(Self { owners: 1, ..self.clone() }.flash_bytes());
-        self
-    }
-
     /// Doubles the flash, but not the dirty data, so that the other hosts can hold one host's share.
     /// In a full cache an open loop's requests wait without bound, whatever else is being measured.
     pub fn with_room_to_lose_a_flash(mut self) -> Self {

@@ -149,6 +149,12 @@ impl<'a> Trial<'a> {
         Ok(())
     }
 
+    /// Up to two of the cores that nothing else has been given.
+    pub fn spare_cores(&self) -> Vec<usize> {
+        let is_idle = |_: &usize| !self.plan.args.build.busy;
+        self.layout.unused.iter().copied().filter(is_idle).take(2).collect()
+    }
+
     /// Restarts a host on flash that can be made to fail, and connects its guests again.
     pub fn restart_on_faulty_flash(&mut self, host: usize) -> Result<FaultyFile> {
         let (cluster, name) = (self.cluster()?, host_name(host));

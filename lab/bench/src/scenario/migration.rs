@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
+use tandem_cluster::cores;
 
 use crate::args::Args;
 use crate::load::{Control, Kind, Record, Sample, Seat};
@@ -34,12 +35,12 @@ fn due_in<'a>(
 
 pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     let defaults = Defaults { workload: Workload::Mixed, seconds: 6.0, ..DEFAULTS };
-    let mut plan = Plan::new(args, defaults)?;
+    // The destinations need room for the disks that arrive.
+    let mut plan = Plan::new(args, defaults)?.with_room_to_lose_a_flash();
     ensure!(plan.hosts > 1, "the disks need somewhere to go: raise --hosts");
     // Other workloads read only what they have just written, and would hit in any cache.
     let reads_all_over = plan.shape.is_prewritten();
     if !reads_all_over {
-        plan = plan.with_one_dirty_host();
         plan.shape = WARM;
     }
     let mut trial = Trial::start(plan, subject)?;
@@ -50,7 +51,12 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     trial.fill(|seat| reads_all_over || moves(seat))?;
 
     let moving: Vec<_> = plan.seats().into_iter().filter(moves).collect();
+    let spare_cores = trial.spare_cores();
     let script = |control: &Control<'_>| {
+        // Every handover waits for etcd, which would otherwise queue behind this script's VMMs.
+        if !spare_cores.is_empty() {
+            cores::confine_process(cluster.process("etcd")?.pid, &spare_cores)?;
+        }
         control.wait(BEFORE_SECONDS)?;
         let started = control.now();
         let prepared = parallel::map(&moving, |seat| {
