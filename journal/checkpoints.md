@@ -30,6 +30,9 @@ test for a checkpoint comes after the one that every guest's request passes.
 **A sweep that is under way must not count.** It skips blocks that are overwritten while it runs, and the watermark then passes records that the image
 needs. A pass therefore ends when a checkpoint is made. It also ends when one breaks, or it would put the image's data over a write-through.
 
+At first a pass only asked, at its end, whether it was still the right one. A pass that had stopped for a checkpoint, and whose last answer came after that checkpoint had ended,
+then passed for complete, and acknowledged writes were lost. About one seed in 10,000 found it. A pass that stops now remembers that.
+
 **Marking the entry is not enough.** If etcd is restored to a time when the checkpoint was held, and the owner is gone, a new owner would export it over a volume
 that has later writes. So the superblock gets the ended checkpoint before anything newer reaches the volume, and that takeover stops at its login.
 

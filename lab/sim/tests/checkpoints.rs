@@ -5,7 +5,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use tandem_log::DiskId;
 use tandem_protocol::{Breakage, Command, DiskState, GuestError, Policy, Refusal};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, Workload, World, ms, secs, us};
+use tandem_sim::{
+    Ask, Fault, Layout, Node, TIMEOUT, Verdict, Weather, Workload, World, ms, secs, us,
+};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -223,6 +225,35 @@ fn reads_of_an_export_wait_quietly_while_its_disk_has_no_owner() -> Verdict {
     assert!(waiting < idle + 64 * 500, "{waiting} steps, against {idle} with no reads");
     for read in reads {
         assert!(world.succeeds(read, TIMEOUT)?);
+    }
+    Ok(())
+}
+
+/// A sweep ends early for a checkpoint, which is gone again before the sweep's last answer comes.
+#[test]
+fn a_sweep_that_a_brief_checkpoint_has_cut_short_moves_no_watermark() -> Verdict {
+    for seed in 0..20 {
+        let mut layout = Layout::plain(3);
+        layout.hosts.iter_mut().for_each(|host| host.tuning.hold = ms(1));
+        layout.speeds.array_ops_per_second = 200;
+        let (mut world, mut rng) = (World::new(layout, seed), Rng::with_seed(seed));
+        world.attach(OWNER, DISK)?;
+        world.set_weather(Weather { late_array: 4, ..Weather::default() });
+        for round in 0..32 {
+            for sector in (round..2048).step_by(256) {
+                world.write(OWNER, DISK, sector..sector + 1)?;
+            }
+            for _ in 0..8 {
+                world.run_for(ms(rng.u64(..20)))?;
+                world.command(OWNER, checkpoint(false));
+                world.run_for(ms(20))?;
+                world.command(OWNER, RELEASE);
+            }
+        }
+        world.set_weather(Weather::default());
+        world.run_for(secs(10))?;
+        world.order(OWNER, RELEASE)?.ok();
+        world.require(OWNER, Command::Drain(DISK))?;
     }
     Ok(())
 }

@@ -117,6 +117,8 @@ impl Owner {
             let lock = self.lock(reach.clone(), Mode::Shared).await;
             let permit = self.array_turn().await;
             if pass.is_overtaken(self) {
+                // The checkpoint may be gone again before the writes that are under way have ended.
+                pass.failed.set(true);
                 break;
             }
             let Some((range, plan)) = self.plan(&pass, &reach, due) else { continue };
