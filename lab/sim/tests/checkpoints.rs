@@ -235,16 +235,16 @@ fn a_sweep_that_a_brief_checkpoint_has_cut_short_moves_no_watermark() -> Verdict
     for seed in 0..20 {
         let mut layout = Layout::plain(3);
         layout.hosts.iter_mut().for_each(|host| host.tuning.hold = ms(1));
-        layout.speeds.array_ops_per_second = 200;
+        (layout.speeds.array_ops_per_second, layout.disks[0].spec.size_bytes) = (200, 32 << 20);
         let (mut world, mut rng) = (World::new(layout, seed), Rng::with_seed(seed));
         world.attach(OWNER, DISK)?;
         world.set_weather(Weather { late_array: 4, ..Weather::default() });
-        for round in 0..32 {
-            for sector in (round..2048).step_by(256) {
+        for round in 0..8 {
+            for sector in (round..65536).step_by(256) {
                 world.write(OWNER, DISK, sector..sector + 1)?;
             }
-            for _ in 0..8 {
-                world.run_for(ms(rng.u64(..20)))?;
+            for _ in 0..16 {
+                world.run_for(ms(rng.u64(..600)))?;
                 world.command(OWNER, checkpoint(false));
                 world.run_for(ms(20))?;
                 world.command(OWNER, RELEASE);
