@@ -45,3 +45,4 @@ With one 4 KiB write at a time, flash in RAM and the test array, the longest wri
 - NBD cannot tell a client of a new size.
 - The read cache does not survive a change.
 - A recovery cannot see growth if no entry that it finds knows of a superblock, and an earlier recovery has raised one of them above the fence. That takes two restores of etcd and the loss of every ledger that had the resize.
+- The opposite mistake is still possible, and safe. If a LUN is larger than its disk needs, no superblock was ever written, and every ledger is several recoveries out of date, the disk is stopped as if it had grown. One seed in 20,000 did so, and the simulator counts that as a failure.
