@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference fixtures deb packages sim storms full-size chaos power-cuts flood alerts migrations paths checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build test demo lint openapi reference fixtures deb packages sim storms full-size chaos power-cuts flood alerts migrations paths ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -89,6 +89,11 @@ migrations: deps ## Migrate real guests 100 times while daemons are killed; take
 
 paths: deps ## Fail the active one of two iSCSI portals twenty times under load, and time guests' waits
 	cargo test --locked --package tandem-e2e --test arrays -- --ignored --nocapture paths::
+
+ceph: deps build ## Play the fault scenarios and random faults on a real Ceph, and time ten migrations; needs root
+	cargo test --release --locked --package tandem-e2e --test arrays -- --ignored --nocapture ceph::
+	$(LAB) chaos --array ceph --scenario all
+	$(LAB) chaos --array ceph --duration 10m --netns
 
 checkpoints: deps ## Time a busy guest's writes while checkpoints are made, read and put on the array
 	cargo test --locked --package tandem-e2e --test checkpoints -- --ignored --nocapture

@@ -53,6 +53,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [upgrades.md](upgrades.md): two numbers for rolling upgrades, fixtures that find new messages by themselves, and leaving 0.2.
 - [iscsi-fencing.md](iscsi-fencing.md): making a fence that only rises out of SCSI reservations.
 - [iscsi-paths.md](iscsi-paths.md): several portals with one active path, and noticing a controller that has hung.
+- [ceph.md](ceph.md): making a fence that only rises out of Ceph's blocklist, and handing over without it.
 - [giving-space-back.md](giving-space-back.md): trims that free a thin LUN, and still read as zeros.
 - [array-errors.md](array-errors.md): bad sectors, full pools and lost commands at the array.
 - [volume-identity.md](volume-identity.md): knowing a volume by what it is, and what `disk add` may overwrite.

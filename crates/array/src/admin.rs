@@ -101,7 +101,8 @@ impl ArrayAdmin {
         }
         let backend = self.of(&spec.volume)?;
         let (fence, slots) = backend.peek(JournalSuperblock::slots(spec)).await?;
-        Ok(VolumeFacts::new(fence, backend.inspect().await?.size_bytes, &slots))
+        let apart_bytes = if backend.keeps_journal_apart() { spec.volume.journal_bytes } else { 0 };
+        Ok(VolumeFacts::new(fence, backend.inspect().await?.size_bytes + apart_bytes, &slots))
     }
 
     /// Makes room on a volume for a disk of `size_bytes`, where the array lets Tandem do that, and

@@ -1,15 +1,18 @@
 //! What a kind of array must provide. [`open`] is the only place that tells the kinds apart.
 
+use std::convert::Infallible;
 use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures_util::future::LocalBoxFuture;
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, Growth, OpId, Token, Volume, VolumeId};
 
+use crate::rbd::{RbdImage, Standbys};
 use crate::test_array::{Links, TestVolume};
 use crate::{AdminError, Adopted, BadUri, ClientOptions, VolumeInfo, iscsi};
 
@@ -23,6 +26,11 @@ pub(crate) type Complete = Arc<dyn Fn(OpId, Result<Bytes, ArrayError>) + Send + 
 pub(crate) trait Backend: fmt::Display + Send + Sync {
     /// The URI to keep in the registry, with its password and options.
     fn to_stored(&self) -> String;
+
+    /// Whether the journal takes none of the volume's own space.
+    fn keeps_journal_apart(&self) -> bool {
+        false
+    }
 
     /// The paths to the volume, if Tandem chooses among them.
     fn portals(&self) -> &[String] {
@@ -39,7 +47,12 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok(())
     }
 
-    /// Prepares a host's use of the volume under `token`. The first request will be its fence.
+    /// Does the part of a login that fences nobody, if that is slow, since a session will soon follow.
+    fn prepare(&self, _host: &mut HostResources) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// Begins a host's use of the volume under `token`. The first request will be its fence.
     fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session>;
 
     /// Makes the volume, where the array lets Tandem do that.
@@ -89,8 +102,13 @@ pub(crate) trait Session {
 /// What all of a host's sessions share.
 pub(crate) struct HostResources {
     pub complete: Complete,
+    pub keep_alive: KeepAlive,
     pub test_arrays: Links,
+    pub ceph_standbys: Standbys,
 }
+
+/// An array client that is dropped waits a little until every copy of this has been.
+pub(crate) type KeepAlive = mpsc::Sender<Infallible>;
 
 /// Parses `uri`. If there is an `identity`, nothing is done to a volume that has another.
 pub(crate) fn open(
@@ -101,6 +119,7 @@ pub(crate) fn open(
     match uri.split_once("://") {
         Some(("tandem", rest)) => Ok(Box::new(TestVolume::parse(rest, identity, options)?)),
         Some(("iscsi", rest)) => Ok(Box::new(iscsi::Lun::parse(rest, identity)?)),
+        Some(("rbd", rest)) => Ok(Box::new(RbdImage::parse(rest, identity)?)),
         _ => Err(BadUri("has an unknown scheme")),
     }
 }

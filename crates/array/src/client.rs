@@ -1,11 +1,14 @@
 //! A host's way to its volumes.
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
@@ -19,10 +22,24 @@ pub struct ArrayClient {
     /// Bounded by the caller, whose windows limit what it has in flight.
     orders: mpsc::UnboundedSender<Order>,
     thread: tokio::runtime::Handle,
+    /// Dropped last, when the thread has been told to end.
+    _closing: Closing,
+}
+
+/// Gives sessions time to log out, which spares the next owner of an RBD image the blocklist.
+#[derive(Debug)]
+struct Closing(Mutex<std::sync::mpsc::Receiver<Infallible>>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        const LIMIT: Duration = Duration::from_secs(2);
+        let _ = self.0.get_mut().map(|sessions| sessions.recv_timeout(LIMIT));
+    }
 }
 
 #[derive(Debug)]
 enum Order {
+    Prepare { op: OpId, volume: Arc<Volume> },
     Submit { op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp },
     Release { volume: Arc<Volume>, token: Token },
 }
@@ -37,8 +54,10 @@ impl ArrayClient {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let thread = runtime.handle().clone();
         let (orders, mut inbox) = mpsc::unbounded_channel();
+        let (keep_alive, closed) = std::sync::mpsc::channel();
         std::thread::Builder::new().name("array-client".into()).spawn(move || {
-            let host = HostResources { complete: Arc::new(complete), test_arrays: <_>::default() };
+            let (complete, (test_arrays, ceph_standbys)) = (Arc::new(complete), Default::default());
+            let host = HostResources { complete, keep_alive, test_arrays, ceph_standbys };
             let mut router = Router { options, host, sessions: HashMap::new() };
             LocalSet::new().block_on(&runtime, async {
                 while let Some(order) = inbox.recv().await {
@@ -46,7 +65,7 @@ impl ArrayClient {
                 }
             });
         })?;
-        Ok(Self { orders, thread })
+        Ok(Self { orders, thread, _closing: Closing(closed.into()) })
     }
 
     /// Runs a task on the client's thread, which works in steps of a few microseconds.
@@ -58,6 +77,11 @@ impl ArrayClient {
     /// its release, must name the volume exactly as the fence did.
     pub fn submit(&self, op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp) {
         self.order(Order::Submit { op, volume, token, request });
+    }
+
+    /// Gets ready to fence a volume soon. `op` completes when that is done, and never fails.
+    pub fn prepare(&self, op: OpId, volume: Arc<Volume>) {
+        self.order(Order::Prepare { op, volume });
     }
 
     /// Says that nothing more will be submitted under `token`. What is in flight still completes,
@@ -82,6 +106,15 @@ struct Router {
 impl Router {
     fn route(&mut self, order: Order) {
         match order {
+            Order::Prepare { op, volume } => {
+                let backend = backend::of(&volume, &self.options);
+                let prepared = backend.map(|backend| backend.prepare(&mut self.host));
+                let complete = self.host.complete.clone();
+                tokio::task::spawn_local(async move {
+                    OptionFuture::from(prepared.ok()).await;
+                    complete(op, Ok(Bytes::new()));
+                });
+            }
             Order::Submit { op, volume, token, request } => {
                 match self.session_for(volume, token, &request) {
                     Ok(session) => session.submit(op, request),

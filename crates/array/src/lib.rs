@@ -12,6 +12,7 @@ mod iscsi;
 mod journal_area;
 pub mod liveness;
 mod login;
+mod rbd;
 mod test_array;
 mod uri;
 pub mod wire;
@@ -21,6 +22,7 @@ use std::net::IpAddr;
 pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
 pub use journal_area::ForeignData;
+pub use rbd::fence as rbd_fence;
 pub use uri::{BadUri, VolumeUri, is_volume_name};
 pub use wire::{ArrayStats, BudgetStats, VolumeFault, VolumeInfo};
 

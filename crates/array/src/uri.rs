@@ -12,12 +12,13 @@ pub struct VolumeUri {
     stored: String,
     shown: String,
     portals: Vec<String>,
+    keeps_journal_apart: bool,
 }
 
 /// The text is not a volume's URI. It is not quoted, since it may hold a password.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the volume's URI {0}: use iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN or tandem://HOST:PORT/NAME"
+    "the volume's URI {0}: use iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, rbd://POOL/IMAGE?conf=PATH&id=USER or tandem://HOST:PORT/NAME"
 )]
 pub struct BadUri(pub(crate) &'static str);
 
@@ -25,6 +26,11 @@ impl VolumeUri {
     /// The volume `name` on the test array at `address`.
     pub fn test(address: &str, name: &str) -> Result<Self, BadUri> {
         format!("tandem://{address}/{name}").parse()
+    }
+
+    /// Whether the journal takes none of the volume's own space, so that the disk can be all of it.
+    pub fn keeps_journal_apart(&self) -> bool {
+        self.keeps_journal_apart
     }
 
     /// A LUN's portals, the first included. Other volumes have none.
@@ -52,6 +58,7 @@ impl FromStr for VolumeUri {
             stored: backend.to_stored(),
             shown: backend.to_string(),
             portals: backend.portals().to_vec(),
+            keeps_journal_apart: backend.keeps_journal_apart(),
         })
     }
 }

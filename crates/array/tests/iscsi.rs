@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::Duration;
 
-use common::{Array, Host, block_on, is_broken, token, write};
+use common::{Array, Host, Relayed, block_on, is_broken, token, write};
 use tandem_array::{AdminError, Adopted, ArrayAdmin, ClientOptions};
 use tandem_cluster::harness::{Cable, CableFault, San, Valve, wait_until};
 use tandem_log::Epoch;
@@ -58,13 +58,13 @@ impl Added {
     }
 }
 
-impl Array for Added {
+impl Relayed for Added {
     fn socket(&self) -> SocketAddr {
         self.san.portal()
     }
 
-    fn allocated_bytes(&self) -> u64 {
-        self.san.allocated_bytes().unwrap()
+    fn raw_file(&self) -> std::path::PathBuf {
+        self.san.lun_path()
     }
 
     fn host_via(&self, address: SocketAddr) -> Host {

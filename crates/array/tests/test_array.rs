@@ -8,7 +8,7 @@ use std::net::TcpStream;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-use common::{Array, Host, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
+use common::{Array, Host, Relayed, TestArray, VOLUME_BYTES, block_on, is_broken, token, write};
 use tandem_array::{AdminError, ClientOptions, VolumeFault, wire};
 use tandem_cluster::harness::Valve;
 

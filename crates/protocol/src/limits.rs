@@ -271,6 +271,8 @@ const _: () = assert!(
 
 /// How often a destination that has caught up asks the source for changes to the index.
 pub const FOLLOW_INTERVAL: Duration = Duration::from_millis(20);
+/// How long the array client stays ready to fence a volume. A destination renews that long before.
+pub const PREPARED_VOLUME_LIFETIME: Duration = Duration::from_secs(30);
 /// How long a source keeps a request while it waits to see the migration in the registry.
 pub const INTENT_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long a destination waits for the source. If the guest has arrived, it then takes over.

@@ -191,6 +191,13 @@ impl Node {
         completion(receiver).await
     }
 
+    /// Makes the next fence of a volume quick. The work goes on whether or not anybody waits for it.
+    pub fn prepare_volume(&self, volume: Arc<Volume>) -> impl Future<Output = ()> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.act(Action::PrepareVolume { op: self.expect(Op::Array(sender)), volume });
+        async { drop(completion(receiver).await) }
+    }
+
     /// Has another thread work through some bytes, unless they are few.
     pub async fn compute<T: Send + 'static>(
         &self,

@@ -82,6 +82,14 @@ pub enum Rule {
     FenceOwnConnection,
     /// The array refuses what a lower token sent, even if it was already in flight.
     ArrayEnforcesFence,
+    /// On Ceph, the fence stops naming a client only once that is blocklisted, or has let go itself.
+    BlocklistHolder,
+    /// A Ceph client lets go only if none of its writes can still land.
+    LetGoOnlyWhenQuiet,
+    /// A Ceph client has the newest OSD map before it uses an image, and so has each OSD that serves it.
+    FetchLatestMap,
+    /// On Ceph, a client looks at the fence before a durable write, and before it reports a success.
+    ConfirmFence,
     /// The watermark passes only what the array has flushed.
     FlushBeforeWatermark,
     /// A write-through over a logged record is acknowledged only after an invalidation record

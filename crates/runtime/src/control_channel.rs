@@ -12,6 +12,7 @@ use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
 /// An action that another thread carries out.
 pub enum DeferredCall {
     Array { op: OpId, volume: Arc<Volume>, token: Token, request: ArrayOp },
+    Prepare { op: OpId, volume: Arc<Volume> },
     Release { volume: Arc<Volume>, token: Token },
     Registry(RegistryCall),
     Reply { id: CommandId, result: Result<Outcome, Refusal> },
@@ -77,6 +78,7 @@ impl ControlChannel {
                 DeferredCall::Array { op, volume, token, request } => {
                     self.services.array.submit(op, volume, token, request);
                 }
+                DeferredCall::Prepare { op, volume } => self.services.array.prepare(op, volume),
                 DeferredCall::Release { volume, token } => {
                     self.services.array.release(volume, token)
                 }

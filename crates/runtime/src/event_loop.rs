@@ -318,6 +318,9 @@ impl EventLoop {
             Action::Array { op, volume, token, request } => {
                 self.control.defer(DeferredCall::Array { op, volume, token, request });
             }
+            Action::PrepareVolume { op, volume } => {
+                self.control.defer(DeferredCall::Prepare { op, volume });
+            }
             Action::ReleaseVolume { volume, token } => {
                 self.control.defer(DeferredCall::Release { volume, token });
             }

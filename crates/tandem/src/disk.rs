@@ -28,13 +28,13 @@ pub enum Command {
     Add {
         #[command(flatten)]
         disk: Choices,
-        /// iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, or tandem://HOST:PORT/NAME or NAME.raw on the test array
+        /// iscsi://[USER%PASSWORD@]HOST:PORT/IQN/LUN, rbd://POOL/IMAGE?conf=PATH&id=USER, or tandem://HOST:PORT/NAME or NAME.raw on the test array
         #[arg(long, value_name = "URI")]
         volume: String,
         /// A further path to the LUN; give it once for each
         #[arg(long, value_name = "HOST:PORT")]
         portal: Vec<String>,
-        /// How much of the volume is the disk. The 64M after that become its journal. Required
+        /// How much of the volume is the disk. The 64M after that become its journal. Required, except for an RBD image
         #[arg(long, value_parser = parse_size)]
         size: Option<u64>,
         /// Accept a target on which a fenced owner's writes in flight can still land

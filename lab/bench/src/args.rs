@@ -161,6 +161,9 @@ pub struct Build {
     /// Give each host a link of this many Gbit/s, in a network namespace. Needs root
     #[arg(long, value_name = "GBIT/S", value_parser = parse_gigabits)]
     pub(crate) link: Option<f64>,
+    /// Put the disks on the same Ceph as the subject `ceph` has, on cores that the hosts do not use
+    #[arg(long)]
+    pub(crate) on_ceph: bool,
     /// How hosts wait for work: adaptive, always or never
     #[arg(long, value_name = "MODE")]
     pub(crate) polling: Option<String>,
@@ -193,6 +196,7 @@ impl Build {
             cores: self.cores.or(common.cores),
             busy: self.busy || common.busy,
             loop_device: self.loop_device || common.loop_device,
+            on_ceph: self.on_ceph || common.on_ceph,
             link: self.link.or(common.link),
             polling: self.polling.or(common.polling),
             no_tls: self.no_tls || common.no_tls,

@@ -14,6 +14,7 @@ use crate::load::{Control, Expect, Guest, Job, Load, Pace, Record, Seat};
 use crate::parallel;
 use crate::plan::{Plan, host_name};
 use crate::report::{FLASH_PATH, Figures, Report};
+use crate::subject::ceph::Ceph;
 use crate::subject::peers::{IMAGE_BYTES, Peers};
 use crate::subject::usage::{Meter, Server};
 use crate::subject::{Subject, array, ceph, cluster};
@@ -48,6 +49,8 @@ impl Filling {
 
 enum Servers {
     Cluster(Arc<Cluster>),
+    /// It is measured as the peers are, with their small disks and no backlog to start with.
+    OnCeph(Box<(Cluster, Peers, Ceph)>),
     Peers(Peers),
     Elsewhere,
 }
@@ -85,11 +88,26 @@ impl<'a> Trial<'a> {
         let mut earlier_array_ops = 0;
         let (servers, clients, expect) = match subject {
             Subject::Floor(_) => bail!("this scenario has no floor: leave it out"),
+            Subject::Tandem { .. } if plan.args.build.on_ceph => {
+                let mut peers = Peers::new(&plan)?;
+                let ceph = Ceph::start(&mut peers, &plan, &seats, |_| ceph::OSDS.into())?;
+                let cluster;
+                (cluster, hosts_confine_themselves) = cluster::start(&plan, &layout)?;
+                let add = |seat: &Seat| {
+                    cluster
+                        .run(&["disk", "add", &seat.name, "--volume", &ceph.uri(&seat.name)])
+                        .map(drop)
+                };
+                let clients = attach(&cluster, &plan, &seats, add)?;
+                (Servers::OnCeph(Box::new((cluster, peers, ceph))), clients, Expect::Everything)
+            }
             Subject::Tandem { .. } => {
                 let (cluster, has_cores) = cluster::start(&plan, &layout)?;
                 hosts_confine_themselves = has_cores;
+                let create =
+                    |seat: &Seat| cluster.create_disk(&seat.name, &seat.size_bytes.to_string());
                 let clients =
-                    attach(&cluster, &plan, &seats).inspect_err(|_| cluster.keep_logs())?;
+                    attach(&cluster, &plan, &seats, create).inspect_err(|_| cluster.keep_logs())?;
                 earlier_array_ops = array::stats(&cluster)?.writes.ops;
                 report.conditions.set(FLASH_PATH, cluster::flash_path(&cluster)?);
                 (Servers::Cluster(Arc::new(cluster)), clients, Expect::Everything)
@@ -142,6 +160,9 @@ impl<'a> Trial<'a> {
             let cores = match server.host() {
                 Some(_) if self.hosts_confine_themselves => continue,
                 Some(host) => self.layout.hosts.get(host).unwrap_or(&self.layout.services),
+                None if server.name == ceph::OSDS && !self.layout.unused.is_empty() => {
+                    &self.layout.unused
+                }
                 None => &self.layout.services,
             };
             cores::confine_process(server.pid, cores)?;
@@ -191,13 +212,16 @@ impl<'a> Trial<'a> {
     pub fn cluster(&self) -> Result<Arc<Cluster>> {
         match &self.servers {
             Servers::Cluster(cluster) => Ok(cluster.clone()),
-            _ => bail!("this scenario needs a local cluster: measure only tandem with it"),
+            _ => bail!(
+                "this scenario needs a local cluster on the test array: measure only tandem with it"
+            ),
         }
     }
 
     pub fn servers(&self) -> Result<Vec<Server>> {
         match &self.servers {
             Servers::Cluster(cluster) => cluster::servers(cluster),
+            Servers::OnCeph(all) => Ok([cluster::servers(&all.0)?, all.1.servers()].concat()),
             Servers::Peers(peers) => Ok(peers.servers()),
             Servers::Elsewhere => Ok(Vec::new()),
         }
@@ -349,10 +373,20 @@ impl<'a> Trial<'a> {
         let checked =
             |guests: &[Guest]| guests.iter().map(|it| it.ledger.checked_sectors()).sum::<u64>();
         let in_reads = checked(&self.guests);
-        match self.cluster() {
+        match &self.servers {
             _ if self.plan.args.no_drain => {}
-            Ok(cluster) => self.drain_and_check(&cluster)?,
-            Err(_) => drop(parallel::map(&mut self.guests, Guest::read_all)?),
+            Servers::Cluster(cluster) => self.drain_and_check(&cluster.clone())?,
+            Servers::OnCeph(all) => {
+                let ((cluster, _, ceph), started) = (&**all, Instant::now());
+                parallel::map(self.guests.iter().map(|it| &it.seat.name), |name| {
+                    cluster.drain(name)
+                })?;
+                self.report
+                    .figures
+                    .set("unthrottled_drain_seconds", started.elapsed().as_secs_f64());
+                parallel::map(&mut self.guests, |it| it.check_image(&ceph.export(&it.seat.name)?))?;
+            }
+            _ => drop(parallel::map(&mut self.guests, Guest::read_all)?),
         }
         self.report.figures.set("sectors_checked_in_reads", in_reads);
         self.report.figures.set("sectors_checked_at_end", checked(&self.guests) - in_reads);
@@ -392,9 +426,14 @@ impl Drop for Trial<'_> {
     }
 }
 
-fn attach(cluster: &Cluster, plan: &Plan, seats: &[Seat]) -> Result<Vec<Client>> {
+fn attach(
+    cluster: &Cluster,
+    plan: &Plan,
+    seats: &[Seat],
+    make: impl Fn(&Seat) -> Result<()> + Sync,
+) -> Result<Vec<Client>> {
     parallel::map(seats, |seat| {
-        cluster.create_disk(&seat.name, &seat.size_bytes.to_string())?;
+        make(seat)?;
         cluster::connect(&cluster.attach(&seat.name, &host_name(seat.host))?, plan.args.front_end())
     })
 }

@@ -23,7 +23,7 @@ pub use scenarios::{SCENARIOS, Scenario};
 use serde::Serialize;
 use tandem_admin::units::{parse_duration, parse_size};
 use tandem_cluster::harness::FlashKind;
-use trial::{FrontEnd, Options};
+use trial::{ArrayKind, FrontEnd, Options};
 
 /// The options of `tandem-lab chaos`.
 #[derive(Debug, clap::Args)]
@@ -42,6 +42,9 @@ pub struct Args {
     /// How each VM's main guest connects; a second one always uses NBD
     #[arg(long, default_value = "both")]
     front_end: FrontEnd,
+    /// What the disks are on; `all` leaves out the scenarios that need the other
+    #[arg(long, default_value = "test")]
+    array: ArrayKind,
     /// Run every host through io_uring and direct I/O, and make every kill a power cut; needs root
     /// [default: flash in memory]
     #[arg(long, value_name = "KIND")]
@@ -99,6 +102,7 @@ fn trials(args: &Args, timeout: Option<Duration>) -> Result<Vec<trial::Report>> 
     let options = Options {
         binary: args.binary.clone().map_or_else(tandem_cluster::binaries::tandem, Ok)?,
         front_end: args.front_end,
+        array: args.array,
         flash: args.flash,
         seed: args.seed.unwrap_or_else(|| fastrand::u32(..).into()),
         deadline: timeout.map(|timeout| Instant::now() + timeout),
@@ -114,7 +118,11 @@ fn trials(args: &Args, timeout: Option<Duration>) -> Result<Vec<trial::Report>> 
         };
         return Ok(vec![random::run(shape, &options)?]);
     }
-    let chosen = |it: &&Scenario| args.scenario.iter().any(|name| name == it.name || name == "all");
+    let chosen = |it: &&Scenario| {
+        args.scenario
+            .iter()
+            .any(|name| name == it.name || (name == "all" && it.can_run_on(args.array)))
+    };
     SCENARIOS.iter().filter(chosen).map(|scenario| scenario.run(&options)).collect()
 }
 

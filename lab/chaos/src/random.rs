@@ -7,7 +7,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tandem_cluster::harness::{EtcdSnapshot, FileMode, FlashSnapshot, TwinFlash, VolumeFault};
+use tandem_cluster::harness::{
+    Ceph, EtcdSnapshot, FileMode, FlashSnapshot, TwinFlash, VolumeFault,
+};
 
 use crate::check::Check::NothingAcknowledgedIsLost as NothingLost;
 use crate::scenarios::migration::{STEPS, Victim, disturb};
@@ -246,9 +248,14 @@ impl Storm<'_> {
         self.trial.wait_for_flash(&host, true)
     }
 
-    /// A disk's volume has bad sectors or is full.
+    /// A disk's volume has bad sectors or is full. Ceph has a daemon restarted instead.
     fn bad_sectors(&mut self) -> Result<()> {
         let disk = self.disk()?;
+        if self.trial.is_on_ceph() {
+            let daemon = self.pick(&Ceph::DAEMONS)?;
+            self.trial.restart_ceph(daemon)?;
+            return self.linger_and_perhaps_kill_owner(disk);
+        }
         for _ in 0..self.trial.rng.usize(1..8) {
             let sector = self.trial.rng.u64(..GUEST_SECTORS);
             let fault = match self.trial.rng.u8(..16) {
@@ -263,7 +270,12 @@ impl Storm<'_> {
 
     fn lost_commands(&mut self) -> Result<()> {
         let (disk, count) = (self.disk()?, self.trial.rng.u32(1..8));
-        self.trial.spoil_volume(disk, VolumeFault::LoseCommands(count))?;
+        if self.trial.is_on_ceph() {
+            let daemon = self.pick(&Ceph::DAEMONS)?;
+            self.trial.stall_ceph(daemon)?;
+        } else {
+            self.trial.spoil_volume(disk, VolumeFault::LoseCommands(count))?;
+        }
         self.linger_and_perhaps_kill_owner(disk)
     }
 

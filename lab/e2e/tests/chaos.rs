@@ -69,6 +69,8 @@ mod promises_hold_when {
         array_restarted
         array_has_bad_sectors
         array_loses_commands
+        osd_stalled
+        osd_restarted
         everything_killed
         everything_killed_owner_wiped
         rot_on_owner

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Builder, Cluster, San, TIMEOUT, wait_for, wait_until};
+use tandem_cluster::harness::{Builder, Ceph, Cluster, San, TIMEOUT, wait_for, wait_until};
 use tandem_guest::{Client, Stamp};
 
 const MIB: u64 = 1 << 20;
@@ -255,4 +255,35 @@ fn copies_and_policy_change_under_a_client() -> Result<()> {
         disk.image[..512].fill(byte);
     }
     disk.check(8 * MIB)
+}
+
+#[test]
+fn a_disk_on_ceph_grows_with_its_image_and_keeps_what_only_its_journal_had() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, builder().up()?);
+    cluster.run(&["disk", "add", "vm", "--volume", &ceph.create_image("vm", 8 * MIB)?])?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    disk.write_end()?;
+    ["h2", "h3"].iter().try_for_each(|host| cluster.pause(host))?;
+    disk.write_end()?;
+    (0..2).try_for_each(|_| resize(&cluster, 9 * MIB).map(drop))?;
+    disk.check(9 * MIB)?;
+    disk.write_end()?;
+    cluster.kill("h1")?;
+    cluster.wipe_flash("h1")?;
+    ["h2", "h3"].iter().try_for_each(|host| cluster.resume(host))?;
+    disk.uri = cluster.force_attach("vm", "h2")?.nbd;
+    disk.check(9 * MIB)?;
+
+    // As an interrupted command leaves it.
+    ceph.run("rbd resize --no-progress vm --size 20M")?;
+    disk.write_end()?;
+    resize(&cluster, 20 * MIB)?;
+    disk.check(20 * MIB)?;
+    disk.write_end()?;
+    cluster.force_detach("vm")?;
+    resize(&cluster, 21 * MIB)?;
+    disk.uri = cluster.attach("vm", "h3")?.nbd;
+    disk.check(21 * MIB)?;
+    ensure!(fs::read(ceph.export("vm")?)? == disk.image, "the image is not the disk");
+    Ok(())
 }

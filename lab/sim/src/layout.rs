@@ -56,6 +56,8 @@ pub struct DiskLayout {
     pub spec: DiskSpec,
     /// Whether its volume starts with data in every sector, rather than zeros.
     pub prefilled: bool,
+    /// Whether its volume is an RBD image, and so is fenced by a blocklist.
+    pub is_on_ceph: bool,
 }
 
 impl DiskLayout {
@@ -82,7 +84,7 @@ impl DiskLayout {
             weight: 1,
             unknown: Default::default(),
         };
-        Self { spec, prefilled: false }
+        Self { spec, prefilled: false, is_on_ceph: false }
     }
 }
 

@@ -94,9 +94,15 @@ impl NewDisk {
 
     fn entry(&self, uri: &VolumeUri, volume: VolumeInfo, size_bytes: Option<u64>) -> Result<Entry> {
         let volume_bytes = volume.size_bytes;
+        let (is_apart, journal_bytes) = (uri.keeps_journal_apart(), JOURNAL_BYTES);
+        let size_bytes = size_bytes.or(is_apart.then_some(volume_bytes));
         let size_bytes = size_bytes.ok_or(Error::SizeNeeded { volume_bytes })?;
-        let journal_bytes = JOURNAL_BYTES;
-        if let missing_bytes @ 1.. = (size_bytes + journal_bytes).saturating_sub(volume_bytes) {
+        check_size(size_bytes)?;
+        if is_apart && size_bytes != volume_bytes {
+            return Err(Error::ImageSize { volume_bytes });
+        }
+        let needed_bytes = size_bytes + if is_apart { 0 } else { journal_bytes };
+        if let missing_bytes @ 1.. = needed_bytes.saturating_sub(volume_bytes) {
             return Err(Error::VolumeTooSmall { volume_bytes, missing_bytes });
         }
         let spec = DiskSpec {
@@ -138,8 +144,9 @@ impl Operator {
         .await
     }
 
-    /// Makes a disk of the first `size_bytes` of an existing volume. The size is never inferred, since
-    /// the end of a volume may be its guest's. It also returns the risks that the operator must be told of.
+    /// Makes a disk of the first `size_bytes` of an existing volume. The size is inferred only if the journal
+    /// is kept apart, since the end of a volume may be its guest's.
+    /// It also returns the risks that the operator must be told of.
     pub async fn add(
         &self,
         new: &NewDisk,
@@ -211,6 +218,12 @@ impl Operator {
                 let mut entry = facts.brought_back(last, era);
                 let journal_bytes = last.spec.volume.journal_bytes;
                 entry.spec.volume = Volume { journal_bytes, ..new.volume.clone() };
+                // An RBD image may have grown without its disk. This only tells the URI that disk's size.
+                if new.volume.uri.parse::<VolumeUri>()?.keeps_journal_apart() {
+                    let (array, spec) = (self.array(), &entry.spec);
+                    entry.spec.volume =
+                        self.ask_array(|| array.grow(&spec.volume, spec.size_bytes)).await?.volume;
+                }
                 Ok(Some(entry))
             }
             _ => Err(Error::ForgottenDisk(last.spec.name.clone())),

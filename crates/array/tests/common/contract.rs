@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use tandem_cluster::harness::{Valve, wait_until};
+use tandem_cluster::harness::wait_until;
 use tandem_protocol::{ArrayError, ArrayOp};
 
-use super::{Array, is_broken, token, write};
+use super::{Array, Hold, is_broken, token, write};
 
 const MIB: u64 = 1 << 20;
 
@@ -140,9 +140,10 @@ pub fn nothing_in_flight_lands_after_a_fence(array: &impl Array) {
 }
 
 pub fn a_write_paused_halfway_does_not_land_after_a_fence(array: &impl Array) {
-    let valve = Valve::new(array.socket()).unwrap();
-    let (mut old, mut new) = (array.host_via(valve.address()), array.host());
+    let ((mut old, valve), mut new) = (array.holdable_host(), array.host());
     old.fence(token(1, 0));
+    // On Ceph this opens the connection that the next write will use.
+    old.run(token(1, 0), write(0, 1, 512)).unwrap();
     valve.allow(100_000);
     let paused = old.submit(token(1, 0), write(0, 1, MIB as usize));
     wait_until("a pause", || valve.is_shut()).unwrap();
@@ -154,9 +155,9 @@ pub fn a_write_paused_halfway_does_not_land_after_a_fence(array: &impl Array) {
 }
 
 pub fn what_is_never_answered_ends_once_its_token_is_released(array: &impl Array) {
-    let valve = Valve::new(array.socket()).unwrap();
-    let mut host = array.host_via(valve.address());
+    let (mut host, valve) = array.holdable_host();
     host.fence(token(1, 0));
+    host.run(token(1, 0), write(0, 1, 512)).unwrap();
     valve.allow(0);
     let lost = host.submit(token(1, 0), write(0, 1, MIB as usize));
     wait_until("a pause", || valve.is_shut()).unwrap();
@@ -191,11 +192,11 @@ pub fn of_racing_takers_the_highest_wins(array: &impl Array) {
     }
 }
 
-/// Makes a test of each check. `$start` gives an [`Array`].
+/// Makes a test of each check. `$start` gives an [`Array`]. With `by`, another macro is given the list.
 #[macro_export]
 macro_rules! contract_tests {
-    ($start:expr) => {
-        $crate::contract_tests!($start =>
+    (by $make:path, $($start:expr)?) => {
+        $make!($($start)? =>
             reads_return_what_was_written_or_zeroed
             a_trim_gives_space_back_and_zeroes_its_ragged_edges
             zeros_that_may_not_be_unmapped_are_allocated
@@ -209,6 +210,9 @@ macro_rules! contract_tests {
             what_is_never_answered_ends_once_its_token_is_released
             of_racing_takers_the_highest_wins
         );
+    };
+    ($start:expr) => {
+        $crate::contract_tests!(by $crate::contract_tests, $start);
     };
     ($start:expr => $($check:ident)*) => {$(
         #[test]

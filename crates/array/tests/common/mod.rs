@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tandem_array::{ArrayAdmin, ArrayClient, ClientOptions, VolumeUri};
+use tandem_cluster::harness::Valve;
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, OpId, Token, Volume};
 use tandem_test_array::{Server, ServerConfig};
@@ -40,16 +41,60 @@ pub fn block_on<T>(future: impl Future<Output = T> + Send) -> T {
 
 /// Any kind of array, with one volume.
 pub trait Array {
-    fn socket(&self) -> SocketAddr;
-
     /// How much space the volume takes.
     fn allocated_bytes(&self) -> u64;
 
+    /// A new host.
+    fn host(&self) -> Host;
+
+    /// A new host, and a way to hold its requests in the network.
+    fn holdable_host(&self) -> (Host, impl Hold);
+}
+
+/// The methods of a [`Valve`], for an array whose clients cannot be led through one.
+pub trait Hold {
+    fn allow(&self, bytes: usize);
+    fn is_shut(&self) -> bool;
+    fn spare_new_connections(&self);
+}
+
+impl Hold for Valve {
+    fn allow(&self, bytes: usize) {
+        Valve::allow(self, bytes);
+    }
+
+    fn is_shut(&self) -> bool {
+        Valve::is_shut(self)
+    }
+
+    fn spare_new_connections(&self) {
+        Valve::spare_new_connections(self);
+    }
+}
+
+/// An array that is reached at one address.
+pub trait Relayed {
+    fn socket(&self) -> SocketAddr;
+
+    /// The sparse file behind the volume.
+    fn raw_file(&self) -> PathBuf;
+
     /// A new host, which reaches the array at `address`.
     fn host_via(&self, address: SocketAddr) -> Host;
+}
+
+impl<T: Relayed> Array for T {
+    fn allocated_bytes(&self) -> u64 {
+        self.raw_file().metadata().unwrap().blocks() * 512
+    }
 
     fn host(&self) -> Host {
         self.host_via(self.socket())
+    }
+
+    fn holdable_host(&self) -> (Host, impl Hold) {
+        let valve = Valve::new(self.socket()).unwrap();
+        (self.host_via(valve.address()), valve)
     }
 }
 
@@ -180,13 +225,13 @@ impl TestArray {
     }
 }
 
-impl Array for TestArray {
+impl Relayed for TestArray {
     fn socket(&self) -> SocketAddr {
         self.config.listen
     }
 
-    fn allocated_bytes(&self) -> u64 {
-        self.file("v.raw").metadata().unwrap().blocks() * 512
+    fn raw_file(&self) -> PathBuf {
+        self.file("v.raw")
     }
 
     fn host_via(&self, address: SocketAddr) -> Host {

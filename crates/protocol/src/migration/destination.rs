@@ -9,6 +9,7 @@ use tandem_log::index::{Index, Piece};
 use tandem_log::record::SECTOR_LIMIT;
 use tandem_log::{Epoch, HostId, Sector, Seq, Span};
 
+use super::volume::Preparation;
 use crate::disk::Disk;
 use crate::limits::{FETCH_TIMEOUT, FOLLOW_INTERVAL, FORWARDED_READ_SECTORS, SOURCE_TIMEOUT};
 use crate::message::{Changes, Closed, Patch, Reply, Request, SourceRequest};
@@ -78,8 +79,10 @@ pub async fn receive(disk: &Rc<Disk>, intent: Attachment) {
     let (mut index, mut after) = (Index::default(), None);
     let (name, mut last_error) = (|| disk.entry().map(|entry| entry.spec.name.clone()), None);
     node.probe_unknown_peers();
+    let mut volume = Preparation::default();
 
     while disk.incoming() == Some(intent) {
+        volume.renew(disk, intent).await;
         let (hand_over, asked) = (arrived(), node.now());
         let urgency = if hand_over { Urgency::Guest } else { Urgency::Background };
         let request = SourceRequest::Follow { after, hand_over };

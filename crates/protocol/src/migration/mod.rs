@@ -11,6 +11,7 @@
 
 mod destination;
 mod source;
+mod volume;
 
 pub use self::destination::{forward, receive, seize};
 pub use self::source::{Follower, HandedOver, serve};

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use tandem_cluster::harness::ceph::uuid;
 use tandem_cluster::harness::run_tool;
 
 use super::peers::{IMAGE_BYTES, Peers};
@@ -15,13 +16,15 @@ use crate::parallel;
 use crate::plan::{Plan, host_name};
 
 const MONITOR: &str = "monitor";
+/// The name that the OSDs under Tandem have together.
+pub const OSDS: &str = "osds";
 const COPIES: u64 = 2;
 /// BlueStore's own needs, beside the data.
 const OSD_SPARE_BYTES: u64 = 2 << 30;
 /// Ceph's tools wait for ever for a daemon that has died.
 const TOOL_TIMEOUT: &str = "180s";
 
-struct Ceph {
+pub struct Ceph {
     config: PathBuf,
 }
 
@@ -30,20 +33,7 @@ pub fn start(peers: &mut Peers, plan: &Plan, seats: &[Seat]) -> Result<()> {
         plan.args.front_end() == FrontEnd::Nbd,
         "Ceph is served over NBD only: pass --front-end nbd"
     );
-    ensure!(plan.hosts > 1, "Ceph keeps two copies, so it needs --hosts 2 or more");
-    run_tool(Command::new("ceph-osd").arg("--version"))
-        .context("Ceph is not on PATH: run `export PATH=$(scripts/fetch-ceph):$PATH`")?;
-    let ceph = Ceph::start_monitor(peers, plan, seats)?;
-    (0..plan.hosts).try_for_each(|host| ceph.start_osd(peers, host))?;
-    peers.wait_for("Ceph's OSDs", || {
-        let stat: serde_json::Value = serde_json::from_str(&ceph.run("ceph osd stat -f json")?)?;
-        ensure!(stat["num_up_osds"] == plan.hosts, "not all are up: {stat}");
-        Ok(())
-    })?;
-    ceph.run(&format!("ceph osd pool create rbd {}", (32 * plan.hosts).next_power_of_two()))?;
-    // Written in full, as the other peers' files are, and with no lock or object map to keep up.
-    let shape = format!("--size {IMAGE_BYTES}B --thick-provision --image-feature layering");
-    parallel::map(seats, |seat| ceph.run(&format!("rbd create {} {shape}", seat.name)))?;
+    let ceph = Ceph::start(peers, plan, seats, host_name)?;
     for Seat { name, host, .. } in seats {
         let host = host_name(*host);
         let mut server = ceph.command(&format!(
@@ -56,6 +46,41 @@ pub fn start(peers: &mut Peers, plan: &Plan, seats: &[Seat]) -> Result<()> {
 }
 
 impl Ceph {
+    /// Starts it with an image for each seat. `server` names the one whose cores and costs an OSD shares.
+    pub fn start(
+        peers: &mut Peers,
+        plan: &Plan,
+        seats: &[Seat],
+        server: fn(usize) -> String,
+    ) -> Result<Self> {
+        ensure!(plan.hosts > 1, "Ceph keeps two copies, so it needs --hosts 2 or more");
+        run_tool(Command::new("ceph-osd").arg("--version"))
+            .context("Ceph is not on PATH: run `make deps`")?;
+        let ceph = Ceph::start_monitor(peers, plan, seats)?;
+        (0..plan.hosts).try_for_each(|host| ceph.start_osd(peers, host, &server(host)))?;
+        peers.wait_for("Ceph's OSDs", || {
+            let stat: serde_json::Value =
+                serde_json::from_str(&ceph.run("ceph osd stat -f json")?)?;
+            ensure!(stat["num_up_osds"] == plan.hosts, "not all are up: {stat}");
+            Ok(())
+        })?;
+        ceph.run(&format!("ceph osd pool create rbd {}", (32 * plan.hosts).next_power_of_two()))?;
+        // Written in full, as the other peers' files are, and with no lock or object map to keep up.
+        let shape = format!("--size {IMAGE_BYTES}B --thick-provision --image-feature layering");
+        parallel::map(seats, |seat| ceph.run(&format!("rbd create {} {shape}", seat.name)))?;
+        Ok(ceph)
+    }
+
+    pub fn uri(&self, image: &str) -> String {
+        format!("rbd://rbd/{image}?conf={}", self.config.display())
+    }
+
+    /// Copies an image to a file, which goes when Ceph does.
+    pub fn export(&self, image: &str) -> Result<PathBuf> {
+        self.run(&format!("rbd export --no-progress {image} {image}.raw"))?;
+        Ok(self.config.with_file_name(format!("{image}.raw")))
+    }
+
     fn start_monitor(peers: &mut Peers, plan: &Plan, seats: &[Seat]) -> Result<Self> {
         let dir = peers.dir_of(MONITOR)?;
         let (id, address) = (uuid(), TcpListener::bind("127.0.0.1:0")?.local_addr()?);
@@ -95,13 +120,13 @@ impl Ceph {
         Ok(ceph)
     }
 
-    fn start_osd(&self, peers: &mut Peers, host: usize) -> Result<()> {
+    fn start_osd(&self, peers: &mut Peers, host: usize, server: &str) -> Result<()> {
         let id = uuid();
         std::fs::create_dir(self.config.with_file_name(format!("osd{host}")))?;
         self.run(&format!("ceph osd new {id} {host}"))?;
         self.run(&format!("ceph-osd --id {host} --mkfs --osd-uuid {id}"))?;
         let mut osd = self.command(&format!("ceph-osd --id {host} --foreground"));
-        peers.spawn(&host_name(host), &mut osd)
+        peers.spawn(server, &mut osd)
     }
 
     fn command(&self, line: &str) -> Command {
@@ -116,8 +141,4 @@ impl Ceph {
         let mut tool = self.command(&format!("timeout {TOOL_TIMEOUT} {line}"));
         run_tool(tool.current_dir(self.config.with_file_name(".")))
     }
-}
-
-fn uuid() -> String {
-    format!("00000000-0000-4000-8000-{:012x}", fastrand::u64(..1 << 48))
 }

@@ -1,5 +1,6 @@
 //! Named faults. Each strikes under load, shows that it bit, and ends in [`Trial`]'s calm.
 
+mod ceph;
 mod changes;
 mod etcd_loss;
 mod flash;
@@ -16,8 +17,9 @@ use anyhow::Result;
 use migration::Victim;
 use tandem_cluster::harness::FileMode::{Failing, Hung};
 
+use crate::trial::ArrayKind::{Ceph, Test};
 use crate::trial::faults::Outage::{Cut, Kill, Pause};
-use crate::trial::{Options, Report, Setup, Trial};
+use crate::trial::{ArrayKind, Options, Report, Setup, Trial};
 
 /// A story, and the cluster that it needs.
 pub struct Scenario {
@@ -28,6 +30,10 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub(crate) fn can_run_on(&self, array: ArrayKind) -> bool {
+        self.setup.array.is_none_or(|only| only == array)
+    }
+
     pub(crate) fn run(&self, options: &Options) -> Result<Report> {
         Trial::run(self.name, self.setup, options, self.story)
     }
@@ -78,7 +84,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("owner-alone-then-rolled-back", THREE.netns(), write_through::alone_then_rolled_back),
     scenario("two-hosts", THREE.hosts(2), write_through::two_hosts),
     scenario("mirror-space-full", SMALL_FLASH, write_through::mirror_space_full),
-    scenario("full-journal", THREE.netns(), write_through::full_journal),
+    scenario("full-journal", THREE.netns().only_on(Test), write_through::full_journal),
     scenario("write-through-policy", THREE, write_through::policy),
     scenario("resized-alone", THREE.netns().array_iops(SLOW_IOPS), changes::resized_alone),
     scenario("copies-and-policy-changed", THREE.array_iops(SLOW_IOPS), changes::copies_and_policy),
@@ -87,8 +93,10 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("etcd-restored", CROWDED, etcd_loss::restored),
     scenario("etcd-deleted-owner-wiped", CROWDED, etcd_loss::deleted_and_owner_wiped),
     scenario("array-restarted", THREE, services::array_restarted),
-    scenario("array-has-bad-sectors", THREE, services::array_has_bad_sectors),
-    scenario("array-loses-commands", Setup { short_array_deadline: true, ..THREE }, services::array_loses_commands),
+    scenario("array-has-bad-sectors", THREE.only_on(Test), services::array_has_bad_sectors),
+    scenario("array-loses-commands", Setup { short_array_deadline: true, ..THREE.only_on(Test) }, services::array_loses_commands),
+    scenario("osd-stalled", Setup { short_array_deadline: true, ..THREE.only_on(Ceph) }, ceph::osd_stalled),
+    scenario("osd-restarted", THREE.only_on(Ceph), ceph::osd_restarted),
     scenario("everything-killed", THREE, services::everything_killed),
     scenario("everything-killed-owner-wiped", THREE, services::everything_killed_owner_wiped),
     scenario("rot-on-owner", THREE, loss::rot_on_owner),
@@ -122,7 +130,7 @@ pub const SCENARIOS: &[Scenario] = &[
     scenario("migrate-etcd-paused", FOUR, |t| migration::disturbed(t, Victim::Etcd, Pause)),
     scenario("migrate-etcd-cut-off", FOUR.netns(), |t| migration::disturbed(t, Victim::Etcd, Cut)),
     scenario("migrate-aborted", THREE, interface::abort),
-    scenario("commands-repeated", THREE, interface::commands_repeated),
+    scenario("commands-repeated", THREE.only_on(Test), interface::commands_repeated),
     scenario("unknown-figures", THREE, interface::unknown_figures),
     scenario("invalid-requests", THREE, interface::invalid_requests),
 ];

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{
-    Cluster, EtcdSnapshot, FaultyFile, FileMode, FlashKind, FlashSnapshot, TwinFlash, TwinStart,
-    VolumeFault, wait_until,
+    Ceph, Cluster, EtcdSnapshot, FaultyFile, FileMode, FlashKind, FlashSnapshot, TwinFlash,
+    TwinStart, VolumeFault, wait_until,
 };
 use tandem_cluster::roster::Roster;
 
@@ -58,6 +58,10 @@ impl Trial {
         self.inject(kind, name);
         self.damage.paused.remove(name);
         self.damage.dead.insert(name.to_owned());
+        self.follow_array(name, |ceph, daemon| {
+            ceph.kill(daemon);
+            Ok(())
+        })?;
         self.tell_vms_on(name, Fact::HostDown)
     }
 
@@ -200,6 +204,7 @@ impl Trial {
     fn expect_start(&mut self, name: &str) -> Result<()> {
         self.say(format_args!("start {name}"));
         self.damage.dead.remove(name);
+        self.follow_array(name, Ceph::restart)?;
         let old_drive = self.damage.faulty_flash.remove(name);
         self.damage.lost_sectors += old_drive.map_or(0, |it| it.lost_sectors());
         self.tell_vms_on(name, Fact::HostUp)
@@ -232,12 +237,14 @@ impl Trial {
     pub fn pause(&mut self, name: &str) -> Result<()> {
         self.inject("pause", name);
         self.damage.paused.insert(name.to_owned());
+        self.follow_array(name, |ceph, daemon| ceph.set_paused(daemon, true))?;
         self.cluster.pause(name)
     }
 
     pub fn resume(&mut self, name: &str) -> Result<()> {
         self.say(format_args!("resume {name}"));
         self.damage.paused.remove(name);
+        self.follow_array(name, |ceph, daemon| ceph.set_paused(daemon, false))?;
         self.cluster.resume(name)
     }
 
@@ -281,6 +288,7 @@ impl Trial {
     pub fn mend(&mut self) -> Result<()> {
         self.heal()?;
         self.damage.faulty_flash.values().for_each(|device| device.set(FileMode::Working));
+        self.follow_array("array", |ceph, daemon| ceph.set_paused(daemon, false))?;
         self.damage.paused.clone().iter().try_for_each(|name| self.resume(name))?;
         let mut dead: Vec<_> = self.damage.dead.iter().cloned().collect();
         self.rng.shuffle(&mut dead);

@@ -3,6 +3,7 @@
 //! Scenarios and the random mode are both written in these verbs: [`faults`] break things,
 //! [`moves`] take disks from host to host, and [`proofs`] wait for and look at the results.
 
+mod array;
 pub mod faults;
 pub mod moves;
 pub mod proofs;
@@ -17,8 +18,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+pub use array::ArrayKind;
 use serde::Serialize;
-use tandem_cluster::harness::{Cluster, FlashKind};
+use tandem_cluster::harness::{Ceph, Cluster, FlashKind};
 pub use vm::Vm;
 
 use crate::check::{Checker, Verdict};
@@ -51,6 +53,7 @@ pub struct Options {
     /// The `tandem` that runs the cluster.
     pub binary: PathBuf,
     pub front_end: FrontEnd,
+    pub array: ArrayKind,
     /// What every host has for a drive, if its flash is not to be plain memory.
     pub flash: Option<FlashKind>,
     pub seed: u64,
@@ -73,6 +76,8 @@ pub struct Setup {
     pub holds_dirty_data: bool,
     /// The hosts' drives, for a story that needs them, unless [`Options::flash`] says otherwise.
     pub flash: Option<FlashKind>,
+    /// The only array on which the story can be told, if it needs that one's faults or commands.
+    pub array: Option<ArrayKind>,
 }
 
 impl Setup {
@@ -85,6 +90,7 @@ impl Setup {
         standbys: true,
         holds_dirty_data: false,
         flash: None,
+        array: None,
     };
 
     pub const fn hosts(self, hosts: usize) -> Self {
@@ -97,6 +103,10 @@ impl Setup {
 
     pub const fn on_devices(self) -> Self {
         Self { flash: Some(FlashKind::Device), ..self }
+    }
+
+    pub const fn only_on(self, array: ArrayKind) -> Self {
+        Self { array: Some(array), ..self }
     }
 
     pub const fn array_iops(self, array_iops: u64) -> Self {
@@ -139,6 +149,8 @@ pub struct Trial {
     /// Dropped first: a daemon may be unable to exit until its flash has been healed.
     damage: faults::Damage,
     disks: Vec<Disk>,
+    /// Dropped before the cluster, whose network namespace it may be in.
+    ceph: Option<Ceph>,
     pub cluster: Cluster,
     pub rng: fastrand::Rng,
     options: Options,
@@ -210,9 +222,16 @@ impl Trial {
         let builder = if setup.standbys { builder } else { builder.set("standbys", "0") };
         let builder = if setup.holds_dirty_data { builder.set("hold", "1h") } else { builder };
         let judge = Judge(Arc::new(Mutex::new(Checker::new(Duration::ZERO))));
+        let cluster = if setup.netns { builder.netns() } else { builder }.up()?;
+        let mut ceph = None;
+        if setup.array.unwrap_or(options.array) == ArrayKind::Ceph {
+            ceph.insert(Ceph::start_beside(&cluster.process("array")?)?)
+                .limit_writes(setup.array_iops)?;
+        }
         Ok(Self {
             disks: Vec::new(),
-            cluster: if setup.netns { builder.netns() } else { builder }.up()?,
+            ceph,
+            cluster,
             rng: fastrand::Rng::with_seed(options.seed),
             options: Options { flash: options.flash.or(setup.flash), ..options.clone() },
             recorder: Recorder::new(judge.clone()),

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::Attachment as Addresses;
 
-use super::{DISK_SECTORS, Disk, DiskId, FrontEnd, GUEST_SECTORS, Trial, Vm};
+use super::{Disk, DiskId, FrontEnd, GUEST_SECTORS, Trial, Vm};
 use crate::check::Check;
 use crate::guest::Plan;
-use crate::history::{Attachment, Fact, SECTOR_BYTES};
+use crate::history::{Attachment, Fact};
 
 /// What makes ownership move to a migration's destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,8 +22,7 @@ pub enum Trigger {
 impl Trial {
     /// Creates a disk with these further flags, attaches it, and puts it under load.
     pub fn add_disk(&mut self, host: &str, flags: &[&str]) -> Result<DiskId> {
-        let (name, size) = (self.next_name(), (DISK_SECTORS * SECTOR_BYTES).to_string());
-        self.cluster.run(&[&["disk", "create", &name, "--size", &size], flags].concat())?;
+        self.create_disk(&self.next_name(), flags)?;
         self.adopt_disk(host)
     }
 

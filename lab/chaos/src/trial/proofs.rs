@@ -182,7 +182,7 @@ impl Trial {
             reads.push((self.recorder.sent(via, Op::ReadArray(check), piece.clone())?, piece));
         }
         barrier()?;
-        let file = File::open(self.cluster.array_path(&via.disk))?;
+        let file = self.open_volume(&via.disk)?;
         for (id, piece) in reads {
             self.recorder.answered(id, read_file(&file, &piece)?)?;
         }

@@ -161,12 +161,12 @@ fn link_loop_devices(flash_dir: &Path, hosts: usize, size_bytes: u64) -> Result<
     (1..=hosts).map(link).collect()
 }
 
-fn new_dir(parent: &Path) -> Result<TempDir> {
+pub(super) fn new_dir(parent: &Path) -> Result<TempDir> {
     let dir = tempfile::Builder::new().prefix("tandem-").tempdir_in(parent);
     dir.with_context(|| format!("cannot make a directory in {}", parent.display()))
 }
 
-fn scratch_dir() -> PathBuf {
+pub(super) fn scratch_dir() -> PathBuf {
     let memory = Path::new(MEMORY_DIR);
     match rustix::fs::statvfs(memory) {
         Ok(space) if space.f_bavail * space.f_frsize >= MIN_MEMORY_DIR_BYTES => memory.to_owned(),

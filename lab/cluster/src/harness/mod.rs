@@ -15,6 +15,7 @@
 
 mod builder;
 mod cable;
+pub mod ceph;
 mod child;
 mod commands;
 mod etcd_loss;
@@ -38,6 +39,7 @@ use anyhow::{Context, Result};
 
 pub use builder::Builder;
 pub use cable::{Cable, CableFault};
+pub use ceph::Ceph;
 pub use child::KillOnDrop;
 pub use commands::{Attachment, DiskView, run_tool};
 pub use etcd_loss::EtcdSnapshot;

@@ -1,5 +1,6 @@
-//! Disks under load on real arrays, while paths and controllers fail.
+//! Disks under load on real arrays, while paths fail and disks move.
 
+mod ceph;
 mod load;
 mod paths;
 

@@ -7,6 +7,7 @@ mod long_migrations;
 mod qmp;
 mod random_migrations;
 mod stale;
+mod trim;
 mod vm;
 
 use std::process::Command;

@@ -82,7 +82,7 @@ impl Machine<'_> {
     fn disk_options(&self, disk: &Attachment) -> Result<String> {
         Ok(match self.front_end {
             FrontEnd::Nbd => format!(
-                "-drive id=disk,if=none,format=raw,file={},file.reconnect-delay=3600,werror=report \
+                "-drive id=disk,if=none,format=raw,discard=unmap,file={},file.reconnect-delay=3600,werror=report \
                  -device virtio-blk-pci,drive=disk,write-cache=off",
                 disk.nbd
             ),

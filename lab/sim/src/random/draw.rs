@@ -79,6 +79,7 @@ fn disk(number: u64, domains: u16, scale: u64, rng: &mut Rng) -> DiskLayout {
     spec.write_limit = rng.one_in(12).then(|| rng.u32(200..5000));
     spec.weight = rng.pick(&[1, 1, 4]);
     disk.prefilled = rng.bool();
+    disk.is_on_ceph = rng.one_in(6);
     disk
 }
 

@@ -10,6 +10,7 @@ use tandem_protocol::{ArrayError, ArrayOp, Event, MAX_ARRAY_BYTES, OpId, Time, T
 use tracing::trace;
 
 use super::agenda::{Agenda, Step};
+use super::ceph::Image;
 use super::volume::{Durability, Volume};
 use super::{Fault, Process};
 use crate::dice::{Dice, ms, secs, us};
@@ -28,6 +29,8 @@ pub(crate) struct Array {
     pub read_ops: u64,
     /// A restored registry may give one epoch to two hosts, but only below the one that a recovery sets.
     pub epochs_repeat_below: BTreeMap<DiskId, Epoch>,
+    /// The volumes that are on Ceph.
+    images: BTreeMap<DiskId, Image>,
     names: BTreeMap<String, DiskId>,
     connections: BTreeMap<(DiskId, Token), Connection>,
     in_flight: BTreeMap<u64, Request>,
@@ -75,6 +78,11 @@ impl Request {
         }
     }
 
+    fn fail_at_once(&self, error: ArrayError, agenda: &mut Agenda) {
+        let (op, result) = (self.op.expect("it is new"), Err(error));
+        agenda.after(agenda.speeds.array, Step::Deliver(self.by, Event::ArrayDone { op, result }));
+    }
+
     fn report_broken(&mut self, agenda: &mut Agenda) {
         if let Some(op) = self.op.take() {
             let result = Err(ArrayError::Broken("the connection broke".into()));
@@ -92,6 +100,11 @@ impl Array {
             write_ops: 0,
             read_ops: 0,
             epochs_repeat_below: BTreeMap::new(),
+            images: disks
+                .iter()
+                .filter(|it| it.is_on_ceph)
+                .map(|it| (it.spec.id, Image::default()))
+                .collect(),
             names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
             connections: BTreeMap::new(),
             in_flight: BTreeMap::new(),
@@ -138,8 +151,7 @@ impl Array {
         let opener = connection.opener;
         if opener != by && self.epochs_repeat_below.get(&disk) > Some(&token.epoch) {
             // An array takes a token only from the connection that first used it.
-            let (op, result) = (request.op.expect("it is new"), Err(ArrayError::TokenUsed));
-            agenda.after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));
+            request.fail_at_once(ArrayError::TokenUsed, agenda);
             return Ok(());
         }
         ensure!(opener == by, Promise::OneOwner, "{by:?} and {opener:?} both used {token:?}");
@@ -155,6 +167,14 @@ impl Array {
         if connection.broken {
             request.report_broken(agenda);
             return Ok(());
+        }
+        if let Some(image) = self.images.get_mut(&disk) {
+            image.advance(agenda.now, self.volumes[&disk].fence);
+            if !image.may_send(token, &request.what) {
+                request.fail_at_once(ArrayError::Fenced, agenda);
+                return Ok(());
+            }
+            image.sent(token, &request.what);
         }
         let admitted = self.admit(&request, agenda);
         let delay = agenda.latency(agenda.speeds.array / 2, agenda.weather.late_array, secs(3));
@@ -202,7 +222,7 @@ impl Array {
         if request.op.is_some() && agenda.rng.one_in(agenda.weather.broken_array) {
             let (disk, token) = (request.disk, request.token);
             self.in_flight.insert(key, request);
-            self.release(disk, token, agenda);
+            self.disconnect(agenda, |key, _| key == (disk, token));
             return self.land(key, agenda, promises);
         }
         let is_lossy = agenda.suffers(Fault::ArrayLosesCommands(request.by.node));
@@ -220,7 +240,16 @@ impl Array {
             return Ok(());
         }
         let back = agenda.latency(agenda.speeds.array / 2, agenda.weather.late_array, secs(3));
-        let result = self.apply(&request, agenda.now + back, agenda, promises)?;
+        let result = if self.images.contains_key(&request.disk) {
+            let Some(result) = self.apply_on_ceph(&request, agenda, promises)? else {
+                self.in_flight.insert(key, request);
+                agenda.after(back * 2, Step::Array(key));
+                return Ok(());
+            };
+            result
+        } else {
+            self.apply_if_current(&request, agenda.now + back, agenda, promises)?
+        };
         let Request { by, disk, token, .. } = request;
         let (offset, len) = request.extent();
         trace!(
@@ -239,6 +268,53 @@ impl Array {
         Ok(())
     }
 
+    /// `None` for a fence that has more calls to make.
+    fn apply_on_ceph(
+        &mut self,
+        request: &Request,
+        agenda: &mut Agenda,
+        promises: &mut Promises,
+    ) -> Verdict<Option<Result<Bytes, ArrayError>>> {
+        let (disk, token, (offset, len)) = (request.disk, request.token, request.extent());
+        let image = self.images.get_mut(&disk).expect("the caller has looked");
+        image.advance(agenda.now, self.volumes[&disk].fence);
+        if let ArrayOp::Fence = request.what {
+            let (result, fence) = (image.step_fence(token, &mut agenda.rng), image.fence());
+            self.volume(disk).raise_fence(fence, agenda.now);
+            return Ok(result.map(|result| result.map(|()| Bytes::new())));
+        }
+        if !image.admits(
+            token,
+            offset / SECTOR_BYTES..(offset + len) / SECTOR_BYTES,
+            self.volumes[&disk].disk_sectors,
+        ) {
+            return Ok(Some(Err(ArrayError::Fenced)));
+        }
+        let result = self.apply(request, agenda.now, agenda, promises)?;
+        let image = self.images.get_mut(&disk).expect("the caller has looked");
+        let is_heard = result.is_ok() && request.op.is_some();
+        let is_denied = is_heard && !image.succeeded(token, &request.what);
+        Ok(Some(if is_denied { Err(ArrayError::Fenced) } else { result }))
+    }
+
+    /// An array that compares tokens.
+    fn apply_if_current(
+        &mut self,
+        request: &Request,
+        completes: Time,
+        agenda: &mut Agenda,
+        promises: &mut Promises,
+    ) -> Verdict<Result<Bytes, ArrayError>> {
+        let fence = self.volume(request.disk).fence;
+        if request.token < fence && holds(Rule::ArrayEnforcesFence) {
+            return Ok(Err(ArrayError::Fenced));
+        }
+        if request.token > fence && !matches!(request.what, ArrayOp::Fence) {
+            return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
+        }
+        self.apply(request, completes, agenda, promises)
+    }
+
     fn apply(
         &mut self,
         request: &Request,
@@ -246,15 +322,13 @@ impl Array {
         agenda: &mut Agenda,
         promises: &mut Promises,
     ) -> Verdict<Result<Bytes, ArrayError>> {
+        let has_no_cache = self.images.contains_key(&request.disk);
         let volume = self.volume(request.disk);
-        if request.token < volume.fence && holds(Rule::ArrayEnforcesFence) {
-            return Ok(Err(ArrayError::Fenced));
-        }
         let (offset, len) = request.extent();
         let sectors = offset / SECTOR_BYTES..(offset + len) / SECTOR_BYTES;
         let first = sectors.start;
         let durability = |durable| match request.op {
-            _ if durable => Durability::Now,
+            _ if durable || has_no_cache => Durability::Now,
             Some(_) => Durability::AfterFlush(completes),
             None => Durability::AfterFence,
         };
@@ -266,9 +340,6 @@ impl Array {
                 if volume.has_no_fence {
                     return Ok(Err(ArrayError::FirstFence));
                 }
-            }
-            _ if request.token > volume.fence => {
-                return Ok(Err(ArrayError::Broken("the token is not the fence yet".into())));
             }
             ArrayOp::Probe => volume.has_no_fence = false,
             ArrayOp::Read { .. } if reaches_snapshot => {
@@ -309,7 +380,8 @@ impl Array {
                 };
                 if let Some((stop, error)) = failure {
                     data.truncate((agenda.rng.u64(..=stop - first) * SECTOR_BYTES) as usize);
-                    volume.write(first, &data, Durability::AfterFence, promises)?;
+                    let part = if has_no_cache { Durability::Now } else { Durability::AfterFence };
+                    volume.write(first, &data, part, promises)?;
                     return Ok(Err(error));
                 }
                 volume.write(first, &data, durability(*durable), promises)?;
@@ -343,6 +415,10 @@ impl Array {
     }
 
     pub fn release(&mut self, disk: DiskId, token: Token, agenda: &mut Agenda) {
+        let is_connected = self.connections.get(&(disk, token)).is_some_and(|it| !it.broken);
+        if let Some(image) = self.images.get_mut(&disk).filter(|_| is_connected) {
+            image.close(token);
+        }
         self.disconnect(agenda, |key, _| key == (disk, token));
     }
 

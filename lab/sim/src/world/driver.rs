@@ -20,7 +20,7 @@ use super::registry::RegistryStep;
 use super::shards::Shards;
 use super::twin::Displaced;
 use super::{Fault, World};
-use crate::dice::{Dice, ms, us};
+use crate::dice::{Dice, ms, secs, us};
 use crate::promises::{Promise, Verdict, ensure};
 use crate::{Node, trace};
 
@@ -294,6 +294,13 @@ impl World {
                 let disk = self.array.disk_at(&volume.uri);
                 let request = Request { by, op: Some(op), disk, token, what, sent: agenda.now };
                 self.array.submit(request, agenda)?;
+            }
+            Action::PrepareVolume { op, .. } => {
+                let delay = agenda.latency(agenda.speeds.array, agenda.weather.late_array, secs(3));
+                agenda.after(
+                    delay,
+                    Step::Deliver(by, Event::ArrayDone { op, result: Ok(Default::default()) }),
+                );
             }
             Action::ReleaseVolume { volume, token } => {
                 self.array.release(self.array.disk_at(&volume.uri), token, agenda);

@@ -4,6 +4,7 @@ mod agenda;
 mod array;
 mod bad_sectors;
 mod census;
+mod ceph;
 mod changes;
 mod checkpoints;
 mod driver;

@@ -92,6 +92,10 @@ needed! {
     unlocked_array_writes_put_old_over_new: RangeLock, random_run => OneOwner;
     a_failed_request_lands_on_newer_data: FenceOwnConnection, random_run => OneOwner;
     an_unfenced_owner_destages_old_over_new: ArrayEnforcesFence, random_run => OneOwner;
+    a_ceph_client_that_is_not_blocklisted_destages_old_over_new: BlocklistHolder, random_run => OneOwner;
+    a_write_in_flight_outlasts_a_handover_on_ceph: LetGoOnlyWhenQuiet, random_run => OneOwner;
+    an_osd_with_an_old_map_takes_an_old_write: FetchLatestMap, random_run => OneOwner;
+    a_blocklisted_client_believes_its_success: ConfirmFence, a_stale_owner_writes_through_to_ceph => OneOwner;
     an_unflushed_sweep_is_noticed: FlushBeforeWatermark, random_run => Drain;
     a_takeover_replays_over_a_write_through: Supersede, random_run => LatestRead;
     a_write_that_starts_over_comes_back:

@@ -361,3 +361,17 @@ fn grow_without_mirrors(seed: u64, until_death: fn(&mut World) -> Verdict) -> Ve
     world.attach(mirror, DISK)?;
     world.read_back(mirror, DISK)
 }
+
+/// The old owner reaches only Ceph, where some OSD has yet to hear that it is blocklisted.
+pub fn a_stale_owner_writes_through_to_ceph(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(3);
+    (layout.disks[0].is_on_ceph, layout.disks[0].spec.policy) = (true, Policy::WriteThrough);
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    for fault in [Fault::Isolated(OWNER), Fault::RegistryCut(OWNER), Fault::WatchStalls(OWNER)] {
+        world.inject(fault);
+    }
+    world.attach(Node(1), DISK)?;
+    try_at_owner(&mut world, Ask::Write(0..8))
+}

@@ -1,0 +1,188 @@
+//! Requests to an image and to plain objects, which block no thread.
+//!
+//! A request owns its buffers until Ceph calls back, so its future can be dropped at any time.
+#![allow(unsafe_code)]
+
+use std::convert::Infallible;
+use std::ffi::{CStr, c_int, c_void};
+use std::ptr::null_mut;
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+
+use super::client::{Client, Image};
+use super::fault::{Fault, unless_missing};
+use super::library::{self, Callback, Handle, Librbd};
+
+const MAX_ATTRIBUTE_BYTES: usize = 512;
+
+struct Request {
+    api: &'static Librbd,
+    incoming: Vec<u8>,
+    outgoing: Bytes,
+    _in_use: Option<mpsc::Sender<Infallible>>,
+    done: oneshot::Sender<(i64, Vec<u8>)>,
+}
+
+/// librados and librbd each have their own kind of completion.
+#[derive(Clone, Copy)]
+enum Completion {
+    Object,
+    Image,
+}
+
+impl Completion {
+    /// Ends a request, with Ceph's result unless `refusal` says why it never started.
+    ///
+    /// # Safety
+    ///
+    /// `handle` is a completion of this kind, and `request` is its leaked `Request`. Neither is used again.
+    unsafe fn finish(self, handle: Handle, request: *mut c_void, refusal: Option<c_int>) {
+        // SAFETY: as the caller promises.
+        unsafe {
+            let Request { api, incoming, done, _in_use, .. } =
+                *Box::from_raw(request.cast::<Request>());
+            let (code, release) = match self {
+                Self::Object => {
+                    ((api.rados_aio_get_return_value)(handle).into(), api.rados_aio_release)
+                }
+                Self::Image => ((api.rbd_aio_get_return_value)(handle) as i64, api.rbd_aio_release),
+            };
+            release(handle);
+            let _ = done.send((refusal.map_or(code, i64::from), incoming));
+        }
+    }
+}
+
+unsafe extern "C" fn on_object(handle: Handle, request: *mut c_void) {
+    // SAFETY: librados calls this once, with what `run` gave it.
+    unsafe { Completion::Object.finish(handle, request, None) }
+}
+
+unsafe extern "C" fn on_image(handle: Handle, request: *mut c_void) {
+    // SAFETY: librbd calls this once, with what `run` gave it.
+    unsafe { Completion::Image.finish(handle, request, None) }
+}
+
+/// Runs one request, and returns its count and its buffer of `incoming_bytes`. `start` is given the
+/// completion, that buffer and `outgoing`.
+async fn run(
+    client: &Client,
+    (kind, what): (Completion, &'static str),
+    (incoming_bytes, outgoing): (usize, Bytes),
+    start: impl FnOnce(Handle, *mut u8, *const u8) -> c_int,
+) -> Result<(usize, Vec<u8>), Fault> {
+    let (api, _in_use) = (client.api, client.in_use.clone());
+    let (done, result) = oneshot::channel();
+    let request = Box::into_raw(Box::new(Request {
+        api,
+        incoming: vec![0; incoming_bytes],
+        outgoing,
+        _in_use,
+        done,
+    }));
+    let (create, callback): (_, Callback) = match kind {
+        Completion::Object => (api.rados_aio_create_completion2, on_object),
+        Completion::Image => (api.rbd_aio_create_completion, on_image),
+    };
+    // SAFETY: making a completion cannot fail. Either Ceph takes the request and calls back, or it
+    // returns an error and does not.
+    unsafe {
+        let mut handle = null_mut();
+        create(request.cast(), callback, &mut handle);
+        if let refusal @ ..0 =
+            start(handle, (*request).incoming.as_mut_ptr(), (*request).outgoing.as_ptr())
+        {
+            kind.finish(handle, request.cast(), Some(refusal));
+        }
+    }
+    let (code, incoming) = result.await.expect("a request is freed only by finishing");
+    Ok((Fault::check(what, code)?, incoming))
+}
+
+impl Client {
+    /// `None` if the object does not exist.
+    pub(super) async fn read_attribute(
+        &self,
+        object: &CStr,
+        name: &CStr,
+    ) -> Result<Option<String>, Fault> {
+        // SAFETY: the handle is live, it copies the names, and the buffer has that size.
+        let start = |done, into, _| unsafe {
+            (self.api.rados_aio_getxattr)(
+                self.pool,
+                object.as_ptr(),
+                done,
+                name.as_ptr(),
+                into,
+                MAX_ATTRIBUTE_BYTES,
+            )
+        };
+        let read = run(
+            self,
+            (Completion::Object, "read the fence"),
+            (MAX_ATTRIBUTE_BYTES, Bytes::new()),
+            start,
+        );
+        Ok(unless_missing(read.await)?
+            .map(|(len, text)| String::from_utf8_lossy(&text[..len]).into_owned()))
+    }
+
+    /// What has never been written reads as zeros.
+    pub(super) async fn read(
+        &self,
+        object: &CStr,
+        offset: u64,
+        len: usize,
+    ) -> Result<Vec<u8>, Fault> {
+        // SAFETY: the handle is live, it copies the name, and the buffer has that size.
+        let start = |done, into, _| unsafe {
+            (self.api.rados_aio_read)(self.pool, object.as_ptr(), done, into, len, offset)
+        };
+        let read = run(self, (Completion::Object, "read the journal"), (len, Bytes::new()), start);
+        Ok(unless_missing(read.await)?.map_or_else(|| vec![0; len], |(_, data)| data))
+    }
+
+    pub(super) async fn write(&self, object: &CStr, offset: u64, data: Bytes) -> Result<(), Fault> {
+        let len = data.len();
+        // SAFETY: the handle is live, it copies the name, and the data has that size.
+        let start = |done, _, from| unsafe {
+            (self.api.rados_aio_write)(self.pool, object.as_ptr(), done, from, len, offset)
+        };
+        run(self, (Completion::Object, "write the journal"), (0, data), start).await.map(drop)
+    }
+}
+
+impl Image {
+    pub(super) async fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>, Fault> {
+        let api = self.client.api;
+        // SAFETY: the handle is live, and the buffer has that size.
+        let start =
+            |done, into, _| unsafe { (api.rbd_aio_read)(self.handle, offset, len, into, done) };
+        match run(&self.client, (Completion::Image, "read"), (len, Bytes::new()), start).await? {
+            (count, data) if count == len => Ok(data),
+            _ => Err(Fault::Unusable("it has been made smaller than its disk".into())),
+        }
+    }
+
+    pub(super) async fn write(&self, offset: u64, data: Bytes) -> Result<(), Fault> {
+        let (api, len) = (self.client.api, data.len());
+        // SAFETY: the handle is live, and the data has that size.
+        let start =
+            |done, _, from| unsafe { (api.rbd_aio_write)(self.handle, offset, len, from, done) };
+        run(&self.client, (Completion::Image, "write"), (0, data), start).await.map(drop)
+    }
+
+    /// Unlike a discard, this zeroes every sector, however small a part of an object it is.
+    pub(super) async fn zero(&self, offset: u64, len: usize, unmap: bool) -> Result<(), Fault> {
+        let (api, flags) = (self.client.api, if unmap { 0 } else { library::THICK_PROVISION });
+        // SAFETY: the handle is live.
+        let start = |done, _, _| unsafe {
+            (api.rbd_aio_write_zeroes)(self.handle, offset, len, done, flags, 0)
+        };
+        run(&self.client, (Completion::Image, "write zeros"), (0, Bytes::new()), start)
+            .await
+            .map(drop)
+    }
+}

@@ -1,0 +1,391 @@
+//! A safe face on one instance of a Ceph client, and on an image that it has open.
+//!
+//! These calls block. [`aio`](super::aio) has the ones that do not.
+#![allow(unsafe_code)]
+
+use std::convert::Infallible;
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr::{null, null_mut};
+use std::sync::{Arc, Mutex, mpsc};
+
+use rustix::io::Errno;
+
+use super::fault::{Fault, unless_missing};
+use super::library::{self, Handle, Librbd, Setting, Watcher};
+use super::uri::RbdImage;
+
+/// What the client runs with, whatever its configuration says.
+const SETTINGS: [(&CStr, &CStr); 9] = [
+    (c"client_mount_timeout", c"10"),
+    (c"rados_mon_op_timeout", c"30"),
+    // Longer than any deadline of the host's, and shorter than the hour for which other programs ban.
+    (c"rados_osd_op_timeout", c"1000"),
+    // A throttle would block the thread that all volumes share. The host's windows are the bound.
+    (c"objecter_inflight_ops", c"0"),
+    (c"objecter_inflight_op_bytes", c"0"),
+    // The fence bans a dead owner itself. librbd would do so for only an hour.
+    (c"rbd_blocklist_on_break_lock", c"false"),
+    (c"log_to_stderr", c"false"),
+    (c"err_to_stderr", c"false"),
+    (c"admin_socket", c""),
+];
+
+/// The same, for settings that a pool or an image can override, and so are checked.
+const IMAGE_SETTINGS: [(&CStr, &CStr); 4] = [
+    // A write must be on the OSDs when it completes, and nothing may be written unasked.
+    (c"rbd_cache", c"false"),
+    (c"rbd_persistent_cache_mode", c"disabled"),
+    (c"rbd_clone_copy_on_read", c"false"),
+    (c"rbd_non_blocking_aio", c"true"),
+];
+
+/// A connection to one pool. The blocklist bans a whole client, so no two tokens share one.
+pub(super) struct Client {
+    pub api: &'static Librbd,
+    cluster: Handle,
+    pub pool: Handle,
+    /// Each request has a copy until it ends. librados does not wait for those before it frees the pool.
+    pub in_use: Option<mpsc::Sender<Infallible>>,
+    unused: Mutex<mpsc::Receiver<Infallible>>,
+}
+
+/// Dropping it closes it.
+pub(super) struct Image {
+    pub client: Arc<Client>,
+    pub handle: Handle,
+}
+
+// SAFETY: any number of threads may use librados's handles at once.
+unsafe impl Send for Client {}
+// SAFETY: the same.
+unsafe impl Sync for Client {}
+// SAFETY: the same holds for librbd's.
+unsafe impl Send for Image {}
+// SAFETY: the same.
+unsafe impl Sync for Image {}
+
+/// Names are checked when the URI is parsed, and the rest come from C strings.
+pub(super) fn c_string(text: &str) -> CString {
+    CString::new(text).expect("no name holds a NUL")
+}
+
+/// # Safety
+///
+/// `text` is a terminated string.
+unsafe fn to_string(text: *const c_char) -> String {
+    // SAFETY: as the caller promises.
+    unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned()
+}
+
+/// Has `fill` write a short string into a buffer of the size that it is given.
+fn short_string(
+    what: &'static str,
+    fill: impl FnOnce(*mut c_char, usize) -> c_int,
+) -> Result<String, Fault> {
+    let mut buffer = [0u8; 128];
+    Fault::check(what, fill(buffer.as_mut_ptr().cast(), buffer.len() - 1))?;
+    Ok(CStr::from_bytes_until_nul(&buffer).unwrap_or_default().to_string_lossy().into_owned())
+}
+
+impl Client {
+    pub(super) fn connect(uri: &RbdImage) -> Result<Arc<Self>, Fault> {
+        let api = library::load().ok_or(Fault::NoLibrary)?;
+        let [user, conf] = [&uri.user, &uri.conf].map(|text| text.as_deref().map(c_string));
+        let or_null = |text: &Option<CString>| text.as_deref().map_or(null(), CStr::as_ptr);
+        let (pool, namespace) = (c_string(&uri.pool), c_string(&uri.namespace));
+        let (in_use, unused) = mpsc::channel();
+        let (in_use, unused) = (Some(in_use), unused.into());
+        let mut this = Self { api, cluster: null_mut(), pool: null_mut(), in_use, unused };
+        // SAFETY: each call copies its strings, and each handle is used only once it has been made.
+        unsafe {
+            Fault::check(
+                "make a Ceph client",
+                (api.rados_create)(&mut this.cluster, or_null(&user)),
+            )?;
+            Fault::check(
+                "read Ceph's configuration",
+                (api.rados_conf_read_file)(this.cluster, or_null(&conf)),
+            )?;
+            for (name, value) in SETTINGS.into_iter().chain(IMAGE_SETTINGS) {
+                let code = (api.rados_conf_set)(this.cluster, name.as_ptr(), value.as_ptr());
+                Fault::check("configure librbd, which must be of Ceph 16 or later", code)?;
+            }
+            let connected = Fault::check("log in to Ceph", (api.rados_connect)(this.cluster));
+            unless_missing(connected)?.ok_or_else(|| {
+                Fault::Unusable("Ceph's configuration leads to no monitor, or to no key for this user that can be read".into())
+            })?;
+            Fault::check(
+                "open the pool",
+                (api.rados_ioctx_create)(this.cluster, pool.as_ptr(), &mut this.pool),
+            )?;
+            (api.rados_ioctx_set_namespace)(this.pool, namespace.as_ptr());
+            // Otherwise a full pool holds every write back in silence, trims and fences too.
+            (api.rados_set_pool_full_try)(this.pool);
+        }
+        Ok(Arc::new(this))
+    }
+
+    /// What tells this pool from every other, of any cluster.
+    pub(super) fn pool_identity(&self) -> Result<String, Fault> {
+        // SAFETY: the handles are live, and the buffer has that size.
+        unsafe {
+            let fill = |buffer, len| (self.api.rados_cluster_fsid)(self.cluster, buffer, len);
+            let cluster = short_string("read the cluster's id", fill)?;
+            Ok(format!("{cluster}.{}", (self.api.rados_ioctx_get_id)(self.pool)))
+        }
+    }
+
+    /// `IP:0/NONCE`, as the blocklist has it.
+    pub(super) fn address(&self) -> Result<String, Fault> {
+        let mut text = null_mut();
+        // SAFETY: on success it has allocated a terminated string.
+        let address = unsafe {
+            Fault::check(
+                "read the client's address",
+                (self.api.rados_getaddrs)(self.cluster, &mut text),
+            )?;
+            let address = to_string(text);
+            (self.api.rados_buffer_free)(text);
+            address
+        };
+        // An entry with no nonce would ban the whole machine.
+        match address
+            .rsplit_once('/')
+            .is_some_and(|(_, nonce)| nonce.parse().is_ok_and(|it: u64| it != 0))
+        {
+            true => Ok(address),
+            false => Err(Fault::Unusable(format!(
+                "the client's address, {address}, cannot be blocklisted"
+            ))),
+        }
+    }
+
+    /// An entry that exists keeps the expiry that it has.
+    pub(super) fn blocklist(&self, address: &str, seconds: u32) -> Result<(), Fault> {
+        // SAFETY: the handle is live, and it only reads the string.
+        let code = unsafe {
+            (self.api.rados_blocklist_add)(self.cluster, c_string(address).as_ptr(), seconds)
+        };
+        Fault::check("add to the blocklist", code).map(drop)
+    }
+
+    pub(super) fn remove_from_blocklist(&self, address: &str) -> Result<(), Fault> {
+        let json = c_string(&format!(
+            r#"{{"prefix": "osd blocklist", "blocklistop": "rm", "addr": {address:?}}}"#
+        ));
+        // SAFETY: the handle is live, there is one command, and every output may be left out.
+        let code = unsafe {
+            (self.api.rados_mon_command)(
+                self.cluster,
+                &json.as_ptr(),
+                1,
+                null(),
+                0,
+                null_mut(),
+                null_mut(),
+                null_mut(),
+                null_mut(),
+            )
+        };
+        Fault::check("remove from the blocklist", code).map(drop)
+    }
+
+    pub(super) fn fetch_latest_map(&self) -> Result<(), Fault> {
+        // SAFETY: the handle is live.
+        let code = unsafe { (self.api.rados_wait_for_latest_osdmap)(self.cluster) };
+        Fault::check("get the OSD map", code).map(drop)
+    }
+
+    /// Sets an attribute if it is `old` or, without that, if the object does not exist. Returns
+    /// whether it did.
+    pub(super) fn replace_attribute(
+        &self,
+        object: &CStr,
+        name: &CStr,
+        old: Option<&str>,
+        new: &str,
+    ) -> Result<bool, Fault> {
+        let (api, name) = (self.api, name.as_ptr());
+        // SAFETY: the operation copies what it is given, and is released once.
+        let code = unsafe {
+            let op = (api.rados_create_write_op)();
+            match old {
+                Some(old) => (api.rados_write_op_cmpxattr)(
+                    op,
+                    name,
+                    library::COMPARE_EQUAL,
+                    old.as_ptr().cast(),
+                    old.len(),
+                ),
+                None => (api.rados_write_op_create)(op, library::CREATE_EXCLUSIVE, null()),
+            }
+            (api.rados_write_op_setxattr)(op, name, new.as_ptr().cast(), new.len());
+            let code = (api.rados_write_op_operate)(op, self.pool, object.as_ptr(), null_mut(), 0);
+            (api.rados_release_write_op)(op);
+            code
+        };
+        match Fault::check("write the fence", code) {
+            Err(Fault::Failed(_, Errno::CANCELED | Errno::EXIST | Errno::NOENT)) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// Gives an object an empty attribute, or takes it away.
+    pub(super) fn set_flag(&self, object: &CStr, name: &str, is_set: bool) -> Result<(), Fault> {
+        let (object, name) = (object.as_ptr(), c_string(name));
+        // SAFETY: the handle is live, and it copies the strings.
+        let code = unsafe {
+            match is_set {
+                true => {
+                    (self.api.rados_setxattr)(self.pool, object, name.as_ptr(), c"".as_ptr(), 0)
+                }
+                false => (self.api.rados_rmxattr)(self.pool, object, name.as_ptr()),
+            }
+        };
+        Fault::check("write an attribute", code).map(drop)
+    }
+
+    /// An object that does not exist has none.
+    pub(super) fn attribute_names(&self, object: &CStr) -> Result<Vec<String>, Fault> {
+        let (api, mut iterator, mut all) = (self.api, null_mut(), Vec::new());
+        // SAFETY: the iterator's strings last until its next step.
+        unsafe {
+            let code = (api.rados_getxattrs)(self.pool, object.as_ptr(), &mut iterator);
+            if unless_missing(Fault::check("read an object's attributes", code))?.is_none() {
+                return Ok(all);
+            }
+            let (mut name, mut value, mut len) = (null(), null(), 0);
+            while (api.rados_getxattrs_next)(iterator, &mut name, &mut value, &mut len) == 0
+                && !name.is_null()
+            {
+                all.push(to_string(name));
+            }
+            (api.rados_getxattrs_end)(iterator);
+        }
+        Ok(all)
+    }
+
+    /// Opening an image for writing writes nothing to it, and takes no lock.
+    pub(super) fn open(self: &Arc<Self>, name: &str, for_writing: bool) -> Result<Image, Fault> {
+        let open = if for_writing { self.api.rbd_open } else { self.api.rbd_open_read_only };
+        let mut handle = null_mut();
+        // SAFETY: the handle is live, and it copies the name.
+        Fault::check("open the image", unsafe {
+            open(self.pool, c_string(name).as_ptr(), &mut handle, null())
+        })?;
+        Ok(Image { client: self.clone(), handle })
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        self.in_use = None;
+        let _ = self.unused.get_mut().map(|requests| requests.recv());
+        // SAFETY: no request is left. Each image keeps its client alive, so none is open.
+        unsafe {
+            if !self.pool.is_null() {
+                (self.api.rados_ioctx_destroy)(self.pool);
+            }
+            if !self.cluster.is_null() {
+                (self.api.rados_shutdown)(self.cluster);
+            }
+        }
+    }
+}
+
+impl Image {
+    /// It is unique in the pool, and outlasts a change of name.
+    pub(super) fn id(&self) -> Result<String, Fault> {
+        // SAFETY: the handle is live, and the buffer has that size.
+        let fill = |buffer, len| unsafe { (self.client.api.rbd_get_id)(self.handle, buffer, len) };
+        short_string("read the image's id, which format 1 lacks", fill)
+    }
+
+    pub(super) fn size_bytes(&self) -> Result<u64, Fault> {
+        let mut size = 0;
+        // SAFETY: the handle is live.
+        Fault::check("read the image's size", unsafe {
+            (self.client.api.rbd_get_size)(self.handle, &mut size)
+        })?;
+        Ok(size)
+    }
+
+    /// Fails if the pool or the image overrides a setting that the fence relies on.
+    pub(super) fn check_settings(&self) -> Result<(), Fault> {
+        let (api, mut count) = (self.client.api, 1024);
+        let mut all =
+            vec![Setting { name: null_mut(), value: null_mut(), source: 0 }; count as usize];
+        // SAFETY: on success it has filled in `count` of them, with terminated strings.
+        let overridden = unsafe {
+            Fault::check(
+                "read the image's settings",
+                (api.rbd_config_image_list)(self.handle, all.as_mut_ptr(), &mut count),
+            )?;
+            let differs = |(name, value): &(&CStr, &CStr)| {
+                let mut listed = all[..count as usize].iter();
+                listed.any(|it| {
+                    CStr::from_ptr(it.name) == *name && CStr::from_ptr(it.value) != *value
+                })
+            };
+            let overridden = IMAGE_SETTINGS.into_iter().find(differs);
+            (api.rbd_config_image_list_cleanup)(all.as_mut_ptr(), count);
+            overridden
+        };
+        overridden.map_or(Ok(()), |(name, value)| {
+            let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+            Err(Fault::Unusable(format!(
+                "it or its pool overrides {name}: run `rbd config image set POOL/IMAGE {name} {value}`"
+            )))
+        })
+    }
+
+    /// The addresses of the clients that have it open for writing.
+    pub(super) fn watchers(&self) -> Result<Vec<String>, Fault> {
+        let (api, mut count) = (self.client.api, 1024);
+        let mut all = vec![Watcher { address: null_mut(), id: 0, cookie: 0 }; count];
+        // SAFETY: on success it has filled in `count` of them, with terminated strings.
+        unsafe {
+            Fault::check(
+                "list the image's clients",
+                (api.rbd_watchers_list)(self.handle, all.as_mut_ptr(), &mut count),
+            )?;
+            let addresses = all[..count].iter().map(|it| to_string(it.address)).collect();
+            (api.rbd_watchers_list_cleanup)(all.as_mut_ptr(), count);
+            Ok(addresses)
+        }
+    }
+
+    /// Takes librbd's own exclusive lock away from a client. It fails unless that client has it.
+    pub(super) fn break_lock(&self, address: &str) -> Result<(), Fault> {
+        let (api, address) = (self.client.api, c_string(address));
+        // SAFETY: the handle is live, and it copies the string.
+        let code =
+            unsafe { (api.rbd_lock_break)(self.handle, library::LOCK_EXCLUSIVE, address.as_ptr()) };
+        Fault::check("break the image's lock", code).map(drop)
+    }
+
+    /// Fails if the image is larger already. The client that has librbd's lock does the work.
+    pub(super) fn grow(&self, size_bytes: u64) -> Result<(), Fault> {
+        unsafe extern "C" fn ignore_progress(_: u64, _: u64, _: *mut c_void) -> c_int {
+            0
+        }
+        // SAFETY: the handle is live, and the callback uses no argument.
+        let code = unsafe {
+            (self.client.api.rbd_resize2)(
+                self.handle,
+                size_bytes,
+                false,
+                ignore_progress,
+                null_mut(),
+            )
+        };
+        Fault::check("grow the image", code).map(drop)
+    }
+}
+
+impl Drop for Image {
+    fn drop(&mut self) {
+        // SAFETY: the handle is live. This waits for the requests that use it.
+        unsafe { (self.client.api.rbd_close)(self.handle) };
+    }
+}

@@ -1,0 +1,151 @@
+//! One client with one image open, and the objects that Tandem keeps beside that image.
+
+use std::ffi::{CStr, CString};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_executor::block_on;
+use tandem_protocol::VolumeId;
+
+use super::bans;
+use super::client::{Client, Image, c_string};
+use super::fault::Fault;
+use super::fence::{self, ClientId, Cluster, Record};
+use super::uri::RbdImage;
+
+const FENCE_ATTRIBUTE: &CStr = c"tandem.fence";
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const JOURNAL_OBJECT_BYTES: u64 = 4 << 20;
+
+/// The fence and the journal of an image. They are named after its id, which a new image under the
+/// same name does not share.
+pub(super) struct SideObjects {
+    pub client: Arc<Client>,
+    image_id: String,
+    fence: CString,
+}
+
+pub(super) struct Connection {
+    pub image: Image,
+    pub objects: SideObjects,
+    pub identity: VolumeId,
+}
+
+impl Connection {
+    /// Blocks. It checks that the image is the one expected, and writes nothing to it.
+    pub(super) fn open(uri: &RbdImage, for_writing: bool) -> Result<Self, Fault> {
+        let client = Client::connect(uri)?;
+        let image = client.open(&uri.name, for_writing)?;
+        let image_id = image.id()?;
+        let identity = VolumeId(format!("rbd.{}.{image_id}", client.pool_identity()?));
+        if let Some(expected) = uri.identity.clone().filter(|it| *it != identity) {
+            return Err(Fault::WrongImage { expected, found: identity });
+        }
+        let fence = c_string(&format!("tandem_fence.{image_id}"));
+        Ok(Self { image, objects: SideObjects { client, image_id, fence }, identity })
+    }
+
+    /// Blocks until `own` is the image's fence.
+    pub(super) fn take(&self, own: &Record) -> Result<(), Fault> {
+        let taker =
+            Blocking { objects: &self.objects, image: Some(&self.image), began: Instant::now() };
+        Ok(block_on(fence::take(&taker, own))??)
+    }
+}
+
+impl SideObjects {
+    pub(super) fn fence_object(&self) -> &CStr {
+        &self.fence
+    }
+
+    pub(super) async fn read_fence(&self) -> Result<Option<Record>, Fault> {
+        let text = self.client.read_attribute(&self.fence, FENCE_ATTRIBUTE).await?;
+        let parse = |text: String| Record::parse(&text).filter(|_| !text.contains('\0'));
+        let damaged = || {
+            Fault::Unusable(format!(
+                "its fence, the object {:?}, is damaged or of a later release",
+                self.fence
+            ))
+        };
+        text.map(|text| parse(text).ok_or_else(damaged)).transpose()
+    }
+
+    /// Blocks. It is a write that can change nothing, so it shows only whether this client may write.
+    pub(super) fn try_writing(&self) -> Result<(), Fault> {
+        self.client.replace_attribute(&self.fence, FENCE_ATTRIBUTE, Some("never"), "").map(drop)
+    }
+
+    /// Blocks. The image has been closed.
+    pub(super) fn let_go(&self, own: &Record, is_quiet: bool) -> Result<(), Fault> {
+        block_on(fence::let_go(
+            &Blocking { objects: self, image: None, began: Instant::now() },
+            own,
+            is_quiet,
+        ))
+    }
+
+    /// Reads a range of the journal, whose first byte is 0.
+    pub(super) async fn read_journal(&self, range: Range<u64>) -> Result<Vec<u8>, Fault> {
+        let mut data = Vec::new();
+        for (object, offset, len) in self.journal_pieces(range) {
+            data.extend(self.client.read(&object, offset, len).await?);
+        }
+        Ok(data)
+    }
+
+    pub(super) async fn write_journal(&self, offset: u64, mut data: Bytes) -> Result<(), Fault> {
+        for (object, offset, len) in self.journal_pieces(offset..offset + data.len() as u64) {
+            self.client.write(&object, offset, data.split_to(len)).await?;
+        }
+        Ok(())
+    }
+
+    /// Each object that a range of the journal lies in, with the offset and the length there.
+    fn journal_pieces(&self, mut rest: Range<u64>) -> impl Iterator<Item = (CString, u64, usize)> {
+        std::iter::from_fn(move || {
+            let (number, offset) =
+                (rest.start / JOURNAL_OBJECT_BYTES, rest.start % JOURNAL_OBJECT_BYTES);
+            let len = (rest.end - rest.start).min(JOURNAL_OBJECT_BYTES - offset);
+            rest.start += len;
+            let object = || c_string(&format!("tandem_journal.{}.{number:02}", self.image_id));
+            (len > 0).then(|| (object(), offset, len as usize))
+        })
+    }
+}
+
+/// A real cluster, whose calls block the thread.
+struct Blocking<'a> {
+    objects: &'a SideObjects,
+    image: Option<&'a Image>,
+    began: Instant,
+}
+
+impl Cluster for Blocking<'_> {
+    type Error = Fault;
+
+    async fn read(&self) -> Result<Option<Record>, Fault> {
+        self.objects.read_fence().await
+    }
+
+    async fn replace(&self, old: Option<&Record>, new: &Record) -> Result<bool, Fault> {
+        let (SideObjects { client, fence, .. }, old) = (self.objects, old.map(Record::to_string));
+        client.replace_attribute(fence, FENCE_ATTRIBUTE, old.as_deref(), &new.to_string())
+    }
+
+    async fn blocklist(&self, banned: &ClientId) -> Result<(), Fault> {
+        bans::ban(&self.objects.client, banned)?;
+        // Otherwise the first write would wait until librbd had given that client up.
+        let _ = self.image.map(|image| image.break_lock(&banned.address));
+        Ok(())
+    }
+
+    async fn fetch_latest_map(&self) -> Result<(), Fault> {
+        self.objects.client.fetch_latest_map()
+    }
+
+    async fn pause(&self) -> bool {
+        (self.began.elapsed() < fence::GRACE).then(|| std::thread::sleep(POLL_INTERVAL)).is_some()
+    }
+}

@@ -1,0 +1,148 @@
+//! Volumes on Ceph, through librbd, fenced by its blocklist. [`fence`] has the rules.
+//!
+//! The image is the guest's disk and nothing else. To a host the volume still goes on past the disk's
+//! end, into the journal, which is in objects of its own in the same pool.
+
+mod aio;
+mod bans;
+mod client;
+mod connection;
+mod fault;
+pub mod fence;
+mod library;
+mod probe;
+mod standby;
+mod tenure;
+mod uri;
+
+use std::fmt;
+use std::ops::Range;
+use std::rc::Rc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures_util::future::LocalBoxFuture;
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayError, ArrayOp, Growth, Token, Volume};
+
+use self::fault::Fault;
+use self::standby::Standby;
+pub(crate) use self::standby::Standbys;
+use self::tenure::{OpenImage, Tenure};
+pub(crate) use self::uri::RbdImage;
+use crate::backend::{Backend, HostResources, KeepAlive, Session};
+use crate::login::{self, Login};
+use crate::{AdminError, Adopted, VolumeInfo, wire};
+
+#[async_trait]
+impl Backend for RbdImage {
+    fn to_stored(&self) -> String {
+        RbdImage::to_stored(self)
+    }
+
+    fn keeps_journal_apart(&self) -> bool {
+        true
+    }
+
+    fn prepare(&self, host: &mut HostResources) -> LocalBoxFuture<'static, ()> {
+        Box::pin(host.ceph_standbys.prepare(self.clone(), host.keep_alive.clone()))
+    }
+
+    fn session(&self, token: Token, host: &mut HostResources) -> Rc<dyn Session> {
+        let (standby, keep_alive) = (host.ceph_standbys.take(self), host.keep_alive.clone());
+        login::session(
+            ImageLogin { uri: self.clone(), standby, keep_alive },
+            token,
+            host.complete.clone(),
+        )
+    }
+
+    async fn inspect(&self) -> Result<VolumeInfo, AdminError> {
+        self.administer(probe::inspect).await
+    }
+
+    async fn adopt(&self, journal: Range<u64>, _: bool) -> Result<Adopted, AdminError> {
+        self.administer(|uri| probe::adopt(uri, journal)).await
+    }
+
+    async fn grow(&self, from: &Volume, size_bytes: u64) -> Result<Growth, AdminError> {
+        let from = from.clone();
+        self.administer(move |uri| probe::grow(uri, from, size_bytes)).await
+    }
+
+    /// Only Tandem writes to the journal's objects.
+    async fn read_spare(&self, _: Range<u64>) -> Result<(Vec<u8>, Option<u64>), AdminError> {
+        Ok((Vec::new(), None))
+    }
+
+    async fn peek(
+        &self,
+        extents: [Range<u64>; 2],
+    ) -> Result<(Token, [Option<Bytes>; 2]), AdminError> {
+        self.administer(|uri| probe::peek(uri, extents)).await
+    }
+
+    async fn fence(&self, token: Token) -> Result<(), AdminError> {
+        self.administer(move |uri| probe::fence(uri, token)).await
+    }
+
+    async fn give_back(&self, epoch: Epoch) -> Result<(), AdminError> {
+        self.administer(move |uri| probe::give_back(uri, epoch)).await
+    }
+}
+
+impl RbdImage {
+    async fn administer<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, AdminError> {
+        let uri = self.clone();
+        on_own_thread(move || work(&uri)).await.map_err(|fault| fault.to_admin_error(self))
+    }
+}
+
+struct ImageLogin {
+    uri: RbdImage,
+    standby: Standby,
+    keep_alive: KeepAlive,
+}
+
+impl fmt::Display for ImageLogin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.uri.fmt(f)
+    }
+}
+
+impl Login for ImageLogin {
+    type Tenure = Tenure;
+
+    async fn begin(&self, token: Token) -> Result<Tenure, ArrayError> {
+        let begin = async {
+            let open = match self.standby.lock().await.take() {
+                Some(open) => open,
+                None => OpenImage::open(self.uri.clone(), self.keep_alive.clone()).await?,
+            };
+            Tenure::begin(open, self.uri.journal_offset()?, token).await
+        };
+        begin.await.map_err(|fault| fault.to_array_error(self))
+    }
+
+    async fn apply(&self, tenure: &Tenure, request: ArrayOp) -> Result<Bytes, ArrayError> {
+        wire::check_range(&request, tenure.size_bytes())?;
+        tenure.apply(request).await.map_err(|fault| fault.to_array_error(self))
+    }
+}
+
+/// Runs calls that block for as long as Ceph is away. A runtime's own pool would wait for them at its end.
+async fn on_own_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
+) -> Result<T, Fault> {
+    let (done, result) = tokio::sync::oneshot::channel();
+    spawn(move || drop(done.send(work())))?;
+    result.await.expect("the thread always answers")
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> Result<(), Fault> {
+    let thread = std::thread::Builder::new().name("rbd".into()).spawn(work);
+    thread.map(drop).map_err(|error| Fault::Unusable(format!("cannot start a thread: {error}")))
+}

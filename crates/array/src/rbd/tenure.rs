@@ -1,0 +1,237 @@
+//! One token's use of an image, through a client of its own.
+
+use std::cell::Cell;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
+use tokio::sync::Mutex;
+use tokio::time::sleep;
+
+use super::bans::{self, Presence};
+use super::connection::Connection;
+use super::fault::Fault;
+use super::fence::{self, Record};
+use super::on_own_thread;
+use super::uri::RbdImage;
+use crate::backend::KeepAlive;
+
+/// librbd may hold a blocklisted client's requests for ever, so one that waits looks at the fence this often.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A host that wakes from a longer pause looks before it writes, in case its entry in the blocklist has gone.
+const TRUSTED_FOR: Duration = Duration::from_secs(60);
+
+/// A host's connection to an image. Closing one blocks, so a thread of its own does that once this is dropped.
+pub(super) struct OpenImage {
+    connection: Arc<Connection>,
+    status: Arc<Status>,
+    /// Dropped after `connection`, which leaves that thread with the last reference.
+    _closing: mpsc::Sender<Infallible>,
+}
+
+struct Status {
+    presence: Presence,
+    /// Set before the fence is tried, since one that fails may still land.
+    record: std::sync::OnceLock<Record>,
+    /// The requests that have been sent and have not succeeded.
+    unsettled: AtomicU64,
+}
+
+impl OpenImage {
+    /// Connects and opens the image. It fences nobody.
+    pub(super) async fn open(uri: RbdImage, keep_alive: KeepAlive) -> Result<Self, Fault> {
+        let (opened, result) = tokio::sync::oneshot::channel();
+        super::spawn(move || {
+            let (connection, status) = match open(&uri) {
+                Ok(both) => both,
+                Err(fault) => return drop(opened.send(Err(fault))),
+            };
+            let (_closing, closed) = mpsc::channel();
+            drop(opened.send(Ok(Self {
+                connection: connection.clone(),
+                status: status.clone(),
+                _closing,
+            })));
+            let Err(_) = closed.recv();
+            let Connection { image, objects, .. } =
+                Arc::into_inner(connection).expect("its users have gone");
+            drop(image);
+            if let Some(own) = status.record.get() {
+                // If this fails, the next owner uses the blocklist.
+                let _ = objects.let_go(own, status.unsettled.load(SeqCst) == 0);
+            }
+            drop((objects, status, keep_alive));
+        })?;
+        result.await.expect("the thread always answers")
+    }
+}
+
+fn open(uri: &RbdImage) -> Result<(Arc<Connection>, Arc<Status>), Fault> {
+    let connection = Connection::open(uri, true)?;
+    connection.image.check_settings()?;
+    let presence = Presence::of(&connection.objects.client)?;
+    Ok((
+        Arc::new(connection),
+        Arc::new(Status { presence, record: Default::default(), unsettled: 0.into() }),
+    ))
+}
+
+pub(crate) struct Tenure {
+    open: OpenImage,
+    own: Record,
+    journal_offset: u64,
+    /// When the fence was last seen to be ours.
+    confirmed_at: Cell<Instant>,
+    looking: Mutex<()>,
+}
+
+impl Tenure {
+    /// Raises the fence to `token`.
+    pub(super) async fn begin(
+        open: OpenImage,
+        journal_offset: u64,
+        token: Token,
+    ) -> Result<Self, Fault> {
+        let own = Record { token, holder: Some(open.status.presence.id.clone()) };
+        let own = open.status.record.get_or_init(|| own).clone();
+        let (open, own) = on_own_thread(move || {
+            if open.connection.image.size_bytes()? < journal_offset {
+                return Err(Fault::Unusable("it has been made smaller than its disk".into()));
+            }
+            open.connection.take(&own)?;
+            Ok((open, own))
+        })
+        .await?;
+        let (client, status) = (open.connection.objects.client.clone(), open.status.clone());
+        super::spawn(move || {
+            if let Err(fault) = bans::collect(&client, &status.presence.id) {
+                tracing::debug!(%fault, "cannot collect entries of Ceph's blocklist");
+            }
+            drop((client, status));
+        })?;
+        Ok(Self {
+            open,
+            own,
+            journal_offset,
+            confirmed_at: Instant::now().into(),
+            looking: Mutex::default(),
+        })
+    }
+
+    /// The size of the disk and its journal.
+    pub(super) fn size_bytes(&self) -> u64 {
+        self.journal_offset.saturating_add(JOURNAL_BYTES)
+    }
+
+    /// Carries out a request whose range has been checked.
+    pub(super) async fn apply(&self, request: ArrayOp) -> Result<Bytes, Fault> {
+        let needs_confirming = fence::needs_confirming(&request);
+        let result = async {
+            if fence::needs_confirming_first(&request) {
+                self.confirm().await?;
+            }
+            let data = tokio::select! {
+                biased;
+                data = self.send(request) => data?,
+                Err(fault) = self.watch() => return Err(fault),
+            };
+            if needs_confirming {
+                self.confirm().await?;
+            }
+            Ok(data.into())
+        };
+        // The blocklist's only word is that some taker has come. The next fence will say which is newer.
+        result
+            .await
+            .map_err(|fault| if fault == Fault::Blocklisted { Fault::Fenced } else { fault })
+    }
+
+    async fn send(&self, request: ArrayOp) -> Result<Vec<u8>, Fault> {
+        let Connection { image, objects, .. } = &*self.open.connection;
+        let mut read = Vec::new();
+        match request {
+            // A write is durable when it completes.
+            ArrayOp::Fence | ArrayOp::Probe | ArrayOp::Flush => {}
+            ArrayOp::Read { offset, len } => {
+                let (in_image, in_journal) = self.split(offset, len);
+                if in_image > 0 {
+                    read = image.read(offset, in_image).await?;
+                }
+                read.extend(objects.read_journal(in_journal).await?);
+            }
+            ArrayOp::Write { offset, mut data, .. } => {
+                let (in_image, in_journal) = self.split(offset, data.len() as u64);
+                self.change(async {
+                    if in_image > 0 {
+                        image.write(offset, data.split_to(in_image)).await?;
+                    }
+                    objects.write_journal(in_journal.start, data).await
+                })
+                .await?;
+            }
+            ArrayOp::Zero { offset, len, unmap, .. } => {
+                let (in_image, Range { start, end }) = self.split(offset, len);
+                self.change(async {
+                    if in_image > 0 {
+                        image.zero(offset, in_image, unmap).await?;
+                    }
+                    objects.write_journal(start, vec![0; (end - start) as usize].into()).await
+                })
+                .await?;
+            }
+        }
+        Ok(read)
+    }
+
+    /// How many of a request's first bytes are in the image, and where the rest are in the journal.
+    fn split(&self, offset: u64, len: u64) -> (usize, Range<u64>) {
+        let in_journal = |at: u64| at.saturating_sub(self.journal_offset);
+        let in_image = len.min(self.journal_offset.saturating_sub(offset));
+        (in_image as usize, in_journal(offset)..in_journal(offset + len))
+    }
+
+    /// Runs a write. One that fails or is dropped may still land, so it stays counted.
+    async fn change(&self, write: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
+        self.confirm_if_older(TRUSTED_FOR).await?;
+        self.open.status.unsettled.fetch_add(1, SeqCst);
+        write.await?;
+        self.open.status.unsettled.fetch_sub(1, SeqCst);
+        Ok(())
+    }
+
+    async fn watch(&self) -> Result<Infallible, Fault> {
+        loop {
+            sleep(LOOK_EVERY).await;
+            self.confirm_if_older(LOOK_EVERY).await?;
+        }
+    }
+
+    async fn confirm_if_older(&self, age: Duration) -> Result<(), Fault> {
+        let is_old = || self.confirmed_at.get().elapsed() >= age;
+        if is_old() {
+            let _one_at_a_time = self.looking.lock().await;
+            if is_old() {
+                self.confirm().await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The record never returns to a client, so finding it ours proves that it was so all along.
+    async fn confirm(&self) -> Result<(), Fault> {
+        match self.open.connection.objects.read_fence().await? {
+            Some(record) if record == self.own => {
+                self.confirmed_at.set(Instant::now());
+                Ok(())
+            }
+            Some(record) if record.token > self.own.token => Err(Fault::Fenced),
+            _ => Err(Fault::Unusable("its fence has been removed".into())),
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! `rbd://POOL[/NAMESPACE]/IMAGE[?conf=PATH&id=USER]`, and what `disk add` appends to it.
+
+use std::fmt;
+
+use tandem_protocol::VolumeId;
+
+use super::fault::Fault;
+use crate::BadUri;
+
+/// An RBD image, and how to reach it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct RbdImage {
+    pub(super) pool: String,
+    /// Empty for the pool's default namespace.
+    pub(super) namespace: String,
+    pub(super) name: String,
+    /// Without it, librados looks in its usual places.
+    pub(super) conf: Option<String>,
+    /// Without `client.`. The default is `admin`.
+    pub(super) user: Option<String>,
+    /// `journal=OFFSET`: the disk's size. From there on the volume is the journal's objects, and not
+    /// the image. `disk add` sets it.
+    pub(super) journal_offset: Option<u64>,
+    /// What every login must find there. It is kept beside the URI, and not in it.
+    pub(super) identity: Option<VolumeId>,
+}
+
+impl RbdImage {
+    /// Parses what follows `rbd://`.
+    pub(crate) fn parse(text: &str, identity: Option<VolumeId>) -> Result<Self, BadUri> {
+        let (path, options) = text.split_once('?').unwrap_or((text, ""));
+        if path.contains('@') {
+            return Err(BadUri("names a snapshot, which cannot be written"));
+        }
+        let names: Vec<_> = path.split('/').map(str::to_owned).collect();
+        let is_sound = !text.contains('\0') && !names.iter().any(String::is_empty);
+        let (pool, namespace, name) = match &names[..] {
+            [pool, name] if is_sound => (pool.clone(), String::new(), name.clone()),
+            [pool, namespace, name] if is_sound => (pool.clone(), namespace.clone(), name.clone()),
+            _ => return Err(BadUri("needs a pool and an image")),
+        };
+        let mut image = Self { pool, namespace, name, identity, ..Self::default() };
+        for option in options.split_terminator('&') {
+            match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
+                Some(("conf", path, _)) if path.starts_with('/') => image.conf = Some(path.into()),
+                Some(("conf", ..)) => {
+                    return Err(BadUri("needs a full path for conf, which every host has"));
+                }
+                Some(("id", user, _)) if !user.is_empty() => image.user = Some(user.into()),
+                Some(("journal", _, Ok(offset))) => image.journal_offset = Some(offset),
+                _ => return Err(BadUri("has an unknown option")),
+            }
+        }
+        Ok(image)
+    }
+
+    pub(super) fn journal_offset(&self) -> Result<u64, Fault> {
+        self.journal_offset
+            .ok_or_else(|| Fault::Unusable("`disk add` has not given it a journal".into()))
+    }
+
+    pub(super) fn to_stored(&self) -> String {
+        let offset = self.journal_offset.map(|offset| offset.to_string());
+        let options = [("conf", &self.conf), ("id", &self.user), ("journal", &offset)];
+        let given =
+            options.iter().filter_map(|(name, value)| Some(format!("{name}={}", value.as_ref()?)));
+        format!("{self}?{}", given.collect::<Vec<_>>().join("&")).trim_end_matches('?').to_owned()
+    }
+}
+
+/// Only what identifies the image in its cluster.
+impl fmt::Display for RbdImage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &*self.namespace {
+            "" => write!(f, "rbd://{}/{}", self.pool, self.name),
+            namespace => write!(f, "rbd://{}/{namespace}/{}", self.pool, self.name),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::VolumeUri;
+
+    #[test]
+    fn options_are_stored_but_not_shown() {
+        for (shown, options) in [("rbd://p/i", ""), ("rbd://p/n/i", "?conf=/c&id=u&journal=512")] {
+            let uri: VolumeUri = format!("{shown}{options}").parse().unwrap();
+            assert_eq!(
+                (uri.to_string(), uri.to_stored()),
+                (shown.into(), format!("{shown}{options}"))
+            );
+        }
+    }
+
+    #[test]
+    fn malformed_uris_are_refused() {
+        for rest in [
+            "",
+            "p",
+            "p/",
+            "p//i",
+            "a/b/c/d",
+            "p/i@snap",
+            "p/i?conf=c",
+            "p/i?id=",
+            "p/i?x=1",
+            "p/\0",
+        ] {
+            assert!(format!("rbd://{rest}").parse::<VolumeUri>().is_err(), "{rest}");
+        }
+    }
+}

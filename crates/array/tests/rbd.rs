@@ -1,0 +1,239 @@
+//! A real Ceph, through the client. Starting one is slow, so each test tries several things.
+#![allow(clippy::unwrap_used)]
+
+mod common;
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::process::Command;
+use std::thread;
+
+use common::{Array, Hold, Host, block_on, is_broken, token, write};
+use tandem_array::{AdminError, ArrayAdmin, ClientOptions};
+use tandem_cluster::harness::{Ceph, ceph, run_tool, wait_until};
+use tandem_log::Epoch;
+use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, Volume};
+
+const DISK_BYTES: u64 = 32 << 20;
+
+fn admin() -> ArrayAdmin {
+    ArrayAdmin::new(ClientOptions::default())
+}
+
+/// Does what `disk add` does.
+fn add(uri: &str) -> Result<Volume, AdminError> {
+    let identity = Some(block_on(admin().inspect(&uri.parse()?))?.identity);
+    let volume = Volume { uri: uri.into(), identity, journal_bytes: JOURNAL_BYTES };
+    Ok(block_on(admin().adopt(&volume, DISK_BYTES, false))?.volume)
+}
+
+struct Added<'a> {
+    ceph: &'a Ceph,
+    name: &'a str,
+    volume: Volume,
+}
+
+impl<'a> Added<'a> {
+    fn new(ceph: &'a Ceph, name: &'a str) -> Self {
+        Self { ceph, name, volume: add(&ceph.create_image(name, DISK_BYTES).unwrap()).unwrap() }
+    }
+}
+
+impl Array for Added<'_> {
+    fn allocated_bytes(&self) -> u64 {
+        self.ceph.allocated_bytes(self.name).unwrap()
+    }
+
+    fn host(&self) -> Host {
+        Host::on(self.volume.clone(), ClientOptions::default())
+    }
+
+    fn holdable_host(&self) -> (Host, impl Hold) {
+        (self.host(), OpenConnections { ceph: self.ceph, hold: None.into() })
+    }
+}
+
+/// Holds all that this process sends over the connections that it has by then.
+struct OpenConnections<'a> {
+    ceph: &'a Ceph,
+    hold: RefCell<Option<ceph::Hold>>,
+}
+
+impl Hold for OpenConnections<'_> {
+    fn allow(&self, bytes: usize) {
+        let hold = || self.ceph.hold(&self.ceph.ports_of(std::process::id()).unwrap()).unwrap();
+        self.hold.replace((bytes != usize::MAX).then(hold));
+    }
+
+    fn is_shut(&self) -> bool {
+        self.hold.borrow().as_ref().is_some_and(ceph::Hold::has_data)
+    }
+
+    fn spare_new_connections(&self) {}
+}
+
+type Check = (&'static str, fn(&Added<'_>));
+
+macro_rules! list {
+    (=> $($check:ident)*) => {
+        const CHECKS: &[Check] = &[
+            $((stringify!($check), |image| common::contract::$check(image)),)*
+            ("in_flight", |image| common::contract::nothing_in_flight_lands_after_a_fence(image)),
+        ];
+    };
+}
+
+contract_tests!(by list,);
+
+#[test]
+fn it_keeps_the_contract_of_every_array() {
+    let ceph = &Ceph::start().unwrap();
+    let run_together = |checks: &[Check]| {
+        thread::scope(|scope| {
+            for (name, check) in checks {
+                let thread = thread::Builder::new().name((*name).into());
+                thread.spawn_scoped(scope, || check(&Added::new(ceph, name))).unwrap();
+            }
+        });
+    };
+    let holds_requests =
+        |(name, _): &Check| name.contains("paused") || name.contains("never_answered");
+    let (alone, together): (Vec<_>, Vec<_>) = CHECKS.iter().copied().partition(holds_requests);
+    alone.chunks(1).for_each(run_together);
+    run_together(&together);
+}
+
+#[test]
+fn an_image_that_cannot_be_fenced_is_refused_and_nothing_changes() {
+    let ceph = Ceph::start().unwrap();
+    let uri = ceph.create_image("vm", DISK_BYTES).unwrap();
+    let objects =
+        || ceph.run("rados -p rbd ls").unwrap().lines().map(String::from).collect::<BTreeSet<_>>();
+    let before = objects();
+    let is_refused = |uri: &str, reason: &str| match add(uri) {
+        Err(AdminError::Refused(said)) => assert!(said.contains(reason), "{said}"),
+        other => panic!("not refused for {reason}: {other:?}"),
+    };
+    is_refused(&uri.replace("id=tandem", "id=no-blocklist"), "may not add to the blocklist");
+    is_refused(&uri.replace("id=tandem", "id=nobody"), "key");
+    is_refused(&uri.replace("ceph.conf", "none.conf"), "cannot read Ceph's configuration");
+    is_refused(&uri.replace("rbd/vm", "rbd/none"), "cannot open the image");
+    is_refused(&uri.replace("rbd/vm", "none/vm"), "cannot open the pool");
+    ceph.run("rbd config image set vm rbd_cache true").unwrap();
+    is_refused(&uri, "overrides rbd_cache");
+    ceph.run("rbd config image set vm rbd_cache false").unwrap();
+    assert_eq!(objects(), before);
+    let plain =
+        Volume { uri: uri.replace("id=tandem", "id=plain"), identity: None, journal_bytes: 0 };
+    let warnings = block_on(admin().adopt(&plain, DISK_BYTES, false)).unwrap().warnings;
+    assert!(warnings.concat().contains("may not remove entries"));
+    let volume = add(&uri).unwrap();
+
+    let mut host = Host::on(volume.clone(), ClientOptions::default());
+    host.fence(token(6, 2));
+    is_refused(&uri, "it is open at");
+    for _ in 0..2 {
+        block_on(admin().give_back(&volume, Epoch(7))).unwrap();
+    }
+    assert_eq!(host.run(token(6, 2), ArrayOp::Probe), Err(ArrayError::Fenced));
+    assert_eq!(block_on(admin().inspect(&uri.parse().unwrap())).unwrap().fence.epoch, Epoch(7));
+
+    ceph.run("rbd rename vm old").unwrap();
+    ceph.create_image("vm", DISK_BYTES).unwrap();
+    let fence = host.run(token(8, 0), ArrayOp::Fence);
+    assert!(matches!(fence, Err(ArrayError::WrongVolume { .. })), "{fence:?}");
+}
+
+#[test]
+fn only_a_client_that_has_not_let_go_is_blocklisted_and_only_until_an_hour_after_its_end() {
+    let ceph = Ceph::start().unwrap();
+    let image = Added::new(&ceph, "vm");
+    let (mut first, mut second) = (image.host(), image.host());
+    first.fence(token(1, 0));
+    first.run(token(1, 0), write(0, 1, 512)).unwrap();
+    first.release(token(1, 0));
+    let fence = || {
+        ceph.run("rados -p rbd ls")
+            .unwrap()
+            .lines()
+            .find(|it| it.contains("fence"))
+            .unwrap()
+            .to_owned()
+    };
+    let record = || ceph.run(&format!("rados -p rbd getxattr {} tandem.fence", fence())).unwrap();
+    wait_until("the first to let go", || record() == "TNDMRBD1 1 0").unwrap();
+    second.fence(token(2, 0));
+    second.run(token(2, 0), write(0, 2, 512)).unwrap();
+    assert!(ceph.blocklist().unwrap().is_empty());
+
+    first.fence(token(3, 0));
+    first.run(token(3, 0), write(0, 3, 512)).unwrap();
+    let (banned, expiry) = ceph.blocklist().unwrap().pop_first().unwrap();
+    let list = ceph
+        .run("rados -p rbd ls")
+        .unwrap()
+        .lines()
+        .find(|it| it.contains("bans"))
+        .unwrap()
+        .to_owned();
+    let notes = || ceph.run(&format!("rados -p rbd listxattr {list}")).unwrap().trim().to_owned();
+    let mut epoch = 3;
+    let mut fence_until = |done: &dyn Fn() -> bool| {
+        let fence = || {
+            first.release(token(epoch, 0));
+            epoch += 1;
+            first.fence(token(epoch, 0));
+            done()
+        };
+        wait_until("a fence to collect", fence).unwrap();
+    };
+    (0..3).for_each(|_| fence_until(&|| true));
+    assert!(notes().lines().any(|note| note == banned), "its client is alive");
+
+    second.release(token(2, 0));
+    fence_until(&|| notes().contains(&format!("{banned} ")));
+    fence_until(&|| true);
+    assert_eq!(ceph.blocklist().unwrap()[&banned], expiry);
+    let mut backdate = Command::new("rados");
+    backdate.arg("-c").arg(ceph.conf()).args([
+        "-p",
+        "rbd",
+        "setxattr",
+        &list,
+        &format!("{banned} 1"),
+        "x",
+    ]);
+    run_tool(&mut backdate).unwrap();
+    fence_until(&|| !ceph.blocklist().unwrap().contains_key(&banned));
+}
+
+#[test]
+fn the_journal_is_not_in_the_image_and_a_full_pool_says_so_and_takes_trims() {
+    let ceph = Ceph::start().unwrap();
+    let image = Added::new(&ceph, "vm");
+    let (mut host, first) = (image.host(), token(1, 0));
+    host.fence(first);
+    // Across the disk's end, and across two of the journal's objects.
+    for edge in [DISK_BYTES, DISK_BYTES + (4 << 20)] {
+        host.run(first, write(edge - 512, 1, 1024)).unwrap();
+        assert!(
+            host.read(first, edge - 1024, 2048)
+                == [[0; 512], [1; 512], [1; 512], [0; 512]].concat()
+        );
+    }
+    assert!(is_broken(&host.run(first, write(DISK_BYTES + JOURNAL_BYTES, 1, 512))));
+    let exported = std::fs::read(ceph.export("vm").unwrap()).unwrap();
+    assert!(exported.len() as u64 == DISK_BYTES && exported.ends_with(&[1; 512]));
+
+    for ratio in ["nearfull", "backfillfull", "full"] {
+        ceph.run(&format!("ceph osd set-{ratio}-ratio 0.0001")).unwrap();
+    }
+    let mut offsets = (0..DISK_BYTES).step_by(512);
+    let mut grow = || host.run(first, write(offsets.next().unwrap(), 2, 512));
+    wait_until("the pool to be full", || grow() == Err(ArrayError::NoSpace)).unwrap();
+    host.release(first);
+    host.fence(token(1, 1));
+    let trim = ArrayOp::Zero { offset: 0, len: DISK_BYTES, unmap: true, durable: true };
+    host.run(token(1, 1), trim).unwrap();
+    assert_eq!(image.allocated_bytes(), 0);
+}

@@ -1,0 +1,64 @@
+# Fencing an RBD image
+
+## The problem
+
+The protocol wants a fence that only rises, and that stops requests in flight. Ceph has a blocklist, which bans a client's address for a time, and has
+no order: any client may ban any other.
+
+| option | why not, or why |
+| --- | --- |
+| librbd's exclusive lock | It has no order either, so a taker that wakes from a pause can win it. It is optional, and its bans last an hour. |
+| A guard on every write, with librados | A fence would have to touch every object of the image, and Tandem would have to keep RBD's object map and clones itself. |
+| **The token and its client's address in an object of their own, changed by compare-and-set, with the blocklist to enforce it** | A lower taker stops at the read, and can ban only a client that it has read there. |
+
+The procedure is `crates/array/src/rbd/fence.rs`. It does no I/O, so the simulator runs the same code, a call at a time, for one disk in six. Each of its
+four rules has a test that takes it away:
+
+| without | what the simulator finds |
+| --- | --- |
+| blocklisting the client that the fence names | An old owner destages old over new. |
+| the newest OSD map, fetched before the compare-and-set | An OSD that has not heard of the ban serves the new owner, and then the old one. |
+| the looks at the fence around a request | Such an OSD takes a stale guest's write-through. |
+| letting go only when every write has succeeded | A write in flight lands after a handover. |
+
+The map is fetched even when nobody needs banning. If A was banned by B, and B has let go, then C may have connected before A's ban.
+
+The contract had said that nothing lands after a fence completes. On Ceph an old write can still land in an object that the new owner has not touched. If it was
+made before the fence, nobody can tell that from its having landed earlier, since every reader brings the newer map with it. So the contract's words changed, and no checker did.
+
+The first guess was that a look after each success was therefore enough. The simulator showed otherwise: a stale guest can make a *new* write after the disk has moved. Its
+owner wrote that through, a late OSD took it, and it stayed in the image although it was never acknowledged. A durable write now has a look before it as well.
+So a miss takes two round trips, a write-through three, and destage one.
+
+## Handing over
+
+A ban waits for the monitors, which commit about once a second. So a client that closes with every write answered says so in the fence, and a taker waits a
+quarter of a second for that. The destination also connects and opens the image while the migration is prepared, since that fences nobody.
+
+## Entries that pile up
+
+An entry must outlast any pause of its client, so it lasts ten years, and every OSD map carries it. It may go once the client has ended and its
+packets are gone, which only its own machine can know. A process id is no evidence in a container, or after a reboot. So each client binds an abstract
+socket named after its address, and a client on the same machine that can bind that name knows that the first has ended.
+
+The first version shortened an ended client's entry to an hour by adding it again, which `profile rbd` allows. The test waited in vain, because
+Ceph 16 keeps the expiry of an entry that exists. So collection needs the right to remove entries, and `disk add` warns if the user lacks it.
+
+That finding has a worse side. `rbd` bans the holder of librbd's lock for an hour when it breaks that lock, as it may for a snapshot while the owner is paused,
+and Tandem's own ban then changes nothing.
+
+| option | why not, or why |
+| --- | --- |
+| Set `rbd_blocklist_expire_seconds` on the image, for every client | It was built. With it, Ceph 16.2.15 failed every write that had to break a dead client's lock, with EINVAL, and would have for the image's later users too. |
+| Remove a short entry and add a long one | A taker that paused between the two would lift the ban that a later one relies on. |
+| **A client that has not seen its fence for a minute looks before it writes, and its requests time out before an hour has passed** | It leaves the writes that were inside librbd when the pause began. The documents say so. |
+
+## The journal
+
+It is in objects of its own, so an image keeps its guest's size, needs no `--size`, and grows without moving anything. The back end hides that: to the protocol
+the volume still goes on past the disk. The price is that the stamp is not in the image, so a roll-back of the image alone goes unnoticed.
+
+## A full pool
+
+librados holds writes to a full pool back in silence, which would have looked like a stalled OSD, and would have stopped the fence too. The client asks for errors instead. The
+fence is an attribute, which takes no space by Ceph's count, so a takeover and trims still work.

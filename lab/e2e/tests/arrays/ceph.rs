@@ -1,0 +1,174 @@
+//! Disks on RBD images.
+
+use std::sync::Barrier;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Result, ensure};
+use tandem_cluster::harness::{Ceph, Cluster, TIMEOUT, wait_until};
+use tandem_guest::Client;
+
+use crate::load::{Guest, longest_wait};
+
+const DISK_BYTES: u64 = 64 << 20;
+
+fn add(cluster: &Cluster, ceph: &Ceph, name: &str) -> Result<String> {
+    cluster.run(&["disk", "add", name, "--volume", &ceph.create_image(name, DISK_BYTES)?])?;
+    Ok(cluster.attach(name, "h1")?.nbd)
+}
+
+#[test]
+fn disks_move_and_daemons_stop_without_the_blocklist() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    migrate_together(&cluster, &ceph, 2, &["h2"])?;
+    // A source that is slow to let go may rightly be blocklisted, so only this part is certain.
+    let before = ceph.blocklist()?;
+    cluster.stop("h2")?;
+    cluster.start("h2")?;
+    cluster.drain("vm0")?;
+    assert_eq!(ceph.blocklist()?, before);
+    Ok(())
+}
+
+#[test]
+#[ignore = "it times requests, and needs a quiet machine: run `make ceph`"]
+fn ten_disks_migrate_at_once_with_no_wait_over_50_ms() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().up()?);
+    let waits = migrate_together(&cluster, &ceph, 10, &["h2", "h3", "h1", "h2", "h3"])?;
+    println!(
+        "the longest wait in each round: {waits:.1?}; blocklisted: {}",
+        ceph.blocklist()?.len()
+    );
+    assert!(waits.iter().all(|wait| *wait <= Duration::from_millis(50)));
+    Ok(())
+}
+
+/// Moves busy disks to each of `hosts` in turn, all at the same moment. Most reads miss, the first
+/// at the destination among them. Returns the longest wait of any request in each round.
+fn migrate_together(
+    cluster: &Cluster,
+    ceph: &Ceph,
+    disks: usize,
+    hosts: &[&str],
+) -> Result<Vec<Duration>> {
+    const BUSY_FOR: Duration = Duration::from_millis(700);
+    /// With each wait, about 400 requests a second for a disk.
+    const THINK: Duration = Duration::from_millis(2);
+    let names: Vec<_> = (0..disks).map(|n| format!("vm{n}")).collect();
+    let connect = |name: &String| Guest::connect(&add(cluster, ceph, name)?, 0..DISK_BYTES);
+    let (mut guests, mut waits) =
+        (names.iter().map(connect).collect::<Result<Vec<_>>>()?, Vec::new());
+    let work = |guest: &mut Guest| {
+        let started = Instant::now();
+        while started.elapsed() < BUSY_FOR {
+            guest.step()?;
+            thread::sleep(THINK);
+        }
+        anyhow::Ok(())
+    };
+    for (guest, name) in guests.iter_mut().zip(&names) {
+        guest.write()?;
+        cluster.drain(name)?;
+    }
+    for host in hosts {
+        let prepare =
+            |name: &String| Ok(Client::connect(&cluster.migrate(name, host)?.nbd, TIMEOUT)?);
+        let (clients, start) =
+            (names.iter().map(prepare).collect::<Result<Vec<_>>>()?, Barrier::new(disks));
+        let move_guest = |guest: &mut Guest, destination| {
+            guest.longest_wait = Duration::ZERO;
+            let worked = work(guest);
+            start.wait();
+            guest.client = destination;
+            worked.and(guest.write()).and_then(|()| guest.read()).and_then(|()| work(guest))
+        };
+        thread::scope(|scope| {
+            let moves = guests.iter_mut().zip(clients);
+            let threads: Vec<_> =
+                moves.map(|(guest, to)| scope.spawn(|| move_guest(guest, to))).collect();
+            threads.into_iter().try_for_each(|it| it.join().expect("no guest panics"))
+        })?;
+        waits.push(longest_wait(&guests));
+    }
+    for (guest, name) in guests.iter().zip(&names) {
+        ensure!(
+            cluster.show(name)?.owner.as_deref() == hosts.last().copied(),
+            "{name} did not move"
+        );
+        cluster.drain(name)?;
+        guest.check(&fs::read(ceph.export(name)?)?)?;
+    }
+    Ok(waits)
+}
+
+#[test]
+fn an_owner_whose_writes_are_held_in_the_network_cannot_change_the_image_after_a_takeover()
+-> Result<()> {
+    let (ceph, cluster) =
+        (Ceph::start()?, crate::cluster().flash_size("128M").set("hold", "1h").up()?);
+    let write_all =
+        |guest: &mut Client, fill| (0..16).try_for_each(|n| guest.write(n << 22, &[fill; 1 << 16]));
+    let mut stale = Client::connect(&add(&cluster, &ceph, "vm")?, TIMEOUT)?;
+    write_all(&mut stale, 1)?;
+    cluster.drain("vm")?;
+    write_all(&mut stale, 2)?;
+    let pid = cluster.process("h1")?.pid;
+    let hold = ceph.hold(&ceph.ports_of(pid)?)?;
+    let mut drain = cluster.command(&["disk", "drain", "vm"]).spawn()?;
+    wait_until("destage", || hold.has_data())?;
+    cluster.pause("h1")?;
+    drain.kill().and_then(|()| drain.wait())?;
+
+    write_all(&mut Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?, 3)?;
+    cluster.drain("vm")?;
+    let before = fs::read(ceph.export("vm")?)?;
+    assert!(before.starts_with(&[3; 1 << 16]));
+    drop(hold);
+    cluster.resume("h1")?;
+    assert!(stale.write(0, &[9; 512]).is_err());
+    wait_until("the old owner's client to end", || {
+        ceph.ports_of(pid).is_ok_and(|it| it.is_empty())
+    })?;
+    assert!(fs::read(ceph.export("vm")?)? == before);
+    Ok(())
+}
+
+/// Only the journal's objects know the watermark that the write-throughs were made under.
+#[test]
+fn an_image_is_added_with_its_data_recovered_without_etcd_and_given_back() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
+    let data = cluster.dir().join("data");
+    fs::write(&data, vec![7; 1 << 20])?;
+    ceph.run(&format!("rbd import --no-progress {} vm", data.display()))?;
+    let add = ["disk", "add", "vm", "--volume", &ceph.uri("vm")];
+    assert!(
+        cluster.refusal(&[&add[..], &["--size", "2M"]].concat())?.contains("has 1048576 bytes")
+    );
+    assert!(cluster.refusal(&[&add[..], &["--portal", "san"]].concat())?.contains("portals"));
+    (0..2).try_for_each(|_| cluster.run(&add).map(drop))?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+    assert!(guest.size_bytes() == 1 << 20 && guest.read(0, 1 << 20)? == [7; 1 << 20]);
+    guest.write(0, &[1; 8192])?;
+    cluster.kill_together(&["h2", "h3"])?;
+    cluster.drain("vm")?;
+    guest.write(0, &[2; 4096])?;
+
+    cluster.kill_together(&["h1", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h2", "h3"].iter().try_for_each(|name| cluster.start(name))?;
+    cluster.run(&["recover", "--yes", "--gone", "h1"])?;
+    let expected = [[2; 4096], [1; 4096], [7; 4096]].concat();
+    assert!(
+        Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?.read(0, 12288)?
+            == expected
+    );
+    cluster.force_detach("vm")?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    assert!(fs::read(ceph.export("vm")?)?.starts_with(&expected));
+
+    cluster.run(&add)?;
+    assert!(
+        Client::connect(&cluster.attach("vm", "h3")?.nbd, TIMEOUT)?.read(0, 12288)? == expected
+    );
+    Ok(())
+}
