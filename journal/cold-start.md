@@ -52,6 +52,8 @@ disk starts with no burst, and the window stays at one until the first 32 reads 
 
 ## What is left
 
+- The survivors' p99 was 2.4 times the bare array's on ten shared cores, against a goal of 2, and the final window was not measured on a quiet machine. Two
+  runs had misses of 47 and 93 ms, whose cause is not known.
 - A host that starts while *other* hosts keep a queue still learns too high a baseline, until it sees better.
 - The baseline is forgotten after 10 to 20 minutes, so that an array which has become slower is used fully again. Hours of saturation can ratchet it up.
 - Nothing was measured on an array whose latency is as uneven as that of real disks.

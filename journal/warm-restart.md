@@ -45,6 +45,11 @@ Putting the pages under the adopted log before the index counts as loaded would 
 as much as 3 TB of index. So the restore follows the load, and remembers the ranges that the new epoch has changed. A write-through leaves
 a gap in the index, which only that memory tells from a gap that the pages may fill.
 
+## Results
+
+`tandem-lab bench clean-restart` is in [benchmarks.md](../docs/benchmarks.md#cold-starts-and-clean-restarts). Neither the save nor the restore was timed with a full-size
+index. One of 3 TB may not be saved whole in the 2.5 s that are allowed, and its restore will outlast the 250 ms for which reads wait.
+
 ## How it is tested
 
 A quarter of the simulator's random runs stop a disk's host cleanly, for up to 12 s, and make one more move before it is back: older flash, rot, a
