@@ -149,6 +149,11 @@ pub fn run(args: &Args, subject: &Subject) -> Result<Report> {
     figures.set("ram_beyond_index_most_bytes", most_bytes);
     figures.set("neighbour_read_p99_us", hits.p99);
     figures.set("neighbour_read_longest_us", hits.max);
+    // While its writes wait, they may cover its whole working set, and then no read can be sent.
+    let reads = record.of(|seat| Role::of(seat) == Neighbour).filter(|it| !it.is_write());
+    let once_sent = Summary::of(reads.map(|it| it.latency_us - it.lateness_us));
+    figures.set("neighbour_read_once_sent_p99_us", once_sent.p99);
+    figures.set("neighbour_read_once_sent_longest_us", once_sent.max);
     figures.set("neighbour_read_misses", neighbour["read_misses"].as_u64());
     figures.set("neighbour_write_p99_us", writes.p99);
     figures.set("fail_overs", fail_overs.as_ref().ok().copied());
@@ -226,6 +231,8 @@ impl Troubles {
     fn count(cluster: &Cluster) -> Result<Self> {
         let logs =
             cluster.hosts().iter().map(|host| cluster.log(host)).collect::<Result<String>>()?;
+        let drops = logs.lines().filter(|line| line.contains("lost a connection"));
+        drops.take(10).for_each(|line| eprintln!("  {line}"));
         let count = |words| logs.matches(words).count();
         Ok(Self {
             flash_failures: count("no longer counts as a copy"),
