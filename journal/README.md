@@ -21,6 +21,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [event-loop.md](event-loop.md): polling, sleeping or adapting, and how the loop reaches flash and peers.
 - [peer-links.md](peer-links.md): what a message between hosts costs, our own TLS records, and small messages passing large ones.
 - [real-disk.md](real-disk.md): flash on a real disk: unwritten extents, and one sync for many writes.
+- [block-device.md](block-device.md): what io_uring cost a polling thread, and how much of `mixed` on a loop device is the device's.
 - [front-ends.md](front-ends.md): NBD and vhost-user-blk on the data path's own thread, with guests that are not trusted.
 - [guest-queues.md](guest-queues.md): what a request costs in a front end, the buffer pool, small requests passing large ones, and overload.
 - [overload.md](overload.md): a bound for every queue, and deadlines that leave out the wait in them.

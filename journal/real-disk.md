@@ -41,6 +41,7 @@ Write without a sync, and follow all the writes that have finished with one `fda
 
 The three are within the noise of each other. We took the one with the least to do when the drive is idle. It is used only
 where the kernel says that the drive has a volatile cache and no FUA. Elsewhere a synchronous write is one command, and stays.
+Block devices have since stopped using it ([block-device.md](block-device.md)).
 
 A write completes only after a sync that began after it had finished. If a sync fails, so does every write that was waiting for one
 or on its way to. To check this, a scratch build wrote through the page cache, with 16 writes in flight, and had its power cut twice.

@@ -26,6 +26,9 @@ In the simulator 40 disks with a standby each write at once. A cell has the time
 | 300 Mbit/s | most went to the journal; 2.6 s | 1.14; 0.59 s | 2.04; 1.4 s | 1.00; 0.17 s |
 | 100 Mbit/s | the same; 10.7 s | 1.23; 1.8 s | all went to the journal; 21.9 s | 1.10; 1.2 s |
 
+On real processes, on a busy machine, a short flood at 300 Mbit/s logged 228 lost connections before and 2 after, and one at 100 Mbit/s logged 4. Ten minutes at 1 Gbit/s logged 2.
+We do not know why those few drop. On the slower links the neighbour asks for more than its share, so its writes wait for up to 45 and 76 s.
+
 At 32 Mbit/s it still fails: one draft for each disk takes longer than the second for which a draft is trusted.
 
 ## Cold scans starved destage
