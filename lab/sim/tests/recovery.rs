@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::recovery::{JournalSuperblock, Options};
-use tandem_protocol::{Action, ArrayOp, Command, Policy, Unproved};
+use tandem_protocol::{Action, ArrayOp, Command, DiskState, Policy, Unproved};
 use tandem_sim::{Afterlife, Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -386,6 +386,33 @@ fn a_guest_whose_attachment_a_recovery_has_forgotten_gets_errors_and_does_not_wa
     let write = world.ask(guest, Ask::Write(0..8));
     assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some());
     Ok(())
+}
+
+#[test]
+fn an_owner_without_a_ledger_says_that_it_waits_for_the_superblock() -> Verdict {
+    let (mut world, _, third) = scene(1)?;
+    for offset in JournalSuperblock::extent(&world.entry(DISK).spec).step_by(512) {
+        world.spoil_sector(DISK, offset / 512, Fault::UnwritableSectors(DISK));
+    }
+    world.inject(Fault::FlashDies(third));
+    world.command(third, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(30))?;
+    let report = world.disk_report(DISK)?.expect("the third host has claimed the disk");
+    assert_eq!(report.state, DiskState::Waiting, "{report:?}");
+    assert!(report.detail.is_some_and(|it| it.contains("ledger") && it.contains("superblock")));
+
+    world.lift(Fault::UnwritableSectors(DISK));
+    world.read_back(third, DISK)
+}
+
+/// The destination's ledger has the new epoch, so the superblock need not.
+#[test]
+fn a_handover_to_a_host_with_a_ledger_does_not_wait_for_the_array() -> Verdict {
+    let (mut world, _, third) = scene(1)?;
+    world.require(third, Command::PrepareMigration(DISK))?;
+    world.inject(Fault::ArrayDown);
+    world.require(third, Command::FinishMigration(DISK))?;
+    world.write(third, DISK, 0..8)
 }
 
 #[test]

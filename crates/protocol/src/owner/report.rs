@@ -94,6 +94,13 @@ impl Owner {
             );
             return (DiskState::Waiting, Some(why));
         }
+        let is_open = self.entry().log.opened == self.epoch;
+        if self.phase() == Phase::Opening && is_open && !self.is_opening_recorded() {
+            let why = "waiting for the array to take the journal's superblock, because this \
+                       host's ledger does not work";
+            let cause = detail.map(|it| format!(" ({it})")).unwrap_or_default();
+            return (DiskState::Waiting, Some(format!("{why}{cause}")));
+        }
         if self.phase() == Phase::Opening {
             return (DiskState::Recovering, detail);
         }
