@@ -168,6 +168,18 @@ fn a_volume_that_goes_back_in_time_stops_its_disk_until_it_is_put_right_or_accep
 }
 
 #[test]
+fn the_drain_of_a_detached_disk_says_that_it_waits_for_the_array() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8M")?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.run(&["disk", "detach", "vm", "--force"])?;
+    cluster.pause("array")?;
+    let refusal = cluster.refusal(&["disk", "drain", "vm", "--timeout", "4s"])?;
+    assert!(refusal.contains("array") && !refusal.contains("etcd"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn a_drain_does_not_vouch_for_a_detached_disks_volume_that_has_gone_back_in_time() -> Result<()> {
     let cluster = cluster()?;
     cluster.create_disk("vm", "8M")?;

@@ -37,6 +37,7 @@ impl Operator {
             return Ok(());
         }
         let array = self.array();
+        self.note("the array has not answered");
         let facts = self.ask_array(|| array.read_facts(spec)).await?;
         facts.superblock.check_stamp(spec, *stamp).map_err(Error::Unusable)
     }
