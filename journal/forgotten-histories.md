@@ -49,7 +49,7 @@ Eras from the wall clock would order even forgotten histories. They were not bui
 
 ## What the simulator now allows
 
-No write is forgiven for the first four.
+The first four forgive no write by themselves. The second recovery is judged like any other, so it may report a doubt, which is then accepted.
 
 - If a recovery's era or epochs are not above all that were used before, the operator runs `tandem recover` once more in the calm, and attaches again if a host has offered a later generation.
 - A guest may be refused by a daemon that a twin has displaced, or on a restored entry whose history a recovery had forgotten.
@@ -57,10 +57,19 @@ No write is forgiven for the first four.
 - One story waits for the watermark where it used to drain, because a drain now stamps a clean disk too.
 - A disk that was added again on a used volume may say `lost`, and its loss is then accepted.
 
+A second reading narrowed three of these, because the code under test could earn its own excuse. A recovery that reused an era or left out a disk was excused for having done so.
+
+- The second recovery, the second attach and the adding of a used volume all need a fault that can lose a ledger.
+- A disk that was added again may say `lost` only until it acknowledges a write. That used to last for the rest of the run.
+- The last takeovers are attended for dead flash only if two members of the write set have failed.
+
 ## What is left
 
 Each of these was seen once, in about 1,500,000 seeds of the scratch build.
 
 - Two histories of a restored entry can use the same log positions. After `--accept-loss`, a holder's records of the first can be taken for the second's, and one read then never finished.
+  A story brings this about at will: an owner that was cut off and replaced takes a new mirror on the restored entry, and writes more than the 4 MiB that a takeover skips. In 6 of 8 runs the attach or a read
+  then waited for a summary for ever. All 8 were served once the flash of that owner and its new mirror had been erased. A longer skip would only move the limit, and there are too few positions for one that no owner can cross.
+  The cure is for holders to void records by epoch as well as by position, and their maps of runs have no epochs.
 - Hosts with new flash on a restored entry reported `lost` before the recovery. That was not traced further.
 - A guest of a forgotten attachment waited until the disk was attached again at its host.

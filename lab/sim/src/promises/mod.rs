@@ -95,6 +95,9 @@ pub(crate) struct Promises {
     pub images: images::Images,
     /// The disks that have lost more than the promises cover, so that hosts may admit to a loss.
     pub loss_possible: BTreeSet<DiskId>,
+    /// The disks that were added again on a used volume, and have acknowledged no write since. They may
+    /// admit to a loss too, which can then only be of older writes.
+    pub added_again: BTreeSet<DiskId>,
     /// Flash that is gone, and that a disk was seen to do without, so that it may suffer another loss.
     pub written_off: BTreeSet<(DiskId, FlashId)>,
     /// When the array last failed to read each disk's journal. A record there may have no other copy.
@@ -123,6 +126,7 @@ impl Promises {
             ownership: ownership::Ownership::default(),
             images: images::Images::default(),
             loss_possible: BTreeSet::new(),
+            added_again: BTreeSet::new(),
             written_off: BTreeSet::new(),
             unreadable_journals: BTreeMap::new(),
             histories: histories.collect(),
@@ -237,6 +241,7 @@ impl Promises {
                 self.history(disk).acknowledge(id, sectors, ended).map_err(|why| {
                     Promise::OneOwner.broken(format!("#{} was acknowledged, {why}", id.0))
                 })?;
+                self.added_again.remove(&disk);
                 self.serves(disk, generation);
             }
             _ => {}
@@ -285,7 +290,7 @@ impl Promises {
         self.images.stored(old, new);
         self.sizes.insert(new.spec.id, self.largest_size(new.spec.id).max(new.spec.size_bytes));
         self.history(new.spec.id).grow(new.usable_bytes() / SECTOR_BYTES);
-        if let Some(owner) = new.owner.filter(|_| new.owner != old.owner) {
+        if let Some(owner) = new.owner.filter(|_| new.owner != old.owner || new.spec != old.spec) {
             self.protection.epoch_opened(Node::of(owner.host), &new.spec);
         }
         let (disk, Some(right), Some(owner)) = (new.spec.id, new.attachment, new.owner) else {
@@ -344,9 +349,13 @@ impl Promises {
         self.unreadable_journals.contains_key(&disk)
     }
 
+    pub fn may_have_lost(&self, disk: DiskId) -> bool {
+        self.loss_possible.contains(&disk) || self.added_again.contains(&disk)
+    }
+
     /// A host says that acknowledged data is gone.
     pub fn admits_loss(&self, disk: DiskId, how: fmt::Arguments) -> Verdict {
-        ensure!(self.loss_possible.contains(&disk), Promise::Protection, "{how}");
+        ensure!(self.may_have_lost(disk), Promise::Protection, "{how}");
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use fastrand::Rng;
 use nemesis::Nemesis;
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState, Entry};
+use tandem_protocol::{Command, DiskState, Entry, Identity};
 use tracing::info;
 use traffic::Traffic;
 
@@ -89,7 +89,7 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
     world.layout.nodes().for_each(|node| world.set_evacuating(node, false));
     world.run_for(rng.span(ms(1)..secs(2)))?;
     world.set_workload(None);
-    if world.registry.has_forgotten {
+    if world.registry.has_forgotten && world.may_have_lost_a_ledger() {
         recovery::after_forgotten_history(world, rng)?;
     }
     // A disk at rest needs the operator again if a dead daemon's compare-and-swap opens an epoch on
@@ -110,7 +110,7 @@ fn calm(world: &mut World, rng: &mut Rng) -> Verdict {
     if rng.one_in(8) {
         recovery::after_a_removal(world, rng)?;
         // A disk whose doubt was accepted may list flash that is gone, and its takeover asks again.
-        if !world.promises.loss_possible.is_empty() {
+        if world.disks().into_iter().any(|disk| world.promises.may_have_lost(disk)) {
             attend(world)?;
         }
         serve_every_disk(world, rng, single_failure)?;
@@ -133,9 +133,10 @@ fn attend(world: &mut World) -> Verdict {
 /// another has restarted. A takeover at that moment must wait for the operator. So may the first
 /// takeover of a detached disk whose loss was accepted.
 fn attend_takeover(world: &mut World, node: Node, disk: DiskId) -> Verdict {
-    let mut members = world.entry(disk).counted_members().iter();
-    let lists_lost_flash = members.any(|member| world.has_lost_flash(Node::of(member.host)));
-    if lists_lost_flash || world.promises.loss_possible.contains(&disk) {
+    let members = world.entry(disk).counted_members();
+    let is_lost = |member: &Identity| world.has_lost_flash(Node::of(member.host));
+    let failed = members.iter().filter(|it| is_lost(it) || !world.still_runs(**it)).count();
+    if (members.iter().any(is_lost) && failed > 1) || world.promises.may_have_lost(disk) {
         let id = world.command(node, Command::Attach { disk, force: true, accept_loss: false });
         world.run_until(secs(30), |world| Ok(id.is_some_and(|id| world.result(id).is_some())))?;
         do_as_asked(world, disk)?;
@@ -165,7 +166,8 @@ fn serve_every_disk(world: &mut World, rng: &mut Rng, single_failure: bool) -> V
         // A disk must serve again by itself only if its attachment was ever seen to work.
         // And a host never goes back to it from a later one that a recovery has forgotten.
         let right = world.entry(disk).attachment.filter(|right| right.host == node.id());
-        let right = right.filter(|_| world.last_offer(node, disk) <= world.entry(disk).generation);
+        let has_offered_later = world.last_offer(node, disk) > world.entry(disk).generation;
+        let right = right.filter(|_| !(has_offered_later && world.may_have_lost_a_ledger()));
         if !right.is_some_and(|right| world.promises.ownership.was_served(disk, right.generation)) {
             if !single_failure {
                 attend_takeover(world, node, disk)?;

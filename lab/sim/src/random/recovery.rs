@@ -10,10 +10,6 @@ use crate::dice::{Dice, ms, secs, us};
 use crate::promises::ensure;
 use crate::{Afterlife, Fault, Node, Promise, Verdict, World};
 
-/// How the names of the faults start that can leave a ledger missing or behind.
-const LOSE_LEDGERS: [&str; 6] =
-    ["Twin", "BadFlashSectors", "Wiped", "RolledBack", "Destroyed", "Flash"];
-
 /// More than a recovery of a simulated cluster takes.
 const MOST_STEPS: usize = 24;
 
@@ -101,7 +97,7 @@ fn may_be_real(world: &World, doubt: &Unproved) -> bool {
     // See docs/promises.md: a restored registry is believed until some host knows better.
     let has_forked =
         matches!(doubt, Unproved::TwoHistories(..)) && faults.contains_key("RegistryRestored");
-    has_forked || faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)))
+    has_forked || world.may_have_lost_a_ledger()
 }
 
 /// A recovery cannot know that a machine with foreign flash never had a ledger of ours. It may

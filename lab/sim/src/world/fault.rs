@@ -5,7 +5,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tandem_log::record::Kind;
 use tandem_log::{DiskId, Epoch};
-use tandem_protocol::{Action, Command};
+use tandem_protocol::{Action, Command, Identity};
 use tracing::info;
 
 use super::World;
@@ -211,6 +211,11 @@ impl World {
     /// Whether a host's flash is gone for good.
     pub(crate) fn has_lost_flash(&self, node: Node) -> bool {
         self.agenda.faults().any(|fault| fault.destroys_flash() == Some(node))
+    }
+
+    /// Whether this is the run that its host is in now.
+    pub(crate) fn still_runs(&self, identity: Identity) -> bool {
+        self.daemon(Node::of(identity.host)).is_some_and(|it| it.identity == identity)
     }
 
     fn restart(&mut self, node: Node) {

@@ -222,7 +222,7 @@ impl World {
         let refused = serving || matches!(result, Err(Refusal::DataLost(_)));
         ensure!(refused, Promise::Protection, "d{} is lost, yet attaching gave {result:?}", disk.0);
 
-        if self.promises.loss_possible.contains(&disk) {
+        if self.promises.may_have_lost(disk) {
             let now = self.promises.tick();
             self.promises.history(disk).forgive(now);
         }

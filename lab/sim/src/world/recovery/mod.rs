@@ -15,8 +15,12 @@ use self::site::{Site, Stop};
 use super::World;
 use super::driver::CLUSTER;
 use crate::dice::{Dice, ms, us};
-use crate::promises::{Promise, Verdict};
+use crate::promises::{Promise, Verdict, ensure};
 use crate::{Node, TIMEOUT};
+
+/// How the names of the faults start that can leave a ledger missing or behind.
+const LOSE_LEDGERS: [&str; 6] =
+    ["Twin", "BadFlashSectors", "Wiped", "RolledBack", "Destroyed", "Flash"];
 
 /// What came of one run of the command. It is `None` if the run was cut short.
 pub type RecoveryOutcome = Option<Result<Plan, Refused>>;
@@ -34,6 +38,11 @@ impl World {
         let is_unsettled =
             |disk: &DiskId| self.registry.stored(*disk).entry.is_none_or(|it| it.doubt.is_some());
         self.registry.is_damaged || self.array.volumes.keys().any(is_unsettled)
+    }
+
+    /// While every ledger is whole, a recovery has no excuse for forgetting anything.
+    pub(crate) fn may_have_lost_a_ledger(&self) -> bool {
+        self.totals.faults.keys().any(|fault| LOSE_LEDGERS.iter().any(|it| fault.starts_with(it)))
     }
 
     /// Runs the command once for each of `runs`, all at the same time. Each has its options, and the
@@ -89,7 +98,7 @@ impl World {
             let outcome = self.run_recoveries(&[(&options, usize::MAX)])?.remove(0);
             let outcome = outcome.expect("it was not cut short");
             match &outcome {
-                Ok(plan) if self.follow_advice(plan, &mut options) => {}
+                Ok(plan) if self.follow_advice(plan, &mut options)? => {}
                 Ok(plan) => {
                     let stopped = plan.disks.iter().filter(|it| it.remedy == Remedy::LeaveStopped);
                     let stopped: Vec<_> = stopped.collect();
@@ -121,7 +130,7 @@ impl World {
     }
 
     /// Returns whether the command must be run again.
-    fn follow_advice(&mut self, plan: &Plan, options: &mut Options) -> bool {
+    fn follow_advice(&mut self, plan: &Plan, options: &mut Options) -> Verdict<bool> {
         let is_lost = |host: &&HostId| self.has_lost_flash(Node::of(**host));
         options.gone.extend(plan.waiting_for.keys().filter(is_lost));
         if !plan.foreign.is_empty() && !plan.clusters.contains(&CLUSTER) {
@@ -132,24 +141,26 @@ impl World {
         let removed: Vec<_> = plan.disks.iter().filter(was_removed).map(|it| it.id).collect();
         options.discard.extend(removed.iter().filter(|_| plan.waiting_for.is_empty()));
         if self.registry.is_damaged || !plan.waiting_for.is_empty() || !removed.is_empty() {
-            return true;
+            return Ok(true);
         }
         let mut missing = self.disks();
         missing.retain(|disk| self.registry.stored(*disk).entry.is_none());
-        missing.iter().for_each(|disk| self.add_again(*disk));
-        !missing.is_empty()
+        missing.iter().try_for_each(|disk| self.add_again(*disk))?;
+        Ok(!missing.is_empty())
     }
 
     /// The operator adds a disk again if no ledger has it. A real one would get a new id, which no old
     /// guest or claim has. This one keeps its id, so it is detached and above the old counters instead,
     /// and no old write may land in its superblock.
-    fn add_again(&mut self, disk: DiskId) {
+    fn add_again(&mut self, disk: DiskId) -> Verdict {
         info!("operator: adds d{} again", disk.0);
-        let (now, volume) = (self.now(), self.array.volume(disk));
-        if volume.fence.epoch > Epoch(0) {
+        if self.array.volume(disk).fence.epoch > Epoch(0) {
+            let is_excused = self.may_have_lost_a_ledger();
+            ensure!(is_excused, Promise::Protection, "the recovery has left out d{}", disk.0);
             // `disk add` takes such a volume only from an operator who accepts a loss.
-            self.promises.loss_possible.insert(disk);
+            self.promises.added_again.insert(disk);
         }
+        let (now, volume) = (self.now(), self.array.volume(disk));
         volume.raise_fence(volume.fence.max(Token::ending(volume.fence.epoch, Era(0))), now);
         let (size_bytes, fence) = (volume.disk_sectors * SECTOR_BYTES, volume.fence);
         let Entry { spec, epoch, generation, .. } = self.entry(disk).clone();
@@ -165,5 +176,6 @@ impl World {
             ..Entry::new(spec)
         };
         self.registry.put(entry, &mut self.agenda);
+        Ok(())
     }
 }
