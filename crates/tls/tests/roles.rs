@@ -91,7 +91,7 @@ fn issuing_again_changes_nothing_until_an_address_is_added() {
 
 fn revoke(dir: &Path, name: &str) -> RevocationList {
     let mut authority = Authority::open(dir).unwrap();
-    authority.revoke(name.parse().unwrap()).unwrap();
+    authority.revoke(name.parse().unwrap(), &RevocationList::default()).unwrap();
     authority.revocations().clone()
 }
 
@@ -107,6 +107,34 @@ fn revoking_a_host_covers_every_key_that_it_has_had_and_not_its_next() {
     for (client, seen) in [(first, None), (second, None), (next, Some(host("h1")))] {
         assert_eq!(handshake(&client, Role::Array, &server), Ok(seen));
     }
+}
+
+#[test]
+fn a_folder_from_a_backup_revokes_the_key_that_a_host_has_been_given_since() {
+    let (dir, backup) = (tempdir().unwrap(), tempdir().unwrap());
+    credentials(dir.path(), host("h1"));
+    for file in ["ca.crt", "ca.key", "host-h1.crt", "host-h1.key"] {
+        fs::copy(dir.path().join(file), backup.path().join(file)).unwrap();
+    }
+    let published = revoke(dir.path(), "h1");
+    let h1 = credentials(dir.path(), host("h1"));
+
+    let mut restored = Authority::open(backup.path()).unwrap();
+    restored.revoke("h1".parse().unwrap(), &published).unwrap();
+    h1.learn(restored.revocations().clone());
+    assert!(h1.is_revoked());
+}
+
+#[test]
+fn an_authority_that_has_lost_its_certificate_keeps_its_key() {
+    let dir = tempdir().unwrap();
+    let (certificate, key) =
+        (credentials(dir.path(), Role::Admin).paths().ca, dir.path().join("ca.key"));
+    let before = fs::read(&key).unwrap();
+    fs::remove_file(&certificate).unwrap();
+    let outcome = Authority::open(dir.path());
+    assert!(matches!(outcome, Err(TlsError::File { path, .. }) if path == certificate));
+    assert_eq!(fs::read(&key).unwrap(), before);
 }
 
 #[test]

@@ -230,6 +230,23 @@ fn a_host_whose_key_alone_is_revoked_stops_and_comes_back_with_its_flash() -> Re
 }
 
 #[test]
+fn a_key_is_revoked_while_etcd_is_down_and_a_bundle_carries_that() -> Result<()> {
+    let cluster = cluster()?;
+    let _h1 = Machine::start(&cluster, "h1")?;
+    let thief = Thief::of(&cluster, Role::Host(host("h3")))?;
+    cluster.kill_together(&["etcd", "h3"])?;
+    assert!(cluster.refusal(&["certs", "revoke", "h3", "--timeout", "6s"])?.contains("etcd"));
+    assert!(thief.call_as("h3", "h1")?.is_some());
+    cluster.unpack_bundle("h1")?;
+    wait_until("h1 to refuse the key", || matches!(thief.call_as("h3", "h1"), Ok(None)))?;
+
+    cluster.start("etcd")?;
+    assert!(!thief.can_write_etcd()?);
+    cluster.run(&["certs", "revoke", "h3"])?;
+    thief.assert_powerless()
+}
+
+#[test]
 fn retiring_says_so_if_etcd_has_not_been_given_the_list() -> Result<()> {
     let cluster = cluster()?;
     let elsewhere = cluster.dir().join("elsewhere");

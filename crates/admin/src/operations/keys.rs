@@ -178,17 +178,19 @@ impl Operator {
     /// Returns the ports that could not be tried. Their machines learn of it from etcd.
     pub async fn revoke_key(&self, host: HostId) -> Result<Vec<Finding>> {
         self.client(host).await?;
+        // A thief can stop etcd. The list is made all the same, so that bundles can carry it.
+        let first = timeout(self.time_limit.get(), self.registry.revocations()).await;
+        let mut published = first.ok().and_then(|it| it.ok()).unwrap_or_default();
         loop {
-            let published = self.with_retries(|| self.registry.revocations()).await?;
             let list = {
                 let mut authority = self.config.authority()?;
-                authority.merge(&published.list)?;
-                authority.revoke(host)?;
+                authority.revoke(host, &published.list)?;
                 authority.revocations().clone()
             };
             if self.with_retries(|| self.registry.publish(&list, &published)).await? {
                 break;
             }
+            published = self.with_retries(|| self.registry.revocations()).await?;
         }
         let is_open = |flaw| flaw == Flaw::AdmitsRevokedKey;
         let findings = self.check_until_mended(SPREADING_TIME, is_open).await?.into_iter();

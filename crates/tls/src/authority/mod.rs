@@ -44,7 +44,8 @@ impl Authority {
             .and_then(|file| file.lock().map(|()| file))
             .map_err(|source| TlsError::Write { path: dir.to_owned(), source })?;
         let (cert_path, key_path) = (dir.join(CA_CERT), dir.join(CA_KEY));
-        if !cert_path.exists() {
+        // The list is made last. With one there, ca.crt has been lost, and ca.key must be kept.
+        if !cert_path.exists() && !RevocationList::path(dir).exists() {
             let signer = Signer::generate()?;
             write_pair((&key_path, signer.key_pem()), (&cert_path, &signer.certificate))?;
         } else if !key_path.exists() {
@@ -88,8 +89,15 @@ impl Authority {
     }
 
     /// Revokes every certificate that `host` has been given.
-    pub fn revoke(&mut self, host: HostId) -> Result<(), TlsError> {
-        if self.is_revoked(host) {
+    ///
+    /// This folder may have been restored from a backup, so it first takes in the `published` list,
+    /// if that is authentic. A revocation of `host` that is found only there may have been followed
+    /// by a new key, which is then the one to revoke.
+    pub fn revoke(&mut self, host: HostId, published: &RevocationList) -> Result<(), TlsError> {
+        let (is_repeat, is_authentic) =
+            (self.is_revoked(host), published.is_signed_by(&self.trusted));
+        self.add_to_list(published.serials.iter().filter(|_| is_authentic).cloned())?;
+        if is_repeat {
             return Ok(());
         }
         let role = Role::Host(host);
@@ -101,13 +109,6 @@ impl Authority {
     /// Whether the last certificate that `host` was given has been revoked.
     pub fn is_revoked(&self, host: HostId) -> bool {
         self.issued(Role::Host(host)).is_some_and(|it| self.revoked.contains(&it.serial))
-    }
-
-    /// Takes in a list that has come from elsewhere, if it is authentic. This folder may have been
-    /// restored from a backup.
-    pub fn merge(&mut self, list: &RevocationList) -> Result<(), TlsError> {
-        let is_authentic = list.is_signed_by(&self.trusted);
-        self.add_to_list(list.serials.iter().filter(|_| is_authentic).cloned())
     }
 
     /// The signed list.
