@@ -254,6 +254,9 @@ impl Config {
         if self.array.as_ref().is_some_and(|array| array.iops == 0) {
             return Err("array.iops is 0: give the array a budget".into());
         }
+        if self.tuning.repair_bytes_per_second == 0 {
+            return Err("tuning.repair_bytes_per_second is 0: repair cannot be turned off".into());
+        }
         if self.tuning.partners < 2 {
             return Err("tuning.partners is below 2: three copies need two partners".into());
         }

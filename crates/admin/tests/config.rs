@@ -50,6 +50,7 @@ fn each_mistake_is_named() {
         ("\"https://etcd.example.net:2379\"", "", "etcd.endpoints is empty"),
         ("flash_size = \"64M\"", "flash_sector_size = 1000", "512 or 4096"),
         ("flash_size = \"64M\"", "cores = [2, 3, 2]", "a core twice"),
+        ("[hosts.h1]", "[tuning]\nrepair_bytes_per_second = 0\n[hosts.h1]", "cannot be turned off"),
     ] {
         let message = load(&GOOD.replace(right, wrong)).unwrap_err().to_string();
         assert!(message.contains(hint) && message.contains("tandem.toml"), "{message}");

@@ -205,6 +205,7 @@ async fn start(node: Rc<Node>) {
 /// what waits on one.
 fn retune(node: &Rc<Node>, tuning: Tuning) {
     node.tuning.set(tuning);
+    node.shard.common().copy_pace.lock().start_afresh(node.now());
     node.fleet.borrow_mut().set_partner_count(tuning.partners);
     node.probe_unknown_peers();
     node.claims().iter().for_each(|owner| owner.retune(&tuning));

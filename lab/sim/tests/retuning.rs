@@ -66,3 +66,32 @@ fn a_scrub_that_is_turned_on_finds_rot() -> Verdict {
     assert!(damaged_after_a_minute(held())? > Some(0));
     Ok(())
 }
+
+#[test]
+fn a_repair_goes_on_once_a_rate_that_was_far_too_low_is_corrected() -> Verdict {
+    let corrected = Tuning { standbys: 0, ..held() };
+    let mut layout = Layout::plain(3);
+    // Destage must not end the exposure first.
+    layout.speeds.array_ops_per_second = 1;
+    layout.disks[0].spec.size_bytes = 16 << 20;
+    for host in &mut layout.hosts {
+        host.tuning = Tuning { repair_bytes_per_second: 10, ..corrected };
+        host.geometry.segments = 1024;
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(10))?;
+    (0..16).try_for_each(|at| world.write(OWNER, DISK, at * 2048..(at + 1) * 2048))?;
+    let mirror = world.census(DISK).into_values().flatten().find(|node| *node != OWNER);
+    world.inject(Fault::Destroyed(mirror.expect("the disk has a mirror")));
+    let mut exposed_after = |span, tuning| {
+        (0..3).for_each(|node| world.retune(Node(node), tuning));
+        world.run_for(span)?;
+        Verdict::Ok(world.disk_report(DISK)?.and_then(|it| Some(it.figures?.underprotected_bytes)))
+    };
+    assert!(
+        exposed_after(secs(20), Tuning { repair_bytes_per_second: 10, ..corrected })? > Some(0)
+    );
+    assert_eq!(exposed_after(secs(45), corrected)?, Some(0));
+    Ok(())
+}

@@ -40,6 +40,14 @@ pub struct CopyPace {
     taken: Pacer,
 }
 
+impl CopyPace {
+    /// What was owed at a rate that was far too low could take days to pay off.
+    pub fn start_afresh(&self, now: Time) {
+        self.lent.forgive_after(now);
+        self.taken.forgive_after(now);
+    }
+}
+
 impl Node {
     /// Accounts for a copy that this host takes in, and returns when it may take the next.
     pub fn pace_copy(&self, bytes: u64, needed: bool) -> Time {
