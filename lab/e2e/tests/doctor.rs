@@ -1,6 +1,7 @@
 //! `tandem doctor` finds faults that were planted on a host. `guests/libvirt.rs` has those of guests.
 
 use std::fs;
+use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
@@ -76,4 +77,52 @@ fn it_warns_against_a_restart_without_etcd_and_explains_the_wait_after_one() -> 
     expect(&cluster, "daemon", "failed", "Its guests wait, without errors")?;
     cluster.start("etcd")?;
     expect(&cluster, "daemon", "ok", "is serving")
+}
+
+/// Sets h1 up as the package and its bundle would, in a mount namespace, and then makes a mistake.
+/// Returns what is found wrong with its files.
+fn findings_after(cluster: &Cluster, mistake: &str) -> Result<Vec<String>> {
+    let script = format!(
+        "mount -t tmpfs -o mode=755 none /etc
+         mount -t tmpfs -o mode=755 none /mnt
+         printf 'root:x:0:0::/:\\ntandem:x:990:990::/:\\n' > /etc/passwd
+         printf 'root:x:0:\\ntandem:x:990:\\n' > /etc/group
+         mkdir /etc/tandem /mnt/flash /mnt/sockets
+         chown tandem /mnt/flash /mnt/sockets
+         cd /etc/tandem
+         tar -xf \"$1\"
+         {mistake}
+         exec \"$0\" doctor --json --config /etc/tandem/tandem.toml"
+    );
+    let mut unshare = Command::new("unshare");
+    unshare.args(["--mount", "sh", "-ec", &script, env!("CARGO_BIN_EXE_e2e-tandem")]);
+    let output = unshare.arg(cluster.dir().join("machines/h1.tar")).output()?;
+    ensure!(!output.stdout.is_empty(), "{output:?}");
+    let findings = serde_json::from_slice::<Value>(&output.stdout)?["findings"].take();
+    let found = findings.as_array().into_iter().flatten().filter_map(|it| it["found"].as_str());
+    let is_of_access = |it: &&str| it.starts_with("tandem cannot") || it.contains("owner's alone");
+    Ok(found.filter(is_of_access).map(str::to_owned).collect())
+}
+
+#[test]
+fn it_finds_files_that_the_service_cannot_use_and_a_key_that_others_can() -> Result<()> {
+    let cluster = cluster()?;
+    set(&cluster, "flash", "/mnt/flash/h1")?;
+    set(&cluster, "socket_dir", "/mnt/sockets")?;
+    cluster.unpack_bundle("h1")?;
+    assert_eq!(findings_after(&cluster, "")?, [""; 0]);
+    for (mistake, words) in [
+        ("chown root certs/host-h1.key", "cannot read /etc/tandem/certs/host-h1.key"),
+        ("chmod 640 certs/host-h1.key", "host-h1.key is not its owner's alone"),
+        ("chmod 600 certs/ca.crt", "cannot read /etc/tandem/certs/ca.crt"),
+        ("chmod 600 tandem.toml", "cannot read /etc/tandem/tandem.toml"),
+        ("chown root certs/revoked", "cannot write in /etc/tandem/certs/revoked"),
+        ("chown root /mnt/flash", "cannot write /mnt/flash"),
+        ("truncate -s 32M /mnt/flash/h1", "cannot write /mnt/flash/h1"),
+        ("chown root /mnt/sockets", "cannot write in /mnt/sockets"),
+    ] {
+        let found = findings_after(&cluster, mistake)?;
+        assert!(matches!(&found[..], [one] if one.contains(words)), "after {mistake}: {found:?}");
+    }
+    Ok(())
 }

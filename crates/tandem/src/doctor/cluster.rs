@@ -1,5 +1,6 @@
 //! The host's keys, its daemon, and its paths to etcd and to other hosts.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
@@ -7,7 +8,7 @@ use tandem_admin::api::HostClient;
 use tandem_admin::problems::{CERTIFICATE_NOTICE, Kind, count, some_of};
 use tandem_admin::settings::Reload;
 use tandem_admin::view::HostView;
-use tandem_tls::{Credentials, PemPaths, Role};
+use tandem_tls::{Credentials, PemPaths, RevocationList, Role};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
@@ -47,16 +48,36 @@ pub fn keys(subject: &Subject) -> Vec<Finding> {
         }
         Ok(left) => ok(format!("its certificate lasts another {} days", days(left))),
     }];
-    let key = credentials.paths().key;
-    if let Some(user) = subject.service_user().filter(|user| is_denied(user, "-r", &key)) {
-        let key = key.display();
-        findings.push(failed(format!("{user} cannot read {key}"), format!("chown {user} {key}")));
-    }
+    findings.extend(permissions(subject, credentials.paths()));
     let mighty = [PemPaths::new(&config.certs, Role::Admin).key, config.certs.join("ca.key")];
     findings.extend(mighty.iter().filter(|path| path.exists()).map(|path| {
         let found = format!("{} is here, and controls the whole cluster", path.display());
         warning(found, "keep it only where you administer from")
     }));
+    findings
+}
+
+/// The key must be secret, and the service must be able to use its files.
+fn permissions(subject: &Subject, PemPaths { ca, cert, key }: PemPaths) -> Vec<Finding> {
+    let mut findings = Vec::new();
+    if key.metadata().is_ok_and(|it| it.mode() & 0o077 != 0) {
+        // QEMU's account is in the service's group.
+        let found = format!("{} is not its owner's alone, and it opens every disk", key.display());
+        findings.push(warning(found, format!("chmod 600 {}", key.display())));
+    }
+    let Some(user) = subject.service_user() else { return findings };
+    let (list, again) =
+        (RevocationList::path(&subject.config.certs), "unpack the bundle again, as root");
+    for path in [&subject.config_path, &ca, &cert, &key, &list] {
+        if path.exists() && is_denied(user, "-r", path) {
+            findings.push(failed(format!("{user} cannot read {}", path.display()), again));
+        }
+    }
+    if let Some(folder) = list.parent().filter(|it| is_denied(user, "-w", it)) {
+        let harm = "so an etcd on this machine would go on admitting a key that is revoked";
+        findings
+            .push(failed(format!("{user} cannot write in {}, {harm}", folder.display()), again));
+    }
     findings
 }
 

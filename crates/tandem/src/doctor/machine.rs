@@ -99,12 +99,14 @@ pub fn flash(subject: &Subject) -> Vec<Finding> {
         let found = format!("its file system has only {} free", format_size(free_bytes));
         findings.push(failed(found, format!("make room, or lower hosts.{name}.flash_size")));
     }
-    if let Some(user) =
-        subject.service_user().filter(|it| path.exists() && is_denied(it, "-w", path))
+    // The daemon makes a file that is missing, and systemd may have yet to make its folder.
+    let written = path.ancestors().take(2).find(|it| it.exists());
+    if let Some((user, path)) =
+        subject.service_user().zip(written).filter(|(user, path)| is_denied(user, "-w", path))
     {
         let remedy =
             format!("make {user} its owner, for a device with a udev rule as in install.md");
-        findings.push(failed(format!("{user} cannot write it"), remedy));
+        findings.push(failed(format!("{user} cannot write {}", path.display()), remedy));
     }
     findings.extend(check_io_uring().err().map(|error| {
         let remedy =
