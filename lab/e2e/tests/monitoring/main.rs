@@ -52,13 +52,19 @@ fn on_a_loaded_cluster_every_query_of_the_dashboard_gives_numbers() -> Result<()
         })?;
     }
 
-    // A query with a fall-back gives a number even if it misspells a metric.
+    // A query with a fall-back gives a number even if it misspells a metric. Some series exist only
+    // while a host is down.
+    cluster.kill("h3")?;
     let text = dashboard.to_string() + &alerts()?;
     let names = text.split(|c: char| c != '_' && !c.is_alphanumeric());
     let declared = prometheus.declared_metrics()?;
     for metric in names.filter(|it| it.starts_with("tandem_")) {
-        let family = metric.trim_end_matches("_total").trim_end_matches("_bucket");
-        ensure!(declared.contains(&format!("\"{family}\"")), "no host has {metric}");
+        // A cause has a series only while it slows a disk, and an estimate once it can be made.
+        if metric == "tandem_disk_slow" || metric.contains("_time_to_") {
+            ensure!(declared.contains(&format!("\"{metric}\"")), "no host declares {metric}");
+        } else {
+            prometheus.wait_for(metric)?;
+        }
     }
     Ok(())
 }
