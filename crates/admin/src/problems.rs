@@ -48,6 +48,7 @@ pub enum Kind {
     EtcdUnreachable,
     DomainDown,
     HostDown,
+    EtcdMemberDown,
     HostStarting,
     FlashFailing,
     UnknownDisks,
@@ -149,6 +150,7 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::EtcdUnreachable => hosts("cannot use etcd"),
         Kind::DomainDown => domains_down(view),
         Kind::HostDown => hosts_down(view),
+        Kind::EtcdMemberDown => etcd_members_down(view),
         Kind::HostStarting => hosts("starting"),
         Kind::FlashFailing => hosts("with flash that no longer counts as a copy"),
         Kind::UnknownDisks => hosts("with records of disks that etcd lacks"),
@@ -310,6 +312,15 @@ fn hosts_down(view: &ClusterView) -> Option<Problem> {
         false => "down".into(),
     };
     of_hosts(view, Kind::HostDown, &what, is_hit)
+}
+
+fn etcd_members_down(view: &ClusterView) -> Option<Problem> {
+    let failing = &view.failing_etcd_members;
+    let summary = format!("etcd has a quorum, but lacks {}", count(failing.len(), "member"));
+    (!failing.is_empty() && view.etcd_trouble.is_none()).then(|| Problem {
+        examples: failing.iter().take(EXAMPLES).cloned().collect(),
+        ..Problem::new(Kind::EtcdMemberDown, summary)
+    })
 }
 
 fn caretakers(view: &ClusterView) -> Option<Problem> {

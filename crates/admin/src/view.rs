@@ -26,6 +26,9 @@ pub struct ClusterView {
     pub disks: Vec<DiskView>,
     /// Why etcd could not be read, if it could not.
     pub etcd_trouble: Option<String>,
+    /// Each member of etcd that was asked and did not serve, and why. The problems pass that on.
+    #[serde(skip)]
+    pub failing_etcd_members: Vec<String>,
     /// Why etcd takes no changes until `tandem recover` has run, if that is so.
     pub halted: Option<String>,
     /// What is wrong, by cause, the most severe first.

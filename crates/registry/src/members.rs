@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use etcd_client::Client;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use tandem_protocol::{Era, Revision};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -135,6 +136,17 @@ impl Registry {
         };
         let answer = timeout(CONNECT_TIMEOUT, asking).await;
         answer.unwrap_or_else(|_| Err(Error::timed_out())).map_err(|it| NoMember::at(address, it))
+    }
+
+    /// Each member that cannot serve a read within `patience`, and why. A lone member is not asked,
+    /// since any other call tells as much.
+    pub async fn failing_members(&self, patience: Duration) -> Vec<String> {
+        let members = self.addresses().iter().filter(|_| self.addresses().len() > 1);
+        let failures = members.map(async |address| {
+            let late = |_| Err(NoMember::at(address, Error::timed_out()));
+            timeout(patience, self.ask(address)).await.unwrap_or_else(late).err()
+        });
+        join_all(failures).await.into_iter().flatten().map(|it| it.message).collect()
     }
 
     /// Looks after a host's choice of member, for as long as this is polled. It leaves one that

@@ -26,7 +26,7 @@ pub struct Args {
 }
 
 pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
-    let view = look(global, async |operator| operator.status().await)?;
+    let view = look(global, async |operator| operator.status_with_members().await)?;
     global.print(&view, text)?;
     Ok(match view.problems.iter().map(|it| it.severity).max().filter(|_| args.check) {
         Some(Severity::Critical) => 2.into(),

@@ -64,6 +64,23 @@ fn a_rack_that_is_down_comes_first_in_status_and_the_lists_find_what_it_concerns
 }
 
 #[test]
+fn status_warns_of_a_member_of_etcd_that_is_silent_while_etcd_serves() -> Result<()> {
+    let cluster = hosts(2).up()?;
+    wait_for_check(&cluster, 0, "OK")?;
+    let silent = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let address = silent.local_addr()?.to_string();
+    cluster.edit_config(|config| {
+        let endpoints = config["etcd"]["endpoints"].as_array_mut();
+        endpoints.into_iter().for_each(|all| all.push(address.clone().into()));
+    })?;
+    let text = wait_for_check(&cluster, 1, "lacks 1 member [etcd-member-down]")?;
+    assert!(text.contains(&format!("{address}: timed out")), "{text}");
+    cluster.kill("etcd")?;
+    assert!(!wait_for_check(&cluster, 2, "[etcd-down]")?.contains("etcd-member-down"));
+    Ok(())
+}
+
+#[test]
 fn status_says_that_a_daemon_which_started_without_etcd_keeps_its_guests_waiting() -> Result<()> {
     let cluster = hosts(2).up()?;
     cluster.kill_together(&["etcd", "h1"])?;

@@ -77,7 +77,15 @@ impl Operator {
             }
         };
         disks.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(ClusterView { hosts, disks, etcd_trouble, halted, problems: Vec::new() }.with_problems())
+        let view = ClusterView { hosts, disks, etcd_trouble, halted, ..ClusterView::default() };
+        Ok(view.with_problems())
+    }
+
+    /// The same, and each member of etcd. That costs every member a handshake, and waits for the slowest.
+    pub async fn status_with_members(&self) -> Result<ClusterView> {
+        let members = self.registry.failing_members(self.time_limit.get());
+        let (view, failing_etcd_members) = tokio::join!(self.status(), members);
+        Ok(ClusterView { failing_etcd_members, ..view? }.with_problems())
     }
 
     /// One disk.
