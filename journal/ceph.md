@@ -35,6 +35,15 @@ So a miss takes two round trips, a write-through three, and destage one.
 A ban waits for the monitors, which commit about once a second. So a client that closes with every write answered says so in the fence, and a taker waits a
 quarter of a second for that. The destination also connects and opens the image while the migration is prepared, since that fences nobody.
 
+`make ceph` moves ten busy disks at the same moment, five times, and the first read at each destination is likely to miss. No client was blocklisted in any of these runs, which were
+made at a raised priority on an overloaded machine. The goal is 50 ms.
+
+| build | the longest wait in each round, ms |
+| --- | --- |
+| unoptimized | 39, 36, 43, 40, 35 |
+| unoptimized, with more other work | **57, 51**, 47, 43, **56** |
+| release, without link-time optimization | 24, 21, 35, 22, 30 |
+
 ## Entries that pile up
 
 An entry must outlast any pause of its client, so it lasts ten years, and every OSD map carries it. It may go once the client has ended and its
