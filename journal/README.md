@@ -44,7 +44,8 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [index-load.md](index-load.md): loading the index of 100 million records after a crash.
 - [resize.md](resize.md): moving the array journal when a disk grows, and why a change is a new epoch.
 - [checkpoints.md](checkpoints.md): holding a position in the log as an image, with no cost to a write.
-- [lazy-index.md](lazy-index.md): serving writes while the index loads, and why reads still wait for all of it.
+- [lazy-index.md](lazy-index.md): serving writes while the index loads.
+- [outlines.md](outlines.md): serving reads while it loads, and migrating before it has been copied.
 
 ## Around it
 

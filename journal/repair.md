@@ -71,3 +71,24 @@ from where room matters more.
 
 The last five rows are from one seed. The price is flash that is a little less even, as a busy host now mirrors more. The
 gain is least when logs are short: the handicap grows with the log, and the random part of the choice does not.
+
+## On busy hosts
+
+On real processes at peak, repair ran at 434 MB/s of the 500 allowed, and doubling the limit gave only 525. We guessed that the bulk thread had no more time. But each
+copy had one chunk on its way, and a chunk waits for guests at every thread that it passes. The lender now says where its next chunks end, and four are asked for at a time.
+
+We also let guests' jobs pass repair's in the bulk queue, for up to 1 ms (a93d038, last at 4238489). These are runs of `host-failover` in turn, with a limit of 1,000 MB/s.
+
+| | best second, MB/s | protected after, s | p99 during the repair, µs | p99 after it |
+| --- | --- | --- | --- | --- |
+| one chunk | 523, 528 | 4.8, 5.2 | 729, 1,391 | 766, 736 |
+| one chunk, guests first | 398, 428 | over 7 | 530, 588 | 825, 641 |
+| *on another machine:* | | | | |
+| **four chunks** | 884, 815, 855 | 3.1, 3.2, 3.1 | 375, 397, 436 | 373, 414, 427 |
+| four chunks, guests first | 417, 434, 466 | 5.0, 5.1, 5.0 | 759, 532, 443 | 760, 421, 755 |
+
+The priority halved the rate and bought nothing there, so it was removed. The tail during a repair is the tail after it: a trace finds the slowest writes in a busy disk's own bursts.
+
+**That may not hold on a busier host.** In `mirror-loss`, whose busiest host has 1.5 times the load, nine of 20 runs with four chunks had a write of over 25 ms, and the worst 67 ms. With one chunk,
+none of six had at this limit, and one of three at 500 MB/s (44 ms). Those were other machines and commits, and the slow runs were not traced. The next step is to compare limits of 500 and 1,000 MB/s, and the priority, in
+that scenario. With six hosts the priority gave a p99 of 875 µs against 1,665, in one run each.
