@@ -240,6 +240,10 @@ impl ArrayTimings {
         self.in_flight -= 1;
     }
 
+    pub fn has_been_idle_for(&self, now: Time, span: Duration) -> bool {
+        self.in_flight == 0 && now - self.silent_since >= span
+    }
+
     /// `login_error` is why the last login failed, if none has succeeded since.
     pub fn slowdown(
         &self,

@@ -390,3 +390,19 @@ fn an_error_from_the_array_is_timed_as_an_answer_and_a_lost_command_as_silence()
     }
     Ok(())
 }
+
+#[test]
+fn an_idle_disk_notices_that_the_array_is_gone_and_that_it_is_back() -> Verdict {
+    for fault in [Fault::ArrayDown, Fault::ArrayStalls(OWNER)] {
+        let mut world = attached(|_| {})?;
+        world.run_for(secs(100))?;
+        assert!(report(&mut world)?.slow.is_empty());
+        world.inject_for(fault, secs(70));
+        world.run_for(secs(65))?;
+        let causes: Vec<_> = report(&mut world)?.slow.iter().map(|it| it.cause).collect();
+        assert_eq!(causes, [Cause::ArrayUnreachable]);
+        world.run_for(secs(120))?;
+        assert!(report(&mut world)?.slow.is_empty());
+    }
+    Ok(())
+}

@@ -29,6 +29,8 @@ use crate::{Action, ArrayError, ArrayOp, Slowdown, Time, Token, Tuning, Volume};
 
 /// The array charges one operation for each of these that is started.
 pub const OPERATION_SECTORS: u64 = 128;
+/// A connection that has carried nothing for this long is tried.
+const IDLE_TIME: Duration = Duration::from_secs(30);
 
 pub fn operations(range: &Range<Sector>) -> u64 {
     range.sectors().div_ceil(OPERATION_SECTORS)
@@ -157,7 +159,8 @@ impl Owner {
                     self.prepare_connection().await;
                     self.follow_portals();
                     let since = self.node.now();
-                    array.changed.until(|| !array.fenced.get()).await;
+                    let broken = array.changed.until(|| !array.fenced.get());
+                    unless(broken, self.probe_while_idle()).await;
                     // A login that works proves little: the next command may break it again.
                     if self.node.now() - since >= backoff::LONGEST {
                         backoff = Backoff::default();
@@ -191,6 +194,16 @@ impl Owner {
             }
             self.back_off(&mut backoff).await;
             array.volume.replace(Arc::new(self.entry().spec.volume.clone()));
+        }
+    }
+
+    /// Otherwise nobody would learn that an idle disk's volume has gone until its guest needed it.
+    async fn probe_while_idle(&self) {
+        loop {
+            self.node.clock.sleep(IDLE_TIME).await;
+            if self.array.timings.borrow().has_been_idle_for(self.node.now(), IDLE_TIME) {
+                self.attempt(ArrayOp::Probe).await.ok();
+            }
         }
     }
 
