@@ -1,9 +1,9 @@
 //! One shard's thread. A small request goes from the guest's ring to the socket and the flash, and
 //! back, without leaving it.
 //!
-//! Each turn serves all small requests that are ready, then takes one step of a large request, and
-//! then perhaps some background work. A step takes a few microseconds, which is all that a small
-//! request ever waits for.
+//! Each turn serves all small requests that are ready. If there were none, it takes one step of a
+//! large request, and then perhaps some background work. A step takes a few microseconds, which is
+//! all that a small request ever waits for. In a lasting overload, every turn does all three.
 
 use std::io;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use crate::doorbell::Doorbell;
 use crate::flash::Flash;
 use crate::guests::Guests;
 use crate::handle::RegistryCall;
-use crate::pacing::{BackgroundShare, Poller};
+use crate::pacing::{BackgroundShare, Poller, Precedence};
 use crate::peers::{PeerEvent, Peers};
 use crate::trace::Work;
 
@@ -71,6 +71,14 @@ impl Outlets {
     const NONE: Self = Self { peers: false, guests: false, flash: false };
 }
 
+/// What a turn found of small requests.
+struct Served {
+    /// It did something for one.
+    any: bool,
+    /// More may be ready.
+    has_more: bool,
+}
+
 /// All that the shard is connected to.
 pub struct Wiring {
     pub poll: Poll,
@@ -95,6 +103,7 @@ pub struct EventLoop {
     guests: Guests,
     control: ControlChannel,
     poller: Poller,
+    precedence: Precedence,
     background: BackgroundShare,
     /// The host has had an event since it last worked, or said then that it had more to do.
     work_left: bool,
@@ -119,6 +128,7 @@ impl EventLoop {
             guests,
             control,
             poller: Poller::new(polling),
+            precedence: Precedence::default(),
             background: BackgroundShare::default(),
             work_left: true,
             rested: false,
@@ -132,10 +142,20 @@ impl EventLoop {
         let mut busy = true;
         while !self.control.is_stopped() {
             self.wait(busy)?;
-            busy = self.serve_small_requests();
-            let stepped = self.serve_large_requests();
-            self.guests.tracer.tried(Work::LargeRequests, stepped);
-            busy |= stepped;
+            let Served { any, has_more } = self.serve_small_requests();
+            busy = has_more | self.clear_the_way();
+            let now = clock::now();
+            // Timers do not wait for a turn: one of them sends a late record to a standby.
+            if self.host.deadline().is_some_and(|deadline| deadline <= now) {
+                self.work();
+                self.guests.tracer.did(Work::Background);
+            }
+            if self.precedence.ends_turn(now, any) {
+                self.background.pass(now);
+                busy = true;
+                continue;
+            }
+            busy |= self.serve_large_requests();
             busy |= self.do_background_work();
             busy |= !self.peers.is_idle();
         }
@@ -155,7 +175,10 @@ impl EventLoop {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => self.bell.reset(),
         }
-        self.guests.tracer.tried(Work::Asleep, timeout.is_none());
+        if timeout.is_none() {
+            self.precedence.rested(clock::now());
+            self.guests.tracer.did(Work::Asleep);
+        }
         for event in &self.events {
             match event.token() {
                 WAKE => {}
@@ -178,8 +201,8 @@ impl EventLoop {
         Ok(self.guests.frontends.prepare_to_sleep() && self.bell.prepare_to_sleep())
     }
 
-    /// Does all that small requests may be waiting for. Returns whether more may be ready.
-    fn serve_small_requests(&mut self) -> bool {
+    /// Does all that small requests may be waiting for.
+    fn serve_small_requests(&mut self) -> Served {
         self.peers.take_reports();
         self.peers.receive_fast();
         let any = self.take_completions();
@@ -188,12 +211,17 @@ impl EventLoop {
         self.serve_reads();
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, any);
-        let busy =
-            self.guests.poll(tell_of_guests(&mut self.host, &mut self.poller, &mut self.work_left));
+        let mut arrived = false;
+        let busy = self.guests.poll(|event| {
+            let now = clock::now();
+            self.poller.guest_is_active(now);
+            self.host.handle(now, event);
+            (self.work_left, arrived) = (true, true);
+        });
         self.serve_reads();
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
-        busy || has_more
+        Served { any: any || arrived, has_more: busy || has_more }
     }
 
     fn serve_reads(&mut self) {
@@ -204,24 +232,29 @@ impl EventLoop {
         }
     }
 
-    /// Takes one step of one large request. Returns whether there was one.
-    ///
-    /// Sending comes first, because a disk's small writes commit behind its large records.
-    fn serve_large_requests(&mut self) -> bool {
-        // Over NBD, small answers wait in the stream behind a large one, so that has every turn.
+    /// Takes a step of the bulk that small requests are queued behind, and hands out what other
+    /// threads can do. Returns whether there was a step.
+    fn clear_the_way(&mut self) -> bool {
+        // Over NBD, small answers wait in the stream behind a large one.
         let answered = self.guests.frontends.step();
         for copy in self.guests.frontends.take_jobs() {
             self.bulk.push(Job::Copy(copy), self.control.shard(), clock::now());
         }
-        if self.peers.send_once(Lane::Fast) {
-            return true;
-        }
+        // A disk's small writes commit behind its large records.
+        let stepped = self.peers.send_once(Lane::Fast) || answered;
+        self.guests.tracer.tried(Work::LargeRequests, stepped);
+        stepped
+    }
+
+    /// Takes one step of one large request. Returns whether there was one.
+    fn serve_large_requests(&mut self) -> bool {
         let stepped = (0..LARGE.len()).any(|_| {
             self.next_large = (self.next_large + 1) % LARGE.len();
             LARGE[self.next_large](self)
         });
         self.send_output(Outlets::NONE);
-        stepped || answered
+        self.guests.tracer.tried(Work::LargeRequests, stepped);
+        stepped
     }
 
     fn help_with_bulk(&mut self) -> bool {
@@ -341,11 +374,6 @@ impl EventLoop {
     fn do_background_work(&mut self) -> bool {
         let now = clock::now();
         self.rested = false;
-        // Timers do not wait for a turn: one of them sends a late record to a standby.
-        if self.host.deadline().is_some_and(|deadline| deadline <= now) {
-            self.work();
-            self.guests.tracer.did(Work::Background);
-        }
         let Some(slice) = self.background.slice(now, self.poller.quiet(now)) else { return false };
         let mut idle_kinds = 0;
         let mut any = false;
@@ -387,14 +415,5 @@ impl EventLoop {
         }
         self.host.set_probing(self.guests.tracer.is_on());
         true
-    }
-}
-
-fn tell_of_guests(host: &mut Host, poller: &mut Poller, work_left: &mut bool) -> impl FnMut(Event) {
-    |event| {
-        let now = clock::now();
-        poller.guest_is_active(now);
-        host.handle(now, event);
-        *work_left = true;
     }
 }

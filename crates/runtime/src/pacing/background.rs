@@ -42,6 +42,11 @@ impl BackgroundShare {
         self.collecting.then_some(earned)
     }
 
+    /// The turn has gone to small requests alone. That earns nothing, since `Precedence` bounds it.
+    pub fn pass(&mut self, now: Time) {
+        self.last_turn = now;
+    }
+
     /// The slice has ended. Time is not saved up while there is nothing to do.
     pub fn end_slice(&mut self, now: Time, has_more: bool) {
         let used = now - std::mem::replace(&mut self.last_turn, now);

@@ -2,7 +2,9 @@
 
 mod background;
 mod polling;
+mod precedence;
 pub mod scheduler;
 
 pub use self::background::BackgroundShare;
 pub use self::polling::Poller;
+pub use self::precedence::Precedence;
