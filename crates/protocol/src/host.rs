@@ -89,7 +89,7 @@ impl Host {
             }
             Event::Entry(stored) => {
                 if let Some(disk) = node.known_disk(stored.disk) {
-                    disk.observe(stored);
+                    disk.observe(*stored);
                 }
             }
             Event::Fleet(hosts) => {

@@ -41,7 +41,7 @@ fn run(flash: &mut [u8], cluster: ClusterId, entry: Option<Entry>) -> Option<Era
                     flash[offset as usize..][..data.len()].copy_from_slice(&data);
                     Event::FlashDone { op, result: Ok(Default::default()) }
                 }
-                Action::Watch(_) => Event::Entry(stored.clone()),
+                Action::Watch(_) => Event::Entry(stored.clone().into()),
                 Action::Registry { op, request: RegistryOp::Scan(_) } => {
                     let found = stored.entry.is_some().then(|| stored.clone());
                     Event::RegistryDone { op, reply: RegistryReply::Found(Vec::from_iter(found)) }

@@ -154,7 +154,7 @@ impl Pair {
                 work.run();
                 Event::Computed { op }
             }
-            Action::Watch(_) => Event::Entry(self.stored.clone()),
+            Action::Watch(_) => Event::Entry(self.stored.clone().into()),
             _ => return,
         };
         self.inboxes[index].push_back(event);
@@ -166,7 +166,7 @@ impl Pair {
             RegistryOp::CompareAndSwap { expected, entry } if expected == self.stored.revision => {
                 (self.stored.revision, self.stored.entry) =
                     (Revision(expected.0 + 1), Some(*entry));
-                self.inboxes[MIRROR].push_back(Event::Entry(self.stored.clone()));
+                self.inboxes[MIRROR].push_back(Event::Entry(self.stored.clone().into()));
                 RegistryReply::Swapped(self.stored.revision)
             }
             _ => RegistryReply::Current(self.stored.clone().into()),
@@ -243,7 +243,7 @@ fn a_mirror_that_is_sealed_while_it_writes_a_batch_acknowledges_none_of_it() {
     let mut claimed = pair.stored.clone();
     claimed.revision.0 += 1;
     claimed.entry.iter_mut().for_each(|entry| entry.epoch.0 += 1);
-    for event in [Event::Entry(claimed), written] {
+    for event in [Event::Entry(claimed.into()), written] {
         pair.inboxes[MIRROR].push_back(event);
         while pair.turn(MIRROR) {}
     }

@@ -80,7 +80,7 @@ fn answer(call: RegistryCall) -> Option<Event> {
             };
             Some(Event::RegistryDone { op, reply })
         }
-        RegistryCall::Watch(disk) => Some(Event::Entry(absent(disk))),
+        RegistryCall::Watch(disk) => Some(Event::Entry(absent(disk).into())),
         RegistryCall::Unwatch(_) => None,
     }
 }

@@ -104,7 +104,7 @@ pub enum Event {
     RegistryDone { op: OpId, reply: RegistryReply },
     /// A watched entry, at the start of the watch and after changes. It may be late or repeated,
     /// and may skip revisions, but the latest arrives in the end.
-    Entry(Stored),
+    Entry(Box<Stored>),
     /// Every host that the registry knows, this one included: at the start and after changes.
     Fleet(Vec<HostInfo>),
     /// The cluster that this host has joined, before anything else from the registry.
@@ -118,6 +118,8 @@ pub enum Event {
     /// Another shard of this host has returned [`Action::WakeShards`].
     ShardsChanged,
 }
+
+const _: () = assert!(size_of::<Event>() <= 256, "a small write moves several events by value");
 
 /// Which of a host's shards an event is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,8 +140,8 @@ impl Event {
         match self {
             Self::Guest(GuestRequest { disk, .. })
             | Self::Clients(Clients { disk, .. })
-            | Self::FormerExport { disk, .. }
-            | Self::Entry(Stored { disk, .. }) => with(*disk),
+            | Self::FormerExport { disk, .. } => with(*disk),
+            Self::Entry(stored) => with(stored.disk),
             Self::Message { message, .. } => {
                 message.shard(count).map_or(Recipient::Any, Recipient::Shard)
             }

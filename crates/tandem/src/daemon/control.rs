@@ -130,7 +130,7 @@ impl Control {
         let liveness =
             watchdog::while_turning(&data_path, async || self.registry.stay_live().await);
         let following = async {
-            let deliver = |stored| self.handle.deliver(Event::Entry(stored));
+            let deliver = |stored| self.handle.deliver(Event::Entry(Box::new(stored)));
             tokio::join!(
                 addresses.resolve_names(latest.subscribe()),
                 watchdog::supervise(async || self.handle.probe().await, &data_path, notify),

@@ -14,7 +14,6 @@ use crate::dice::{Dice, us};
 use crate::{Node, Speeds, Weather};
 
 /// Something that will happen.
-#[expect(clippy::large_enum_variant, reason = "most steps are the large variant")]
 pub(crate) enum Step {
     /// An event reaches a process, if that still runs.
     Deliver(Process, Event),

@@ -363,7 +363,7 @@ impl Registry {
                 let latest = Some(self.stored(disk).revision);
                 let stored = stored.map_or_else(|| self.stored(disk), |stored| *stored);
                 let skipped = Some(stored.revision) < latest && agenda.rng.bool();
-                return (!skipped).then_some((to, Event::Entry(stored)));
+                return (!skipped).then_some((to, Event::Entry(stored.into())));
             }
             RegistryStep::Fleet(to) => {
                 let known = self.hosts.iter().filter(|host| host.renewed.is_some());

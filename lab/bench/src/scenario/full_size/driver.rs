@@ -131,7 +131,7 @@ impl World {
                     Action::Registry { op, request } => {
                         tell(Event::RegistryDone { op, reply: self.at_registry(request) });
                     }
-                    Action::Watch(disk) => tell(Event::Entry(self.stored(disk))),
+                    Action::Watch(disk) => tell(Event::Entry(self.stored(disk).into())),
                     Action::WakeShards => machine.tell(now, Event::ShardsChanged),
                     other => report(other),
                 }
@@ -181,7 +181,7 @@ impl World {
                 {
                     return RegistryReply::Current(self.stored(disk).into());
                 }
-                let event = Event::Entry(self.stored(disk));
+                let event = Event::Entry(self.stored(disk).into());
                 self.machines.iter().for_each(|machine| machine.tell(self.now(), event.clone()));
                 RegistryReply::Swapped(revision)
             }
