@@ -47,22 +47,29 @@ fn chunks_of(blocks: &Range<u64>) -> Range<u64> {
 }
 
 impl Blocks {
-    /// Sets a block, and returns what it replaced.
-    pub fn insert(&mut self, block: u64, new: Version) -> Option<Version> {
-        let (chunk, slot) = (block / CHUNK_BLOCKS, block % CHUNK_BLOCKS);
-        let words = self.chunks.entry(chunk).or_default();
-        let at = position(words, chunk, block);
-        let word = word(block, new);
-        if let Some(old) = words.get_mut(at).filter(|old| **old >> Version::BITS == slot) {
-            return Some(version(std::mem::replace(old, word)));
+    /// Sets a range of blocks, and shows `replaced` each that was there.
+    pub fn insert(&mut self, blocks: Range<u64>, new: Version, mut replaced: impl FnMut(Version)) {
+        for chunk in chunks_of(&blocks) {
+            let here =
+                blocks.start.max(chunk * CHUNK_BLOCKS)..blocks.end.min((chunk + 1) * CHUNK_BLOCKS);
+            let words = self.chunks.entry(chunk).or_default();
+            let at = position(words, chunk, here.start);
+            let last_slot = (here.end - 1) % CHUNK_BLOCKS;
+            let old = words[at..].iter().take_while(|word| **word >> Version::BITS <= last_slot);
+            let old_count = old.inspect(|word| replaced(version(**word))).count();
+            let (len, count) = (words.len(), (here.end - here.start) as usize);
+            if count > old_count {
+                let capacity = words.capacity();
+                if len + count - old_count > capacity {
+                    // Doubling would waste a third of the memory on average.
+                    words.reserve_exact(count - old_count + len / 8 + 1);
+                    self.capacity_words += words.capacity() - capacity;
+                }
+                words.resize(len + count - old_count, 0);
+                words.copy_within(at + old_count..len, at + count);
+            }
+            words[at..].iter_mut().zip(here).for_each(|(slot, block)| *slot = word(block, new));
         }
-        if words.len() == words.capacity() {
-            // Doubling would waste a third of the memory on average.
-            words.reserve_exact(words.len() / 8 + 2);
-            self.capacity_words += words.capacity() - words.len();
-        }
-        words.insert(at, word);
-        None
     }
 
     /// Makes a new chunk from words in the order of their writing, and returns how many blocks it

@@ -183,33 +183,28 @@ impl Index {
             *sectors -= count;
             *dirty_sectors -= count * u64::from(old.is_dirty());
         };
-        let mut overlapped = false;
+        let whole = whole_blocks_of(&range);
+        // What is kept as blocks. The rest of the range becomes extents, which replace any old ones.
+        let middle = match version {
+            Some(version) if version.is_zero() || whole.is_empty() => range.end..range.end,
+            Some(_) => sectors_of(whole.clone()),
+            None => range.clone(),
+        };
+        let mut is_middle_clear = true;
         for (extent, old) in extents.overlapping(&range) {
             forget(extent.overlap(&range).map_or(0, |both| both.sectors()), *old);
-            overlapped = true;
+            is_middle_clear &= extent.overlap(&middle).is_none();
         }
-        if overlapped {
-            extents.remove(range.clone());
+        if !is_middle_clear {
+            extents.remove(middle.clone());
         }
-
-        let whole = whole_blocks_of(&range);
-        match version {
-            Some(version) if !version.is_zero() && !whole.is_empty() => {
-                let replaced = whole.clone().filter_map(|block| blocks.insert(block, version));
-                replaced.for_each(|old| forget(BLOCK_SECTORS, old));
-                let middle = sectors_of(whole);
-                for edge in [range.start..middle.start, middle.end..range.end] {
-                    if !edge.is_empty() {
-                        extents.insert(edge, version);
-                    }
-                }
-            }
-            _ => {
-                blocks.remove(whole, |old| forget(BLOCK_SECTORS, old));
-                extents.extend(version.map(|version| (range.clone(), version)));
-            }
+        match version.filter(|_| !middle.is_empty()) {
+            Some(version) => blocks.insert(whole, version, |old| forget(BLOCK_SECTORS, old)),
+            None => blocks.remove(whole, |old| forget(BLOCK_SECTORS, old)),
         }
         if let Some(version) = version {
+            let edges = [range.start..middle.start, middle.end..range.end];
+            extents.extend(edges.into_iter().filter(|it| !it.is_empty()).map(|it| (it, version)));
             *sectors += range.sectors();
             *dirty_sectors += range.sectors() * u64::from(version.is_dirty());
         }
