@@ -212,8 +212,7 @@ impl EventLoop {
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, any);
         let mut arrived = false;
-        let busy = self.guests.poll(|event| {
-            let now = clock::now();
+        let busy = self.guests.poll(|now, event| {
             self.poller.guest_is_active(now);
             self.host.handle(now, event);
             (self.work_left, arrived) = (true, true);
@@ -270,10 +269,11 @@ impl EventLoop {
 
     /// Tells the host what flash and peers have finished. Returns whether there was anything.
     fn take_completions(&mut self) -> bool {
-        let mut any = false;
+        // Every message that waits here has been received by now, so one reading serves for all.
+        let (now, mut any) = (clock::now(), false);
         self.flash.take_started().for_each(|op| self.host.flash_started(op));
-        while let Some((op, result)) = self.flash.next_done(clock::now()) {
-            self.tell(Event::FlashDone { op, result });
+        while let Some((op, result)) = self.flash.next_done(now) {
+            self.tell(now, Event::FlashDone { op, result });
             any = true;
         }
         while let Some(event) = self.peers.next_event() {
@@ -282,23 +282,23 @@ impl EventLoop {
                     self.guests.tracer.received(&message);
                     message.precompute();
                     if message.is_for_a_guest(lane) {
-                        self.poller.guest_is_active(clock::now());
+                        self.poller.guest_is_active(now);
                     }
                     // A peer with another number of shards cannot know which of ours has a disk.
                     let is_ours = self.control.is_for_this_shard(&message);
                     let event = Event::Message { from, message };
-                    if is_ours { self.tell(event) } else { self.control.forward(event) }
+                    if is_ours { self.tell(now, event) } else { self.control.forward(event) }
                 }
-                PeerEvent::Unreachable(host) => self.tell(Event::Unreachable(host)),
+                PeerEvent::Unreachable(host) => self.tell(now, Event::Unreachable(host)),
             }
             any = true;
         }
         any
     }
 
-    fn tell(&mut self, event: Event) {
-        // Read afresh for each event: the process may have been paused since the last.
-        self.host.handle(clock::now(), event);
+    /// `now` must have been read after the event arrived: the process may have been paused before.
+    fn tell(&mut self, now: Time, event: Event) {
+        self.host.handle(now, event);
         self.work_left = true;
     }
 
@@ -306,11 +306,12 @@ impl EventLoop {
     ///
     /// Each outlet in `outlets`, or that the host has just used, moves a bounded amount.
     fn send_output(&mut self, mut outlets: Outlets) {
+        let mut now = None;
         while let Some(action) = self.host.next_action() {
             outlets.peers |= matches!(action, Action::Send { lane: Lane::Fast, .. });
             outlets.guests |= matches!(action, Action::Answer { .. });
             outlets.flash |= matches!(action, Action::Flash { urgency: Urgency::Guest, .. });
-            self.route(action);
+            self.route(*now.get_or_insert_with(clock::now), action);
         }
         // An answer costs next to nothing. The mirror's copy has further to go than our own.
         if outlets.guests {
@@ -324,16 +325,16 @@ impl EventLoop {
         }
     }
 
-    fn route(&mut self, action: Action) {
+    fn route(&mut self, now: Time, action: Action) {
         match action {
-            Action::Answer { id, result } => self.guests.answer(id, result),
+            Action::Answer { id, result } => self.guests.answer(now, id, result),
             Action::Send { to, lane: Lane::Bulk, message } => {
-                self.bulk.push(Job::Send { to, message }, self.control.shard(), clock::now());
+                self.bulk.push(Job::Send { to, message }, self.control.shard(), now);
             }
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
                 if urgency != Urgency::Background {
-                    self.poller.guest_is_active(clock::now());
+                    self.poller.guest_is_active(now);
                 }
                 self.flash.enqueue(op, urgency, request);
             }
@@ -343,7 +344,7 @@ impl EventLoop {
                     work.run();
                     shards.deliver(Event::Computed { op });
                 }));
-                self.bulk.push(job, self.control.shard(), clock::now());
+                self.bulk.push(job, self.control.shard(), now);
             }
             Action::Export(export) => self.guests.export(export),
             Action::Withdraw(disk) => self.guests.withdraw(disk),
@@ -411,7 +412,7 @@ impl EventLoop {
             {
                 self.poller.guest_is_active(clock::now());
             }
-            self.tell(event);
+            self.tell(clock::now(), event);
         }
         self.host.set_probing(self.guests.tracer.is_on());
         true

@@ -52,8 +52,9 @@ impl Guests {
         self.frontends.withdraw_checkpoint(disk);
     }
 
-    /// Tells `take` of guests' comings, goings and requests. Returns whether the front ends are busy.
-    pub fn poll(&mut self, mut take: impl FnMut(Event)) -> bool {
+    /// Tells `take` of guests' comings, goings and requests, each with a time after it arrived. Returns
+    /// whether the front ends are busy.
+    pub fn poll(&mut self, mut take: impl FnMut(Time, Event)) -> bool {
         let now = clock::now();
         if let Some((export, _)) = self.unexported.values().find(|(_, retry)| *retry <= now) {
             self.export(export.clone());
@@ -65,23 +66,24 @@ impl Guests {
             self.tracer.found_nothing();
         }
         while let Some(clients) = self.frontends.next_client_count() {
-            take(Event::Clients(clients));
+            take(clock::now(), Event::Clients(clients));
         }
         self.pass_on_requests(now, take);
         busy
     }
 
-    fn pass_on_requests(&mut self, now: Time, mut take: impl FnMut(Event)) {
+    fn pass_on_requests(&mut self, looked: Time, mut take: impl FnMut(Time, Event)) {
+        let mut now = None;
         for request in self.requests.drain(..) {
-            self.stopwatch.start(&request, now);
+            self.stopwatch.start(&request, looked);
             self.tracer.submitting(&request, || self.frontends.first_seen(request.id));
-            take(Event::Guest(request));
+            take(*now.get_or_insert_with(clock::now), Event::Guest(request));
         }
     }
 
-    pub fn answer(&mut self, id: GuestId, result: Result<ReadData, GuestError>) {
+    pub fn answer(&mut self, now: Time, id: GuestId, result: Result<ReadData, GuestError>) {
         self.frontends.answer(id, result);
-        self.stopwatch.stop(id, clock::now());
+        self.stopwatch.stop(id, now);
         self.tracer.answering(id);
     }
 
