@@ -1,25 +1,27 @@
 //! How other threads get the event loop's attention, without a system call while it is awake.
 
+#[cfg(test)]
+mod interleavings;
+mod state;
+
 use std::io;
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::AtomicU8;
 use std::sync::{Arc, mpsc};
 
 use mio::{Registry, Token, Waker};
 
-const AWAKE: u8 = 0;
-const RUNG: u8 = 1;
-const ASLEEP: u8 = 2;
+use self::state::State;
 
 /// Shared by every channel into one loop.
 pub struct Doorbell {
-    state: AtomicU8,
+    state: State,
     waker: Waker,
 }
 
 impl Doorbell {
     /// Makes a bell that shows up in `registry` as `token`. The event needs no handling.
     pub fn new(registry: &Registry, token: Token) -> io::Result<Arc<Self>> {
-        Ok(Arc::new(Self { state: AtomicU8::new(AWAKE), waker: Waker::new(registry, token)? }))
+        Ok(Arc::new(Self { state: State::awake(), waker: Waker::new(registry, token)? }))
     }
 
     /// A channel that rings this bell. It has no bound of its own, so that a sender never
@@ -31,17 +33,17 @@ impl Doorbell {
 
     /// Whether the loop may sleep. If so, the next ring will wake it.
     pub fn prepare_to_sleep(&self) -> bool {
-        self.state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
+        self.state.prepare_to_sleep()
     }
 
     /// Forgets earlier rings. The loop must look at every channel before it next sleeps.
     pub fn reset(&self) {
-        self.state.swap(AWAKE, Ordering::AcqRel);
+        self.state.reset();
     }
 
     /// Makes the loop take another turn.
     pub fn ring(&self) {
-        if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
+        if self.state.ring() {
             self.waker.wake().expect("an eventfd that we own can be written");
         }
     }
