@@ -31,6 +31,8 @@ pub const FIRST_PEER: Token = Token(1 << 30);
 
 /// Setting a timer, sleeping and waking use more of the core than spinning for this long does.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
+/// Large requests take steps for this long in a turn. Many steps cost less than the turn around them.
+const LARGE_SLICE: Duration = Duration::from_micros(8);
 /// How many steps of guests' reads are taken at a time.
 const GUEST_STEPS: usize = 8;
 /// How many messages from other threads are taken at a time.
@@ -155,7 +157,7 @@ impl EventLoop {
                 busy = true;
                 continue;
             }
-            busy |= self.serve_large_requests();
+            busy |= self.serve_large_requests(now);
             busy |= self.do_background_work();
             busy |= !self.peers.is_idle();
         }
@@ -245,8 +247,14 @@ impl EventLoop {
         stepped
     }
 
-    /// Takes one step of one large request. Returns whether there was one.
-    fn serve_large_requests(&mut self) -> bool {
+    /// Gives large requests a slice that began at `began`. Returns whether they had any work.
+    fn serve_large_requests(&mut self, began: Time) -> bool {
+        let any = self.step_large_request();
+        while any && clock::now() < began + LARGE_SLICE && self.step_large_request() {}
+        any
+    }
+
+    fn step_large_request(&mut self) -> bool {
         let stepped = (0..LARGE.len()).any(|_| {
             self.next_large = (self.next_large + 1) % LARGE.len();
             LARGE[self.next_large](self)
