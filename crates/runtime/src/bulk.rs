@@ -82,11 +82,6 @@ impl BulkQueue {
         result
     }
 
-    /// Whether there is a bulk thread, and no job has waited long for it.
-    pub fn keeps_up(&self, now: Time) -> bool {
-        self.bulk_thread.is_some() && self.oldest.0.load(Relaxed).saturating_add(20_000) > now.0
-    }
-
     /// Queues a job. The shard does not sleep beyond [`Self::help_due`], so no job is ever left.
     pub fn push(&self, job: Job, from_shard: usize, now: Time) {
         self.insert(Waiting { job, since: now, from_shard, has_begun: false });
@@ -128,19 +123,7 @@ impl BulkQueue {
         if peers.send_once(Lane::Bulk) {
             return true;
         }
-        // Small records that wait together leave in one send.
-        let (mut bytes, mut any) = (0, false);
-        loop {
-            let before = bytes;
-            any |= may_take
-                && self.take_step(|to, message| {
-                    bytes += message.size_hint();
-                    peers.enqueue(to, Lane::Bulk, message)
-                });
-            if bytes == before || bytes > 48 << 10 {
-                return any;
-            }
-        }
+        may_take && self.take_step(|to, message| peers.enqueue(to, Lane::Bulk, message))
     }
 
     /// Takes one step of the oldest job, if there is one.

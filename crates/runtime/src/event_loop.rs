@@ -33,8 +33,6 @@ pub const FIRST_PEER: Token = Token(1 << 30);
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 /// Large requests take steps for this long in a turn. Many steps cost less than the turn around them.
 const LARGE_SLICE: Duration = Duration::from_micros(8);
-/// A turn that finds this many new requests leaves the sending of their records to the bulk thread.
-const BACKLOG_REQUESTS: u64 = 3;
 /// How many steps of guests' reads are taken at a time.
 const GUEST_STEPS: usize = 8;
 /// How many messages from other threads are taken at a time.
@@ -115,7 +113,6 @@ pub struct EventLoop {
     rested: bool,
     next_background: usize,
     next_large: usize,
-    is_backlogged: bool,
 }
 
 impl EventLoop {
@@ -139,7 +136,6 @@ impl EventLoop {
             rested: false,
             next_background: 0,
             next_large: 0,
-            is_backlogged: false,
         }
     }
 
@@ -217,18 +213,16 @@ impl EventLoop {
         self.serve_reads();
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, any);
-        let mut arrived = 0;
+        let mut arrived = false;
         let busy = self.guests.poll(|now, event| {
             self.poller.guest_is_active(now);
             self.host.handle(now, event);
-            (self.work_left, arrived) = (true, arrived + 1);
+            (self.work_left, arrived) = (true, true);
         });
         self.serve_reads();
-        self.is_backlogged = arrived >= BACKLOG_REQUESTS;
         self.send_output(Outlets::ALL);
-        self.is_backlogged = false;
         self.guests.tracer.tried(Work::SmallRequests, busy);
-        Served { any: any || arrived > 0, has_more: busy || has_more }
+        Served { any: any || arrived, has_more: busy || has_more }
     }
 
     fn serve_reads(&mut self) {
@@ -343,14 +337,6 @@ impl EventLoop {
         match action {
             Action::Answer { id, result } => self.guests.answer(now, id, result),
             Action::Send { to, lane: Lane::Bulk, message } => {
-                self.bulk.push(Job::Send { to, message }, self.control.shard(), now);
-            }
-            Action::Send { to, message, .. }
-                if self.is_backlogged
-                    && message.size_hint() > 4096
-                    && message.appends_to().is_some()
-                    && self.bulk.keeps_up(now) =>
-            {
                 self.bulk.push(Job::Send { to, message }, self.control.shard(), now);
             }
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
