@@ -14,6 +14,10 @@ use crate::limits::{DRAFT_KEPT_FOR, MAX_DRAFT_BYTES_KEPT};
 use crate::message::DraftId;
 use crate::rules::{Rule, holds};
 
+/// The owner numbers its drafts in order, but their records may take different paths. A draft that is
+/// further behind than this has been given up.
+const MAX_OVERTAKING_DRAFTS: u64 = 16;
+
 /// Oldest first.
 #[derive(Default)]
 pub struct Drafts(VecDeque<Kept>);
@@ -23,6 +27,8 @@ struct Kept {
     name: (Epoch, DraftId),
     draft: Draft,
     since: Time,
+    /// How much of it no record has been asked of.
+    unused_bytes: u64,
 }
 
 /// Why a draft gave no record.
@@ -37,25 +43,28 @@ pub enum NoRecord {
 impl Drafts {
     /// Keeps a sound draft, at the cost of the oldest if there are too many.
     pub fn keep(&mut self, epoch: Epoch, id: DraftId, draft: Draft, now: Time) {
-        self.0.push_back(Kept { name: (epoch, id), draft, since: now });
+        let unused_bytes = draft.range().bytes();
+        self.0.push_back(Kept { name: (epoch, id), draft, since: now, unused_bytes });
         while self.0.iter().map(|it| it.draft.range().bytes()).sum::<u64>() > MAX_DRAFT_BYTES_KEPT {
             self.0.pop_front();
         }
     }
 
     /// Makes the record that the owner has made of its own copy of a draft, whose header came out
-    /// with `checksum`. The owner numbers its drafts in order, so earlier ones are of no more use.
+    /// with `checksum`.
     pub fn record(
         &mut self,
         id: DraftId,
         header: Header,
         checksum: u32,
     ) -> Result<Record, NoRecord> {
-        let (name, end) = ((header.epoch, id), header.meta.range.end);
-        let kept = self.0.iter().find(|kept| kept.name == name).ok_or(NoRecord::Unknown)?;
+        let name = (header.epoch, id);
+        let kept = self.0.iter_mut().find(|kept| kept.name == name).ok_or(NoRecord::Unknown)?;
+        kept.unused_bytes = kept.unused_bytes.saturating_sub(header.meta.range.bytes());
         let is_same = |it: &Record| it.checksum() == checksum || !holds(Rule::DraftMatchesRecord);
         let record = kept.draft.record(header).filter(is_same).ok_or(NoRecord::Differs);
-        self.0.retain(|it| it.name > name || (it.name == name && it.draft.range().end > end));
+        let oldest = (name.0, DraftId(id.0.saturating_sub(MAX_OVERTAKING_DRAFTS)));
+        self.0.retain(|it| it.name >= oldest && it.unused_bytes > 0);
         record
     }
 
@@ -96,14 +105,17 @@ mod tests {
     }
 
     #[test]
-    fn a_draft_goes_with_its_last_record_or_a_later_drafts_first_or_with_age() {
-        let mut drafts = Drafts::default();
-        (0..4).for_each(|id| drafts.keep(Epoch(1), DraftId(id), draft(1), Time(id)));
+    fn a_draft_goes_once_all_its_records_have_come_in_any_order_or_when_it_is_far_behind_or_old() {
+        let (mut drafts, late) = (Drafts::default(), 1 + MAX_OVERTAKING_DRAFTS);
+        [0, 1, 2, late]
+            .into_iter()
+            .for_each(|id| drafts.keep(Epoch(1), DraftId(id), draft(1), Time(id)));
         let ids = |drafts: &Drafts| drafts.0.iter().map(|it| it.name.1.0).collect::<Vec<_>>();
-        assert_eq!((ask(&mut drafts, (1, 1), 0, 1), ids(&drafts)), (None, vec![1, 2, 3]));
-        assert_eq!((ask(&mut drafts, (1, 1), 3, 1), ids(&drafts)), (None, vec![2, 3]));
+        assert_eq!((ask(&mut drafts, (1, late), 0, 1), ids(&drafts)), (None, vec![1, 2, late]));
+        assert_eq!([3, 0, 2, 1].map(|place| ask(&mut drafts, (1, 1), place, 1)), [None; 4]);
+        assert_eq!(ids(&drafts), [2, late]);
         drafts.expire(Time(2) + DRAFT_KEPT_FOR);
-        assert_eq!(ids(&drafts), [3]);
+        assert_eq!(ids(&drafts), [late]);
     }
 
     #[test]
