@@ -8,6 +8,7 @@ use tandem_protocol::{ArrayOp, CommandId, Event, Message, OpId, Outcome, Refusal
 
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
+use crate::relief::Records;
 
 /// An action that another thread carries out.
 pub enum DeferredCall {
@@ -64,6 +65,10 @@ impl ControlChannel {
     /// Passes an event on to the shard that it is for.
     pub fn forward(&self, event: Event) {
         self.services.shards.deliver(event);
+    }
+
+    pub fn ask_to_send(&self, sibling: usize, records: Records) {
+        self.services.shards.ask_to_send(sibling, records);
     }
 
     pub fn defer(&mut self, call: impl Into<DeferredCall>) {
@@ -125,6 +130,7 @@ impl ControlChannel {
                 self.services.array.share_thread(async move { reply.send(()).unwrap_or_default() });
                 None
             }
+            ControlMessage::Send(_) => unreachable!("the loop gives these to its links"),
             ControlMessage::Stop => {
                 self.stopped = true;
                 None

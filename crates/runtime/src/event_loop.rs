@@ -19,9 +19,10 @@ use crate::control_channel::{ControlChannel, DeferredCall};
 use crate::doorbell::Doorbell;
 use crate::flash::Flash;
 use crate::guests::Guests;
-use crate::handle::RegistryCall;
+use crate::handle::{ControlMessage, RegistryCall};
 use crate::pacing::{BackgroundShare, Poller, Precedence};
 use crate::peers::{PeerEvent, Peers};
+use crate::relief::Relief;
 use crate::trace::Work;
 
 /// For whatever only has to end a sleep.
@@ -89,6 +90,7 @@ pub struct Wiring {
     pub flash: Flash,
     pub peers: Peers<Message>,
     pub bulk: Arc<BulkQueue>,
+    pub relief: Relief,
     pub guests: Guests,
     pub control: ControlChannel,
 }
@@ -102,6 +104,7 @@ pub struct EventLoop {
     flash: Flash,
     peers: Peers<Message>,
     bulk: Arc<BulkQueue>,
+    relief: Relief,
     guests: Guests,
     control: ControlChannel,
     poller: Poller,
@@ -117,7 +120,7 @@ pub struct EventLoop {
 
 impl EventLoop {
     pub fn new(host: Host, wiring: Wiring, polling: Polling) -> Self {
-        let Wiring { poll, alarm, bell, flash, peers, bulk, guests, control } = wiring;
+        let Wiring { poll, alarm, bell, flash, peers, bulk, relief, guests, control } = wiring;
         Self {
             host,
             poll,
@@ -127,6 +130,7 @@ impl EventLoop {
             flash,
             peers,
             bulk,
+            relief,
             guests,
             control,
             poller: Poller::new(polling),
@@ -213,16 +217,20 @@ impl EventLoop {
         self.serve_reads();
         self.send_output(Outlets::NONE);
         self.guests.tracer.tried(Work::SmallRequests, any);
-        let mut arrived = false;
+        let mut arrived = None;
         let busy = self.guests.poll(|now, event| {
             self.poller.guest_is_active(now);
             self.host.handle(now, event);
-            (self.work_left, arrived) = (true, true);
+            self.work_left = true;
+            arrived.get_or_insert((0, now)).0 += 1;
         });
+        if let Some((requests, now)) = arrived {
+            self.relief.found(requests, now);
+        }
         self.serve_reads();
         self.send_output(Outlets::ALL);
         self.guests.tracer.tried(Work::SmallRequests, busy);
-        Served { any: any || arrived, has_more: busy || has_more }
+        Served { any: any || arrived.is_some(), has_more: busy || has_more }
     }
 
     fn serve_reads(&mut self) {
@@ -321,6 +329,9 @@ impl EventLoop {
             outlets.flash |= matches!(action, Action::Flash { urgency: Urgency::Guest, .. });
             self.route(*now.get_or_insert_with(clock::now), action);
         }
+        if let Some((sibling, records)) = self.relief.take() {
+            self.control.ask_to_send(sibling, records);
+        }
         // An answer costs next to nothing. The mirror's copy has further to go than our own.
         if outlets.guests {
             self.guests.flush();
@@ -338,6 +349,9 @@ impl EventLoop {
             Action::Answer { id, result } => self.guests.answer(now, id, result),
             Action::Send { to, lane: Lane::Bulk, message } => {
                 self.bulk.push(Job::Send { to, message }, self.control.shard(), now);
+            }
+            Action::Send { to, message, .. } if self.relief.is_for_sibling(&message, now) => {
+                self.relief.hold(to, message);
             }
             Action::Send { to, lane, message } => self.peers.enqueue(to, lane, message),
             Action::Flash { op, urgency, request } => {
@@ -415,7 +429,10 @@ impl EventLoop {
 
     fn take_control_message(&mut self) -> bool {
         let Some(message) = self.control.next_message() else { return false };
-        if let Some(event) = self.control.open(message, &mut self.guests) {
+        if let ControlMessage::Send(records) = message {
+            self.poller.guest_is_active(clock::now());
+            records.into_iter().for_each(|(to, record)| self.peers.enqueue(to, Lane::Fast, record));
+        } else if let Some(event) = self.control.open(message, &mut self.guests) {
             if matches!(&event, Event::Message { message, .. } if message.is_for_a_guest(Lane::Bulk))
             {
                 self.poller.guest_is_active(clock::now());

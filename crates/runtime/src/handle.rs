@@ -11,6 +11,7 @@ use tandem_protocol::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use crate::peers::Addresses;
+use crate::relief::Records;
 use crate::trace::{Summary, TraceId};
 use crate::{Latencies, doorbell};
 
@@ -41,7 +42,13 @@ pub(crate) type Reply = oneshot::Sender<Result<Outcome, Refusal>>;
 #[allow(clippy::large_enum_variant, reason = "nearly all of them are events")]
 pub(crate) enum ControlMessage {
     Event(Event),
-    Command { id: CommandId, command: Command, reply: Reply },
+    /// From a sibling that is behind. Its disks' send windows bound these.
+    Send(Records),
+    Command {
+        id: CommandId,
+        command: Command,
+        reply: Reply,
+    },
     Abandon(CommandId),
     Latencies(oneshot::Sender<Latencies>),
     StartTrace(TraceId),
@@ -76,6 +83,10 @@ impl Handle {
 
     pub(crate) fn count(&self) -> usize {
         self.shards.len()
+    }
+
+    pub(crate) fn ask_to_send(&self, shard: usize, records: Records) {
+        self.shards[shard].send(ControlMessage::Send(records));
     }
 
     pub(crate) fn wake_all_but(&self, shard: usize) {

@@ -19,6 +19,7 @@ pub mod inspect;
 mod latency;
 mod pacing;
 mod peers;
+mod relief;
 mod runtime;
 mod settings;
 pub mod trace;

@@ -29,6 +29,7 @@ use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall};
 use crate::pacing::scheduler;
 use crate::peers::{self, Addresses, Endpoint, Local, Peers};
+use crate::relief::Backlogs;
 
 /// The buffers that a thread's first burst of requests needs, as lengths and counts.
 const PREFAULTED: [(usize, usize); 3] = [(4 << 10, 256), (32 << 10, 32), (128 << 10, 8)];
@@ -172,7 +173,8 @@ impl Runtime {
             directory.set_relay(relay);
         }
 
-        let common = &Common { settings, config, drive, directory, services, bulk: bulk.into() };
+        let (bulk, backlogs) = (bulk.into(), Backlogs::new(count));
+        let common = &Common { settings, config, drive, directory, services, bulk, backlogs };
         let mut shards = Shard::split(count).into_iter().zip(inboxes).zip(endpoints);
         let ((first, inbox), endpoint) = shards.next().expect("there is a shard");
         std::thread::scope(|scope| {
@@ -219,6 +221,7 @@ struct Common {
     directory: SocketDirectory,
     services: Services,
     bulk: Arc<BulkQueue>,
+    backlogs: Backlogs,
 }
 
 impl Common {
@@ -259,6 +262,7 @@ impl Common {
             host.handle(clock::now(), Event::FormerExport { disk, generation });
         }
         let wiring = Wiring {
+            relief: self.backlogs.relief_for(index),
             alarm: Alarm::new(poll.registry(), WAKE)?,
             flash: Flash::new(device, self.settings.flash.latency),
             peers: Peers::new(endpoint, (tokens()?, FIRST_PEER), &bell),
