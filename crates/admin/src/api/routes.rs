@@ -159,6 +159,7 @@ async fn trace(
     let busy = "too many traces of this host are running: try again when one has ended";
     let trace = daemon.handle.trace().ok_or_else(|| Problem::new(ProblemCode::Conflict, busy))?;
     let span = Duration::from_millis(milliseconds).min(LONGEST_TRACE);
+    tracing::info!(?span, "an operator traces writes");
     sleep(span).await;
     let summary = daemon.ask(trace.finish()).await?.unwrap_or_default();
     Ok(Json(TraceReport::new(daemon.host, span, &summary, &daemon.status().await?.report)))
