@@ -103,7 +103,7 @@ impl Array {
             images: disks
                 .iter()
                 .filter(|it| it.is_on_ceph)
-                .map(|it| (it.spec.id, Image::default()))
+                .map(|it| (it.spec.id, Image::new(&it.spec)))
                 .collect(),
             names: disks.iter().map(|disk| (disk.spec.volume.uri.clone(), disk.spec.id)).collect(),
             connections: BTreeMap::new(),
@@ -283,11 +283,7 @@ impl Array {
             self.volume(disk).raise_fence(fence, agenda.now);
             return Ok(result.map(|result| result.map(|()| Bytes::new())));
         }
-        if !image.admits(
-            token,
-            offset / SECTOR_BYTES..(offset + len) / SECTOR_BYTES,
-            self.volumes[&disk].disk_sectors,
-        ) {
+        if !image.admits(token, offset / SECTOR_BYTES..(offset + len) / SECTOR_BYTES) {
             return Ok(Some(Err(ArrayError::Fenced)));
         }
         let result = self.apply(request, agenda.now, agenda, promises)?;

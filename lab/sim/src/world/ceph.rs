@@ -12,7 +12,8 @@ use std::task::{Context, Poll, Waker};
 
 use fastrand::Rng;
 use tandem_array::rbd_fence::{self, ClientId, Cluster, Loss, Record};
-use tandem_protocol::{ArrayError, ArrayOp, Time, Token};
+use tandem_log::SECTOR_BYTES;
+use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, Time, Token};
 
 use crate::dice::{Dice, ms, secs};
 
@@ -20,8 +21,9 @@ use crate::dice::{Dice, ms, secs};
 const OSDS: usize = 4;
 const OBJECT_SECTORS: u64 = 64;
 
-#[derive(Default)]
 pub(crate) struct Image {
+    /// The disk's size before any growth. No sector ever moves from one OSD to another.
+    first_sectors: u64,
     shared: Rc<RefCell<Shared>>,
     clients: BTreeMap<Token, Client>,
 }
@@ -69,6 +71,11 @@ fn poll<T>(future: Pin<&mut (impl Future<Output = T> + ?Sized)>) -> Poll<T> {
 }
 
 impl Image {
+    pub fn new(spec: &DiskSpec) -> Self {
+        let (shared, clients) = Default::default();
+        Self { first_sectors: spec.size_bytes / SECTOR_BYTES, shared, clients }
+    }
+
     /// The token in its record.
     pub fn fence(&self) -> Token {
         self.shared.borrow().record.as_ref().map(|record| record.token).unwrap_or_default()
@@ -124,7 +131,8 @@ impl Image {
     }
 
     /// A request reaches the OSDs that have these sectors. Returns whether they serve it.
-    pub fn admits(&mut self, token: Token, sectors: Range<u64>, disk_sectors: u64) -> bool {
+    pub fn admits(&mut self, token: Token, sectors: Range<u64>) -> bool {
+        let disk_sectors = self.first_sectors;
         let Shared { now, bans, maps, .. } = &mut *self.shared.borrow_mut();
         let objects = sectors.start / OBJECT_SECTORS..sectors.end.div_ceil(OBJECT_SECTORS);
         let osd_of =
