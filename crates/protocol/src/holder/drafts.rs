@@ -27,7 +27,7 @@ struct Kept {
     name: (Epoch, DraftId),
     draft: Draft,
     since: Time,
-    /// How much of it no record has been asked of.
+    /// How much of it no record has been made of.
     unused_bytes: u64,
 }
 
@@ -60,12 +60,12 @@ impl Drafts {
     ) -> Result<Record, NoRecord> {
         let name = (header.epoch, id);
         let kept = self.0.iter_mut().find(|kept| kept.name == name).ok_or(NoRecord::Unknown)?;
-        kept.unused_bytes = kept.unused_bytes.saturating_sub(header.meta.range.bytes());
         let is_same = |it: &Record| it.checksum() == checksum || !holds(Rule::DraftMatchesRecord);
-        let record = kept.draft.record(header).filter(is_same).ok_or(NoRecord::Differs);
+        let record = kept.draft.record(header).filter(is_same).ok_or(NoRecord::Differs)?;
+        kept.unused_bytes = kept.unused_bytes.saturating_sub(record.meta().range.bytes());
         let oldest = (name.0, DraftId(id.0.saturating_sub(MAX_OVERTAKING_DRAFTS)));
         self.0.retain(|it| it.name >= oldest && it.unused_bytes > 0);
-        record
+        Ok(record)
     }
 
     /// Drops the drafts that their owner has given up on.
