@@ -28,6 +28,7 @@ and a later one from the stale entry finds the volume ahead of it.
 **The copy of the fence is zeroed with the old journal.** An owner that slept through the resize, on a target that has forgotten its reservations, finds neither
 reservation nor copy, as on a LUN that was never used. It would write its copy over the guest's data. So a host that finds no copy reads its entry from etcd again, after it has taken the reservation
 and before it writes anything.
+The first version zeroed the copy only with the new space, while the old entry was still in use. A login during the zeroing put it back, and the guest then read it as data.
 
 **A missing superblock proves little.** The first test for hidden growth was a missing superblock under a fence far above the last epoch that had opened. In 4 of 4,000 seeds that stopped a disk
 whose first owner had never written one, and whose fence came from a claim after an earlier recovery. Such a claim now explains the fence, unless a superblock is known to have been written.

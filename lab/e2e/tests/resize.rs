@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Builder, Ceph, Cluster, San, TIMEOUT, wait_for, wait_until};
+use tandem_cluster::harness::{Builder, Ceph, Cluster, San, TIMEOUT, Valve, wait_for, wait_until};
 use tandem_guest::{Client, Stamp};
 
 const MIB: u64 = 1 << 20;
@@ -225,6 +225,42 @@ fn a_disk_on_tgt_grows_once_its_lun_has_and_an_owner_that_slept_changes_nothing(
 #[test]
 fn a_disk_on_lio_grows_once_its_lun_has_and_an_owner_that_slept_changes_nothing() -> Result<()> {
     grow_on_a_lun(San::lio(8 * MIB + JOURNAL)?, &[])
+}
+
+/// A login puts the copy of the fence back, in space that the resize has zeroed already.
+#[test]
+fn the_new_space_reads_as_zeros_although_the_owner_logged_in_again_while_zeroing_it() -> Result<()>
+{
+    const GROWN: u64 = 32 << 30;
+    // The request that is interrupted is repeated, so it must not be the first.
+    const WELL_INSIDE: u64 = 2 << 30;
+    let (mut san, cluster) = (San::tgt(8 * MIB + JOURNAL + MIB)?, builder().up()?);
+    let lun = OpenOptions::new().read(true).write(true).open(san.lun_path())?;
+    lun.set_len(GROWN + JOURNAL)?;
+    san.restart()?;
+    let valve = Valve::new(san.portal())?;
+    let (uri, risk) = (san.uri_at(valve.address()), "--allow-preempt-without-abort");
+    cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, risk])?;
+    let disk = Disk::attach(&cluster, 8 * MIB)?;
+    let is_zeros = |offset| {
+        let mut sector = [0; 512];
+        lun.read_exact_at(&mut sector, offset).is_ok() && sector == [0; 512]
+    };
+    lun.write_all_at(&[0xa5; 512], WELL_INSIDE)?;
+    assert!(!is_zeros(8 * MIB + JOURNAL), "the copy is elsewhere");
+
+    let mut command = cluster.command(&["disk", "resize", "vm", "--size", &GROWN.to_string()]);
+    let mut command = command.stdout(Stdio::null()).spawn()?;
+    wait_until("the zeroing to be under way", || {
+        valve.allow(2048);
+        is_zeros(WELL_INSIDE)
+    })?;
+    valve.spare_new_connections();
+    san.restart()?;
+    assert!(command.wait()?.success());
+    let sector = disk.connect()?.read(8 * MIB + JOURNAL, 512)?;
+    assert!(sector == [0; 512], "it has {}", String::from_utf8_lossy(&sector[..8]));
+    Ok(())
 }
 
 #[test]

@@ -191,6 +191,9 @@ impl Owner {
     pub async fn zero_old_journal(&self) {
         let Some(Range { start, end }) = self.entry().old_journal.clone() else { return };
         let superblock = end - JournalSuperblock::BYTES;
+        // A LUN had the copy of its fence in the next sector. That was zeroed with the new space, but
+        // any login before the switch has put it back.
+        let end = JournalSuperblock::extent(&self.entry().spec).start.min(end + SECTOR_BYTES);
         let requests = zeros(superblock..end, true).chain(zeros(start..superblock, true));
         for request in requests.filter(|_| holds(Rule::ZeroOldJournal)) {
             self.retry(request).await;
