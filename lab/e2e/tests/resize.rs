@@ -323,3 +323,24 @@ fn a_disk_on_ceph_grows_with_its_image_and_keeps_what_only_its_journal_had() -> 
     ensure!(fs::read(ceph.export("vm")?)? == disk.image, "the image is not the disk");
     Ok(())
 }
+
+#[test]
+fn a_change_that_timed_out_does_not_undo_a_later_one() -> Result<()> {
+    let cluster = builder().up()?;
+    cluster.run(&["disk", "create", "vm", "--size", "8M", "--copies", "3"])?;
+    cluster.attach("vm", "h1")?;
+    let set = |copies, timeout| {
+        cluster.command(&["disk", "set", "vm", "--copies", copies, "--timeout", timeout])
+    };
+    cluster.pause("array")?;
+    assert!(!set("2", "2s").output()?.status.success());
+    let mut later = set("3", "5m").stdout(Stdio::null()).spawn()?;
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.resume("array")?;
+    assert!(later.wait()?.success());
+
+    // This has its turn after any change that is left.
+    resize(&cluster, 16 * MIB)?;
+    assert_eq!(cluster.json::<Value>(&["disk", "set", "vm", "--weight", "2"])?["copies"], 3);
+    Ok(())
+}
