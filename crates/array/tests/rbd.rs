@@ -237,3 +237,24 @@ fn the_journal_is_not_in_the_image_and_a_full_pool_says_so_and_takes_trims() {
     host.run(token(1, 1), trim).unwrap();
     assert_eq!(image.allocated_bytes(), 0);
 }
+
+#[test]
+fn an_image_that_several_commands_grow_at_once_ends_at_the_largest_size() {
+    const GROWERS: u64 = 4;
+    let ceph = Ceph::start().unwrap();
+    for (name, features) in [("plain", "layering"), ("locked", "exclusive-lock")] {
+        ceph.run(&format!("rbd create {name} --size {DISK_BYTES}B --image-feature {features}"))
+            .unwrap();
+        let volume = &add(&ceph.uri(name)).unwrap();
+        for round in 0..10 {
+            let size_bytes = |grower| DISK_BYTES + ((round * GROWERS + grower) << 20);
+            thread::scope(|scope| {
+                for size_bytes in (1..=GROWERS).rev().map(size_bytes) {
+                    scope.spawn(move || block_on(admin().grow(volume, size_bytes)).unwrap());
+                }
+            });
+            let image = block_on(admin().inspect(&volume.uri.parse().unwrap())).unwrap();
+            assert_eq!(image.size_bytes, size_bytes(GROWERS), "{name} has shrunk");
+        }
+    }
+}

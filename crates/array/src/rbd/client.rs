@@ -245,6 +245,26 @@ impl Client {
         Fault::check("write an attribute", code).map(drop)
     }
 
+    /// Takes an advisory lock that lapses after `seconds`. Returns `false` if another client has it.
+    pub(super) fn try_lock(&self, object: &CStr, name: &CStr, seconds: u16) -> Result<bool, Fault> {
+        let (object, name, empty) = (object.as_ptr(), name.as_ptr(), c"".as_ptr());
+        let mut term = libc::timeval { tv_sec: seconds.into(), tv_usec: 0 };
+        // SAFETY: the handle is live, and it copies the strings and the term.
+        let code = unsafe {
+            (self.api.rados_lock_exclusive)(self.pool, object, name, empty, empty, &mut term, 0)
+        };
+        match Fault::check("lock an object", code) {
+            Err(fault) if fault.is(Errno::BUSY) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    /// If this fails, the lock lapses.
+    pub(super) fn unlock(&self, object: &CStr, name: &CStr) {
+        // SAFETY: the handle is live, and it copies the strings.
+        unsafe { (self.api.rados_unlock)(self.pool, object.as_ptr(), name.as_ptr(), c"".as_ptr()) };
+    }
+
     /// An object that does not exist has none.
     pub(super) fn attribute_names(&self, object: &CStr) -> Result<Vec<String>, Fault> {
         let (api, mut iterator, mut all) = (self.api, null_mut(), Vec::new());
@@ -364,7 +384,8 @@ impl Image {
         Fault::check("break the image's lock", code).map(drop)
     }
 
-    /// Fails if the image is larger already. The client that has librbd's lock does the work.
+    /// It shrinks an image that has become larger without this handle's hearing of it. The client that
+    /// has librbd's lock does the work.
     pub(super) fn grow(&self, size_bytes: u64) -> Result<(), Fault> {
         unsafe extern "C" fn ignore_progress(_: u64, _: u64, _: *mut c_void) -> c_int {
             0

@@ -17,6 +17,10 @@ use super::uri::RbdImage;
 
 const FENCE_ATTRIBUTE: &CStr = c"tandem.fence";
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+const GROWTH_LOCK: &CStr = c"tandem.growth";
+/// A command that is killed as it grows the image holds up the next for this long.
+const GROWTH_LOCK_SECONDS: u16 = 30;
+const GROWTH_LOCK_INTERVAL: Duration = Duration::from_millis(20);
 const JOURNAL_OBJECT_BYTES: u64 = 4 << 20;
 
 /// The fence and the journal of an image. They are named after its id, which a new image under the
@@ -77,6 +81,20 @@ impl SideObjects {
         self.client.replace_attribute(&self.fence, FENCE_ATTRIBUTE, Some("never"), "").map(drop)
     }
 
+    /// Blocks until no other command is growing the image, and keeps them from it during `grow`.
+    pub(super) fn with_growth_lock(
+        &self,
+        grow: impl FnOnce() -> Result<(), Fault>,
+    ) -> Result<(), Fault> {
+        let object = self.journal_object(0);
+        while !self.client.try_lock(&object, GROWTH_LOCK, GROWTH_LOCK_SECONDS)? {
+            std::thread::sleep(GROWTH_LOCK_INTERVAL);
+        }
+        let result = grow();
+        self.client.unlock(&object, GROWTH_LOCK);
+        result
+    }
+
     /// Blocks. The image has been closed.
     pub(super) fn let_go(&self, own: &Record, is_quiet: bool) -> Result<(), Fault> {
         block_on(fence::let_go(
@@ -109,9 +127,12 @@ impl SideObjects {
                 (rest.start / JOURNAL_OBJECT_BYTES, rest.start % JOURNAL_OBJECT_BYTES);
             let len = (rest.end - rest.start).min(JOURNAL_OBJECT_BYTES - offset);
             rest.start += len;
-            let object = || c_string(&format!("tandem_journal.{}.{number:02}", self.image_id));
-            (len > 0).then(|| (object(), offset, len as usize))
+            (len > 0).then(|| (self.journal_object(number), offset, len as usize))
         })
+    }
+
+    fn journal_object(&self, number: u64) -> CString {
+        c_string(&format!("tandem_journal.{}.{number:02}", self.image_id))
     }
 }
 

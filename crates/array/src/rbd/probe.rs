@@ -81,9 +81,13 @@ fn try_fencing(winner: &Client, loser: &Connection) -> Result<(), Fault> {
 
 /// The journal stays where it is, and the image's new space has never been written.
 pub(super) fn grow(uri: &RbdImage, from: Volume, size_bytes: u64) -> Result<Growth, Fault> {
-    let connection = Connection::open(uri, true)?;
+    let connection = Connection::open(uri, false)?;
     if connection.image.size_bytes()? < size_bytes {
-        connection.image.grow(size_bytes)?;
+        // librbd refuses a shrink by the size that a handle has cached, so this one is opened under the lock.
+        connection.objects.with_growth_lock(|| {
+            let image = Connection::open(uri, true)?.image;
+            if image.size_bytes()? < size_bytes { image.grow(size_bytes) } else { Ok(()) }
+        })?;
     }
     let uri = RbdImage { journal_offset: Some(size_bytes), ..uri.clone() }.to_stored();
     Ok(Growth {
