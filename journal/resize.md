@@ -33,6 +33,11 @@ The first version zeroed the copy only with the new space, while the old entry w
 **A missing superblock proves little.** The first test for hidden growth was a missing superblock under a fence far above the last epoch that had opened. In 4 of 4,000 seeds that stopped a disk
 whose first owner had never written one, and whose fence came from a claim after an earlier recovery. Such a claim now explains the fence, unless a superblock is known to have been written.
 
+**The fence says whether the journal has ever moved.** A recovery that every ledger has forgotten also leaves a fence far above the entry. With an oversized LUN and no superblock yet,
+that looked exactly like growth, and 21 fresh seeds at ac65690 stopped a disk that had not grown. No further guess from the epochs can tell the two apart, so growth now leaves evidence:
+it sets `journal_has_moved` in the entry, every later owner sets a bit in its fence's connection number, and a recovery's fence keeps that bit. An unmarked fence rules growth out, and all 21 seeds pass.
+A disk that is added on a used volume is marked too, since its fences replace those of a disk that may have grown. Writing a superblock in `disk add` was the other choice, and was not built.
+
 **QEMU 7.2 serves a back end's request even while it waits for a reply,** and then takes one reply for the other. The relay therefore announces a new size only after 50 ms in which QEMU has sent nothing.
 
 **A caretaker that is not in service steps down as soon as it can.** It did so under the change for which it had opened a detached disk, and opened it again, for ever. One seed in 10,000 found it.
@@ -46,4 +51,4 @@ With one 4 KiB write at a time, flash in RAM and the test array, the longest wri
 - NBD cannot tell a client of a new size.
 - The read cache does not survive a change.
 - A recovery cannot see growth if no entry that it finds knows of a superblock, and an earlier recovery has raised one of them above the fence. That takes two restores of etcd and the loss of every ledger that had the resize.
-- The opposite mistake is still possible, and safe. If a LUN is larger than its disk needs, no superblock was ever written, and every ledger is several recoveries out of date, the disk is stopped as if it had grown. One seed in 20,000 did so, and the simulator counts that as a failure.
+- The opposite mistake is still possible, and safe. It takes a disk that has grown before or is not its volume's first, a LUN larger than it needs, no superblock, and a recovery that every ledger has forgotten. The disk is then stopped as if it had grown, and the simulator counts that as a failure.

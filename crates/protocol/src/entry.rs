@@ -264,6 +264,10 @@ pub struct Entry {
     /// Where the journal was before the disk grew. The next takeover zeroes that before it opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub old_journal: Option<Range<u64>>,
+    /// The volume may once have had a journal in another place: the disk has grown, or is not the
+    /// volume's first. Its owners say so in their fences.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub journal_has_moved: bool,
     /// The last checkpoint that was made.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<Checkpoint>,
@@ -292,6 +296,11 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// The entry of a disk that is added on a volume whose fence is at `epoch`.
+    pub fn above_fence(spec: DiskSpec, epoch: Epoch) -> Self {
+        Self { epoch, journal_has_moved: epoch > Epoch(0), ..Self::new(spec) }
+    }
+
     /// The entry of a disk that has never been attached.
     pub fn new(spec: DiskSpec) -> Self {
         Self {
@@ -312,6 +321,7 @@ impl Entry {
             stamp: Stamp::default(),
             saved_cache: None,
             old_journal: None,
+            journal_has_moved: false,
             checkpoint: None,
             log: LogVersion::default(),
             era: Era::default(),

@@ -1,6 +1,7 @@
 //! A registry that is restored in the middle of something else.
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Command, Unproved};
 use tandem_sim::{Ask, Fault, Layout, Node, Verdict, Weather, World, ms, secs, us};
 
@@ -169,4 +170,30 @@ fn a_disk_opens_after_its_first_history_is_given_up_although_its_superblock_has_
     world.allow_loss();
     world.require(HEIR, Command::Attach { disk: DISK, force: false, accept_loss: true })?;
     world.write(HEIR, DISK, 0..8)
+}
+
+/// The volume has room to spare and no superblock, and a recovery that nobody remembers has put its
+/// fence far above the entry. Growth would have left all of that too, but for the mark in the fence.
+#[test]
+fn a_disk_that_has_never_grown_is_not_stopped_as_resized() -> Verdict {
+    let mut world = World::new(Layout::plain(2), 1);
+    world.snapshot_registry();
+    world.grow_volume(DISK, 1 << 20);
+    let superblock = JournalSuperblock::extent(&world.entry(DISK).spec).start;
+    for slot in [superblock, superblock + JournalSuperblock::BYTES / 2] {
+        world.spoil_sector(DISK, slot / SECTOR_BYTES, Fault::UnwritableSectors(DISK));
+    }
+    world.inject(Fault::RegistryRestored);
+    assert_eq!(world.recover(false)?, []);
+    world.attach(OWNER, DISK)?;
+
+    for fault in [Fault::Wiped(OWNER), Fault::Wiped(HEIR), Fault::RegistryRestored] {
+        world.inject(fault);
+    }
+    world.heal();
+    let doubts = world.recover(true)?;
+    assert!(doubts.iter().all(|(_, why)| why.is_possible_loss()), "{doubts:?}");
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.read_back(OWNER, DISK)
 }

@@ -118,7 +118,7 @@ impl NewDisk {
             unknown: Default::default(),
         };
         // An earlier disk on this volume has left its fence there, and a fence never moves back.
-        Ok(Entry { epoch: volume.fence.epoch, ..Entry::new(spec) })
+        Ok(Entry::above_fence(spec, volume.fence.epoch))
     }
 }
 

@@ -27,7 +27,7 @@ pub(super) async fn check_paths(lun: &Lun) -> Result<(), Fault> {
 pub(super) async fn login_and_take(lun: &Lun, key: Key) -> Result<Session, Fault> {
     let mut turned_down = Vec::new();
     for suffix in ["", ".second"].into_iter().cycle().take(MAX_LOGINS) {
-        let session = path::open(&(usual_name() + suffix), lun, key.token()?.connection).await?;
+        let session = path::open(&(usual_name() + suffix), lun, key.token()?.number()).await?;
         let registrar = Registrar { session: &session, abort: lun.abort };
         // This look also keeps a host that is already fenced from leaving keys behind.
         if turned_down.is_empty() && reservation::keys_up_to(&registrar, key).await?.contains(&key)

@@ -26,6 +26,8 @@ pub struct Token {
 impl Token {
     /// The connection numbers of recoveries' fences, one for each era. Hosts' are all below them.
     const ENDINGS: Range<u64> = 2 << 30..3 << 30;
+    /// The bit of the connection number that [`Self::marked`] sets.
+    const JOURNAL_HAS_MOVED: u64 = 1 << 29;
 
     /// The token with which a recovery of `era` shuts out every connection up to `epoch`. It begins no
     /// epoch, since a fence above every known epoch is the sign of a forgotten claim.
@@ -35,7 +37,26 @@ impl Token {
 
     /// The era of the recovery that left this fence, if one did.
     pub fn ended_in(self) -> Option<Era> {
-        Self::ENDINGS.contains(&self.connection).then(|| Era(self.connection - Self::ENDINGS.start))
+        let number = self.number();
+        Self::ENDINGS.contains(&number).then(|| Era(number - Self::ENDINGS.start))
+    }
+
+    /// This token, with a mark if the volume's journal has ever moved. The fence is all that a
+    /// recovery can read of a volume without knowing the disk's size.
+    #[must_use]
+    pub fn marked(self, journal_has_moved: bool) -> Self {
+        let mark = if journal_has_moved { Self::JOURNAL_HAS_MOVED } else { 0 };
+        Self { connection: self.connection | mark, ..self }
+    }
+
+    /// The connection number without that mark.
+    pub fn number(self) -> u64 {
+        self.connection & !Self::JOURNAL_HAS_MOVED
+    }
+
+    /// Whether this fence has the mark, or gave the volume back, which leaves no word either way.
+    pub fn may_follow_a_move(self) -> bool {
+        self.connection & Self::JOURNAL_HAS_MOVED != 0 || self.connection >= Self::ENDINGS.end
     }
 
     /// The fence that `tandem disk remove` leaves on a LUN, in an epoch that no host will use. It tells

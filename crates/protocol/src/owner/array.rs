@@ -25,7 +25,7 @@ use crate::rules::{Rule, holds};
 use crate::share::Permit;
 use crate::task::{Signal, unless};
 use crate::timings::ArrayTimings;
-use crate::{Action, ArrayError, ArrayOp, Slowdown, Time, Token, Tuning, Volume};
+use crate::{Action, ArrayError, ArrayOp, Entry, Slowdown, Time, Token, Tuning, Volume};
 
 /// The array charges one operation for each of these that is started.
 pub const OPERATION_SECTORS: u64 = 128;
@@ -89,9 +89,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(volume: &Volume, deadline: Duration) -> Self {
-        let (number, fenced, checking, changed, fence_error, errors, timings) = Default::default();
-        let (volume, deadline) = (Arc::new(volume.clone()).into(), Deadline::new(deadline).into());
+    pub fn new(entry: &Entry, deadline: Duration) -> Self {
+        let (fenced, checking, changed, fence_error, errors, timings) = Default::default();
+        let number = Token::default().marked(entry.journal_has_moved).connection.into();
+        let volume = Arc::new(entry.spec.volume.clone()).into();
+        let deadline = Deadline::new(deadline).into();
         let misses = Misses::default();
         Self {
             volume,

@@ -178,6 +178,7 @@ impl Owner {
         entry.taker = None;
         if let Some(stamp) = stamp {
             entry.epoch.0 += EPOCHS_SKIPPED_BY_GROWTH;
+            entry.journal_has_moved = true;
             entry.old_journal = Some(entry.spec.size_bytes..entry.spec.journal_end());
             (entry.journal_head, entry.stamp) = (self.journal.borrow().tail(), stamp);
         }

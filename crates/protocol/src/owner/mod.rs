@@ -130,10 +130,7 @@ impl Owner {
             replica_map: ReplicaMap::new(&entry, disk.node.me.host).into(),
             journal: Journal::new(entry.spec.journal_ring(), entry.journal_head).into(),
             journal_damage: Cell::default(),
-            array: array::Connection::new(
-                &entry.spec.volume,
-                disk.node.tuning.get().array_deadline,
-            ),
+            array: array::Connection::new(&entry, disk.node.tuning.get().array_deadline),
             superblock: superblock::Progress::new(
                 epoch,
                 disk.node.now(),

@@ -100,8 +100,8 @@ fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock, .. }: &VolumeF
 }
 
 /// Whether the disk may be larger than `spec`, by which its volume was read. Growing zeroes the old
-/// superblock, under a fence far above every entry that has the old size. Where the journal stays in
-/// its place, the superblock itself says so.
+/// superblock, under a marked fence far above every entry that has the old size. Where the journal
+/// stays in its place, the superblock itself says so.
 fn may_have_grown(spec: &DiskSpec, all: &[Entry], volume: &VolumeFacts) -> bool {
     if let Some(found) = volume.superblock.entry(spec) {
         return found.spec.size_bytes > spec.size_bytes;
@@ -110,7 +110,8 @@ fn may_have_grown(spec: &DiskSpec, all: &[Entry], volume: &VolumeFacts) -> bool 
     let had_superblock = all.iter().any(|it| it.stamp != Stamp::default());
     let last_use = |it: &Entry| if had_superblock { it.log.opened } else { it.epoch };
     let is_far_below = |it| last_use(it).0 + EPOCHS_SKIPPED_BY_GROWTH < volume.fence.epoch.0;
-    volume.size_bytes >= spec.journal_end() + JournalSuperblock::BYTES
+    volume.fence.may_follow_a_move()
+        && volume.size_bytes >= spec.journal_end() + JournalSuperblock::BYTES
         && all.iter().all(is_far_below)
 }
 

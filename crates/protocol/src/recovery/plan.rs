@@ -154,7 +154,8 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
                 && (!is_idle(&entry) || volume.fence.epoch > finding.newest.epoch)
             {
                 let epoch = volume.fence.epoch.max(entry.log.opened);
-                plan.fences.push((entry.spec.clone(), Token::ending(epoch, era)));
+                let has_moved = entry.journal_has_moved || volume.fence.may_follow_a_move();
+                plan.fences.push((entry.spec.clone(), Token::ending(epoch, era).marked(has_moved)));
             }
             plan.doubts.extend(entry.doubt.as_deref().map(|doubt| (disk, doubt.clone())));
             let (replaces, old) = match survey.registry.entries.get(&disk) {

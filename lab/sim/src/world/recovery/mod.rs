@@ -161,19 +161,19 @@ impl World {
             self.promises.added_again.insert(disk);
         }
         let (now, volume) = (self.now(), self.array.volume(disk));
-        volume.raise_fence(volume.fence.max(Token::ending(volume.fence.epoch, Era(0))), now);
+        let ending = Token::ending(volume.fence.epoch, Era(0));
+        volume.raise_fence(volume.fence.max(ending.marked(volume.fence.may_follow_a_move())), now);
         let (size_bytes, fence) = (volume.disk_sectors * SECTOR_BYTES, volume.fence);
         let Entry { spec, epoch, generation, .. } = self.entry(disk).clone();
         let spec = DiskSpec { size_bytes, ..spec };
         let (floor, found_in) = (Floor { era: Era(0), epoch, generation }, Era(0));
         let doubt = Doubt { reasons: Vec::new(), unheard: Vec::new(), found_in, floor };
         let entry = Entry {
-            epoch: fence.epoch,
             generation: Generation(generation.0 + 1),
             era: self.registry.era.unwrap_or_default(),
             stopped: Some("it has been added again".into()),
             doubt: Some(doubt.into()),
-            ..Entry::new(spec)
+            ..Entry::above_fence(spec, fence.epoch)
         };
         self.registry.put(entry, &mut self.agenda);
         Ok(())
