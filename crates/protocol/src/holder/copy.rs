@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::{join, ready};
 use futures_util::{StreamExt, stream};
 use tandem_log::record::Record;
@@ -22,6 +23,7 @@ use crate::limits::{COPY_CHUNK_SECTORS, COPY_SLICE, LEND_TIMEOUT};
 use crate::message::{Reply, Request};
 use crate::node::Node;
 use crate::pace::Pacer;
+use crate::task::OnDrop;
 use crate::{Time, Urgency};
 
 /// Bounds the pause that a peer may ask for between two copies.
@@ -33,11 +35,18 @@ const CHUNKS_AT_ONCE: usize = 4;
 const PLAN_SECTORS: u64 = (16 << 20) / SECTOR_BYTES;
 /// A summary that is slow to read, or damaged, must not hold up records that have been read.
 const PLAN_TIMEOUT: Duration = Duration::from_millis(20);
+/// A host refuses to lend while the chunks that it is reading, times what the last one took, come to
+/// this. So it reads hundreds at a time if each takes milliseconds, and four if each takes a second.
+/// In a longer queue every chunk would be read after its borrower had given up and asked again.
+const LENDING_LIMIT: Duration = LEND_TIMEOUT.saturating_mul(4);
 
 #[derive(Default)]
 pub struct CopyPace {
     lent: Pacer,
     taken: Pacer,
+    /// How many chunks are being read for borrowers.
+    reading: Cell<u32>,
+    last_read_took: Cell<Duration>,
 }
 
 impl CopyPace {
@@ -45,6 +54,12 @@ impl CopyPace {
     pub fn start_afresh(&self, now: Time) {
         self.lent.forgive_after(now);
         self.taken.forgive_after(now);
+    }
+
+    fn begin_read(&self) -> bool {
+        let has_room = self.last_read_took.get() * self.reading.get() < LENDING_LIMIT;
+        self.reading.update(|count| count + u32::from(has_room));
+        has_room
     }
 }
 
@@ -64,8 +79,11 @@ impl Node {
         seqs: Range<Seq>,
         plan_until: Option<Seq>,
     ) -> Reply {
-        let (_, records) =
-            self.read_records(disk, seqs.clone(), Urgency::Background).await.unwrap_or_default();
+        let Some(records) = self.read_unless_behind(disk, seqs.clone()).await else {
+            // The owner asks for its next stretch as soon as it hears.
+            self.clock.sleep(COPY_SLICE).await;
+            return Reply::Refused;
+        };
         let mut next_ends = Vec::new();
         if let Some(until) = plan_until.filter(|_| !records.is_empty()) {
             let from = seqs.start + records.len() as u64 / SECTOR_BYTES;
@@ -76,6 +94,20 @@ impl Node {
         let pace = self.shard.common().copy_pace.lock();
         let pause = pace.lent.charge(self.now(), records.len() as u64, rate) - self.now();
         Reply::Lent { records, next_ends, pause }
+    }
+
+    /// Reads a chunk, unless this host has too many to read already. See [`LENDING_LIMIT`].
+    async fn read_unless_behind(self: &Rc<Self>, disk: DiskId, seqs: Range<Seq>) -> Option<Bytes> {
+        let (pace, began) = (|| self.shard.common().copy_pace.lock(), self.now());
+        if !pace().begin_read() {
+            return None;
+        }
+        let _reading = OnDrop(|| pace().reading.update(|count| count - 1));
+        let read = self.read_records(disk, seqs, Urgency::Background).await;
+        if read.is_some() {
+            pace().last_read_took.set(self.now() - began);
+        }
+        Some(read.unwrap_or_default().1)
     }
 
     /// Cuts the start of `seqs` into chunks of whole records, each of which lies in one run.
