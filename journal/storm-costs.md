@@ -16,11 +16,26 @@ slower, for reasons unknown.
 [docs/simulator.md](../docs/simulator.md#what-work-costs) has the costs. In a storm they are slowed with the rates. Only guests' requests and background work are held up.
 A log write uses its time without waiting for it, because the protocol's timers are not slowed, and would take every record for late.
 
-That has a limit. With costs, the deep rack's repair never ended at rates ÷ 1,000: a host's copies queued for seconds, and timed out after one. At full size that queue
-is milliseconds. The rack now runs at ÷ 200.
-
 The owner's and the mirror's parts of a write could not be told apart. One core that only owned took 8 µs for a small write, and one that also mirrored
 took 20, which would make mirroring the dearer half. Every host does both, so only the sum is used.
+
+## The costs found a livelock in repair
+
+With costs, the deep rack's repair never ended at rates ÷ 1,000. We first blamed the scale, since timeouts are not slowed, and ran the rack at ÷ 200. A trace
+showed a defect. Nothing bounded the chunks that a lender was reading. Once its queue was over a second long, each borrower gave up and asked again, and the lender
+went on to read every chunk for nobody. After 170 s, 16 lenders were busy, their queues were up to 86 s long, and 1,714 of 1,716 chunks came too late. Real flash or
+processors that are slow enough can do the same.
+
+A lender now refuses while the chunks that it is reading, times what the last one took, come to a limit. A fixed count that is low enough for a slow host would hold back a fast one, and a longer
+timeout would only move the point of collapse.
+
+| limit | a rack of 13 hosts and 130 disks, with 850 GB on each | one death among 28 hosts, with a fail-over |
+| --- | ---: | ---: |
+| none | not ended after 180 simulated seconds | 61 s |
+| 2 s | ends after 63 | 67 s |
+| **4 s** | ends after 64 | 61 s |
+
+The host that takes a copy has no such limit. While the deep rack was at its busiest, with the limit of 2 s, one copy still timed out at its owner for every five that succeeded.
 
 ## Why the rack was slower
 
@@ -39,5 +54,5 @@ the emptiest, so a few hosts took them all, at their own rate.
 So it is now 10% up to the level at which writers are slowed, and 2% beyond, where the wider band gained nothing and cost room.
 
 **The stamps' cost was the scale's.** A takeover reads its volume's journal and superblock, and the number of those reads does not fall with the rates. They queued
-at an array that had been slowed a thousandfold, behind guests' misses, and each read that the stamps added cost seconds. At full size it costs 4 ms. Where
-rates are slowed more than tenfold, those reads now skip the queue. Every disk then had an owner after 5.4 s instead of 17.6, and the repair took 877 s instead of 898.
+at an array that had been slowed a thousandfold, behind guests' misses, and each read that the stamps added cost seconds. At full size it costs 4 ms. With
+`--quick-journals` those reads skip the queue. The tests leave it off, since a slow takeover is the harder case. Every disk then had an owner after 5.4 s instead of 17.6, and the repair took 877 s instead of 898.

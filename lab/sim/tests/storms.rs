@@ -33,7 +33,12 @@ fn rolling_maintenance_with_stale_owners_leaves_nothing_underprotected() {
 
 #[test]
 fn a_dead_rack_loses_nothing_and_repair_leaves_room() {
-    assert_eq!(misses("--storm rack --hosts 24 --shrink 50000 --slow 1000"), [""; 0]);
+    assert_eq!(misses("--storm rack --hosts 24 --shrink 50000"), [""; 0]);
+}
+
+#[test]
+fn repair_ends_although_lenders_are_asked_for_more_than_they_can_read_in_time() {
+    assert_eq!(misses("--storm rack --hosts 13 --disks 130 --dirty-gb 850"), [""; 0]);
 }
 
 #[test]

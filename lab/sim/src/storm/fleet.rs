@@ -8,7 +8,7 @@ use tandem_protocol::{Command, JOURNAL_BYTES, Tuning};
 
 use super::load::{Habit, Load, Shape};
 use super::watch::Watch;
-use super::{Report, Storm, benchmark};
+use super::{Plan, Report, Storm, benchmark};
 use crate::{
     DiskLayout, HostLayout, Layout, Node, Processors, Promise, Speeds, TIMEOUT, Verdict, World, ms,
     secs,
@@ -112,9 +112,6 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
         link_bytes_per_second: real.link_bytes_per_second / slow,
         array: real.array * slow.min(MAX_ARRAY_DILATION) as u32,
         array_ops_per_second: (ARRAY_OPS_PER_SECOND as u64 * report.hosts as u64).div_ceil(slow),
-        // A takeover reads as much of a journal at any scale. In the queue of a slowed array, that
-        // would take a thousand times as long as it really does.
-        charges_journal_reads: slow <= MAX_ARRAY_DILATION,
         processors: Some(Processors { threads: THREADS, slowdown: slow as u32 }),
         ..real
     };
@@ -124,9 +121,11 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
 
 impl Fleet {
     /// Starts every host, and attaches the disks to them in turn.
-    pub fn start(report: Report, tuning: Tuning, dirty_gb: u64) -> Verdict<Self> {
-        let burst_bytes = dirty_gb as f64 * GB / report.scale.shrink as f64;
-        let world = World::new(layout(&report, tuning, burst_bytes), report.seed);
+    pub fn start(report: Report, tuning: Tuning, plan: &Plan) -> Verdict<Self> {
+        let burst_bytes = plan.dirty_gb as f64 * GB / report.scale.shrink as f64;
+        let mut layout = layout(&report, tuning, burst_bytes);
+        layout.speeds.charges_journal_reads = !plan.quick_journals;
+        let world = World::new(layout, report.seed);
         let mut fleet = Self { world, report, watch: Watch::default(), burst_bytes };
         fleet.at_full_speed(|fleet| {
             fleet.world.run_for(secs(1))?;

@@ -70,6 +70,10 @@ pub struct Plan {
     /// Fail dead hosts over at once, as `tandem host failover` does, and do not wait for caretakers.
     #[arg(long, requires = "storm")]
     failover: bool,
+    /// Let reads of journals skip the array's queue, for truer times: a takeover makes as many at any
+    /// scale, so a slowed array holds it up for far longer than a real one.
+    #[arg(long, requires = "storm")]
+    quick_journals: bool,
     /// What guests do.
     #[arg(long, default_value = "peak", requires = "storm")]
     workload: Shape,
@@ -86,10 +90,7 @@ impl Storm {
     fn scale(self) -> Scale {
         let (shrink, slow) = match self {
             Self::Debt | Self::Burst | Self::Calm | Self::Island => (50_000, 10),
-            Self::Reprotection => (10_000, 1000),
-            // On processors that were slower still, its copies would queue for longer than the
-            // protocol's timeouts, which are not slowed.
-            Self::Rack => (10_000, 200),
+            Self::Reprotection | Self::Rack => (10_000, 1000),
             Self::Benchmark => (4, 4),
             Self::Maintenance => (100_000, 200),
         };
@@ -109,7 +110,7 @@ impl Storm {
         ensure!(disks >= hosts, "every host needs a disk: raise --disks");
 
         let report = Report::new(self, hosts, disks, scale, seed);
-        let mut fleet = Fleet::start(report, tuning, plan.dirty_gb)?;
+        let mut fleet = Fleet::start(report, tuning, plan)?;
         let response = if plan.failover { Response::Failover } else { Response::Caretakers };
         match self {
             Self::Debt => fleet.debt(plan.workload),
