@@ -95,6 +95,10 @@ const MOVES: &[Move] = &[
     Move::LoseRegistry(Fault::RegistryRestored),
 ];
 
+/// A disk on Ceph loses nothing with the array's power, and one in six is. So each of the two moves
+/// that cut it is made a fifth more often than its place in [`MOVES`] gives.
+const POWER_CUT_ODDS: u32 = MOVES.len() as u32 * 5 / 2;
+
 /// What most concerns an owner whose index is loading. One that is isolated writes through.
 const MOVES_DURING_A_LOAD: &[Move] = &[
     Move::Hinder(Fault::Isolated),
@@ -223,6 +227,10 @@ impl Nemesis {
         }
         let chosen = self.rng.pick(&self.moves);
         self.make(world, chosen, disk, (node, other), lasts)?;
+        if self.rng.one_in(POWER_CUT_ODDS) {
+            let cut = self.rng.pick(&[Move::Hinder(|_| Fault::ArrayPowerLoss), Move::Blackout]);
+            self.make(world, cut, disk, (node, other), lasts)?;
+        }
         if self.harries_loads && self.rng.one_in(4) {
             self.harry_load(world, disk, lasts)?;
         }
