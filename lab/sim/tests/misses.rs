@@ -11,6 +11,8 @@ use tandem_sim::{
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
 const DISK_SECTORS: u64 = 1 << 20;
+/// Each way to the simulated array takes from 1.5 to 2.5 ms, evenly spread.
+const BARE_ARRAY_P99: Duration = Duration::from_micros(4850);
 
 /// Every disk is attached to the first host.
 fn attached(disks: u64, array_ops_per_second: u64) -> Verdict<World> {
@@ -102,7 +104,7 @@ fn a_write_that_comes_while_its_range_is_fetched_ahead_is_not_hidden() -> Verdic
 #[test]
 fn cold_disks_use_all_of_the_array_and_a_neighbours_miss_takes_under_twice_as_long() -> Verdict {
     let mut world = attached(11, 1250)?;
-    let alone = slowest_of_a_hundred_misses(&mut world, 0)?;
+    let alone = slowest_of_a_hundred_misses(&mut world, 0)?.min(BARE_ARRAY_P99);
     start_cold_disks(&mut world)?;
     let beside_them = slowest_of_a_hundred_misses(&mut world, 512)?;
     assert!(beside_them < 2 * alone, "{beside_them:?} against {alone:?}");
