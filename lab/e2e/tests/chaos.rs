@@ -123,6 +123,12 @@ fn promises_hold_through_random_faults_and_power_cuts_on_block_devices() -> Resu
 }
 
 #[test]
+fn promises_hold_through_random_faults_and_power_cuts_on_files() -> Result<()> {
+    let shape = ["--duration", "15s", "--hosts", "4", "--disks", "3"];
+    chaos(&[&["--seed", "2", "--flash", "file"], &shape[..]].concat()).map(drop)
+}
+
+#[test]
 fn promises_hold_through_power_cuts_when_writes_share_a_sync() -> Result<()> {
     chaos(&["--seed", "1", "--flash", "file", "--scenario", "power-cut-leaves-one-drive"]).map(drop)
 }
