@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tandem_log::HostId;
 use tandem_protocol::{Identity, Lane, Versions, WIRE_VERSIONS};
 use tandem_tls::{Certificate, Credentials, Role, Session};
@@ -23,9 +23,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The kernel breaks a connection whose data goes unacknowledged for this long. Otherwise one
 /// that outlived a partition would be retrying only once a minute when it healed.
+///
+/// Keepalive must stay off. With this timeout the kernel sends only one probe, so a single packet
+/// that a full queue dropped would break an idle connection.
 const BLACK_HOLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How soon a connection that carries nothing finds out that its other end is gone.
-const KEEPALIVE_IDLE: Duration = Duration::from_secs(10);
 
 /// A hello is this, the newest wire version (16 bits), the length of the rest (8 bits), and the rest.
 /// That holds for every release to come. One may add fields to the end of the rest, and nothing else.
@@ -185,10 +186,7 @@ impl Local {
 fn configure(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     tandem_tls::avoid_pacing(socket);
-    let socket = SockRef::from(socket);
-    socket.set_tcp_user_timeout(Some(BLACK_HOLE_TIMEOUT))?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(BLACK_HOLE_TIMEOUT);
-    socket.set_tcp_keepalive(&keepalive)
+    SockRef::from(socket).set_tcp_user_timeout(Some(BLACK_HOLE_TIMEOUT))
 }
 
 /// A connection on which the hellos have yet to be exchanged.

@@ -302,13 +302,31 @@ fn a_peer_that_stops_reading_costs_bounded_memory_and_is_served_when_it_resumes(
     }
 }
 
+/// Drops every packet that comes for a node's only connection.
+fn deafen(node: &Node) -> SockRef<'_> {
+    let socket = SockRef::from(&node.peers.connections[0].socket);
+    let drop_it = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    socket.attach_filter(&[drop_it]).unwrap();
+    socket
+}
+
+#[test]
+fn packets_that_are_lost_while_a_connection_is_idle_do_not_break_it() {
+    let (mut a, mut b) = connected();
+    let socket = deafen(&b);
+    std::thread::sleep(Duration::from_secs(11));
+    socket.detach_filter().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    a.send(&b, Lane::Fast, vec![2]);
+    run_until(&mut a, &mut b, |a, b| b.messages.len() == 2 || !a.unreachable.is_empty());
+    assert_eq!((a.unreachable, b.unreachable), (vec![], vec![]));
+}
+
 #[test]
 fn a_connection_that_is_black_holed_either_way_is_replaced() {
-    let drop_every_packet = [SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0)];
     for sender_is_deaf in [false, true] {
         let (mut a, mut b) = connected();
-        let deaf = if sender_is_deaf { &a } else { &b };
-        SockRef::from(&deaf.peers.connections[0].socket).attach_filter(&drop_every_packet).unwrap();
+        deafen(if sender_is_deaf { &a } else { &b });
         a.send(&b, Lane::Fast, vec![2]);
         run_until(&mut a, &mut b, |a, _| !a.unreachable.is_empty());
         a.send(&b, Lane::Fast, vec![3]);
