@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use tandem_log::draft::MAX_DRAFT_SECTORS;
 use tandem_log::record::MAX_RECORD_SECTORS;
 use tandem_log::{SECTOR_BYTES, Seq, frame};
 
@@ -101,8 +102,11 @@ pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An owner has at most this much in drafts, and more in proportion to a long round trip.
 pub const STAGING_WINDOW_BYTES: u64 = 1 << 20;
-/// All of a shard's disks together have this much in drafts on their way, and each one draft more.
+/// All of a shard's disks together have this much in drafts on their way.
 pub const SHARD_STAGING_WINDOW_BYTES: u64 = STAGING_WINDOW_BYTES;
+/// What a disk may have on its way whatever its neighbours have. On a flooded link it gets this much
+/// in each round trip, so a reserve of one draft would give less to a disk whose writes are shorter.
+pub const STAGING_RESERVE_BYTES: u64 = MAX_DRAFT_SECTORS * SECTOR_BYTES;
 /// A mirror keeps at most this much of one disk's drafts.
 pub const MAX_DRAFT_BYTES_KEPT: u64 = 4 << 20;
 /// An owner sends a draft's records whole if they are numbered later than this.

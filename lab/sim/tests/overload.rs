@@ -188,9 +188,8 @@ fn link_backlog_of_deep_writers(link_bytes_per_second: u64) -> Verdict<Duration>
     most(&mut world, &writes, |world| world.link_backlog(OWNER))
 }
 
-/// How many times as long as its link needs for the data a flood of 40 disks takes, and how much of
-/// it goes to the array journal. Each disk writes 2 MiB at once, and has a standby.
-fn flood(link_bytes_per_second: u64, write_sectors: u64) -> Verdict<(f64, u64)> {
+/// Forty disks of 4 MiB on one host, each with a standby.
+fn forty_disks(link_bytes_per_second: u64) -> Verdict<World> {
     let mut layout = Layout::plain(3);
     layout.speeds.link_bytes_per_second = link_bytes_per_second;
     layout.disks = (1..=40).map(|number| DiskLayout::new(number, 4 << 20)).collect();
@@ -202,9 +201,21 @@ fn flood(link_bytes_per_second: u64, write_sectors: u64) -> Verdict<(f64, u64)> 
     let mut world = World::new(layout, 1);
     (1..=40).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
     world.run_for(secs(1))?;
-    let starts = (0..2 * MIB).step_by(write_sectors as usize);
-    let writes = starts.map(|start| Ask::Write(start..start + write_sectors));
-    let writes = (1..=40).flat_map(|disk| ask(&mut world, DiskId(disk), writes.clone()));
+    Ok(world)
+}
+
+/// Asks for the start of a disk to be written, all at once.
+fn ask_writes(world: &mut World, disk: DiskId, sectors: u64, write_sectors: u64) -> Vec<GuestId> {
+    let starts = (0..sectors).step_by(write_sectors as usize);
+    ask(world, disk, starts.map(|start| Ask::Write(start..start + write_sectors)))
+}
+
+/// How many times as long as its link needs for the data a flood of 40 disks takes, and how much of
+/// it goes to the array journal. Each disk writes 2 MiB at once.
+fn flood(link_bytes_per_second: u64, write_sectors: u64) -> Verdict<(f64, u64)> {
+    let mut world = forty_disks(link_bytes_per_second)?;
+    let writes =
+        (1..=40).flat_map(|disk| ask_writes(&mut world, DiskId(disk), 2 * MIB, write_sectors));
     let (writes, start): (Vec<_>, _) = (writes.collect(), world.now());
     most(&mut world, &writes, |_| ())?;
     let least_seconds = (80 << 20) as f64 / link_bytes_per_second as f64;
@@ -219,6 +230,21 @@ fn a_flooded_link_carries_little_twice_at_any_speed_down_to_100_megabits() -> Ve
             let (slowness, journaled) = flood(speed, write_sectors)?;
             assert!(slowness < 1.5 && journaled == 0, "{speed}: {slowness}, {journaled}");
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_gets_its_share_of_a_flooded_link_although_its_writes_are_shorter() -> Verdict {
+    for write_sectors in [64, 128] {
+        let mut world = forty_disks(125_000_000)?;
+        (2..=40).for_each(|disk| drop(ask_writes(&mut world, DiskId(disk), 4 * MIB, MIB / 2)));
+        world.run_for(ms(100))?;
+        let (writes, start) = (ask_writes(&mut world, DISK, MIB, write_sectors), world.now());
+        most(&mut world, &writes, |_| ())?;
+        // A fortieth of the link carries them in 335 ms.
+        let took = world.now() - start;
+        assert!(took < ms(450), "{write_sectors}: {took:?}");
     }
     Ok(())
 }

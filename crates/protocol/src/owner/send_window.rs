@@ -10,7 +10,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crate::Shard;
-use crate::limits::{SEND_RESERVE_BYTES, SEND_WINDOW_BYTES, SHARD_STAGING_WINDOW_BYTES};
+use crate::limits::{
+    SEND_RESERVE_BYTES, SEND_WINDOW_BYTES, SHARD_STAGING_WINDOW_BYTES, STAGING_RESERVE_BYTES,
+};
 
 /// What is sent. Each has its own window.
 #[derive(Clone, Copy)]
@@ -59,7 +61,7 @@ impl SendWindow {
         let Unanswered { bytes, delay } = self.shared();
         let (reserve_bytes, window_bytes) = match self.traffic {
             Traffic::Records => (SEND_RESERVE_BYTES, SEND_WINDOW_BYTES),
-            Traffic::Drafts => (1, SHARD_STAGING_WINDOW_BYTES),
+            Traffic::Drafts => (STAGING_RESERVE_BYTES, SHARD_STAGING_WINDOW_BYTES),
         };
         own_bytes < reserve_bytes
             || (bytes.get() - self.counted_bytes + own_bytes < window_bytes
