@@ -1,7 +1,9 @@
 //! Guests ask for more than a flash, a link or the array can give. They wait, and nothing is
 //! taken to have failed.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
@@ -189,11 +191,13 @@ fn link_backlog_of_deep_writers(link_bytes_per_second: u64) -> Verdict<Duration>
 }
 
 /// Forty disks of 4 MiB on one host, each with a standby.
-fn forty_disks(link_bytes_per_second: u64) -> Verdict<World> {
+fn forty_disks(link_bytes_per_second: u64, write_limit: Option<u32>) -> Verdict<World> {
     let mut layout = Layout::plain(3);
     layout.speeds.link_bytes_per_second = link_bytes_per_second;
     layout.disks = (1..=40).map(|number| DiskLayout::new(number, 4 << 20)).collect();
-    layout.disks.iter_mut().for_each(|disk| disk.spec.volume.journal_bytes = 8 << 20);
+    for DiskLayout { spec, .. } in &mut layout.disks {
+        (spec.volume.journal_bytes, spec.write_limit) = (8 << 20, write_limit);
+    }
     for host in &mut layout.hosts {
         host.geometry.segments = 4096;
         (host.tuning.hold, host.tuning.scrub_bytes_per_second) = (secs(3600), 0);
@@ -213,7 +217,7 @@ fn ask_writes(world: &mut World, disk: DiskId, sectors: u64, write_sectors: u64)
 /// How many times as long as its link needs for the data a flood of 40 disks takes, and how much of
 /// it goes to the array journal. Each disk writes 2 MiB at once.
 fn flood(link_bytes_per_second: u64, write_sectors: u64) -> Verdict<(f64, u64)> {
-    let mut world = forty_disks(link_bytes_per_second)?;
+    let mut world = forty_disks(link_bytes_per_second, None)?;
     let writes =
         (1..=40).flat_map(|disk| ask_writes(&mut world, DiskId(disk), 2 * MIB, write_sectors));
     let (writes, start): (Vec<_>, _) = (writes.collect(), world.now());
@@ -237,7 +241,7 @@ fn a_flooded_link_carries_little_twice_at_any_speed_down_to_100_megabits() -> Ve
 #[test]
 fn a_disk_gets_its_share_of_a_flooded_link_although_its_writes_are_shorter() -> Verdict {
     for write_sectors in [64, 128] {
-        let mut world = forty_disks(125_000_000)?;
+        let mut world = forty_disks(125_000_000, None)?;
         (2..=40).for_each(|disk| drop(ask_writes(&mut world, DiskId(disk), 4 * MIB, MIB / 2)));
         world.run_for(ms(100))?;
         let (writes, start) = (ask_writes(&mut world, DISK, MIB, write_sectors), world.now());
@@ -246,6 +250,38 @@ fn a_disk_gets_its_share_of_a_flooded_link_although_its_writes_are_shorter() -> 
         let took = world.now() - start;
         assert!(took < ms(450), "{write_sectors}: {took:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn disks_that_are_held_back_do_not_all_send_their_drafts_to_a_new_mirror_at_once() -> Verdict {
+    let mut world = forty_disks(125_000_000, Some(20))?;
+    let writes = (1..=40).flat_map(|disk| ask_writes(&mut world, DiskId(disk), 2 * MIB, MIB));
+    let writes: Vec<_> = writes.collect();
+    world.run_for(ms(700))?;
+    world.inject(Fault::Paused(MIRROR));
+    let backlog = most(&mut world, &writes, |world| world.link_backlog(OWNER))?;
+    assert!(backlog < ms(60), "{backlog:?}");
+    Ok(())
+}
+
+#[test]
+fn large_writes_that_a_full_cache_slows_cross_the_link_once() -> Verdict {
+    let mut world = attached(|layout| {
+        layout.speeds.array_ops_per_second = 8;
+        layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 128);
+    })?;
+    let whole_records = Rc::new(Cell::new(0));
+    let counted = whole_records.clone();
+    world.tamper_with_messages(move |message| {
+        let is_whole = format!("{message:?}").starts_with("Message(Append ");
+        counted.update(|count| count + u32::from(is_whole));
+        message
+    });
+    let start = world.now();
+    megabytes(20).try_for_each(|sectors| world.write(OWNER, DISK, sectors))?;
+    assert!(world.now() - start > secs(8), "it was slowed");
+    assert!(whole_records.get() < 32, "{} of 640", whole_records.get());
     Ok(())
 }
 

@@ -27,7 +27,7 @@ use super::through::Priority;
 use super::{Owner, Phase};
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
-use crate::limits::{COMMIT_WINDOW_BYTES, MIRROR_GRACE, STAGING_WINDOW_BYTES};
+use crate::limits::{COMMIT_WINDOW_BYTES, DRAFT_TRUSTED_FOR, MIRROR_GRACE, STAGING_WINDOW_BYTES};
 use crate::message::{AppendContext, Body, DraftId, Health, StagedRecord};
 use crate::node::Node;
 use crate::rules::{Rule, holds};
@@ -416,7 +416,7 @@ impl WritePath<'_> {
         if !self.can_stage() {
             return;
         }
-        let window_bytes = STAGING_WINDOW_BYTES + self.bytes_on_their_way();
+        let window_bytes = self.staging_window_bytes();
         let WriteState { admission, staging, replicas, draft_window, .. } = &mut *self.state;
         while staging.bytes() < window_bytes
             && draft_window.has_room(staging.unconfirmed_bytes())
@@ -424,12 +424,19 @@ impl WritePath<'_> {
         {
             staging.push(write, draft, replicas.mirrors_needed(self.node), self.node.now());
         }
-        for staged in staging.iter_mut() {
+        for staged in staging.sendable() {
             for (host, _) in replicas.recipients(&mut staged.sent) {
                 let (asked, draft) = (self.owner.asking(), staged.draft.clone());
                 self.node.send(host, Lane::Bulk, Body::Stage { asked, id: staged.id, draft });
             }
         }
+    }
+
+    /// A disk that is being slowed stages only what it will admit long before the drafts expire.
+    fn staging_window_bytes(&self) -> u64 {
+        let admitted_soon = |rate: f64| (rate * DRAFT_TRUSTED_FOR.as_secs_f64() / 4.0) as u64;
+        let most_bytes = self.allowed_bytes_per_second().map_or(u64::MAX, admitted_soon);
+        (STAGING_WINDOW_BYTES + self.bytes_on_their_way()).min(most_bytes.max(1))
     }
 
     /// Call it at each heartbeat.

@@ -92,8 +92,11 @@ impl Staging {
         self.drafts.push_back(staged);
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Staged> {
-        self.drafts.iter_mut()
+    /// The drafts that may go to a mirror that lacks them. Those that have been confirmed take no
+    /// room in the shard's window, so a new mirror gets them one at a time.
+    pub fn sendable(&mut self) -> impl Iterator<Item = &mut Staged> {
+        let drafts = self.drafts.iter_mut().enumerate();
+        drafts.filter(|(place, it)| *place == 0 || it.missing_confirmations() > 0).map(|(_, it)| it)
     }
 
     /// The draft that has the next record of a large write.
