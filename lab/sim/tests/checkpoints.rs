@@ -222,7 +222,7 @@ fn reads_of_an_export_wait_quietly_while_its_disk_has_no_owner() -> Verdict {
     let export = world.connect_to_checkpoint(OWNER, DISK).expect("the first host still offers it");
     let reads: Vec<_> = (0..64).map(|n| world.ask(export, Ask::Read(n..n + 1))).collect();
     let waiting = steps_in(&mut world, secs(10))?;
-    assert!(waiting < idle + 64 * 500, "{waiting} steps, against {idle} with no reads");
+    assert!(waiting < idle + 64 * 40, "{waiting} steps, against {idle} with no reads");
     for read in reads {
         assert!(world.succeeds(read, TIMEOUT)?);
     }

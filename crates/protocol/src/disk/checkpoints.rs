@@ -113,14 +113,15 @@ impl Disk {
         let owner = || self.entry().and_then(|entry| entry.owner);
         loop {
             self.check_held(id, &range)?;
-            let (asked, changed) = (owner(), self.changed.next());
+            let asked = owner();
+            let is_over = || owner() != asked || self.check_held(id, &range).is_err();
+            let moved = self.changed.until(is_over);
             let reply = match asked.map(|it| it.host).filter(|host| *host != node.me.host) {
-                None => self.read_checkpoint_here(id, range.clone()).await,
+                None => unless(moved, self.read_checkpoint_here(id, range.clone())).await.flatten(),
                 Some(host) => {
                     let request = Request::Checkpoint(id, range.clone());
                     let call =
                         node.call(host, Urgency::Background, FORWARD_TIMEOUT, self.id, request);
-                    let moved = self.changed.until(|| owner() != asked);
                     unless(moved, call).await.flatten().map(|answer| answer.reply)
                 }
             };
@@ -129,22 +130,27 @@ impl Disk {
                 Some(Reply::Damaged) => return Err(GuestError::Damaged),
                 _ => {
                     let pause = backoff.next(&mut node.rng.borrow_mut());
-                    either(changed, node.clock.sleep(pause)).await;
+                    either(self.changed.until(is_over), node.clock.sleep(pause)).await;
                 }
             }
         }
     }
 
-    /// Reads a slice of the image, if this host owns the disk and holds that checkpoint. It gives up
+    /// Reads a slice of the image, once this host serves the disk and if it holds that checkpoint. Were
+    /// it to refuse during a takeover, every slice of a backup would ask again and again. It gives up
     /// when the caller will have, so that repeated requests cannot pile up.
     pub async fn read_checkpoint_here(
         &self,
         id: Generation,
         range: Range<Sector>,
     ) -> Option<Reply> {
-        self.check_held(id, &range).ok()?;
-        let owner = self.serving().filter(|_| (1..=SLICE_SECTORS).contains(&range.sectors()))?;
-        let read = unless(owner.ended(), owner.read_image(id, range));
+        let read = async {
+            let is_held = || self.check_held(id, &range).is_ok();
+            self.changed.until(|| self.serving().is_some() || !is_held()).await;
+            let is_valid = is_held() && (1..=SLICE_SECTORS).contains(&range.sectors());
+            let owner = self.serving().filter(|_| is_valid)?;
+            unless(owner.ended(), owner.read_image(id, range.clone())).await
+        };
         match self.node.clock.within(FORWARD_TIMEOUT, read).await?? {
             Ok(data) => Some(Reply::Bytes(data)),
             Err(GuestError::Damaged) => Some(Reply::Damaged),
