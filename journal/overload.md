@@ -33,3 +33,37 @@ requests made hosts take gigabytes of memory, give up healthy flash and drop lin
 The neighbour's goal of 50 ms is not shown. The machine itself stalled, but in some slow spells the generator was on time.
 The run with 48 disks ends in an error: in a full cache, a disk's queued writes took longer than the 180 s that a fail-over waits for them.
 [slow-links.md](slow-links.md) has the causes.
+
+## The neighbour's slow writes, and the last drops
+
+A later run of ten minutes logged 2 lost connections and 6 peers taken for down, and the neighbour's writes took up to 4 s. Its logs were not kept.
+
+**The slow writes came before the cache filled, and not after.** We had guessed at the throttle, but it never held the neighbour in any sample. A log of the neighbour's queues showed one draft of
+64 KiB on its way, and up to 13 writes behind it. Each disk's reserve was one draft, and the 32 large writers' reserves made a draft's round trip 70 to 130 ms. The neighbour makes ten such writes a second,
+so it was at its limit, while each flat-out disk got twice the bytes. Once the throttle slowed those, the round trip fell to about 10 ms. The reserve is now 128 KiB, however many drafts that is. In the simulator
+1 MiB in writes of 32 KiB took 1.22 s beside 39 flat-out disks, and now takes under 0.45 s. A fortieth of the link needs 0.34 s.
+
+**The 2 and the 6 fit a single event.** Both ends log a lost connection, and the bulk thread tells each of three shards. We saw exactly that at 100 Mbit/s, with three shards. At 1 Gbit/s and at 300 Mbit/s nothing
+dropped in 15 minutes of floods before the changes, so we cannot say which of two defects it was. Each has a test.
+
+| defect | chosen | not chosen |
+| --- | --- | --- |
+| A connection had keepalive after 10 s, and `TCP_USER_TIMEOUT` of 2 s. The kernel then sends one probe only. Many connections are idle, and a flooded link drops packets, so one lost packet broke a connection. | No keepalive. The next message finds a dead connection, at once or within 2 s. That is also what a firewall that forgets idle flows now costs. | A timeout long enough for several probes, which would slow the healing of every partition. |
+| A slowed disk staged up to 1.5 MiB, which counts in no window once it is confirmed. A change of mirror sent all of it again at once, and a link is dropped at 32 MiB. In the simulator that made 187 ms of queue. The drafts also expired before their turn, so 138 records of 640 crossed the link twice. | A new mirror gets confirmed drafts one at a time (under 60 ms). A slowed disk stages what it may write in 250 ms (under 32 records twice). | Counting confirmed drafts in the shard's window, which would let a few slowed disks close it for the fast ones. |
+
+| 4 GiB of flash, 1 Gbit/s, one run each | before, 7 minutes | after, 10 minutes |
+| --- | ---: | ---: |
+| the neighbour's reads: p99 and longest, ms | 4,886, 6,423 | 13, 50.3 |
+| its writes: p99 and longest, ms | 5,528, 7,488 | 265, 812 |
+| lost connections, peers taken for down | 0, 0 | 0, 0 |
+
+The first run shared its cores with a second flood, so the comparison flatters the change. Both had one shard for each host.
+
+### What is left
+
+- At 100 Mbit/s with three shards, bulk connections still drop, and always because "the peer is too far behind": 4 in five minutes before the changes, and 5 in three and a half after them, on busier cores.
+  Some peers also miss their pings. In both runs the drops began over a minute into the flood. We suspect, but have not shown, that the cause is the windows' timeouts. A call or a draft that is 2 s overdue
+  gives up its room while it is still queued, so a lane that moves less than its windows in 2 s falls ever further behind. The link would have to drop what is overdue, or push back.
+- The neighbour's writes still wait for a draft's round trip, behind every other disk's reserve. If that passes 200 ms, it again asks for more than its share.
+- A guest that reads cold data or fragments flat out waited for up to 28 s, and 30 s before the changes. We have not looked for the cause.
+- A disk that `write_limit` holds back still stages a whole window, which may expire.

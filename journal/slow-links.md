@@ -27,7 +27,7 @@ In the simulator 40 disks with a standby each write at once. A cell has the time
 | 100 Mbit/s | the same; 10.7 s | 1.23; 1.8 s | all went to the journal; 21.9 s | 1.10; 1.2 s |
 
 On real processes, on a busy machine, a short flood at 300 Mbit/s logged 228 lost connections before and 2 after, and one at 100 Mbit/s logged 4. Ten minutes at 1 Gbit/s logged 2.
-We do not know why those few drop. On the slower links the neighbour asks for more than its share, so its writes wait for up to 45 and 76 s.
+[overload.md](overload.md#the-neighbours-slow-writes-and-the-last-drops) has what is known of those few. On the slower links the neighbour asks for more than its share, so its writes wait for up to 45 and 76 s.
 
 At 32 Mbit/s it still fails: one draft for each disk takes longer than the second for which a draft is trusted.
 
