@@ -114,8 +114,7 @@ impl Disk {
         loop {
             self.check_held(id, &range)?;
             let asked = owner();
-            let is_over = || owner() != asked || self.check_held(id, &range).is_err();
-            let moved = self.changed.until(is_over);
+            let moved = self.changed.until(|| owner() != asked);
             let reply = match asked.map(|it| it.host).filter(|host| *host != node.me.host) {
                 None => unless(moved, self.read_checkpoint_here(id, range.clone())).await.flatten(),
                 Some(host) => {
@@ -129,6 +128,7 @@ impl Disk {
                 Some(Reply::Bytes(data)) if data.len() as u64 == range.bytes() => return Ok(data),
                 Some(Reply::Damaged) => return Err(GuestError::Damaged),
                 _ => {
+                    let is_over = || owner() != asked || self.check_held(id, &range).is_err();
                     let pause = backoff.next(&mut node.rng.borrow_mut());
                     either(self.changed.until(is_over), node.clock.sleep(pause)).await;
                 }
