@@ -1,9 +1,9 @@
 //! One shard's thread. A small request goes from the guest's ring to the socket and the flash, and
-//! back, without leaving it.
+//! back, without leaving it, unless the shard is behind: see [`crate::relief`].
 //!
-//! Each turn serves all small requests that are ready. If there were none, it takes one step of a
-//! large request, and then perhaps some background work. A step takes a few microseconds, which is
-//! all that a small request ever waits for. In a lasting overload, every turn does all three.
+//! Each turn serves all small requests that are ready. If there were none, it gives large requests a
+//! slice, and then perhaps background work. A slice takes some microseconds, which is all that a
+//! small request ever waits for. In a lasting overload, every turn does all three.
 
 use std::io;
 use std::sync::Arc;
