@@ -184,7 +184,8 @@ impl Index {
             *dirty_sectors -= count * u64::from(old.is_dirty());
         };
         let whole = whole_blocks_of(&range);
-        // What is kept as blocks. The rest of the range becomes extents, which replace any old ones.
+        // The part that must end up with no extent: data's whole blocks, or all of a range that is left
+        // to the array. The rest becomes extents, which replace any old ones.
         let middle = match version {
             Some(version) if version.is_zero() || whole.is_empty() => range.end..range.end,
             Some(_) => sectors_of(whole.clone()),
