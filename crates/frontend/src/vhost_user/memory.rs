@@ -85,6 +85,10 @@ impl Memory {
         if self.regions.len() == MAX_REGIONS || len > MAX_MEMORY_BYTES - self.mapped_bytes() {
             return Err(io::Error::other("a guest may have at most 32 regions and 4 TiB"));
         }
+        // So an address in a region, plus the length of any ring, cannot overflow.
+        if guest_address >= 1 << 63 {
+            return Err(io::Error::other("a region lies above any guest's addresses"));
+        }
         let mapping = Mapping::new(file, region.mmap_offset, len, &self.fuse)?;
         let placed =
             GuestRegionMmap::with_arc(Arc::clone(mapping.region()), GuestAddress(guest_address))

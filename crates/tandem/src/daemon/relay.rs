@@ -2,6 +2,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::{panic, thread};
 
 use anyhow::Context;
 use tandem_frontend::Relay;
@@ -26,7 +27,13 @@ pub fn spawn(global: &Global) -> anyhow::Result<Relay> {
 
 pub fn run(global: &Global) -> anyhow::Result<()> {
     rustix::thread::set_name(c"tandem-relay")?;
+    let report = panic::take_hook();
     let _logs = prepare_process(global)?;
+    let abort = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| match thread::current().name() {
+        Some(Relay::CONNECTION_THREAD) => report(panic),
+        _ => abort(panic),
+    }));
     // It stops when its guests no longer need it, and not when the daemon is told to. A signal
     // that has once been listened for is ignored from then on.
     let stop_signals = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];

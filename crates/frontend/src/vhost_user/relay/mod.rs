@@ -24,6 +24,7 @@ mod vmm_state;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::{Arc, Weak};
@@ -63,6 +64,9 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// The name of each connection's thread. A panic there need end only that connection.
+    pub const CONNECTION_THREAD: &str = "vhost-user";
+
     /// Runs `command`, which must call [`Relay::serve`] on its standard input.
     pub fn spawn(mut command: impl FnMut() -> Command + Send + 'static) -> io::Result<Self> {
         let mut running: Option<Child> = None;
@@ -127,9 +131,16 @@ impl Relay {
                 let run = move || {
                     // A VMM that reconnects must not have its rings served twice, even for a moment.
                     siblings.iter().filter_map(Weak::upgrade).for_each(|it| it.pass_on_hangup());
-                    connection::run(&attachment, &sockets, space.open(id));
+                    let run = || connection::run(&attachment, &sockets, space.open(id));
+                    if catch_unwind(AssertUnwindSafe(run)).is_err() {
+                        let disk = &attachment.export.name;
+                        tracing::error!(disk, "a bug in the relay closed a vhost-user connection");
+                    }
                 };
-                match thread::Builder::new().spawn_scoped(scope, run) {
+                match thread::Builder::new()
+                    .name(Self::CONNECTION_THREAD.into())
+                    .spawn_scoped(scope, run)
+                {
                     Ok(thread) => threads.push((id, watched, thread)),
                     Err(error) => {
                         tracing::warn!(disk = %id.0, %error, "the relay cannot take a connection");
