@@ -1,19 +1,44 @@
 //! Which certificates a cluster needs, and which of them this machine has.
 
+use std::time::Duration;
+
+use futures_util::future::join_all;
 use tandem_log::HostId;
-use tandem_tls::{Authority, PemPaths, Role, TlsError};
+use tandem_tls::{Authority, PemPaths, Role, TlsError, shows_certificate};
+use tokio::time::timeout;
 
 use crate::Config;
 use crate::config::ConfigError;
 use crate::error::Result;
 
+/// How long a port has to answer a question that is asked in passing.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
 impl Config {
-    /// Opens the cluster's authority, and makes one if this machine has no certificates at all.
+    /// Opens the cluster's authority.
     pub fn authority(&self) -> Result<Authority> {
+        if self.tls && Authority::is_blank(&self.certs) {
+            return Err(TlsError::NoAuthority(self.certs.join("ca.key")).into());
+        }
+        self.open_or_found_authority()
+    }
+
+    /// The same, but founds one if this machine has no certificates at all.
+    pub fn open_or_found_authority(&self) -> Result<Authority> {
         if !self.tls {
             return Err(ConfigError::NoTls.into());
         }
         Ok(Authority::open(&self.certs)?)
+    }
+
+    /// A port of the config that has a certificate already, and so shows that there is an authority.
+    pub async fn port_with_certificate(&self) -> Option<(Role, &str)> {
+        let hosts = self.hosts.iter().map(|(host, it)| (Role::Host(*host), it.admin.as_str()));
+        let ask = async |(role, address)| {
+            let shows = timeout(PROBE_TIMEOUT, shows_certificate(address, role)).await;
+            (shows == Ok(true)).then_some((role, address))
+        };
+        join_all(self.services().chain(hosts).map(ask)).await.into_iter().flatten().next()
     }
 
     /// The members of etcd and the test array, each with its `HOST:PORT`.

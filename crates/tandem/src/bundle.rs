@@ -5,15 +5,16 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use tandem_admin::Config;
 use tandem_admin::certificates::machine_of;
 use tandem_log::HostId;
-use tandem_tls::{PemPaths, RevocationList, Role};
+use tandem_tls::{Authority, PemPaths, RevocationList, Role};
 use tar::{EntryType, Header};
 
 use crate::global::Global;
+use crate::operate::block_on;
 
 /// Where the archive is meant to be unpacked. Only etcd's settings depend on it.
 const DESTINATION: &str = "/etc/tandem";
@@ -94,7 +95,17 @@ fn add_certificates(
     config: &Config,
     machine: &Machine<'_>,
 ) -> anyhow::Result<()> {
-    let authority = config.authority()?;
+    if Authority::is_blank(&config.certs)
+        && let Some((role, address)) = block_on(config.port_with_certificate())?
+    {
+        bail!(
+            "{} holds no authority, but {role} at {address} has a certificate already, and a bundle \
+             from a new authority would cut its machine off: restore that folder from its backup. \
+             To replace every key all the same, run `tandem certs` first",
+            config.certs.display()
+        );
+    }
+    let authority = config.open_or_found_authority()?;
     let host = machine.host.map(Role::Host);
     let mut roles: Vec<_> = machine.services.iter().map(|(role, _)| *role).chain(host).collect();
     roles.dedup();

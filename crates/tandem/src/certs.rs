@@ -3,6 +3,7 @@
 use serde_json::json;
 use tandem_admin::operations::{Finding, RotationStep};
 use tandem_log::HostId;
+use tandem_tls::Authority;
 
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act, look};
@@ -75,7 +76,11 @@ pub fn print_revocation(
 
 fn issue(global: &Global) -> anyhow::Result<()> {
     let config = global.load_config()?;
-    let issued = config.issue_certificates(&config.authority()?)?;
+    let is_new = Authority::is_blank(&config.certs);
+    let issued = config.issue_certificates(&config.open_or_found_authority()?)?;
+    if is_new && !global.json {
+        eprintln!("tandem: this is a new authority, whose keys no running cluster accepts");
+    }
     let documents = issued.iter().map(|(role, paths)| {
         json!({ "role": role.to_string(), "ca": paths.ca, "cert": paths.cert, "key": paths.key })
     });

@@ -33,7 +33,9 @@ pub use credentials::{Changes, Credentials, install_provider};
 pub use records::{MAX_RECORD_BYTES, Opened, RecordError, Session};
 pub use revocation::RevocationList;
 pub use role::Role;
-pub use stream::{Knock, Stream, avoid_pacing, dial, knock, prepare_socket, root_cause};
+pub use stream::{
+    Knock, Stream, avoid_pacing, dial, knock, prepare_socket, root_cause, shows_certificate,
+};
 
 /// Why certificates could not be made or used.
 #[derive(Debug, thiserror::Error)]

@@ -6,13 +6,14 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustls::{AlertDescription, CertificateError};
+use rustls::{AlertDescription, CertificateError, ClientConfig, RootCertStore};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
+use crate::credentials::provider;
 use crate::{Certificate, Credentials, Role};
 
 /// A connection, encrypted or not.
@@ -76,6 +77,21 @@ pub async fn knock(
         Ok(certificate) => Knock::Admitted(Box::new(certificate)),
         Err(_) => Knock::Refused,
     })
+}
+
+/// Whether `peer` shows a certificate at `address`, from whichever authority. It needs no key.
+pub async fn shows_certificate(address: &str, peer: Role) -> bool {
+    let asking = async {
+        let config = ClientConfig::builder_with_provider(Arc::new(provider()))
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .ok()?
+            .with_root_certificates(RootCertStore::empty())
+            .with_no_client_auth();
+        let (name, socket) = (peer.server_name().ok()?, TcpStream::connect(address).await.ok()?);
+        let error = TlsConnector::from(Arc::new(config)).connect(name, socket).await.err()?;
+        Some(matches!(error.get_ref()?.downcast_ref()?, rustls::Error::InvalidCertificate(_)))
+    };
+    asking.await == Some(true)
 }
 
 /// Why a connection failed. HTTP libraries say only "connection error", and keep the reason in a

@@ -147,6 +147,34 @@ fn an_authority_that_has_lost_its_certificate_keeps_its_key() {
 }
 
 #[test]
+fn a_key_that_is_restored_alone_is_kept() {
+    let (dir, restored) = (tempdir().unwrap(), tempdir().unwrap());
+    let server = credentials(dir.path(), Role::Array);
+    let [from, to] = [&dir, &restored].map(|it| it.path().join("ca.key"));
+    fs::copy(&from, &to).unwrap();
+    assert!(Authority::open(restored.path()).is_err());
+    assert_eq!(fs::read(to).unwrap(), fs::read(from).unwrap());
+
+    fs::copy(server.paths().ca, restored.path().join("ca.crt")).unwrap();
+    let client = credentials(restored.path(), Role::Admin);
+    assert_eq!(handshake(&client, Role::Array, &server), Ok(Some(Role::Admin)));
+}
+
+#[test]
+fn an_authority_whose_founding_was_interrupted_is_completed() {
+    for has_certificate in [false, true] {
+        let (dir, half) = (tempdir().unwrap(), tempdir().unwrap());
+        let ca = credentials(dir.path(), Role::Admin).paths().ca;
+        fs::copy(dir.path().join("ca.key"), half.path().join("ca.key.new")).unwrap();
+        if has_certificate {
+            fs::copy(ca, half.path().join("ca.crt")).unwrap();
+        }
+        credentials(half.path(), Role::Admin);
+        assert!(!half.path().join("ca.key.new").exists());
+    }
+}
+
+#[test]
 fn a_list_from_another_authority_is_not_believed() {
     let (ours, theirs) = (tempdir().unwrap(), tempdir().unwrap());
     let h1 = credentials(ours.path(), host("h1"));

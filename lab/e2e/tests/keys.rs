@@ -310,6 +310,20 @@ fn a_bundle_has_one_hosts_key_which_can_look_but_not_operate() -> Result<()> {
 }
 
 #[test]
+fn a_machine_without_the_authority_makes_no_new_one_for_a_running_cluster() -> Result<()> {
+    let cluster = cluster()?;
+    let path = cluster.unpack_bundle("h2")?;
+    let (certs, archive) = (path.with_file_name("certs"), path.with_file_name("h1.tar"));
+    fs::remove_dir_all(&certs)?;
+    let [config, archive] = [&path, &archive].map(|it| it.to_string_lossy());
+    let bundle = ["host", "bundle", "h1", "--config", &config, "--output", &archive];
+    assert!(cluster.refusal(&bundle)?.contains("restore that folder"));
+    assert!(!certs.exists());
+    cluster.run(&["certs", "--config", &config])?;
+    cluster.run(&bundle).map(drop)
+}
+
+#[test]
 fn each_change_is_logged_with_who_asked_and_without_passwords() -> Result<()> {
     let cluster = cluster()?;
     cluster.kill("h1")?;

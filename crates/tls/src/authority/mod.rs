@@ -13,7 +13,7 @@ use tandem_log::HostId;
 pub use self::rotation::{Rotation, Trial};
 use self::signer::{DAY, Signer, new_key, read_key};
 use crate::credentials::Contents;
-use crate::files::{PUBLIC, SECRET, read_certificates, replace_file};
+use crate::files::{PUBLIC, SECRET, read, read_certificates, replace_file};
 use crate::role::ROLE_DOMAIN;
 use crate::{Certificate, Credentials, PemPaths, RevocationList, Role, Serial, TlsError};
 
@@ -21,6 +21,8 @@ use crate::{Certificate, Credentials, PemPaths, RevocationList, Role, Serial, Tl
 pub(crate) const CA_CERT: &str = "ca.crt";
 /// The key of the one that signs.
 const CA_KEY: &str = "ca.key";
+/// The key of an authority that is being founded, until its certificate has been stored.
+const FIRST_KEY: &str = "ca.key.new";
 
 const LEAF_DAYS: u32 = 5 * 365;
 const RENEW_WITHIN_DAYS: u32 = 365;
@@ -37,19 +39,35 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Opens the authority in `dir`, and makes one if there is none.
+    /// Whether `dir` holds nothing of any authority's: no key, certificate or revocation list.
+    pub fn is_blank(dir: &Path) -> bool {
+        let mut files = fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+        !files.any(|path| path.extension().is_some_and(|it| it == "key" || it == "crt"))
+            && !RevocationList::path(dir).exists()
+    }
+
+    /// Opens the authority in `dir`, and founds one if that is [blank](Self::is_blank).
     pub fn open(dir: &Path) -> Result<Self, TlsError> {
         let lock = fs::create_dir_all(dir)
             .and_then(|()| File::open(dir))
             .and_then(|file| file.lock().map(|()| file))
             .map_err(|source| TlsError::Write { path: dir.to_owned(), source })?;
-        let (cert_path, key_path) = (dir.join(CA_CERT), dir.join(CA_KEY));
-        // The list is made last. With one there, ca.crt has been lost, and ca.key must be kept.
-        if !cert_path.exists() && !RevocationList::path(dir).exists() {
+        let [cert_path, key_path, first_key] = [CA_CERT, CA_KEY, FIRST_KEY].map(|it| dir.join(it));
+        // ca.key comes last, so one that is there is never a leftover, and is never replaced.
+        if Self::is_blank(dir) {
             let signer = Signer::generate()?;
-            write_pair((&key_path, signer.key_pem()), (&cert_path, &signer.certificate))?;
-        } else if !key_path.exists() {
-            return Err(TlsError::NoAuthority(key_path));
+            write_pair((&first_key, signer.key_pem()), (&cert_path, &signer.certificate))?;
+        }
+        if !key_path.exists() {
+            if !first_key.exists() {
+                return Err(TlsError::NoAuthority(key_path));
+            }
+            replace_file(&key_path, &read(&first_key)?, SECRET)?;
+            fs::remove_file(first_key).ok();
+        }
+        if !cert_path.exists() {
+            let reason = "ca.key is here without it (every host has it too)";
+            return Err(TlsError::file(&cert_path, reason));
         }
         let trusted = read_certificates(&cert_path)?;
         let signer = Signer::read(&key_path, &trusted)?

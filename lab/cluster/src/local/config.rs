@@ -88,7 +88,7 @@ fn set_given(table: &mut Table, path: &[&str], value: Option<impl Serialize>) ->
 /// Gives every process, and the operator, a certificate for its present address.
 pub(super) fn issue_certificates(dir: &ClusterDir) -> Result<()> {
     let config = Config::load(&dir.config())?;
-    config.issue_certificates(&config.authority()?)?;
+    config.issue_certificates(&config.open_or_found_authority()?)?;
     Ok(())
 }
 
