@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tandem_log::HostId;
-use tandem_tls::{Authority, PemPaths, Role, TlsError, shows_certificate};
+use tandem_tls::{Authority, PemPaths, Role, TlsError, Trial, shows_certificate};
 use tokio::time::timeout;
 
 use crate::Config;
@@ -29,6 +29,26 @@ impl Config {
             return Err(ConfigError::NoTls.into());
         }
         Ok(Authority::open(&self.certs)?)
+    }
+
+    /// Gives the authority's folder the revocations that etcd has, if etcd answers. If each had some
+    /// that the other lacked, etcd gets their union.
+    pub async fn learn_revocations(&self) -> Result<()> {
+        let registry = self.registry(self.authority()?.trial_key(Trial::Admin)?);
+        let Ok(Ok(published)) = timeout(PROBE_TIMEOUT, registry.revocations()).await else {
+            return Ok(());
+        };
+        let (before, after) = {
+            let mut authority = self.authority()?;
+            let before = authority.revocations().clone();
+            authority.learn(&published.list)?;
+            (before, authority.revocations().clone())
+        };
+        if after != before && !published.list.covers(&after) {
+            // If this fails, the next bundle or revocation carries it.
+            timeout(PROBE_TIMEOUT, registry.publish(&after, &published)).await.ok();
+        }
+        Ok(())
     }
 
     /// A port of the config that has a certificate already, and so shows that there is an authority.

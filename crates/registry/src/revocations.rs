@@ -42,10 +42,8 @@ impl Registry {
         let compare = async || {
             let published = self.revocations().await?;
             credentials.learn(published.list.clone());
-            let own = credentials.revocations();
-            let is_better =
-                own.supersedes(&published.list) || !credentials.believes(&published.list);
-            if is_better && credentials.believes(&own) {
+            let own = credentials.believed(&credentials.revocations());
+            if !credentials.believed(&published.list).covers(&own) {
                 // If this fails, the next connection or another host does it.
                 self.publish(&own, &published).await.ok();
             }

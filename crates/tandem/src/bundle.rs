@@ -86,7 +86,9 @@ pub fn run(global: &Global, Args { name, output }: Args) -> anyhow::Result<()> {
     save().with_context(|| format!("cannot write {}", output.display()))?;
     global.print(&json!({ "name": name, "path": output, "files": names }), |_| {
         let path = output.display();
-        format!("{path} holds {name}'s keys. There, run `tar -xC {DESTINATION} -f {path}` as root.")
+        let has_daemon = machine.host.is_some() || !config.tls;
+        let more = if has_daemon { "" } else { " Then run `tandem certs accept`." };
+        format!("{path} holds {name}'s keys. There, run `tar -xC {DESTINATION} -f {path}` as root.{more}")
     })
 }
 
@@ -95,9 +97,9 @@ fn add_certificates(
     config: &Config,
     machine: &Machine<'_>,
 ) -> anyhow::Result<()> {
-    if Authority::is_blank(&config.certs)
-        && let Some((role, address)) = block_on(config.port_with_certificate())?
-    {
+    if !Authority::is_blank(&config.certs) {
+        block_on(config.learn_revocations())??;
+    } else if let Some((role, address)) = block_on(config.port_with_certificate())? {
         bail!(
             "{} holds no authority, but {role} at {address} has a certificate already, and a bundle \
              from a new authority would cut its machine off: restore that folder from its backup. \
@@ -112,10 +114,10 @@ fn add_certificates(
     config.issue_certificates(&authority)?;
 
     let inside = Path::new(CERTS);
-    let list = RevocationList::path(inside);
+    let list = authority.revocations().bundled_path(inside);
     archive.add_folder(inside, "root")?;
     archive.add_folder(list.parent().unwrap_or(inside), DAEMON)?;
-    archive.add(&list, DAEMON, 0o644, authority.revocations().pem())?;
+    archive.add(&list, DAEMON, 0o644, &authority.revocations().pem())?;
     let mut copy = |from: &Path, owner, mode| {
         let bytes =
             std::fs::read(from).with_context(|| format!("cannot read {}", from.display()))?;
@@ -186,7 +188,8 @@ ETCD_ENABLE_GRPC_GATEWAY=false
             }
         }
         text += &format!(
-            "# This keeps out the monitor, and every host that has been retired.
+            "# This keeps out the monitor, and every host that has been retired. Tandem's daemon writes it.
+# On a machine that runs none, run `tandem certs accept` after each bundle.
 ETCD_CLIENT_CRL_FILE={}
 # A host's certificate comes from the same authority, and must not pass for a member's.
 ETCD_PEER_CERT_ALLOWED_CN={}

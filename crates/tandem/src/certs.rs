@@ -3,7 +3,7 @@
 use serde_json::json;
 use tandem_admin::operations::{Finding, RotationStep};
 use tandem_log::HostId;
-use tandem_tls::Authority;
+use tandem_tls::{Authority, RevocationList};
 
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, act, look};
@@ -17,6 +17,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// Give etcd the revocations that a bundle has brought, on a machine that runs no host
+    Accept,
     /// Try every port with keys that it must admit, and with keys that it must refuse
     Check,
     /// Revoke a host's key, and keep its flash. Its daemon stops until it has a new bundle
@@ -46,6 +48,7 @@ enum Step {
 pub fn run(global: &Global, Args { command }: Args) -> anyhow::Result<()> {
     match command {
         None => issue(global),
+        Some(Command::Accept) => accept(global),
         Some(Command::Check) => check(global),
         Some(Command::Revoke { host }) => {
             let untried = act(global, CHANGE_LIMIT, async |it| it.revoke_key(host).await)?;
@@ -90,6 +93,15 @@ fn issue(global: &Global) -> anyhow::Result<()> {
         let advice =
             "`tandem host bundle` packs each machine's files. Keep ca.key and admin.key here.";
         format!("{}\n{advice}", tables::align(rows))
+    })
+}
+
+fn accept(global: &Global) -> anyhow::Result<()> {
+    let certs = global.load_config()?.certs;
+    RevocationList::accept_bundled(&certs)?;
+    let path = RevocationList::path(&certs);
+    global.print(&json!({ "path": path }), |_| {
+        format!("{} has every revocation that a bundle has brought.", path.display())
     })
 }
 

@@ -14,14 +14,24 @@ use crate::Role;
 /// It names one *enrolment* of a role. Every certificate that a host is given until it is next
 /// revoked has the same one, whichever key and authority it has. So one entry of the revocation
 /// list covers them all, and the authority keeps no record of what it has issued.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Serial(pub(crate) Vec<u8>);
 
 impl Serial {
     /// The serial number of a role that has been revoked `revocations` times.
     pub(crate) fn of(role: Role, revocations: usize) -> Self {
-        let name = format!("{} {revocations}", role.dns_name());
-        let mut bytes = digest(&SHA256, name.as_bytes()).as_ref()[..16].to_vec();
+        Self::hashed(format!("{} {revocations}", role.dns_name()).as_bytes())
+    }
+
+    /// One that no key has, and that stands for these, in whatever order they are.
+    pub(crate) fn digest(serials: &[Self]) -> Self {
+        let mut sorted: Vec<_> = serials.iter().map(|it| &it.0[..]).collect();
+        sorted.sort();
+        Self::hashed(&sorted.concat())
+    }
+
+    fn hashed(name: &[u8]) -> Self {
+        let mut bytes = digest(&SHA256, name).as_ref()[..16].to_vec();
         // A positive integer with no leading zero, which DER writes as it is.
         bytes[0] = bytes[0] & 0x3f | 0x40;
         Self(bytes)

@@ -59,7 +59,8 @@ impl Contents {
         }
         let key = PrivateKeyDer::from_pem_slice(&read(&paths.key)?)
             .map_err(|error| TlsError::file(&paths.key, error))?;
-        Ok(Self { authorities, own, key, revoked: RevocationList::read(dir)? })
+        let revoked = RevocationList::read(dir, &authorities)?;
+        Ok(Self { authorities, own, key, revoked })
     }
 
     fn revokes(&self, certificate: &Certificate) -> bool {
@@ -114,45 +115,53 @@ impl Credentials {
         let follow = move || {
             let mut last_trouble = None;
             loop {
-                std::thread::sleep(RELOAD_PERIOD);
                 let trouble = this.reload().err().map(|error| error.to_string());
                 if let Some(error) = trouble.as_ref().filter(|_| trouble != last_trouble) {
                     tracing::warn!(error, "going on with the certificates that are in memory");
                 }
                 last_trouble = trouble;
+                std::thread::sleep(RELOAD_PERIOD);
             }
         };
         std::thread::Builder::new().name("certificates".into()).spawn(follow).map(drop)
     }
 
-    /// Takes in any change to the files. A revocation list that is older than the one in force, as
-    /// from an old bundle, is replaced by that one.
+    /// Takes in any change to the files, and stores every revocation that is in force. No change to
+    /// the files takes one back.
     pub fn reload(&self) -> Result<(), TlsError> {
-        let mut found = Contents::read(&self.dir, self.role)?;
+        let taken_in = self.take_in_files();
+        let trusted = self.current.borrow().contents.authorities.clone();
+        self.revocations().store(&self.dir, &trusted).and(taken_in)
+    }
+
+    fn take_in_files(&self) -> Result<(), TlsError> {
+        let read = || -> Result<_, TlsError> {
+            let mut found = Contents::read(&self.dir, self.role)?;
+            found.revoked = found.revoked.merged(&self.revocations(), &found.authorities);
+            Ok(found)
+        };
+        let found = read()?;
         if found == self.current.borrow().contents {
             return Ok(());
         }
         std::thread::sleep(SETTLING_TIME);
-        if found != Contents::read(&self.dir, self.role)? {
+        if found != read()? {
             return Ok(());
-        }
-        let (in_force, mut stored) = (self.revocations(), Ok(()));
-        if in_force.supersedes(&found.revoked) {
-            stored = in_force.store(&self.dir);
-            found.revoked = in_force;
         }
         let mut loaded = found.load()?;
         self.current.send_if_modified(|current| {
             // A list may have been learned meanwhile.
-            if current.contents.revoked.supersedes(&loaded.contents.revoked) {
-                loaded.contents.revoked = current.contents.revoked.clone();
-            }
+            let Contents { revoked, authorities, .. } = &mut loaded.contents;
+            *revoked = std::mem::take(revoked).merged(&current.contents.revoked, authorities);
             let is_new = current.contents != loaded.contents;
-            is_new.then(|| tracing::info!("the certificates have changed"));
+            if is_new {
+                tracing::info!("the certificates have changed");
+                warn_if_divided(&loaded.contents.revoked);
+            }
             *current = loaded;
             is_new
         });
-        stored
+        Ok(())
     }
 
     /// The revocation list in force.
@@ -160,21 +169,23 @@ impl Credentials {
         self.current.borrow().contents.revoked.clone()
     }
 
-    /// Whether an authority that this process trusts has signed `list`.
-    pub fn believes(&self, list: &RevocationList) -> bool {
-        list.is_signed_by(&self.current.borrow().contents.authorities)
+    /// As much of `list` as the authorities that this process trusts have signed.
+    pub fn believed(&self, list: &RevocationList) -> RevocationList {
+        list.signed_by(&self.current.borrow().contents.authorities)
     }
 
-    /// Puts a list in force, if it is authentic and adds to the present one. It does no I/O: the next
+    /// Puts in force as much of a list as is authentic. It does no I/O: the next
     /// [reload](Self::reload) stores it.
     pub fn learn(&self, list: RevocationList) {
-        let is_authentic = self.believes(&list);
+        let list = self.believed(&list);
         self.current.send_if_modified(|Loaded { contents, .. }| {
-            let is_news = is_authentic && list.supersedes(&contents.revoked);
+            let merged = contents.revoked.clone().merged(&list, &contents.authorities);
+            let is_news = !contents.revoked.covers(&merged);
             if is_news {
                 tracing::info!("a host's key has been revoked");
-                contents.revoked = list;
+                warn_if_divided(&merged);
             }
+            contents.revoked = merged;
             is_news
         });
     }
@@ -256,6 +267,15 @@ impl Credentials {
     /// Starts a handshake with a caller.
     pub fn accept(&self) -> Result<ServerConnection, TlsError> {
         Ok(ServerConnection::new(self.server_config())?)
+    }
+}
+
+fn warn_if_divided(list: &RevocationList) {
+    if list.is_divided() {
+        tracing::warn!(
+            "two copies of the authority's folder have each revoked a key; both are refused, and \
+             `tandem certs check` makes one list of them"
+        );
     }
 }
 

@@ -197,6 +197,59 @@ fn an_older_list_undoes_no_revocation_and_is_replaced() {
     assert_eq!(fs::read(RevocationList::path(dir.path())).unwrap(), newer.pem());
 }
 
+/// Another copy of an authority's folder, from before any revocation.
+fn copy_of(dir: &Path) -> tempfile::TempDir {
+    let copy = tempdir().unwrap();
+    for file in fs::read_dir(dir).unwrap().flatten().filter(|it| it.path().is_file()) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    copy
+}
+
+#[test]
+fn lists_from_two_copies_of_the_folder_are_both_kept_through_a_restart() {
+    let dir = tempdir().unwrap();
+    let thieves = ["h1", "h2"].map(|name| credentials(dir.path(), host(name)));
+    let server = credentials(dir.path(), Role::Array);
+    let copies = [copy_of(dir.path()), copy_of(dir.path())];
+    server.learn(revoke(copies[0].path(), "h1"));
+    fs::write(RevocationList::path(dir.path()), revoke(copies[1].path(), "h2").pem()).unwrap();
+    server.reload().unwrap();
+    for server in [server, Credentials::load(dir.path(), Role::Array).unwrap()] {
+        assert!(thieves.iter().all(|it| handshake(it, Role::Array, &server) == Ok(None)));
+    }
+}
+
+#[test]
+fn a_trial_key_is_refused_only_where_every_revoked_key_is() {
+    let dir = tempdir().unwrap();
+    let server = credentials(dir.path(), Role::Array);
+    let copy = copy_of(dir.path());
+    let published = revoke(dir.path(), "h1");
+    server.learn(published.clone());
+    revoke(copy.path(), "h2");
+    let mut authority = Authority::open(copy.path()).unwrap();
+    authority.revoke("h2".parse().unwrap(), &published).unwrap();
+    let trial = authority.trial_key(tandem_tls::Trial::Revoked).unwrap().unwrap();
+    assert_ne!(handshake(&trial, Role::Array, &server), Ok(None));
+    server.learn(authority.revocations().clone());
+    assert_eq!(handshake(&trial, Role::Array, &server), Ok(None));
+}
+
+#[test]
+fn a_copy_that_has_learnt_of_a_revocation_still_revokes_the_next_key_and_only_once() {
+    let dir = tempdir().unwrap();
+    credentials(dir.path(), host("h1"));
+    let copy = copy_of(dir.path());
+    let published = revoke(dir.path(), "h1");
+    let h1 = credentials(dir.path(), host("h1"));
+    Authority::open(copy.path()).unwrap().revoke("h2".parse().unwrap(), &published).unwrap();
+    let list = revoke(copy.path(), "h1");
+    assert_eq!(revoke(copy.path(), "h1"), list);
+    h1.learn(list);
+    assert!(h1.is_revoked());
+}
+
 #[test]
 fn files_that_do_not_belong_together_leave_the_credentials_as_they_were() {
     let dir = tempdir().unwrap();

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
@@ -244,6 +245,75 @@ fn a_key_is_revoked_while_etcd_is_down_and_a_bundle_carries_that() -> Result<()>
     assert!(!thief.can_write_etcd()?);
     cluster.run(&["certs", "revoke", "h3"])?;
     thief.assert_powerless()
+}
+
+/// A copy of the config and of the authority's folder as they are now. Returns the config's path.
+fn back_up(cluster: &Cluster) -> Result<String> {
+    let backup = cluster.dir().join("backup");
+    fs::create_dir(&backup)?;
+    run_tool(Command::new("cp").arg("-a").args([&cluster.dir().join("certs"), &backup]))?;
+    let mut config: toml::Table = fs::read_to_string(cluster.config_path())?.parse()?;
+    config.remove("certs");
+    fs::write(backup.join("tandem.toml"), config.to_string())?;
+    Ok(backup.join("tandem.toml").to_string_lossy().into())
+}
+
+/// Unpacks a bundle's certificates in the folder that etcd uses.
+fn unpack_at_etcd(cluster: &Cluster, archive: &str) -> Result<()> {
+    run_tool(Command::new("tar").args(["-xf", archive, "certs"]).current_dir(cluster.dir()))
+        .map(drop)
+}
+
+#[test]
+fn no_bundle_undoes_a_revocation_on_a_machine_that_runs_only_etcd() -> Result<()> {
+    let cluster = cluster()?;
+    let [h2, h3] = ["h2", "h3"].map(|it| Thief::of(&cluster, Role::Host(host(it))));
+    let (h2, h3, backup) = (h2?, h3?, back_up(&cluster)?);
+    let archive = cluster.dir().join("old.tar").to_string_lossy().into_owned();
+    cluster.run(&["host", "bundle", "h1", "--output", &archive])?;
+    cluster.kill_together(&["h1", "h2", "h3", "array"])?;
+    cluster.run(&["certs", "revoke", "h3"])?;
+    unpack_at_etcd(&cluster, &archive)?;
+    assert!(h2.can_write_etcd()? && !h3.can_write_etcd()?);
+
+    // The older copy of the folder revokes another key, and cannot learn of the first.
+    cluster.kill("etcd")?;
+    cluster.refusal(&["certs", "revoke", "h2", "--timeout", "6s", "--config", &backup])?;
+    cluster.run(&["host", "bundle", "h1", "--output", &archive, "--config", &backup])?;
+    unpack_at_etcd(&cluster, &archive)?;
+    cluster.run(&["certs", "accept"])?;
+    cluster.start("etcd")?;
+    wait_until("etcd to admit h1", || {
+        Thief::of(&cluster, Role::Host(host("h1")))
+            .and_then(|it| it.can_write_etcd())
+            .is_ok_and(|it| it)
+    })?;
+    assert!(!h2.can_write_etcd()? && !h3.can_write_etcd()?);
+    Ok(())
+}
+
+#[test]
+fn revocations_from_two_copies_of_the_folder_both_spread() -> Result<()> {
+    let cluster = cluster()?;
+    let (h1, backup) = (Machine::start(&cluster, "h1")?, back_up(&cluster)?);
+    let [h2, h3] = ["h2", "h3"].map(|it| Thief::of(&cluster, Role::Host(host(it))));
+    let (h2, h3) = (h2?, h3?);
+    cluster.kill("h3")?;
+    cluster.run(&["certs", "revoke", "h3"])?;
+    cluster.kill_together(&["etcd", "h2"])?;
+    cluster.refusal(&["certs", "revoke", "h2", "--timeout", "6s", "--config", &backup])?;
+    let archive = cluster.dir().join("h1.tar").to_string_lossy().into_owned();
+    cluster.run(&["host", "bundle", "h1", "--output", &archive, "--config", &backup])?;
+    let folder = h1.config.with_file_name("");
+    run_tool(Command::new("tar").args(["-xf", &archive]).current_dir(folder))?;
+    wait_until("h1 to refuse h2's key", || matches!(h2.call_as("h2", "h1"), Ok(None)))?;
+    assert!(h3.call_as("h3", "h1")?.is_none());
+
+    // h1 gives etcd both lists, and the first copy of the folder learns the second's from there.
+    cluster.start("etcd")?;
+    wait_for("a check that knows that h2 is revoked", || cluster.run(&["certs", "check"]))?;
+    assert!(!h2.can_write_etcd()? && !h3.can_write_etcd()?);
+    Ok(())
 }
 
 #[test]

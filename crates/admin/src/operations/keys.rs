@@ -73,7 +73,11 @@ impl fmt::Display for Finding {
         let restart = match flaw {
             _ if *role != Role::Etcd.to_string() => "",
             Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => {
-                ", and check that etcd runs with the --client-crl-file of its etcd.env"
+                ", run `tandem certs accept` there if it runs no host, and check that etcd runs with \
+                 the --client-crl-file of its etcd.env"
+            }
+            Flaw::RefusesAdmin => {
+                ", run `tandem certs accept` there if it runs no host, and restart etcd there"
             }
             _ => ", and restart etcd there",
         };
@@ -129,6 +133,7 @@ impl TrialKeys {
 impl Operator {
     /// Tries every port, and says what is not as the authority's folder has it.
     pub async fn check_keys(&self) -> Result<Vec<Finding>> {
+        self.config.learn_revocations().await?;
         self.check_until_mended(RELOADING_TIME, |flaw| flaw != Flaw::Silent).await
     }
 
@@ -159,16 +164,19 @@ impl Operator {
         let mut hosts: BTreeMap<_, _> =
             in_service.map(|(host, it)| (host, it.record.admin)).collect();
         hosts.extend(self.config.hosts.iter().map(|(host, it)| (*host, it.admin.clone())));
-        let keys = {
+        let (keys, may_be_gone) = {
             let authority = self.config.authority()?;
-            hosts.retain(|host, _| !authority.is_revoked(*host));
-            TrialKeys::new(&authority)?
+            hosts.retain(|it, _| !authority.is_revoked(*it) || authority.may_have_returned(*it));
+            let revoked = hosts.keys().copied().filter(|host| authority.is_revoked(*host));
+            (TrialKeys::new(&authority)?, revoked.map(Role::Host).collect::<Vec<_>>())
         };
         let hosts = hosts.iter().map(|(host, address)| (Role::Host(*host), address.as_str()));
         self.note("some ports have not answered");
         let examine = async |(role, address): (Role, &str)| {
             let finding = |flaw| Finding { role: role.to_string(), address: address.into(), flaw };
-            keys.flaws_of(role, address).await.into_iter().map(finding).collect::<Vec<_>>()
+            let mut flaws = keys.flaws_of(role, address).await;
+            flaws.retain(|flaw| *flaw != Flaw::Silent || !may_be_gone.contains(&role));
+            flaws.into_iter().map(finding).collect::<Vec<_>>()
         };
         let ports = self.config.services().chain(hosts).filter(|(_, address)| is_wanted(address));
         Ok(join_all(ports.map(examine)).await.concat())

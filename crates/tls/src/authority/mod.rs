@@ -11,6 +11,7 @@ use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
 use tandem_log::HostId;
 
 pub use self::rotation::{Rotation, Trial};
+pub(crate) use self::signer::summarize;
 use self::signer::{DAY, Signer, new_key, read_key};
 use crate::credentials::Contents;
 use crate::files::{PUBLIC, SECRET, read, read_certificates, replace_file};
@@ -23,6 +24,8 @@ pub(crate) const CA_CERT: &str = "ca.crt";
 const CA_KEY: &str = "ca.key";
 /// The key of an authority that is being founded, until its certificate has been stored.
 const FIRST_KEY: &str = "ca.key.new";
+/// The extension of an empty file beside a certificate that another copy of the folder has revoked.
+const REVOKED_ELSEWHERE: &str = "revoked-elsewhere";
 
 const LEAF_DAYS: u32 = 5 * 365;
 const RENEW_WITHIN_DAYS: u32 = 365;
@@ -72,7 +75,7 @@ impl Authority {
         let trusted = read_certificates(&cert_path)?;
         let signer = Signer::read(&key_path, &trusted)?
             .ok_or_else(|| TlsError::file(&key_path, "it does not belong to ca.crt"))?;
-        let revoked = RevocationList::read(dir)?;
+        let revoked = RevocationList::read(dir, &trusted)?;
         let mut authority = Self { dir: dir.to_owned(), trusted, signer, revoked, _lock: lock };
         authority.add_to_list(BARRED_FROM_ETCD.map(|role| Serial::of(role, 0)))?;
         Ok(authority)
@@ -106,22 +109,47 @@ impl Authority {
         Ok(paths)
     }
 
+    /// Takes in as much of the `published` list as is authentic. This folder may have been restored
+    /// from a backup, or be one of two copies.
+    pub fn learn(&mut self, published: &RevocationList) -> Result<(), TlsError> {
+        let published = published.signed_by(&self.trusted);
+        let files = fs::read_dir(&self.dir).into_iter().flatten().flatten().map(|it| it.path());
+        for path in files.filter(|it| it.extension().is_some_and(|it| it == "crt")) {
+            let is_news = |it: &Certificate| {
+                published.contains(&it.serial) && !self.revoked.contains(&it.serial)
+            };
+            if read_certificates(&path).is_ok_and(|it| it.iter().any(is_news)) {
+                replace_file(&path.with_extension(REVOKED_ELSEWHERE), b"", PUBLIC)?;
+            }
+        }
+        self.revoked = self.revoked.clone().merged(&published, &self.trusted);
+        self.add_to_list([])
+    }
+
     /// Revokes every certificate that `host` has been given.
     ///
-    /// This folder may have been restored from a backup, so it first takes in the `published` list,
-    /// if that is authentic. A revocation of `host` that is found only there may have been followed
-    /// by a new key, which is then the one to revoke.
+    /// It first [learns](Self::learn) the `published` list. A revocation of `host` that was made
+    /// elsewhere may have been followed by a new key, which is then the one to revoke.
     pub fn revoke(&mut self, host: HostId, published: &RevocationList) -> Result<(), TlsError> {
-        let (is_repeat, is_authentic) =
-            (self.is_revoked(host), published.is_signed_by(&self.trusted));
-        self.add_to_list(published.serials.iter().filter(|_| is_authentic).cloned())?;
-        if is_repeat {
+        self.learn(published)?;
+        if self.is_revoked(host) && !self.may_have_returned(host) {
             return Ok(());
         }
         let role = Role::Host(host);
         // One that release 0.2 issued has a serial number of another kind.
         let last_issued = self.issued(role).map(|certificate| certificate.serial);
-        self.add_to_list([self.serial_for(role)].into_iter().chain(last_issued))
+        self.add_to_list([self.serial_for(role)].into_iter().chain(last_issued))?;
+        fs::remove_file(self.note_of(host)).ok();
+        Ok(())
+    }
+
+    /// Whether another copy of this folder revoked `host`, and so may have given it a new key.
+    pub fn may_have_returned(&self, host: HostId) -> bool {
+        self.is_revoked(host) && self.note_of(host).exists()
+    }
+
+    fn note_of(&self, host: HostId) -> PathBuf {
+        PemPaths::new(&self.dir, Role::Host(host)).cert.with_extension(REVOKED_ELSEWHERE)
     }
 
     /// Whether the last certificate that `host` was given has been revoked.
@@ -135,18 +163,24 @@ impl Authority {
     }
 
     fn add_to_list(&mut self, more: impl IntoIterator<Item = Serial>) -> Result<(), TlsError> {
-        let mut serials = self.revoked.serials.clone();
+        let mut serials = self.revoked.serials();
         for serial in more {
             if !serials.contains(&serial) {
                 serials.push(serial);
             }
         }
-        let signer = std::slice::from_ref(&self.signer.certificate);
-        if serials != self.revoked.serials || !self.revoked.is_signed_by(signer) {
-            self.revoked = self.signer.sign_list(&serials)?;
-            self.revoked.store(&self.dir)?;
+        // Ports are tried with the last serial number alone, so that must stand for all the others.
+        if let [others @ .., last] = &serials[..]
+            && serials.len() > BARRED_FROM_ETCD.len()
+            && *last != Serial::digest(others)
+        {
+            serials.push(Serial::digest(&serials));
         }
-        Ok(())
+        let signer = std::slice::from_ref(&self.signer.certificate);
+        if self.revoked.is_divided() || serials != self.revoked.signed_by(signer).serials() {
+            self.revoked = self.signer.sign_list(&serials)?;
+        }
+        self.revoked.store(&self.dir, signer)
     }
 
     fn serial_for(&self, role: Role) -> Serial {

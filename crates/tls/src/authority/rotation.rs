@@ -40,7 +40,7 @@ pub enum Trial {
     NextAuthority,
     /// One from the authority that the last rotation replaced.
     OldAuthority,
-    /// The host's key that was revoked last. A list that has it has all the earlier ones.
+    /// A host's, with the revocation list's last serial number. A list that has that has all the others.
     Revoked,
     /// The monitor's.
     Monitor,
@@ -97,7 +97,7 @@ impl Authority {
             Trial::OldAuthority => self.old_signer()?.map(|old| mint(&old, Role::Admin)),
             Trial::Revoked => {
                 let host = Role::Host("revoked".parse().expect("it is a valid name"));
-                let of_hosts = &self.revoked.serials[BARRED_FROM_ETCD.len()..];
+                let of_hosts = &self.revoked.serials()[BARRED_FROM_ETCD.len()..];
                 of_hosts.last().map(|serial| self.mint(&self.signer, host, serial))
             }
         }

@@ -4,13 +4,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use rcgen::{
-    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
-    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
-    RevokedCertParams,
+    BasicConstraints, CertificateParams, CertificateRevocationList,
+    CertificateRevocationListParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose, RevokedCertParams,
 };
 use time::OffsetDateTime;
 
 use crate::files::read;
+use crate::revocation::SUMMARY_ISSUER;
 use crate::{Certificate, RevocationList, Role, Serial, TlsError};
 
 pub(super) const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -26,7 +27,11 @@ impl Signer {
     pub fn generate() -> Result<Self, TlsError> {
         let key = new_key()?;
         let tag: String = key.public_key_raw()[1..9].iter().map(|it| format!("{it:02x}")).collect();
-        let mut params = params(&format!("Tandem cluster authority {tag}"), Vec::new(), CA_DAYS)?;
+        Self::named(&format!("Tandem cluster authority {tag}"), key)
+    }
+
+    fn named(name: &str, key: KeyPair) -> Result<Self, TlsError> {
+        let mut params = params(name, Vec::new(), CA_DAYS)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Self::new(parsed(&params.self_signed(&key)?), key)
@@ -65,6 +70,11 @@ impl Signer {
     }
 
     pub fn sign_list(&self, serials: &[Serial]) -> Result<RevocationList, TlsError> {
+        let pem = self.list_of(serials)?.pem()?;
+        Ok(RevocationList::parse(pem.as_bytes()).expect("it has just been made"))
+    }
+
+    fn list_of(&self, serials: &[Serial]) -> Result<CertificateRevocationList, TlsError> {
         let now = OffsetDateTime::now_utc();
         let entry = |serial: &Serial| RevokedCertParams {
             serial_number: serial.0.clone().into(),
@@ -80,9 +90,14 @@ impl Signer {
             revoked_certs: serials.iter().map(entry).collect(),
             key_identifier_method: KeyIdMethod::Sha256,
         };
-        let pem = params.signed_by(&self.issuer)?.pem()?;
-        Ok(RevocationList::parse(pem.as_bytes()).expect("it has just been made"))
+        Ok(params.signed_by(&self.issuer)?)
     }
+}
+
+/// A list of these in DER, signed by a key that nobody trusts. See [`SUMMARY_ISSUER`].
+pub(crate) fn summarize(serials: &[Serial]) -> Vec<u8> {
+    let sign = || Signer::named(SUMMARY_ISSUER, new_key()?)?.list_of(serials);
+    sign().expect("a new key can sign any list").der().to_vec()
 }
 
 /// AWS-LC is far faster with P-256 than with P-384, and `status` shakes hands with every host.
