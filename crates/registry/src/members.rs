@@ -149,6 +149,14 @@ impl Registry {
         join_all(failures).await.into_iter().flatten().map(|it| it.message).collect()
     }
 
+    /// The id and the peer URLs of every member that the one at `address` knows of, learners too.
+    pub async fn members_known_at(&self, address: &str) -> Result<Vec<(u64, Vec<String>)>> {
+        let asking = async { Ok::<_, Error>(self.connect(address).await?.member_list().await?) };
+        let list =
+            timeout(3 * TIMEOUT, Box::pin(asking)).await.map_err(|_| Error::timed_out())??;
+        Ok(list.members().iter().map(|it| (it.id(), it.peer_urls().to_vec())).collect())
+    }
+
     /// Looks after a host's choice of member, for as long as this is polled. It leaves one that
     /// another is ahead of, and follows etcd's alarm for being over its quota.
     pub async fn audit_member(&self) {

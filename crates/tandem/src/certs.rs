@@ -1,13 +1,18 @@
 //! `tandem certs`.
 
+use std::time::Duration;
+
 use serde_json::json;
 use tandem_admin::operations::{Finding, RotationStep};
 use tandem_log::HostId;
 use tandem_tls::{Authority, RevocationList};
 
 use crate::global::Global;
-use crate::operate::{CHANGE_LIMIT, act, look};
+use crate::operate::{CHANGE_LIMIT, act, look_within};
 use crate::tables;
+
+/// A check asks etcd, and then each port with several keys. Each may wait for one that is silent.
+const CHECK_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,7 +77,7 @@ pub fn print_revocation(
         let untried: String = untried.iter().map(|it| format!("Not checked: {it}.\n")).collect();
         format!(
             "{preamble}{host}'s key is revoked; `tandem host bundle {host}` makes a new one.\n{untried}\
-             etcd keeps connections that are open. If the key may be in other hands, restart its members in turn."
+             etcd keeps connections that are open. If the key may be in other hands, restart its members in turn, and then run `tandem certs check`."
         )
     })
 }
@@ -106,7 +111,7 @@ fn accept(global: &Global) -> anyhow::Result<()> {
 }
 
 fn check(global: &Global) -> anyhow::Result<()> {
-    let findings = look(global, async |it| it.check_keys().await)?;
+    let findings = look_within(global, CHECK_LIMIT, async |it| it.check_keys().await)?;
     global.print(&json!({ "findings": findings }), |_| match &findings[..] {
         [] => "Every port admits the keys that it should, and no others.".into(),
         _ => findings.iter().map(|finding| format!("{finding}\n")).collect(),

@@ -40,8 +40,17 @@ pub fn look<T>(
     global: &Global,
     operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
 ) -> anyhow::Result<T> {
+    look_within(global, LOOK_LIMIT, operation)
+}
+
+/// The same for one that takes longer.
+pub fn look_within<T>(
+    global: &Global,
+    default_limit: Duration,
+    operation: impl AsyncFnOnce(&Operator) -> Result<T, Error>,
+) -> anyhow::Result<T> {
     let operator = Operator::new(global.load_config()?)?;
-    Ok(block_on(operator.within(global.timeout.unwrap_or(LOOK_LIMIT), operation(&operator)))??)
+    Ok(block_on(operator.within(global.timeout.unwrap_or(default_limit), operation(&operator)))??)
 }
 
 /// Runs an operation that may change something, with the admin's key, and puts it on record.

@@ -317,6 +317,36 @@ fn revocations_from_two_copies_of_the_folder_both_spread() -> Result<()> {
 }
 
 #[test]
+fn a_member_that_a_thief_gave_etcd_fails_the_revocation_and_the_check() -> Result<()> {
+    let cluster = cluster()?;
+    let thief = Thief::of(&cluster, Role::Host(host("h3")))?;
+    let etcd = &thief.config.etcd.endpoints[0];
+    let etcdctl = |paths: PemPaths, words: &[&str]| {
+        let mut command = Command::new("etcdctl");
+        command.arg(format!("--endpoints=https://{etcd}")).arg("--cacert").arg(paths.ca);
+        run_tool(command.arg("--cert").arg(paths.cert).arg("--key").arg(paths.key).args(words))
+    };
+    // It is on etcd's own machine and uses TLS, so only the whole URL gives it away.
+    let url = format!("https://{}:1", etcd.rsplit_once(':').context("a port")?.0);
+    etcdctl(thief.key.paths(), &["member", "add", "x", "--learner", "--peer-urls", &url])?;
+    cluster.kill("h3")?;
+    let refusal = cluster.refusal(&["host", "retire", "h3"])?;
+    assert!(refusal.contains(&url), "{refusal}");
+    restart_etcd(&cluster)?;
+    wait_for("the check to name the member", || {
+        let check = cluster.command(&["certs", "check"]).output()?;
+        ensure!(!check.status.success() && String::from_utf8(check.stdout)?.contains(&url));
+        Ok(())
+    })?;
+
+    let (_, rest) = refusal.split_once("etcd member ").context("it names the member")?;
+    let id = rest.split(' ').next().context("an id")?;
+    let admin = PemPaths::new(&thief.config.certs, Role::Admin);
+    etcdctl(admin, &["member", "remove", id])?;
+    cluster.run(&["host", "retire", "h3"]).map(drop)
+}
+
+#[test]
 fn retiring_says_so_if_etcd_has_not_been_given_the_list() -> Result<()> {
     let cluster = cluster()?;
     let elsewhere = cluster.dir().join("elsewhere");

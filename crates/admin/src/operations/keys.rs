@@ -38,7 +38,7 @@ pub enum RotationStep {
 pub struct Finding {
     /// What listens there, such as `host h1` or `etcd`.
     pub role: String,
-    /// Its `HOST:PORT`.
+    /// Its `HOST:PORT` or, for a strange member of etcd, its peer URL.
     pub address: String,
     /// What is wrong.
     pub flaw: Flaw,
@@ -56,6 +56,7 @@ pub enum Flaw {
     AdmitsOldAuthority,
     AdmitsRevokedKey,
     AdmitsMonitor,
+    StrangeMember,
 }
 
 impl fmt::Display for Finding {
@@ -63,6 +64,14 @@ impl fmt::Display for Finding {
         let Self { role, address, flaw } = self;
         let what = match flaw {
             Flaw::Silent => return write!(f, "{role} at {address} does not answer"),
+            Flaw::StrangeMember => {
+                return write!(
+                    f,
+                    "{role} at {address} is not in the config, and can read and write etcd without \
+                     a key. If it is not yours, remove it with `etcdctl member remove`, and see \
+                     \"What a stolen host key can do\" in security.md"
+                );
+            }
             Flaw::RefusesAdmin => "does not share this machine's authority",
             Flaw::RefusesNextAuthority => "does not trust the new authority",
             Flaw::ShowsOldCertificate => "still has a certificate from the old authority",
@@ -83,6 +92,12 @@ impl fmt::Display for Finding {
         };
         write!(f, "{role} at {address} {what}: give that machine a new bundle{restart}")
     }
+}
+
+/// Where the others reach the member of etcd that has this address: at the next port, as in `etcd.env`.
+fn peer_url(address: &str) -> Option<String> {
+    let (machine, port) = address.rsplit_once(':')?;
+    Some(format!("https://{machine}:{}", port.parse::<u16>().ok()?.wrapping_add(1)))
 }
 
 /// The keys with which ports are tried.
@@ -134,7 +149,40 @@ impl Operator {
     /// Tries every port, and says what is not as the authority's folder has it.
     pub async fn check_keys(&self) -> Result<Vec<Finding>> {
         self.config.learn_revocations().await?;
-        self.check_until_mended(RELOADING_TIME, |flaw| flaw != Flaw::Silent).await
+        let findings = self.check_until_mended(RELOADING_TIME, |flaw| flaw != Flaw::Silent).await?;
+        Ok(self.check_members(findings).await)
+    }
+
+    /// Adds each member of etcd that is not where the config puts one. Any key can add a member or
+    /// move one, and etcd then calls that address itself, whatever has been revoked.
+    async fn check_members(&self, mut findings: Vec<Finding>) -> Vec<Finding> {
+        let expected: Vec<_> = self.config.etcd.addresses().filter_map(peer_url).collect();
+        // A member answers from its own copy of the list, so each is asked.
+        let is_shut = |address: &str| {
+            let mut flaws = findings.iter().filter(|it| it.address == address);
+            flaws.any(|it| matches!(it.flaw, Flaw::Silent | Flaw::RefusesAdmin))
+        };
+        let addresses = self.config.etcd.addresses().filter(|address| !is_shut(address));
+        let ask = async |address| (address, self.registry.members_known_at(address).await);
+        let answers = join_all(addresses.map(ask)).await;
+        let mut strangers = BTreeSet::new();
+        for (address, answer) in answers {
+            let Ok(members) = answer else {
+                let (role, address) = (Role::Etcd.to_string(), address.into());
+                findings.push(Finding { role, address, flaw: Flaw::Silent });
+                continue;
+            };
+            for (id, urls) in members {
+                let strange = urls.into_iter().filter(|url| !expected.contains(url));
+                strangers.extend(strange.map(|url| (id, url)));
+            }
+        }
+        findings.extend(strangers.into_iter().map(|(id, url)| Finding {
+            role: format!("etcd member {id:x}"),
+            address: url.escape_debug().to_string(),
+            flaw: Flaw::StrangeMember,
+        }));
+        findings
     }
 
     /// Tries a port again for as long as it has a flaw that `may_pass`, and `patience` lasts.
@@ -201,8 +249,10 @@ impl Operator {
             published = self.with_retries(|| self.registry.revocations()).await?;
         }
         let is_open = |flaw| flaw == Flaw::AdmitsRevokedKey;
-        let findings = self.check_until_mended(SPREADING_TIME, is_open).await?.into_iter();
-        let (findings, mut others): (Vec<_>, Vec<_>) = findings.partition(|it| is_open(it.flaw));
+        let findings = self.check_until_mended(SPREADING_TIME, is_open).await?;
+        let findings = self.check_members(findings).await.into_iter();
+        let (findings, mut others): (Vec<_>, Vec<_>) =
+            findings.partition(|it| is_open(it.flaw) || it.flaw == Flaw::StrangeMember);
         if !findings.is_empty() {
             return Err(Error::StillAdmitted { host, findings });
         }
@@ -227,6 +277,7 @@ impl Operator {
                 Flaw::Silent => !force,
                 Flaw::RefusesAdmin | Flaw::RefusesNextAuthority | Flaw::ShowsOldCertificate => true,
                 Flaw::AdmitsOldAuthority | Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => false,
+                Flaw::StrangeMember => false,
             });
             if !findings.is_empty() {
                 return Err(Error::NotReadyToRotate(findings));
