@@ -10,16 +10,17 @@
 //! lists are then kept until the authority has signed their union.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustls::pki_types::CertificateRevocationListDer;
 use rustls::pki_types::pem::PemObject;
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::authority::{CA_CERT, summarize};
-use crate::files::{PUBLIC, read_certificates, replace_file};
+use crate::files::{PUBLIC, lock_folder, read_certificates, replace_file};
 use crate::{Certificate, Serial, TlsError};
 
 /// The issuer of the union that goes before several lists, because etcd reads only a file's first.
@@ -29,6 +30,8 @@ pub(crate) const SUMMARY_ISSUER: &str = "Tandem summary of the lists below";
 const BUNDLED: &str = "bundled-";
 /// Bounds the signatures that a writer of etcd can make a host check.
 const MOST_PUBLISHED_PARTS: usize = 64;
+/// Another writer holds the lock for one write and its flush. A daemon that gives up tries again.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The serial numbers that have been revoked.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -173,9 +176,7 @@ impl RevocationList {
         }
         let path = Self::path(dir);
         let folder = path.parent().expect("the path has a folder");
-        let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder));
-        let lock = lock.and_then(|file| file.lock().map(|()| file));
-        let _lock = lock.map_err(|source| TlsError::Write { path: folder.to_owned(), source })?;
+        let _lock = lock_folder(folder, LOCK_PATIENCE)?;
         change().map_or(Ok(()), |new| replace_file(&path, &new.pem(), PUBLIC))
     }
 

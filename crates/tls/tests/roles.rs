@@ -251,6 +251,29 @@ fn a_copy_that_has_learnt_of_a_revocation_still_revokes_the_next_key_and_only_on
 }
 
 #[test]
+fn locks_on_all_that_any_user_can_open_hold_nothing_up() {
+    let dir = tempdir().unwrap();
+    let h1 = credentials(dir.path(), host("h1"));
+    let copy = copy_of(dir.path());
+    h1.learn(revoke(copy.path(), "h1"));
+    let folders = [dir.path().to_owned(), dir.path().join("revoked")];
+    let files = folders.iter().flat_map(|it| fs::read_dir(it).unwrap().flatten());
+    let is_public = |it: &fs::Metadata| it.is_file() && it.permissions().mode() & 0o077 != 0;
+    let public = files.filter(|it| is_public(&it.metadata().unwrap())).map(|it| it.path());
+    let open: Vec<_> =
+        public.chain(folders.clone()).map(|it| fs::File::open(it).unwrap()).collect();
+    open.iter().for_each(|file| file.lock().unwrap());
+
+    let ((done, finished), path) = (std::sync::mpsc::channel(), dir.path().to_owned());
+    std::thread::spawn(move || {
+        h1.reload().unwrap();
+        assert!(Credentials::load(&path, host("h1")).unwrap().is_revoked());
+        done.send(revoke(&path, "h2")).unwrap();
+    });
+    finished.recv_timeout(std::time::Duration::from_secs(60)).unwrap();
+}
+
+#[test]
 fn files_that_do_not_belong_together_leave_the_credentials_as_they_were() {
     let dir = tempdir().unwrap();
     let (server, client) =

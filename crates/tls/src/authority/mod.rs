@@ -5,7 +5,7 @@ mod signer;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::{PrivatePkcs8KeyDer, ServerName};
 use tandem_log::HostId;
@@ -14,7 +14,7 @@ pub use self::rotation::{Rotation, Trial};
 pub(crate) use self::signer::summarize;
 use self::signer::{DAY, Signer, new_key, read_key};
 use crate::credentials::Contents;
-use crate::files::{PUBLIC, SECRET, read, read_certificates, replace_file};
+use crate::files::{PUBLIC, SECRET, lock_folder, read, read_certificates, replace_file};
 use crate::role::ROLE_DOMAIN;
 use crate::{Certificate, Credentials, PemPaths, RevocationList, Role, Serial, TlsError};
 
@@ -26,6 +26,9 @@ const CA_KEY: &str = "ca.key";
 const FIRST_KEY: &str = "ca.key.new";
 /// The extension of an empty file beside a certificate that another copy of the folder has revoked.
 const REVOKED_ELSEWHERE: &str = "revoked-elsewhere";
+
+/// A fleet's bundles may be made all at once, and each takes its turn.
+const LOCK_PATIENCE: Duration = Duration::from_secs(120);
 
 const LEAF_DAYS: u32 = 5 * 365;
 const RENEW_WITHIN_DAYS: u32 = 365;
@@ -51,20 +54,18 @@ impl Authority {
 
     /// Opens the authority in `dir`, and founds one if that is [blank](Self::is_blank).
     pub fn open(dir: &Path) -> Result<Self, TlsError> {
-        let lock = fs::create_dir_all(dir)
-            .and_then(|()| File::open(dir))
-            .and_then(|file| file.lock().map(|()| file))
-            .map_err(|source| TlsError::Write { path: dir.to_owned(), source })?;
         let [cert_path, key_path, first_key] = [CA_CERT, CA_KEY, FIRST_KEY].map(|it| dir.join(it));
+        // Most users of a host could not even take the lock.
+        if !Self::is_blank(dir) && !first_key.exists() && !key_path.exists() {
+            return Err(TlsError::NoAuthority(key_path));
+        }
+        let lock = lock_folder(dir, LOCK_PATIENCE)?;
         // ca.key comes last, so one that is there is never a leftover, and is never replaced.
         if Self::is_blank(dir) {
             let signer = Signer::generate()?;
             write_pair((&first_key, signer.key_pem()), (&cert_path, &signer.certificate))?;
         }
         if !key_path.exists() {
-            if !first_key.exists() {
-                return Err(TlsError::NoAuthority(key_path));
-            }
             replace_file(&key_path, &read(&first_key)?, SECRET)?;
             fs::remove_file(first_key).ok();
         }
