@@ -169,6 +169,13 @@ groups:
           summary: "The certificate of {{ $labels.host }} ends in {{ $value | humanizeDuration }}"
           runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemcertificateending
 
+      - alert: TandemEtcdCertificateEnding
+        expr: min(tandem_host_etcd_certificate_end_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of a member of etcd ends in {{ $value | humanizeDuration }}"
+          runbook_url: file:///usr/share/doc/tandem/runbook.md#tandemetcdcertificateending
+
       - alert: TandemWritesSlow
         expr: histogram_quantile(0.99, rate(tandem_request_duration_seconds_bucket{op="write"}[5m])) > 0.001
         for: 15m

@@ -68,6 +68,7 @@ pub enum Kind {
     SlowArray,
     DiskNote,
     CertificateEnding,
+    EtcdCertificateEnding,
     VersionsDiffer,
     SettingsDiffer,
     WriteLimit,
@@ -175,10 +176,13 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
         Kind::DiskNote => disks("with a note", &|it| has_only_a_note(it, view)),
         Kind::CertificateEnding => {
             of_hosts(view, kind, "with under 30 days of certificate left", |host| {
-                let ends =
-                    host.certificate_ends.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
-                ends.is_some_and(|ends| ends < SystemTime::now() + CERTIFICATE_NOTICE)
+                ends_soon(host.certificate_ends)
             })
+        }
+        Kind::EtcdCertificateEnding => {
+            let summary = "a member of etcd has under 30 days of certificate left";
+            let is_ending = view.hosts.iter().any(|host| ends_soon(host.etcd_certificate_ends));
+            is_ending.then(|| Problem::new(kind, summary.into()))
         }
         Kind::VersionsDiffer => versions(view),
         Kind::SettingsDiffer => settings(view),
@@ -187,6 +191,11 @@ fn of_kind(view: &ClusterView, kind: Kind) -> Option<Problem> {
             matches!(host.state, HostState::Evacuating | HostState::Maintenance)
         }),
     }
+}
+
+fn ends_soon(seconds_since_1970: Option<u64>) -> bool {
+    let ends = seconds_since_1970.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds));
+    ends.is_some_and(|ends| ends < SystemTime::now() + CERTIFICATE_NOTICE)
 }
 
 fn of_hosts(

@@ -309,6 +309,8 @@ pub struct HostView {
     pub settings: Option<Settings>,
     /// When its certificate ends, in seconds since 1970.
     pub certificate_ends: Option<u64>,
+    /// When the first of the certificates ends that etcd's members last showed it.
+    pub etcd_certificate_ends: Option<u64>,
     /// What is wrong with it.
     pub detail: Option<String>,
     /// The kind of problem that `detail` tells of.
@@ -382,6 +384,7 @@ impl HostView {
             version: status.map(|it| it.version.clone()),
             settings: status.map(|it| it.settings.clone()),
             certificate_ends: status.and_then(|it| it.certificate_ends),
+            etcd_certificate_ends: status.and_then(|it| it.etcd_certificate_ends),
             detail,
             trouble,
             disks: owned.clone().map(Iterator::count),

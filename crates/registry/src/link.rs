@@ -3,15 +3,16 @@
 //! Spreading calls over all members would make every third one wait for a member that is cut off.
 //! Keeping a connection through a partition would leave it deep in TCP's back-off when that heals.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use etcd_client::{Channel, Client, ConnectOptions};
 use hyper_util::rt::TokioIo;
 use parking_lot::{Mutex, MutexGuard};
 use tandem_protocol::RegistryConnection;
-use tandem_tls::{Credentials, Role, dial};
+use tandem_tls::{Credentials, Role, dial_and_identify};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -51,6 +52,8 @@ struct Shared {
     keys: Keys,
     addresses: Vec<String>,
     credentials: Option<Credentials>,
+    /// When the certificate ends that each address last showed.
+    certificate_ends: Arc<Mutex<BTreeMap<String, SystemTime>>>,
     link: tokio::sync::Mutex<Option<EtcdConnection>>,
     /// The number of the newest connection.
     connected: watch::Sender<RegistryConnection>,
@@ -103,6 +106,7 @@ impl Registry {
             keys: Keys { prefix },
             addresses,
             credentials,
+            certificate_ends: Arc::default(),
             link,
             connected: watch::Sender::default(),
             last_error,
@@ -135,6 +139,11 @@ impl Registry {
     pub fn trouble(&self) -> Option<String> {
         let is_full = self.0.is_full.load(Ordering::Relaxed);
         self.connection_error().or_else(|| is_full.then(|| Error::Full.to_string()))
+    }
+
+    /// When the first of the members' certificates ends, as they last showed them.
+    pub fn certificate_ends(&self) -> Option<SystemTime> {
+        self.0.certificate_ends.lock().values().min().copied()
     }
 
     /// Whether etcd was halted when a host last [audited](Self::audit_member) it.
@@ -272,7 +281,8 @@ impl Registry {
     pub(crate) async fn connect(&self, address: &str) -> Result<Client> {
         let endpoint = Endpoint::from_shared(format!("http://{address}"))
             .map_err(|error| Error::Unavailable(error.to_string()))?;
-        let target = Arc::new((address.to_owned(), self.0.credentials.clone()));
+        let ends = self.0.certificate_ends.clone();
+        let target = Arc::new((address.to_owned(), self.0.credentials.clone(), ends));
         // The channel would dial again by itself, and might reach an etcd with other data unchecked.
         let has_dialled = Arc::new(AtomicBool::new(false));
         let connector = tower::service_fn(move |_| {
@@ -281,7 +291,11 @@ impl Registry {
                 if is_again {
                     return Err(std::io::Error::other("the connection was lost"));
                 }
-                dial(&target.0, target.1.as_ref(), Role::Etcd, "h2").await.map(TokioIo::new)
+                let (address, credentials, ends) = &*target;
+                let (stream, shown) =
+                    dial_and_identify(address, credentials.as_ref(), Role::Etcd, "h2").await?;
+                ends.lock().extend(shown.map(|it| (address.clone(), it.expires_at())));
+                Ok(TokioIo::new(stream))
             }
         });
         let channel = Channel::Tonic(endpoint.connect_with_connector_lazy(connector));

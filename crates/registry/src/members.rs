@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use etcd_client::Client;
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::stream::FuturesUnordered;
 use tandem_protocol::{Era, Revision};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -32,6 +32,8 @@ const AUDIT_PERIOD: Duration = Duration::from_secs(2);
 /// How often it compares that member with the others, while it is open. Each time costs every
 /// member a TLS handshake.
 const COMPARISON_PERIOD: Duration = Duration::from_secs(15);
+/// How often it looks at the certificates of several members, apart from that.
+const CERTIFICATE_PERIOD: Duration = Duration::from_secs(10 * 60);
 
 /// What one member holds. The greater is the better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -160,7 +162,24 @@ impl Registry {
     /// Looks after a host's choice of member, for as long as this is polled. It leaves one that
     /// another is ahead of, and follows etcd's alarm for being over its quota.
     pub async fn audit_member(&self) {
-        self.persist("audit", |link| Box::pin(self.audit(link))).await;
+        let audit = self.persist("audit", |link| Box::pin(self.audit(link)));
+        join(audit, Box::pin(self.watch_certificates())).await;
+    }
+
+    /// Shakes hands with each member that a comparison may miss, because it is alone or slow. Its
+    /// certificate can be renewed, or come to its end, under a connection that stays open.
+    async fn watch_certificates(&self) {
+        let period =
+            if self.addresses().len() == 1 { COMPARISON_PERIOD } else { CERTIFICATE_PERIOD };
+        loop {
+            sleep(period).await;
+            let greet = async |address: &String| {
+                let greeting =
+                    async { Ok::<_, Error>(self.connect(address).await?.status().await?) };
+                timeout(CONNECT_TIMEOUT, greeting).await.ok();
+            };
+            join_all(self.addresses().iter().map(greet)).await;
+        }
     }
 
     async fn audit(&self, link: EtcdConnection) -> Result<()> {

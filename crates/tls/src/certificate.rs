@@ -78,6 +78,11 @@ impl Certificate {
         self.role
     }
 
+    /// When it ends.
+    pub fn expires_at(&self) -> SystemTime {
+        self.expires_at
+    }
+
     /// Compares names, which differ between authorities. The handshake has checked the signature.
     pub(crate) fn is_from(&self, authority: &Self) -> bool {
         self.issuer == authority.subject

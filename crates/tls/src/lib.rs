@@ -34,7 +34,8 @@ pub use records::{MAX_RECORD_BYTES, Opened, RecordError, Session};
 pub use revocation::RevocationList;
 pub use role::Role;
 pub use stream::{
-    Knock, Stream, avoid_pacing, dial, knock, prepare_socket, root_cause, shows_certificate,
+    Knock, Stream, avoid_pacing, dial, dial_and_identify, knock, prepare_socket, root_cause,
+    shows_certificate,
 };
 
 /// Why certificates could not be made or used.

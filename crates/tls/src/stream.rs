@@ -28,12 +28,22 @@ pub async fn dial(
     peer: Role,
     protocol: &str,
 ) -> io::Result<Box<dyn Stream>> {
+    Ok(dial_and_identify(address, credentials, peer, protocol).await?.0)
+}
+
+/// The same, with the certificate that `peer` showed.
+pub async fn dial_and_identify(
+    address: &str,
+    credentials: Option<&Credentials>,
+    peer: Role,
+    protocol: &str,
+) -> io::Result<(Box<dyn Stream>, Option<Certificate>)> {
     let socket = TcpStream::connect(address).await?;
     prepare_socket(&socket)?;
-    let Some(credentials) = credentials else { return Ok(Box::new(socket)) };
+    let Some(credentials) = credentials else { return Ok((Box::new(socket), None)) };
     let stream = shake_hands(socket, credentials, peer, protocol).await?;
-    credentials.admit(stream.get_ref().1)?;
-    Ok(Box::new(stream))
+    let shown = credentials.admit(stream.get_ref().1)?;
+    Ok((Box::new(stream), Some(shown)))
 }
 
 async fn shake_hands(

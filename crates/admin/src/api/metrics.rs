@@ -109,6 +109,9 @@ impl Scrape {
         let ends = self.status.certificate_ends.map(|seconds| ([], seconds as f64));
         let help = "When its certificate or its authority's ends";
         page.gauge("host_certificate_end_timestamp_seconds", help, ends)?;
+        let ends = self.status.etcd_certificate_ends.map(|seconds| ([], seconds as f64));
+        let help = "When the first of the certificates of etcd's members ends";
+        page.gauge("host_etcd_certificate_end_timestamp_seconds", help, ends)?;
         let reachable = etcd_trouble.is_none().into();
         page.gauge(
             "host_etcd_reachable",

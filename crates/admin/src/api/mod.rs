@@ -43,6 +43,9 @@ pub struct HostStatus {
     /// When its certificate or its authority's ends, in seconds since 1970. `None` without TLS.
     #[serde(default)]
     pub certificate_ends: Option<u64>,
+    /// When the first of the certificates ends that etcd's members last showed it.
+    #[serde(default)]
+    pub etcd_certificate_ends: Option<u64>,
     /// Why it cannot reach etcd, or etcd has no space for changes, while that is so.
     pub etcd_trouble: Option<String>,
     /// Whether etcd takes no changes until `tandem recover` has run.

@@ -449,6 +449,8 @@ impl Daemon {
             settings: self.config.settings(),
             certificate_ends: (self.credentials.as_ref())
                 .map(|it| it.expires_at().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()),
+            etcd_certificate_ends: (self.registry.certificate_ends())
+                .map(|it| it.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()),
             etcd_trouble: self.registry.trouble(),
             etcd_halted: self.registry.is_halted(),
             evacuating,

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use serde::Serialize;
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Operator, POLL};
 use crate::Error;
 use crate::error::Result;
+use crate::problems::CERTIFICATE_NOTICE;
 
 /// How long a revocation may take to reach every daemon, and the files of etcd's machines.
 const SPREADING_TIME: Duration = Duration::from_secs(10);
@@ -57,6 +58,7 @@ pub enum Flaw {
     AdmitsRevokedKey,
     AdmitsMonitor,
     StrangeMember,
+    CertificateEnding,
 }
 
 impl fmt::Display for Finding {
@@ -72,6 +74,7 @@ impl fmt::Display for Finding {
                      \"What a stolen host key can do\" in security.md"
                 );
             }
+            Flaw::CertificateEnding => "has under 30 days of certificate left",
             Flaw::RefusesAdmin => "does not share this machine's authority",
             Flaw::RefusesNextAuthority => "does not trust the new authority",
             Flaw::ShowsOldCertificate => "still has a certificate from the old authority",
@@ -88,6 +91,7 @@ impl fmt::Display for Finding {
             Flaw::RefusesAdmin => {
                 ", run `tandem certs accept` there if it runs no host, and restart etcd there"
             }
+            Flaw::CertificateEnding => "",
             _ => ", and restart etcd there",
         };
         write!(f, "{role} at {address} {what}: give that machine a new bundle{restart}")
@@ -138,7 +142,10 @@ impl TrialKeys {
         match try_key(&self.admin).await {
             None => return vec![Flaw::Silent],
             Some(Knock::Refused) => return vec![Flaw::RefusesAdmin],
-            Some(Knock::Admitted(shown)) if self.admin.shares_authority_with(&shown) => {}
+            Some(Knock::Admitted(shown)) if self.admin.shares_authority_with(&shown) => {
+                let is_ending = shown.expires_at() < SystemTime::now() + CERTIFICATE_NOTICE;
+                flaws.extend(is_ending.then_some(Flaw::CertificateEnding));
+            }
             Some(Knock::Admitted(_)) => flaws.push(Flaw::ShowsOldCertificate),
         }
         flaws
@@ -277,7 +284,7 @@ impl Operator {
                 Flaw::Silent => !force,
                 Flaw::RefusesAdmin | Flaw::RefusesNextAuthority | Flaw::ShowsOldCertificate => true,
                 Flaw::AdmitsOldAuthority | Flaw::AdmitsRevokedKey | Flaw::AdmitsMonitor => false,
-                Flaw::StrangeMember => false,
+                Flaw::StrangeMember | Flaw::CertificateEnding => false,
             });
             if !findings.is_empty() {
                 return Err(Error::NotReadyToRotate(findings));

@@ -205,3 +205,25 @@ fn a_certificate_is_about_to_end_and_is_renewed() -> Result<()> {
         Ok(())
     })
 }
+
+#[test]
+fn etcds_certificate_is_about_to_end_and_is_renewed() -> Result<()> {
+    let (cluster, prometheus, _) = watched(hosts(2), "8M")?;
+    let certs = cluster.dir().join("certs");
+    for step in [
+        "-in etcd.crt -x509toreq -key etcd.key -out short.csr",
+        "-in short.csr -req -CA ca.crt -CAkey ca.key -days 10 -out short.crt",
+    ] {
+        let mut openssl = Command::new("openssl");
+        openssl.args(["x509", "-copy_extensions", "copyall"]).args(step.split(' '));
+        run_tool(openssl.current_dir(&certs))?;
+    }
+    std::fs::rename(certs.join("short.crt"), certs.join("etcd.crt"))?;
+    prometheus.fires("TandemEtcdCertificateEnding", "")?;
+    assert!(cluster.run(&["status"])?.contains("[etcd-certificate-ending]"));
+    let check = cluster.command(&["certs", "check"]).output()?;
+    assert!(!check.status.success() && String::from_utf8(check.stdout)?.contains("under 30 days"));
+
+    cluster.run(&["certs"])?;
+    prometheus.wait_for(r#"absent(ALERTS{alertname="TandemEtcdCertificateEnding"})"#)
+}
