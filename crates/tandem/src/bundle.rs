@@ -10,7 +10,7 @@ use serde_json::json;
 use tandem_admin::Config;
 use tandem_admin::certificates::machine_of;
 use tandem_log::HostId;
-use tandem_tls::{Authority, PemPaths, RevocationList, Role};
+use tandem_tls::{Authority, ETCD_CIPHER_SUITES, PemPaths, RevocationList, Role};
 use tar::{EntryType, Header};
 
 use crate::global::Global;
@@ -193,6 +193,9 @@ ETCD_ENABLE_GRPC_GATEWAY=false
 ETCD_CLIENT_CRL_FILE={}
 # A host's certificate comes from the same authority, and must not pass for a member's.
 ETCD_PEER_CERT_ALLOWED_CN={}
+# This leaves only TLS 1.3, since the one older suite needs a kind of key that etcd does not have.
+# An etcd that has --tls-min-version can have ETCD_TLS_MIN_VERSION=TLS1.3 in its place, but not both.
+ETCD_CIPHER_SUITES={ETCD_CIPHER_SUITES}
 ",
             RevocationList::path(&certs).display(),
             Role::Etcd.dns_name(),

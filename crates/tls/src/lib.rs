@@ -38,6 +38,13 @@ pub use stream::{
     shows_certificate,
 };
 
+/// The `--cipher-suites` that leave etcd only TLS 1.3.
+///
+/// That setting governs only earlier versions, and this suite needs an RSA certificate, which the
+/// authority never issues. etcd 3.4.23 lacks `--tls-min-version`, and those that have it refuse the
+/// two together. etcd does not start with a list that lacks both this suite and its ECDSA twin.
+pub const ETCD_CIPHER_SUITES: &str = "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256";
+
 /// Why certificates could not be made or used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]

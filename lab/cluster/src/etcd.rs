@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::Command;
 
-use tandem_tls::{PemPaths, RevocationList, Role};
+use tandem_tls::{ETCD_CIPHER_SUITES, PemPaths, RevocationList, Role};
 
 /// Where one member of an etcd cluster listens and keeps its data. Addresses are `HOST:PORT`.
 #[derive(Clone, Debug)]
@@ -61,6 +61,7 @@ impl Ensemble {
             }
             add_path("--client-crl-file".into(), RevocationList::path(certs));
             words.push(format!("--peer-cert-allowed-cn={}", Role::Etcd.dns_name()).into());
+            words.push(format!("--cipher-suites={ETCD_CIPHER_SUITES}").into());
             words.extend(["--client-cert-auth", "--peer-client-cert-auth"].map(Into::into));
         }
         words

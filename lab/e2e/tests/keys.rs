@@ -424,6 +424,29 @@ fn a_machine_without_the_authority_makes_no_new_one_for_a_running_cluster() -> R
 }
 
 #[test]
+fn etcd_speaks_only_tls_1_3_even_to_a_caller_that_has_a_key() -> Result<()> {
+    let cluster = cluster()?;
+    let config = Config::load(&cluster.config_path())?;
+    let (machine, port) = config.etcd.endpoints[0].rsplit_once(':').context("a port")?;
+    let PemPaths { cert, key, .. } = PemPaths::new(&config.certs, Role::Etcd);
+    for port in [port.parse()?, port.parse::<u16>()? + 1] {
+        let speaks = |version| {
+            let mut openssl = Command::new("openssl");
+            openssl.args(["s_client", version, "-connect", &format!("{machine}:{port}")]);
+            run_tool(openssl.arg("-cert").arg(&cert).arg("-key").arg(&key)).is_ok()
+        };
+        assert_eq!(["-tls1_2", "-tls1_3"].map(speaks), [false, true], "at port {port}");
+    }
+
+    // A real member is set up by its bundle.
+    let archive = cluster.dir().join("etcd.tar").to_string_lossy().into_owned();
+    cluster.run(&["host", "bundle", machine, "--output", &archive])?;
+    let settings = run_tool(Command::new("tar").args(["-xOf", &archive, "etcd.env"]))?;
+    assert!(settings.contains("\nETCD_CIPHER_SUITES=TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256\n"));
+    Ok(())
+}
+
+#[test]
 fn each_change_is_logged_with_who_asked_and_without_passwords() -> Result<()> {
     let cluster = cluster()?;
     cluster.kill("h1")?;
