@@ -3,6 +3,7 @@
 //! libvirt runs no hook at the switch-over, and none is needed: the destination takes ownership by
 //! itself when the guest first uses the disk there. The hook prepares that, and tidies up after.
 
+mod autostart;
 pub mod domain;
 mod note;
 
@@ -39,7 +40,7 @@ pub struct Args {
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let xml = std::io::read_to_string(std::io::stdin());
     // Above all `reconnect`, where a failure makes libvirt kill the guest.
-    if !["migrate", "prepare", "release"].contains(&args.operation.as_str()) {
+    if !["migrate", "prepare", "release", autostart::OPERATION].contains(&args.operation.as_str()) {
         return Ok(());
     }
     let xml = xml?;
@@ -57,14 +58,28 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
 
     let follow = |moment| follow_all(global, guest, &disks, host, moment);
+    if args.operation == autostart::OPERATION {
+        follow(Moment::BeforeBooting)?;
+        return Ok(autostart::start(guest)?);
+    }
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
         ("migrate", _) => announce(&xml, guest, socket_dir),
         ("prepare", Some(note)) if note.announces(guest, domain.mark.as_deref()) => {
             follow(Moment::Arriving)
         }
-        ("prepare", _) => follow(Moment::Booting).inspect_err(|_| {
+        ("prepare", _) => follow(Moment::Booting).map_err(|error| {
             Note::Refused.leave(socket_dir, guest).ok();
+            let will_start = matches!(error.downcast_ref(), Some(Error::TimedOut { .. }))
+                && autostart::is_wanted(guest)
+                && autostart::leave_waiter(&global.config, host, guest, &xml).is_ok();
+            match will_start {
+                true => error.context(format!(
+                    "{guest} will be started if its disks are ready within five minutes, unless \
+                     you run `virsh autostart --disable`"
+                )),
+                false => error,
+            }
         }),
         // Any migration of these disks is that of the guest which was in the way.
         (_, Some(Note::Refused)) => Ok(()),
@@ -88,6 +103,8 @@ enum Moment {
     Arriving,
     /// Before QEMU starts, for any other reason.
     Booting,
+    /// Outside libvirt, while a guest's [autostart] waits.
+    BeforeBooting,
     /// After QEMU has gone, for whatever reason.
     Gone,
 }
@@ -98,8 +115,9 @@ impl Moment {
         match self {
             // The guest runs on at the source.
             Self::Arriving => Duration::from_secs(30),
+            Self::Booting => Duration::from_secs(30),
             // After a power cut, etcd and the other hosts may still be starting.
-            Self::Booting => CHANGE_LIMIT,
+            Self::BeforeBooting => CHANGE_LIMIT,
             // An intent that is left over endangers nothing.
             Self::Gone => Duration::from_secs(15),
         }
@@ -128,7 +146,9 @@ async fn follow(operator: &Operator, disk: &str, here: HostId, now: Moment) -> R
     match now {
         Moment::Arriving => operator.prepare_migration(disk, here).await.map(drop),
         // Never by force: the attachment is what keeps one guest from running on two hosts.
-        Moment::Booting => operator.attach(disk, here, Overrides::default()).await.map(drop),
+        Moment::Booting | Moment::BeforeBooting => {
+            operator.attach(disk, here, Overrides::default()).await.map(drop)
+        }
         Moment::Gone => {
             let view = operator.show(disk).await?;
             match view.migrating_to {

@@ -22,7 +22,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// Where libvirt stores the definitions of persistent guests.
-const DEFINITIONS: &str = "/etc/libvirt/qemu";
+pub const DEFINITIONS: &str = "/etc/libvirt/qemu";
 /// libvirt goes from one call to the next at once, or never.
 const LIFE: Duration = Duration::from_secs(30);
 

@@ -190,6 +190,26 @@ fn a_migration_that_moves_no_guest_lets_none_start_at_its_destination() -> Resul
 }
 
 #[test]
+fn a_boot_soon_lets_go_of_libvirt_and_an_autostart_still_outlasts_etcds_absence() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let h1 = Libvirtd::start(&cluster, "h1")?;
+    h1.virsh(&format!("define {domain}"))?;
+    h1.virsh("autostart example")?;
+    cluster.kill("etcd")?;
+    let refusal = h1.virsh("start example").err().context("it started without etcd")?.to_string();
+    assert!(refusal.contains("after 30s") && refusal.contains("will be started"), "{refusal}");
+    assert!(h1.virsh("list --all")?.contains("shut off"));
+
+    cluster.start("etcd")?;
+    wait_for("the guest to start", || {
+        ensure!(h1.virsh("domstate example")?.contains("running"));
+        Ok(())
+    })?;
+    h1.expect_work()
+}
+
+#[test]
 fn the_nbd_example_migrates_and_outlives_its_daemon() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
