@@ -12,7 +12,7 @@ libvirt holds a guest's lock while a hook runs for it, and listing takes every g
 
 The hook deals with all of a guest's disks at once. It gives up after 15 s when the guest has stopped, and after 30 s when it is arriving. Both are harmless, since a leftover intent lets no guest start.
 
-A boot still has five minutes, now for all its disks together, and `virsh list` waits with it. After a power cut it must wait for etcd and the other hosts, and libvirt tries an autostart only once.
+A boot kept its five minutes until [a later fix](virsh-list-hangs-behind-a-boot.md). After a power cut it must wait for etcd and the other hosts, and libvirt tries an autostart only once.
 
 ## Test
 
