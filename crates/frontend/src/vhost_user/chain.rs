@@ -157,7 +157,7 @@ impl Table {
             .copy_from_slice(&memory.read_record(self.address.unchecked_add(offset))?);
         let (address, len) = (descriptor.addr(), descriptor.len());
         if !memory.contains(address, len as usize) {
-            return Err(Fault::OutsideMemory { address: address.0, len });
+            return Err(Fault::NotYetMapped { address: address.0, len });
         }
         Ok(descriptor)
     }

@@ -26,7 +26,8 @@ enum Front {
     Unknown,
     Incomplete,
     Message,
-    /// A message that stops a ring. Its reply tells the VMM that guest memory will not change again.
+    /// A message that stops a ring or takes memory away, and so waits for the requests in flight.
+    /// Its reply tells the VMM that they will not touch guest memory again.
     Stop,
 }
 
@@ -116,6 +117,7 @@ impl Control {
             _ if body_bytes > MAX_MSG_SIZE => Err(Violation::from(Error::OversizedMsg).into()),
             _ if body_bytes > body.len() => Ok(Front::Incomplete),
             Ok(FrontendReq::GET_VRING_BASE | FrontendReq::RESET_OWNER) => Ok(Front::Stop),
+            Ok(FrontendReq::REM_MEM_REG | FrontendReq::SET_MEM_TABLE) => Ok(Front::Stop),
             _ => Ok(Front::Message),
         }
     }

@@ -55,7 +55,11 @@ pub struct Device {
     pub arrived: bool,
     /// The guest has made a mistake, so nothing more is taken until every ring has been stopped.
     broken: bool,
+    /// A ring, or the next request in one, is outside memory. Nothing is taken until the map changes.
+    lacks_memory: bool,
     complaints: Complaints,
+    /// Counted apart, because an ordinary change of the map can cause one.
+    memory_complaints: Complaints,
     /// Where the search for the next request begins, so that queues take turns.
     next_slot: usize,
     spares: Spares,
@@ -71,7 +75,9 @@ impl Device {
             slots: Vec::new(),
             arrived: false,
             broken: false,
+            lacks_memory: false,
             complaints: Complaints::default(),
+            memory_complaints: Complaints::default(),
             next_slot: 0,
             spares: Spares::default(),
         }
@@ -119,6 +125,17 @@ impl Device {
         Queue::try_from(state).ok().filter(|queue| queue.is_valid(&self.memory.guest))
     }
 
+    /// QEMU splits a region by removing it and then adding its parts, and nothing marks the last
+    /// of those messages. So what was outside memory is tried again after each one.
+    pub fn review_memory(&mut self) {
+        let mut rings = self.slots.iter().flat_map(|slot| &slot.ring);
+        self.lacks_memory = !rings.all(|ring| ring.is_inside(&self.memory));
+    }
+
+    fn is_halted(&self) -> bool {
+        self.broken || self.lacks_memory
+    }
+
     /// Only for when nothing is in flight.
     pub fn stop(&mut self, index: usize) {
         self.announce();
@@ -128,22 +145,33 @@ impl Device {
             slot.base = ring.stop(&self.memory);
         }
         self.broken &= self.is_running();
+        self.review_memory();
     }
 
     /// Whether [`Self::take`] would find nothing.
     pub fn is_empty(&self) -> bool {
         let mut rings = self.slots.iter().filter(|slot| slot.enabled).flat_map(|slot| &slot.ring);
-        self.broken || rings.all(|ring| ring.is_empty(&self.memory))
+        self.is_halted() || rings.all(|ring| ring.is_empty(&self.memory))
     }
 
-    /// The next request from any ring.
+    /// The next request from any ring. One that is outside memory stays in its ring.
     pub fn take(&mut self) -> Result<Option<Request>, Fault> {
-        let count = if self.broken { 0 } else { self.slots.len() };
+        let count = if self.is_halted() { 0 } else { self.slots.len() };
         for index in (self.next_slot..count).chain(0..self.next_slot.min(count)) {
             let Slot { ring: Some(ring), enabled: true, .. } = &mut self.slots[index] else {
                 continue;
             };
-            if let Some((head, chain)) = ring.take(&self.memory, &mut self.spares)? {
+            let taken = ring.take(&self.memory, &mut self.spares);
+            if let Err(fault @ Fault::NotYetMapped { .. }) = &taken {
+                ring.put_back();
+                self.lacks_memory = true;
+                if self.memory_complaints.worth_logging() {
+                    let disk = &self.export.name;
+                    tracing::warn!(disk, %fault, "a vhost-user device waits until its guest's memory map changes, or its guest resets it");
+                }
+                break;
+            }
+            if let Some((head, chain)) = taken? {
                 self.next_slot = index + 1;
                 return Request::parse(
                     (index, head),
@@ -183,7 +211,8 @@ impl Device {
 
     /// Asks for kicks. Returns whether a request got in first.
     pub fn arm(&mut self) -> Result<bool, Fault> {
-        let open = self.slots.iter_mut().filter(|slot| slot.enabled && !self.broken);
+        let is_halted = self.is_halted();
+        let open = self.slots.iter_mut().filter(|slot| slot.enabled && !is_halted);
         let mut rings = open.flat_map(|slot| &mut slot.ring);
         rings.try_fold(false, |overtaken, ring| Ok(ring.arm(&self.memory)? | overtaken))
     }

@@ -34,7 +34,7 @@ struct Region {
     mapping: Mapping,
 }
 
-/// Requests hold guest addresses and never pointers, so regions may come and go under them.
+/// Requests hold guest addresses and never pointers. A region goes only when none is in flight.
 #[derive(Debug, Default)]
 pub struct Memory {
     /// For reading. Whoever writes through it must call [`Self::mark_dirty`].

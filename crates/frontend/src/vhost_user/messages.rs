@@ -95,6 +95,7 @@ impl VhostUserBackendReqHandlerMut for Device {
         for (region, file) in regions.iter().zip(files) {
             handled(self.memory.add(region, file))?;
         }
+        self.review_memory();
         Ok(None)
     }
 
@@ -104,11 +105,13 @@ impl VhostUserBackendReqHandlerMut for Device {
         file: File,
         _: Option<bool>,
     ) -> Result<Option<VhostUserMemoryRegionBase>> {
-        handled(self.memory.add(region, file)).map(|()| None)
+        handled(self.memory.add(region, file))?;
+        self.review_memory();
+        Ok(None)
     }
 
     fn remove_mem_region(&mut self, region: &VhostUserSingleMemoryRegion) -> Result<()> {
-        handled(self.memory.remove(region))
+        handled(self.memory.remove(region)).map(|()| self.review_memory())
     }
 
     fn set_log_base(&mut self, log: &VhostUserLog, file: File) -> Result<()> {

@@ -2,7 +2,8 @@
 //!
 //! Two parties are distrusted. The VMM sets a device up over the socket; if it breaks the protocol,
 //! that is a [`Violation`] and ends the connection. The guest fills the rings; its mistake is a
-//! [`Fault`], which stops the device until it is reset.
+//! [`Fault`], which stops the device until it is reset. A request outside memory need not be a
+//! mistake, and stops it only until the memory map changes.
 
 mod block;
 mod chain;
@@ -47,6 +48,9 @@ enum Fault {
     BufferOrder,
     #[error("the {len} bytes at {address:#x} are outside the guest's memory")]
     OutsideMemory { address: u64, len: u32 },
+    /// Of a request that has only just been taken, which may be in the middle of a change of the map.
+    #[error("a request names {len} bytes at {address:#x}, which are outside the guest's memory")]
+    NotYetMapped { address: u64, len: u32 },
     #[error("a request has no room for its header or its status")]
     ShortRequest,
     #[error("more requests are unfinished than the ring has entries")]

@@ -84,6 +84,15 @@ impl Ring {
         self.next_available
     }
 
+    /// Whether its table and both of its rings are in the guest's memory.
+    pub fn is_inside(&self, memory: &Memory) -> bool {
+        let Rings { available, used, size } = self.rings;
+        let size = usize::from(size);
+        let parts =
+            [(self.table.address, 16 * size), (available, 6 + 2 * size), (used, 6 + 8 * size)];
+        parts.into_iter().all(|(address, len)| memory.contains(address, len))
+    }
+
     /// Whether there is certainly nothing to take.
     pub fn is_empty(&self, memory: &Memory) -> bool {
         self.rings.available_index(memory).is_ok_and(|index| index == self.next_available)

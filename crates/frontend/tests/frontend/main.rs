@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod descriptors;
+mod guest_memory;
 mod hostile_vmm;
 mod memory_host;
 mod nbd_tools;

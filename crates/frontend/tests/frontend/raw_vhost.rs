@@ -18,7 +18,7 @@ use crate::memory_host::{MemoryHost, wait_until};
 pub const QUEUES: usize = 2;
 pub const QUEUE_SIZE: u16 = 64;
 pub const MEMORY_BYTES: u64 = 64 << 20;
-const VMM_ADDRESS: u64 = 0x7000_0000_0000;
+pub const VMM_ADDRESS: u64 = 0x7000_0000_0000;
 /// Below this are the rings, and then a page for each request's header and status.
 pub const DATA: u64 = 1 << 20;
 pub const LOG_ALL: u64 = VhostUserVirtioFeatures::LOG_ALL.bits();

@@ -187,8 +187,12 @@ fn memory_that_is_unplugged_stays_mapped_for_the_copies_that_were_handed_out() {
     let (guest, jobs) = hold_copies(&host, guest, IN);
     let (memory_size, mmap_handle) = (MEMORY_BYTES, guest.memory.as_raw_fd());
     let region = VhostUserMemoryRegionInfo { memory_size, mmap_handle, ..Default::default() };
-    vmm.remove_mem_region(&region).unwrap();
-    release(&host, jobs);
+    thread::scope(|scope| {
+        let removal = scope.spawn(|| vmm.remove_mem_region(&region).map(|()| guest.completed(0)));
+        thread::sleep(std::time::Duration::from_millis(100));
+        release(&host, jobs);
+        assert_eq!(removal.join().unwrap().unwrap(), 1);
+    });
     assert_eq!(guest.peek(DATA, 128 << 10), [1; 128 << 10]);
     assert_eq!(RawNbd::open(&host, "a").write(0, &[1; 512]), 0);
 }

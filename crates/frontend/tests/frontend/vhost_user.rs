@@ -91,7 +91,9 @@ fn a_bad_descriptor_stops_that_device_alone() {
         for _ in 0..2 {
             assert_eq!(neighbour.ask(0, OUT, 0, &[(DATA, 512, 0)]), OK);
         }
-        assert_eq!((vmm.get_vring_base(0).unwrap(), guest.completed(0)), (1, 0), "{chain:?}");
+        // A request that is outside memory is left in its ring.
+        let taken = u32::from(chain[0].0 < MEMORY_BYTES);
+        assert_eq!((vmm.get_vring_base(0).unwrap(), guest.completed(0)), (taken, 0), "{chain:?}");
     }
 }
 

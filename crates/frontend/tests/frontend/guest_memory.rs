@@ -1,0 +1,105 @@
+//! A guest's memory as it comes, changes and goes.
+
+use std::os::fd::AsRawFd;
+use std::thread;
+use std::time::Duration;
+
+use tempfile::{TempDir, tempdir};
+use vhost::vhost_user::{Frontend, VhostUserFrontend};
+use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
+use virtio_bindings::virtio_blk::*;
+
+use crate::memory_host::{MemoryHost, wait_until};
+use crate::raw_vhost::*;
+
+fn boot() -> (TempDir, MemoryHost, Guest, Frontend) {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    assert_eq!(guest.ask(1, VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
+    (dir, host, guest, vmm)
+}
+
+/// The guest's memory from `start` to `end`, as a region of its own.
+fn part(guest: &Guest, start: u64, end: u64) -> VhostUserMemoryRegionInfo {
+    VhostUserMemoryRegionInfo {
+        guest_phys_addr: start,
+        memory_size: end - start,
+        userspace_addr: VMM_ADDRESS + start,
+        mmap_offset: start,
+        mmap_handle: guest.memory.as_raw_fd(),
+    }
+}
+
+/// Every ring has had a turn since the call began.
+fn take_turns(host: &MemoryHost) {
+    (0..2).for_each(|_| host.with(|_| ()));
+}
+
+fn expect_a_completed_read(guest: &Guest, count: u16) {
+    wait_until("the read completes", || guest.completed(0) == count);
+    assert_eq!(guest.peek(header_address(0, 0) + 16, 1), [VIRTIO_BLK_S_OK as u8]);
+    assert_eq!(guest.peek(DATA, 512), [0; 512]);
+}
+
+fn offer_a_read(guest: &Guest, len: u32) {
+    guest.poke(DATA, &[9; 512]);
+    guest.submit(0, 0, VIRTIO_BLK_T_IN, 0, &[(DATA, len, WRITABLE)]);
+}
+
+/// The cuts leave out, in turn, a used ring, a request's header, and its data.
+#[test]
+fn a_request_that_is_offered_while_a_region_is_being_split_waits_for_its_memory() {
+    for cut in [used(0), header_address(0, 0), DATA] {
+        let (_dir, host, guest, mut vmm) = boot();
+        vmm.remove_mem_region(&part(&guest, 0, MEMORY_BYTES)).unwrap();
+        offer_a_read(&guest, 512);
+        take_turns(&host);
+        vmm.add_mem_region(&part(&guest, 0, cut)).unwrap();
+        take_turns(&host);
+        assert_eq!(guest.completed(0), 0);
+        vmm.add_mem_region(&part(&guest, cut, MEMORY_BYTES)).unwrap();
+        expect_a_completed_read(&guest, 1);
+        assert_eq!(vmm.get_vring_base(0).unwrap(), 1, "it was taken twice");
+    }
+}
+
+#[test]
+fn memory_is_taken_away_only_when_the_requests_in_flight_have_finished() {
+    for (len, by_table) in [(512, false), (1 << 20, false), (512, true)] {
+        let (_dir, host, guest, mut vmm) = boot();
+        host.stall(Some("a"));
+        offer_a_read(&guest, len);
+        wait_until("the read is in", || host.waiting() == 1);
+        thread::scope(|scope| {
+            let removal = scope.spawn(|| {
+                match by_table {
+                    true => drop(vmm.set_mem_table(&[part(&guest, 0, DATA)]).unwrap()),
+                    false => vmm.remove_mem_region(&part(&guest, 0, MEMORY_BYTES)).unwrap(),
+                }
+                guest.completed(0)
+            });
+            thread::sleep(Duration::from_millis(100));
+            host.stall(None);
+            assert_eq!(removal.join().unwrap(), 1);
+        });
+        expect_a_completed_read(&guest, 1);
+    }
+}
+
+#[test]
+fn a_daemon_may_be_replaced_in_the_middle_of_a_split() {
+    for cut in [used(0), DATA] {
+        let (dir, host, guest, mut vmm) = boot();
+        vmm.remove_mem_region(&part(&guest, 0, MEMORY_BYTES)).unwrap();
+        vmm.add_mem_region(&part(&guest, 0, cut)).unwrap();
+        offer_a_read(&guest, 512);
+        drop(host);
+        let host = MemoryHost::start(dir.path());
+        let has_called = || host.with(|state| state.frontends.next_client_count());
+        wait_until("the relay has called", || has_called().is_some());
+        thread::sleep(Duration::from_millis(100));
+        vmm.add_mem_region(&part(&guest, cut, MEMORY_BYTES)).unwrap();
+        expect_a_completed_read(&guest, 1);
+    }
+}
