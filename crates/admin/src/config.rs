@@ -101,6 +101,10 @@ pub struct HostSection {
     /// The folder for its disks' NBD and vhost-user sockets.
     #[serde(default = "default_socket_dir")]
     pub socket_dir: PathBuf,
+    /// Whether a vhost-user guest's memory may be any regular file. Otherwise it must be a memfd, or on
+    /// tmpfs or hugetlbfs. A file that hangs stops other guests' disks, so set this only if you trust every QEMU.
+    #[serde(default)]
+    pub guest_memory_in_files: bool,
     /// How its data path waits for work: `"always"` spins on a whole core, `"never"` sleeps, and
     /// `"adaptive"` spins while guests are active and nothing else wants the core.
     #[serde(default)]

@@ -118,7 +118,8 @@ impl Frontends {
         let scope = Scope::Attachment(export.generation);
         let address = (export.generation != Generation::NONE)
             .then(|| Protocol::VhostUser.path(&dir.path, export, scope));
-        let attachment = vhost_user::Attachment { export: export.clone(), address };
+        let allows_files = relay.allows_files;
+        let attachment = vhost_user::Attachment { export: export.clone(), address, allows_files };
         Ok(Some(UnixStream::from_std(relay.interpose(&attachment, vmm)?)))
     }
 

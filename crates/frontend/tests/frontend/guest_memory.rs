@@ -1,15 +1,17 @@
 //! A guest's memory as it comes, changes and goes.
 
+use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::thread;
 use std::time::Duration;
 
+use tandem_frontend::{SocketDirectory, SocketStore};
 use tempfile::{TempDir, tempdir};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
-use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
+use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
 
-use crate::memory_host::{MemoryHost, wait_until};
+use crate::memory_host::{MemoryHost, start_relay, wait_until};
 use crate::raw_vhost::*;
 
 fn boot() -> (TempDir, MemoryHost, Guest, Frontend) {
@@ -101,5 +103,34 @@ fn a_daemon_may_be_replaced_in_the_middle_of_a_split() {
         thread::sleep(Duration::from_millis(100));
         vmm.add_mem_region(&part(&guest, cut, MEMORY_BYTES)).unwrap();
         expect_a_completed_read(&guest, 1);
+    }
+}
+
+#[test]
+fn memory_in_a_file_that_could_hang_is_refused_unless_the_host_allows_it() {
+    let places = [env!("CARGO_TARGET_TMPDIR"), "/var/tmp"].into_iter();
+    let mut files = places.map(|dir| tempfile::tempfile_in(dir).unwrap());
+    let is_on_disk = |it: &File| rustix::fs::fstatfs(it).unwrap().f_type != libc::TMPFS_MAGIC;
+    let on_disk = files.find(is_on_disk).expect("this test needs a folder that is not on tmpfs");
+    let on_tmpfs = tempfile::tempfile_in("/dev/shm").unwrap();
+    for (file, allows_files, is_accepted) in
+        [(&on_disk, false, false), (&on_disk, true, true), (&on_tmpfs, false, true)]
+    {
+        let dir = tempdir().unwrap();
+        let directory =
+            SocketDirectory::open(dir.path().into(), SocketStore::default(), 1).unwrap();
+        let mut relay = start_relay(dir.path());
+        relay.allows_files = allows_files;
+        directory.set_relay(relay);
+        let host = MemoryHost::start_shard(dir.path(), directory, |_| true);
+        host.export("a", 1);
+        file.set_len(4096).unwrap();
+        let mmap_handle = file.as_raw_fd();
+        let region =
+            VhostUserMemoryRegionInfo { memory_size: 4096, mmap_handle, ..Default::default() };
+        let log = VhostUserDirtyLogRegion { mmap_size: 4096, mmap_offset: 0, mmap_handle };
+        assert_eq!(negotiate(&host, "a").add_mem_region(&region).is_ok(), is_accepted);
+        assert_eq!(negotiate(&host, "a").set_mem_table(&[region]).is_ok(), is_accepted);
+        assert_eq!(negotiate(&host, "a").set_log_base(0, Some(log)).is_ok(), is_accepted);
     }
 }

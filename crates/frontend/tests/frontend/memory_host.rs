@@ -171,6 +171,11 @@ pub fn relays_in(socket_dir: &Path) -> usize {
 
 pub fn open_directory(socket_dir: &Path, store: SocketStore, shards: usize) -> SocketDirectory {
     let directory = SocketDirectory::open(socket_dir.into(), store, shards).unwrap();
+    directory.set_relay(start_relay(socket_dir));
+    directory
+}
+
+pub fn start_relay(socket_dir: &Path) -> Relay {
     let socket_dir = socket_dir.to_owned();
     // Like the daemon's relay, this one outlives its host.
     let relay = move |socket| {
@@ -182,8 +187,7 @@ pub fn open_directory(socket_dir: &Path, store: SocketStore, shards: usize) -> S
         };
         thread::Builder::new().spawn(run).map(drop)
     };
-    directory.set_relay(Relay::start(relay).unwrap());
-    directory
+    Relay::start(relay).unwrap()
 }
 
 /// Restarts a host as if its machine had booted since, so that its fixed addresses serve this process.

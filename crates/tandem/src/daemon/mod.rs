@@ -88,7 +88,9 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         shard_cores: placement.shards.clone(),
     })?;
     confine_to(&placement.others)?;
-    runtime.set_relay(relay::spawn(global)?);
+    let mut relay = relay::spawn(global)?;
+    relay.allows_files = section.guest_memory_in_files;
+    runtime.set_relay(relay);
     let address = listen_address(&section.admin, section.admin_listen);
     let listener = TcpListener::bind(address).with_context(|| {
         format!("cannot listen on {address}; free it, or change hosts.{host}.admin")

@@ -108,6 +108,13 @@ pub fn guests(Subject { section, .. }: &Subject) -> Vec<Finding> {
         let Some(domain) = xml.and_then(|xml| Domain::parse(&xml).ok()) else { continue };
         for (name, disk) in domain.disks_in(&section.socket_dir) {
             disks += 1;
+            let is_in_file = domain.shares_memory && !domain.is_in_ram;
+            if disk.form == Form::VhostUser && is_in_file && !section.guest_memory_in_files {
+                findings.push(warning(
+                    format!("{guest} has its memory in a file, so its disk {name} refuses it unless that is on tmpfs"),
+                    "give it the <memoryBacking> of domain.xml, or set guest_memory_in_files",
+                ));
+            }
             let (harm, remedy) = match disk.form {
                 Form::VhostUser if !domain.shares_memory => {
                     ("cannot start", "give it the <memoryBacking> of domain.xml")

@@ -14,6 +14,8 @@ pub struct Domain {
     pub disks: Vec<GuestDisk>,
     /// Whether another process can map its memory, as vhost-user needs.
     pub shares_memory: bool,
+    /// Whether that memory is a memfd or huge pages. Otherwise libvirt makes a file for it.
+    pub is_in_ram: bool,
     /// What the hook gave it at the start of its last migration.
     pub mark: Option<String>,
 }
@@ -45,9 +47,13 @@ impl Domain {
             let mode = if node.has_tag_name("access") { "mode" } else { "memAccess" };
             node.attribute(mode) == Some("shared")
         });
+        let backing = section(&document, "memoryBacking").into_iter().flat_map(|it| it.children());
+        let is_in_ram = { backing }
+            .any(|it| it.has_tag_name("hugepages") || it.attribute("type") == Some("memfd"));
         Ok(Self {
             disks: elements.flat_map(in_element).chain(in_arguments).collect(),
             shares_memory,
+            is_in_ram,
             mark: find_mark(&document).and_then(|it| it.text()).map(str::to_owned),
         })
     }
@@ -131,6 +137,15 @@ mod tests {
         assert!(Domain::parse(vhost_user).unwrap().shares_memory);
         let nbd = include_str!("../../../../packaging/libvirt/domain-nbd.xml");
         assert_eq!(disks(nbd), [("example-root".into(), Form::QemuArguments, true)]);
+    }
+
+    #[test]
+    fn shared_memory_is_a_file_unless_it_is_said_to_be_a_memfd_or_huge_pages() {
+        let (example, memfd) =
+            (include_str!("../../../../packaging/libvirt/domain.xml"), "<source type='memfd'/>");
+        let is_in_ram = |source| Domain::parse(&example.replace(memfd, source)).unwrap().is_in_ram;
+        let sources = [memfd, "<hugepages/>", "<source type='file'/>", ""];
+        assert_eq!(sources.map(is_in_ram), [true, true, false, false]);
     }
 
     #[test]

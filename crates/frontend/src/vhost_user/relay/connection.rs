@@ -160,7 +160,7 @@ impl Connection<'_> {
     fn accept_message(&mut self) -> io::Result<Option<Message>> {
         match Received::read(&self.sockets.vmm())? {
             Received::Message(message) => {
-                message.check_files()?;
+                message.check_files(self.state.allows_files)?;
                 self.state.observe(&message)?;
                 if self.state.has_stale_memory() {
                     return Err(io::Error::other("the guest's memory is stale"));

@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
 
-use rustix::fs::{FileType, fstat, fstatfs};
+use rustix::fs::{FileType, fcntl_get_seals, fstat, fstatfs};
 use rustix::io::retry_on_intr;
 use rustix::net::sockopt::{socket_domain, socket_type};
 use rustix::net::{
@@ -190,7 +190,7 @@ impl Message {
 
     /// Refuses descriptors whose owner could make the daemon wait as it polls, touches or closes
     /// them. The check itself may wait, which holds up only this connection's thread.
-    pub fn check_files(&self) -> io::Result<()> {
+    pub fn check_files(&self, allows_files: bool) -> io::Result<()> {
         use FrontendReq::*;
         // A message is kept with all of its descriptors, and no daemon may be there to refuse it.
         if self.files.len() > 1 && self.request != SET_MEM_TABLE {
@@ -205,6 +205,13 @@ impl Message {
             } else if self.request == SET_BACKEND_REQ_FD {
                 if !is_unix_stream(file) {
                     return Err(malformed("the back end's channel is not a Unix socket"));
+                }
+            } else if !allows_files {
+                // Only tmpfs and hugetlbfs have seals, and the question never reaches a file system.
+                if fcntl_get_seals(file).is_err() {
+                    return Err(malformed(
+                        "shared memory must be a memfd, or a file on tmpfs or hugetlbfs: give the guest such memory, or set this host's `guest_memory_in_files`",
+                    ));
                 }
             } else if fstatfs(file)?.f_type == libc::FUSE_SUPER_MAGIC
                 || !FileType::from_raw_mode(fstat(file)?.st_mode).is_file()

@@ -55,10 +55,15 @@ pub(crate) struct Attachment {
     /// The vhost-user address of that generation. A process that the fixed address has judged stale
     /// has none. It is hung up on when the daemon goes, and judged again by the next.
     pub address: Option<PathBuf>,
+    /// As [`Relay::allows_files`].
+    pub allows_files: bool,
 }
 
 /// The daemon's end of its relay.
 pub struct Relay {
+    /// Whether a VMM may share memory that is a file on a disk or a network. A data thread waits for
+    /// each page of it, and so do all of that thread's disks.
+    pub allows_files: bool,
     launch: Launch,
     socket: OwnedFd,
 }
@@ -84,7 +89,7 @@ impl Relay {
         launch: impl FnMut(OwnedFd) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Self> {
         let mut launch: Launch = Box::new(launch);
-        Ok(Self { socket: connect(&mut launch)?, launch })
+        Ok(Self { socket: connect(&mut launch)?, launch, allows_files: false })
     }
 
     /// Gives a VMM's new connection to the relay, and returns the socket to serve in its place.

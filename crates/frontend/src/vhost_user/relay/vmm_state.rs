@@ -55,6 +55,7 @@ impl Queue {
 
 #[derive(Debug)]
 pub struct VmmState<'a> {
+    pub allows_files: bool,
     pub size_bytes: u64,
     /// The size that the VMM has, or has been asked to read.
     told_bytes: u64,
@@ -77,6 +78,7 @@ pub struct VmmState<'a> {
 impl<'a> VmmState<'a> {
     pub fn new(attachment: &Attachment, share: Share<'a>) -> Self {
         Self {
+            allows_files: attachment.allows_files,
             size_bytes: attachment.export.size_bytes,
             told_bytes: attachment.export.size_bytes,
             channel: None,
