@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering, compiler_fence, fence};
 use std::sync::{Arc, OnceLock};
 use std::{io, mem, ptr};
 
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
 use vm_memory::{FileOffset, MmapRegion};
 
 /// Blows when any of the mappings that were made with it loses its file.
@@ -64,7 +64,9 @@ impl SharedMapping {
         }
         FORMER_HANDLER.get_or_init(install_handler);
         let region = MmapRegion::from_file(FileOffset::new(file, offset), len as usize);
-        Ok(Self { region: Arc::new(region.map_err(io::Error::other)?), fuse: fuse.clone() })
+        let region = region.map_err(io::Error::other)?;
+        keep_out_of_core_dumps(&region)?;
+        Ok(Self { region: Arc::new(region), fuse: fuse.clone() })
     }
 
     /// The memory, which is not guarded by this alone.
@@ -110,6 +112,12 @@ impl Drop for Mapping {
     }
 }
 
+/// A dump would have tenants' secrets, and take minutes, in which the daemon cannot be restarted.
+fn keep_out_of_core_dumps(region: &MmapRegion) -> rustix::io::Result<()> {
+    // SAFETY: the range is exactly a live mapping of ours, and this advice changes no contents.
+    unsafe { madvise(region.as_ptr().cast(), region.size(), Advice::LinuxDontDump) }
+}
+
 fn install_handler() -> libc::sigaction {
     // SAFETY: all zeros is a valid `sigaction`, and `on_bus_error` has the signature that
     // `SA_SIGINFO` calls for.
@@ -142,5 +150,36 @@ fn blank_out(guarded: &[(Arc<MmapRegion>, Fuse)], address: usize) -> Option<()> 
     // no pointer into it dangles. Its bytes become zeros, which any other process that has the file
     // could have made them at any time. Users allow for that: they copy through raw pointers or use
     // atomics, and never make a slice of it.
-    unsafe { mmap_anonymous(region.as_ptr().cast(), region.size(), access, flags) }.ok().map(drop)
+    unsafe { mmap_anonymous(region.as_ptr().cast(), region.size(), access, flags) }.ok()?;
+    // The access can go on whether or not this succeeds.
+    let _ = keep_out_of_core_dumps(region);
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    /// The kernel's flag `dd` means "do not dump".
+    fn is_dumped(mapping: &Mapping) -> bool {
+        let start = format!("{:x}-", mapping.region().as_ptr().addr());
+        let all = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let mut lines = all.lines().skip_while(|line| !line.starts_with(&start));
+        let flags = lines.find(|line| line.starts_with("VmFlags:")).unwrap();
+        !flags.split_whitespace().any(|flag| flag == "dd")
+    }
+
+    #[test]
+    fn neither_a_mapping_nor_the_blank_that_replaces_it_is_in_a_core_dump() {
+        let file = File::from(memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
+        file.set_len(4096).unwrap();
+        let mapping = Mapping::new(file.try_clone().unwrap(), 0, 4096, &Fuse::default()).unwrap();
+        assert!(!is_dumped(&mapping));
+        file.set_len(0).unwrap();
+        // SAFETY: it is mapped, and guarded on this thread.
+        unsafe { mapping.region().as_ptr().write_volatile(1) };
+        assert!(mapping.fuse().is_blown() && !is_dumped(&mapping));
+    }
 }
