@@ -10,6 +10,7 @@ use std::{fs, io};
 
 use parking_lot::{Mutex, MutexGuard};
 use rustix::event::{EventfdFlags, eventfd};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tandem_log::DiskId;
 use tandem_protocol::Export;
 
@@ -43,6 +44,7 @@ impl SocketDirectory {
             path,
             store,
             relay: None,
+            spare_cores: sched_getaffinity(None).ok(),
             owners: HashMap::new(),
             superseded: BTreeSet::new(),
             watchers: Vec::new(),
@@ -80,6 +82,8 @@ pub struct Directory {
     pub store: SocketStore,
     pub log: OfferLog,
     pub relay: Option<Relay>,
+    /// Those of the thread that opened the directory, before any data thread was pinned.
+    pub spare_cores: Option<CpuSet>,
     /// Whose listener each socket file leads to.
     owners: HashMap<PathBuf, DiskId>,
     /// Removed disks whose name a new disk has taken, until their own shards have heard.

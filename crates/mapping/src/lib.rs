@@ -112,6 +112,20 @@ impl Drop for Mapping {
     }
 }
 
+/// Unmaps a region without holding up the process's other threads. One long `munmap` would keep the
+/// lock that their every `mmap` needs, so the pages are let go in pieces first.
+pub fn unmap_gently(region: MmapRegion) {
+    const PIECE_BYTES: usize = 32 << 20;
+    let release = |offset: usize| {
+        let (start, len) = (region.as_ptr().wrapping_add(offset), region.size() - offset);
+        // SAFETY: the range is within a mapping that nobody else has, and that is never used again.
+        // A file's contents stay as they are.
+        unsafe { madvise(start.cast(), len.min(PIECE_BYTES), Advice::LinuxDontNeed) }
+    };
+    // The kernel may refuse for huge pages, which are too few to matter.
+    let _ = (0..region.size()).step_by(PIECE_BYTES).try_for_each(release);
+}
+
 /// A dump would have tenants' secrets, and take minutes, in which the daemon cannot be restarted.
 fn keep_out_of_core_dumps(region: &MmapRegion) -> rustix::io::Result<()> {
     // SAFETY: the range is exactly a live mapping of ours, and this advice changes no contents.

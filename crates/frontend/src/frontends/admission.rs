@@ -92,13 +92,22 @@ impl Frontends {
         let (connection, relayed): (Box<dyn Connection>, _) = match protocol {
             Protocol::Nbd => (Box::new(nbd::Server::accept(socket, registry, token)?), None),
             Protocol::VhostUser => {
+                let reaper = self.offers[&disk].reaper(generation).clone();
+                if !reaper.has_room_for_a_connection() {
+                    return Err(io::Error::other(
+                        "the memory of its earlier ones is still being freed",
+                    ));
+                }
                 let (mut socket, relayed) = match self.interpose_relay(&export, &socket)? {
                     Some(to_relay) => (to_relay, Some(socket)),
                     None => (socket.into_inner(), None),
                 };
                 registry.register(&mut socket, token, Interest::READABLE)?;
                 let kicks = vhost_user::Kicks { registry, token: self.wake_token };
-                (Box::new(vhost_user::Server::new(socket.into(), &export, kicks)?), relayed)
+                (
+                    Box::new(vhost_user::Server::new(socket.into(), &export, kicks, &reaper)?),
+                    relayed,
+                )
             }
         };
         let offer = self.offers.get_mut(&disk).expect("a listener has an offer");

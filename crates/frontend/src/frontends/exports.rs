@@ -22,6 +22,7 @@ use crate::directory::Directory;
 use crate::listener::{self, Protocol, Scope};
 use crate::process::Tick;
 use crate::store::label;
+use crate::vhost_user::Reaper;
 
 /// How long an ended attachment's addresses wait for its guests. QEMU tries every 16 s at least.
 const LINGER: Duration = Duration::from_secs(600);
@@ -35,6 +36,9 @@ pub(super) struct Offer {
     /// For the latest attachment's connections alone, so that stale clients cannot starve them.
     budget: DiskBudget,
     stale_budget: DiskBudget,
+    /// Likewise.
+    reaper: Reaper,
+    stale_reaper: Reaper,
     listeners: Vec<usize>,
     /// Oldest first.
     pub clients: Vec<usize>,
@@ -48,6 +52,11 @@ impl Offer {
     pub fn open_budget(&self, generation: Generation) -> Budget {
         let is_latest = generation == self.export.generation;
         if is_latest { &self.budget } else { &self.stale_budget }.open_connection()
+    }
+
+    /// Who frees the memory of a VMM whose connection is stamped with `generation`.
+    pub fn reaper(&self, generation: Generation) -> &Reaper {
+        if generation == self.export.generation { &self.reaper } else { &self.stale_reaper }
     }
 }
 
@@ -185,6 +194,8 @@ impl Frontends {
             ended: BTreeMap::new(),
             budget: self.budget.open_disk(),
             stale_budget: self.budget.open_disk(),
+            reaper: Reaper::new(dir.spare_cores),
+            stale_reaper: Reaper::new(dir.spare_cores),
             listeners: Vec::new(),
             clients: Vec::new(),
             absentees: Absentees::watch(
@@ -197,6 +208,7 @@ impl Frontends {
         if offer.export.generation != export.generation {
             // The connections that are open now keep the old one.
             offer.budget = self.budget.open_disk();
+            offer.reaper = Reaper::new(dir.spare_cores);
             offer.absentees = Absentees::default();
         }
         offer.export.clone_from(export);

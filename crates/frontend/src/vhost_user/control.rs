@@ -3,18 +3,24 @@
 //! The `vhost` crate waits for a whole message and for room to reply, and answers at once. So each
 //! message is looked at first, and handed over only when none of that can go wrong.
 
-use std::mem;
+use std::io::IoSliceMut;
+use std::mem::{self, MaybeUninit};
+use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
+use std::rc::Rc;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Buf;
+use mio::Registry;
+use mio::unix::SourceFd;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use rustix::net::{RecvFlags, recv};
-use vhost::vhost_user::message::{FrontendReq, MAX_MSG_SIZE};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
+use vhost::vhost_user::message::{FrontendReq, MAX_ATTACHED_FD_ENTRIES, MAX_MSG_SIZE};
 use vhost::vhost_user::{BackendReqHandler, Error};
 
 use super::device::Device;
+use super::reaper::{Reaped, Reaper};
 use super::{Violation, relay};
 use crate::connection::Hangup;
 
@@ -39,14 +45,29 @@ pub struct Control {
     handled: Arc<Mutex<Device>>,
     front: Front,
     closed: bool,
+    registry: Rc<Registry>,
+    reaper: Reaper,
+    /// Copies of the files that come with the front message. The handler closes those that it has no
+    /// use for, and must not be the last to. They are dropped after the socket.
+    files: Vec<Reaped>,
 }
 
 impl Control {
-    pub fn new(socket: UnixStream, blank: Device) -> std::io::Result<Self> {
+    pub fn new(socket: UnixStream, blank: Device, reaper: Reaper) -> std::io::Result<Self> {
+        let (registry, files) = (Rc::clone(&blank.kicks.registry), Vec::new());
         #[expect(clippy::arc_with_non_send_sync, reason = "the `vhost` crate takes an `Arc`")]
         let handled = Arc::new(Mutex::new(blank));
         let handler = BackendReqHandler::from_stream(socket.try_clone()?, Arc::clone(&handled));
-        Ok(Self { socket, handler, handled, front: Front::Unknown, closed: false })
+        Ok(Self {
+            socket,
+            handler,
+            handled,
+            front: Front::Unknown,
+            closed: false,
+            registry,
+            reaper,
+            files,
+        })
     }
 
     pub fn ready(&mut self, event: &mio::event::Event) {
@@ -70,6 +91,11 @@ impl Control {
         self.front == Front::Stop
     }
 
+    /// Whether the front message brings files, and waits until earlier ones have been freed.
+    pub fn awaits_reaper(&self) -> bool {
+        !self.files.is_empty()
+    }
+
     /// Handles at most one message. Returns whether it did.
     pub fn poll(&mut self, device: &mut Device, is_drained: bool) -> Result<bool, Hangup> {
         match self.front {
@@ -88,6 +114,12 @@ impl Control {
         if self.front == Front::Incomplete || (self.is_stopping() && !is_drained) {
             return Ok(false);
         }
+        if self.files.is_empty() {
+            self.copy_files()?;
+        }
+        if !self.files.is_empty() && !self.reaper.has_room_for_files() {
+            return Ok(false);
+        }
         let mut room = [PollFd::new(&self.socket, PollFlags::OUT)];
         if rustix::io::retry_on_intr(|| poll(&mut room, Some(&Timespec::default())))? == 0 {
             return Err(Violation::Deaf.into());
@@ -97,9 +129,30 @@ impl Control {
         exchange();
         let outcome = self.handler.handle_request();
         exchange();
+        self.files.clear();
         outcome.map_err(Violation::from)?;
         self.front = Front::Unknown;
         Ok(true)
+    }
+
+    fn copy_files(&mut self) -> Result<(), Hangup> {
+        use FrontendReq::{SET_VRING_CALL, SET_VRING_ERR, SET_VRING_KICK};
+        let mut header = [0; HEADER_BYTES];
+        let mut space =
+            [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_ATTACHED_FD_ENTRIES))];
+        let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+        let flags = RecvFlags::PEEK | RecvFlags::CMSG_CLOEXEC;
+        recvmsg(&self.socket, &mut [IoSliceMut::new(&mut header)], &mut ancillary, flags)?;
+        // Those bring eventfds, which close at once, and a guest that has just migrated waits for them.
+        if let Ok(SET_VRING_KICK | SET_VRING_CALL | SET_VRING_ERR) =
+            (&header[..]).get_u32_ne().try_into()
+        {
+            return Ok(());
+        }
+        if let Some(RecvAncillaryMessage::ScmRights(files)) = ancillary.drain().next() {
+            self.files.extend(files.map(|file| self.reaper.guard_file(file)));
+        }
+        Ok(())
     }
 
     fn peek(&self) -> Result<Front, Hangup> {
@@ -120,5 +173,13 @@ impl Control {
             Ok(FrontendReq::REM_MEM_REG | FrontendReq::SET_MEM_TABLE) => Ok(Front::Stop),
             _ => Ok(Front::Message),
         }
+    }
+}
+
+impl Drop for Control {
+    /// Unread messages may hold the last references to files, so the reaper closes the socket.
+    fn drop(&mut self) {
+        let _ = self.registry.deregister(&mut SourceFd(&self.socket.as_raw_fd()));
+        self.files.extend(self.socket.try_clone().map(|socket| self.reaper.guard_file(socket)));
     }
 }

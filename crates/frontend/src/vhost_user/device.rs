@@ -12,6 +12,7 @@ use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::chain::Spares;
 use super::interrupt::Interrupt;
 use super::memory::Memory;
+use super::reaper::Reaper;
 use super::ring::{Kick, Kicks, Ring};
 use crate::connection::Complaints;
 
@@ -66,12 +67,12 @@ pub struct Device {
 }
 
 impl Device {
-    pub fn new(export: Export, kicks: Kicks) -> Self {
+    pub fn new(export: Export, kicks: Kicks, reaper: Reaper) -> Self {
         Self {
             export,
             kicks,
             features: 0,
-            memory: Memory::default(),
+            memory: Memory::reaped_by(reaper),
             slots: Vec::new(),
             arrived: false,
             broken: false,

@@ -17,6 +17,7 @@ use vm_memory::{
 };
 
 use super::Fault;
+use super::reaper::{Reaped, Reaper};
 
 pub const MAX_REGIONS: usize = 32;
 pub const MAX_MEMORY_BYTES: u64 = 4 << 40;
@@ -32,6 +33,7 @@ struct Region {
     /// The first of the `len` bytes that `mapping` keeps mapped.
     start: *mut u8,
     mapping: Mapping,
+    _reaped: Option<Reaped>,
 }
 
 /// Requests hold guest addresses and never pointers. A region goes only when none is in flight.
@@ -42,7 +44,9 @@ pub struct Memory {
     pub fuse: Fuse,
     pub logging: bool,
     regions: Vec<Region>,
-    log: Option<Mapping>,
+    log: Option<(Mapping, Option<Reaped>)>,
+    /// Without one, a region is unmapped by whichever thread lets go of it last.
+    reaper: Option<Reaper>,
 }
 
 /// The guest's memory as it was laid out at one moment, for any thread. It keeps that mapped.
@@ -58,7 +62,7 @@ impl SharedMemory {
         let region = |(guest_address, shared): &(u64, SharedMapping)| {
             let (len, start) = (shared.region().size() as u64, shared.region().as_ptr());
             let (guest_address, mapping) = (*guest_address, shared.guard());
-            Region { guest_address, vmm_address: 0, len, start, mapping }
+            Region { guest_address, vmm_address: 0, len, start, mapping, _reaped: None }
         };
         let regions = self.regions.iter().map(region).collect();
         Memory { guest: self.guest.clone(), regions, ..Memory::default() }
@@ -66,6 +70,16 @@ impl SharedMemory {
 }
 
 impl Memory {
+    pub fn reaped_by(reaper: Reaper) -> Self {
+        Self { reaper: Some(reaper), ..Self::default() }
+    }
+
+    fn map(&self, file: File, offset: u64, len: u64) -> io::Result<(Mapping, Option<Reaped>)> {
+        let mapping = Mapping::new(file, offset, len, &self.fuse)?;
+        let reaped = self.reaper.as_ref().map(|it| it.guard_region(mapping.region()));
+        Ok((mapping, reaped))
+    }
+
     pub fn share(&self) -> SharedMemory {
         let regions = self.regions.iter().map(|it| (it.guest_address, it.mapping.shared().clone()));
         SharedMemory { guest: self.guest.clone(), regions: regions.collect() }
@@ -89,13 +103,13 @@ impl Memory {
         if guest_address >= 1 << 63 {
             return Err(io::Error::other("a region lies above any guest's addresses"));
         }
-        let mapping = Mapping::new(file, region.mmap_offset, len, &self.fuse)?;
+        let (mapping, _reaped) = self.map(file, region.mmap_offset, len)?;
         let placed =
             GuestRegionMmap::with_arc(Arc::clone(mapping.region()), GuestAddress(guest_address))
                 .ok_or_else(|| io::Error::other("a region runs past the last address"))?;
         self.guest = self.guest.insert_region(Arc::new(placed)).map_err(io::Error::other)?;
         let (vmm_address, start) = (region.user_addr, mapping.region().as_ptr());
-        self.regions.push(Region { guest_address, vmm_address, len, start, mapping });
+        self.regions.push(Region { guest_address, vmm_address, len, start, mapping, _reaped });
         Ok(())
     }
 
@@ -119,7 +133,7 @@ impl Memory {
         if len > MAX_LOG_BYTES {
             return Err(io::Error::other("the dirty log is larger than any guest needs"));
         }
-        self.log = Some(Mapping::new(file, offset, len, &self.fuse)?);
+        self.log = Some(self.map(file, offset, len)?);
         Ok(())
     }
 
@@ -207,7 +221,7 @@ impl Memory {
 
     /// Comes after the write: the VMM clears a page's bit before it sends the page.
     pub fn mark_dirty(&self, GuestAddress(address): GuestAddress, len: u64) -> Result<(), Fault> {
-        let Some(log) = self.log.as_ref().filter(|_| self.logging) else { return Ok(()) };
+        let Some((log, _)) = self.log.as_ref().filter(|_| self.logging) else { return Ok(()) };
         let (mut page, end) =
             (address / LOG_PAGE_BYTES, address.saturating_add(len).div_ceil(LOG_PAGE_BYTES));
         while page < end {

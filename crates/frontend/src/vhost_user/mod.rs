@@ -13,12 +13,14 @@ mod interrupt;
 mod memory;
 mod messages;
 mod outstanding;
+mod reaper;
 mod relay;
 mod ring;
 mod server;
 mod traffic;
 mod transfer;
 
+pub use reaper::Reaper;
 pub(crate) use relay::Attachment;
 pub use relay::Relay;
 pub use ring::Kicks;

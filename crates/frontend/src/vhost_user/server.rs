@@ -8,7 +8,7 @@ use tandem_protocol::{Export, GuestError, GuestOp, ReadData};
 use super::control::Control;
 use super::device::Device;
 use super::traffic::Traffic;
-use super::{Kicks, Violation};
+use super::{Kicks, Reaper, Violation};
 use crate::budget::{Class, Permit};
 use crate::connection::{Connection, Hangup, Intake, Needs, Session};
 
@@ -25,10 +25,16 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(socket: UnixStream, export: &Export, kicks: Kicks) -> io::Result<Self> {
-        let [device, blank] = [(); 2].map(|()| Device::new(export.clone(), kicks.clone()));
+    pub fn new(
+        socket: UnixStream,
+        export: &Export,
+        kicks: Kicks,
+        reaper: &Reaper,
+    ) -> io::Result<Self> {
+        let [device, blank] =
+            [(); 2].map(|()| Device::new(export.clone(), kicks.clone(), reaper.clone()));
         Ok(Self {
-            control: Control::new(socket, blank)?,
+            control: Control::new(socket, blank, reaper.clone())?,
             device,
             traffic: Traffic::default(),
             unannounced: false,
@@ -107,6 +113,10 @@ impl Connection for Server {
     }
 
     fn prepare_to_sleep(&mut self) -> bool {
+        // Nothing would wake the loop when the reaper has caught up.
+        if self.control.awaits_reaper() {
+            return false;
+        }
         // Either of these waits for an answer, which will end the sleep itself.
         if self.control.is_stopping() || self.traffic.is_full() {
             return true;

@@ -5,11 +5,15 @@ use std::os::fd::AsRawFd;
 use std::thread;
 use std::time::Duration;
 
-use tandem_frontend::{SocketDirectory, SocketStore};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::time::{ClockId, clock_gettime};
+use tandem_frontend::{CopyJob, SocketDirectory, SocketStore};
 use tempfile::{TempDir, tempdir};
+use vhost::vhost_user::message::FrontendReq;
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
+use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
 use crate::memory_host::{MemoryHost, start_relay, wait_until};
 use crate::raw_vhost::*;
@@ -133,4 +137,105 @@ fn memory_in_a_file_that_could_hang_is_refused_unless_the_host_allows_it() {
         assert_eq!(negotiate(&host, "a").set_mem_table(&[region]).is_ok(), is_accepted);
         assert_eq!(negotiate(&host, "a").set_log_base(0, Some(log)).is_ok(), is_accepted);
     }
+}
+
+const FULL_BYTES: u64 = 256 << 20;
+
+fn full_file() -> File {
+    let file = shared_file(FULL_BYTES);
+    fallocate(&file, FallocateFlags::empty(), 0, FULL_BYTES).unwrap();
+    file
+}
+
+fn region_of(file: &File, guest_phys_addr: u64) -> VhostUserMemoryRegionInfo {
+    let (memory_size, mmap_handle) = (file.metadata().unwrap().len(), file.as_raw_fd());
+    VhostUserMemoryRegionInfo { guest_phys_addr, memory_size, mmap_handle, ..Default::default() }
+}
+
+/// Unlike the wall clock, it does not depend on what else the machine does.
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}
+
+fn wait_for_clients(host: &MemoryHost, count: usize) {
+    let now = || host.with(|state| state.frontends.next_client_count().map(|it| it.count));
+    wait_until("the clients have been counted", || now() == Some(count));
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Parting {
+    HangUp,
+    Remove,
+    ReplaceTable,
+    SendNeedlessly,
+    LeaveUnread,
+}
+
+/// What the loop's thread spends as a VMM leaves the daemon with the last reference to a full file.
+fn cost_of(parting: Parting) -> Duration {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (mut vmm, file, small) = (negotiate(&host, "a"), full_file(), shared_file(4096));
+    wait_for_clients(&host, 1);
+    let (region, before) = (region_of(&file, 0), host.with(|_| cpu_time()));
+    if let Parting::SendNeedlessly | Parting::LeaveUnread = parting {
+        let vmm = host.with(move |_| {
+            let message = [FrontendReq::SET_OWNER.into(), 1, 0].map(u32::to_ne_bytes);
+            Socket(vmm.as_raw_fd()).send_with_fd(message.as_flattened(), file.as_raw_fd()).unwrap();
+            drop(file);
+            let vmm = (parting == Parting::SendNeedlessly).then_some(vmm);
+            // The relay passes it on meanwhile, and lets go.
+            thread::sleep(Duration::from_millis(100));
+            vmm
+        });
+        vmm.iter().for_each(|vmm| drop(vmm.get_features()));
+    } else {
+        vmm.add_mem_region(&region).unwrap();
+        drop(file);
+        match parting {
+            Parting::Remove => vmm.remove_mem_region(&region).unwrap(),
+            Parting::ReplaceTable => drop(vmm.set_mem_table(&[region_of(&small, 0)]).unwrap()),
+            _ => {}
+        }
+        drop(vmm);
+    }
+    wait_for_clients(&host, 0);
+    host.with(|_| cpu_time()) - before
+}
+
+#[test]
+fn a_guests_pages_are_never_freed_on_the_data_thread() {
+    use Parting::*;
+    let (file, before) = (full_file(), cpu_time());
+    drop(file);
+    let limit = ((cpu_time() - before) / 3).max(Duration::from_millis(3));
+    // Noise only ever adds time, so the least of a few counts.
+    let is_cheap = |parting| (0..5).any(|_| cost_of(parting) < limit);
+    let partings = [HangUp, Remove, ReplaceTable, SendNeedlessly, LeaveUnread];
+    assert_eq!(Vec::from_iter(partings.into_iter().filter(|it| !is_cheap(*it))), []);
+}
+
+#[test]
+fn a_vmm_that_maps_faster_than_its_memory_is_freed_waits_alone() {
+    let (_dir, host, guest, mut vmm) = boot();
+    host.export("b", 1);
+    vmm.add_mem_region(&region_of(&shared_file(1 << 40), 1 << 40)).unwrap();
+    // Until this copy has run, none of the guest's memory can be unmapped.
+    let jobs = host.with(move |state| {
+        guest.submit(0, 0, VIRTIO_BLK_T_OUT, 0, &[(DATA, 64 << 10, 0)]);
+        state.frontends.poll(&mut state.waiting);
+        while state.frontends.next_client_count().is_some() {}
+        state.frontends.take_jobs().collect::<Vec<_>>()
+    });
+    drop(vmm);
+    wait_for_clients(&host, 0);
+    let (mut again, file) = (negotiate(&host, "a"), shared_file(4096));
+    let sharing = thread::spawn(move || again.add_mem_region(&region_of(&file, 0)).is_ok());
+    let (neighbour, _vmm) = Guest::boot(&host, "b");
+    assert_eq!(neighbour.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
+    thread::sleep(Duration::from_millis(100));
+    assert!(!sharing.is_finished());
+    jobs.into_iter().for_each(CopyJob::run);
+    wait_until("the memory is accepted", || sharing.is_finished());
+    assert!(sharing.join().unwrap());
 }
