@@ -16,7 +16,7 @@ backlog, and in a read that skips an urgent byte.
 | One closing thread for the host, or one for each close | The first lets one client make every descriptor leak, and the second lets it use up the threads |
 | **One for each address, while it has work** | Chosen. An address whose thread is stuck stops accepting at 256 descriptors, and stops reading at 1,024 |
 
-A stale client at the fixed address can still block that address for its rightful successor. The printed address is then unharmed.
+A stale client at the fixed address could still block that address for its rightful successor, until [a later fix](bugs/stale-client-blocks-fixed-address.md).
 
 ## Address space
 

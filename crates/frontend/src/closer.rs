@@ -4,15 +4,18 @@
 //! take for ever: a TCP socket that lingers, or a file on FUSE. Whoever drops the last reference
 //! waits. That is whoever reads those bytes without taking the descriptor, or closes the connection
 //! with them unread, or closes a listener with that connection in its backlog.
+//!
+//! A signal ends the wait for a socket that lingers, so a closer is sent one every millisecond. Nothing
+//! ends the wait for FUSE, but only a descriptor that has been read can cause that.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::ops::{Deref, DerefMut};
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
+use std::sync::{Arc, Once};
+use std::{mem, ptr, thread};
 
 use mio::net::UnixStream;
 use parking_lot::Mutex;
@@ -25,8 +28,8 @@ const BACKLOG_TO_STOP_ACCEPTING: usize = 256;
 /// With this many, it ends those that it has. Connections that merely close never get so far.
 const BACKLOG_TO_STOP_READING: usize = 1024;
 
-/// Closes the descriptors of one address, on a thread that runs only while there are some. If that
-/// thread gets stuck, no other address suffers.
+/// Closes the descriptors of one address, or of one kind of client there, on a thread that runs only
+/// while there are some. If that thread gets stuck, nobody else suffers.
 #[derive(Clone, Debug, Default)]
 pub struct Closer(Arc<Shared>);
 
@@ -56,6 +59,7 @@ impl Closer {
     }
 
     fn run(&self) {
+        let _interruptions = Interruptions::start();
         let next = || {
             let mut queue = self.0.queue.lock();
             queue.has_thread = !queue.files.is_empty();
@@ -77,6 +81,47 @@ impl Closer {
 
     pub fn guard<T: Into<OwnedFd>>(&self, socket: T) -> Guarded<T> {
         Guarded { socket: Some(socket), closer: self.clone() }
+    }
+}
+
+/// A timer that keeps signalling the thread that started it, with a signal that does nothing else.
+struct Interruptions(libc::timer_t);
+
+#[allow(unsafe_code)]
+impl Interruptions {
+    const INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 1_000_000 };
+
+    /// Without a timer, a close may merely take longer.
+    fn start() -> Option<Self> {
+        static HANDLER: Once = Once::new();
+        extern "C" fn ignore(_: libc::c_int) {}
+        // SAFETY: all zeros is a valid `sigaction` and a valid `sigevent`, the handler does nothing,
+        // and each call is given live values of the types that it takes.
+        unsafe {
+            HANDLER.call_once(|| {
+                let mut action: libc::sigaction = mem::zeroed();
+                action.sa_sigaction = ignore as *const () as usize;
+                action.sa_flags = libc::SA_RESTART;
+                libc::sigaction(libc::SIGURG, &action, ptr::null_mut());
+            });
+            let (mut event, mut timer): (libc::sigevent, _) = (mem::zeroed(), ptr::null_mut());
+            (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, libc::SIGURG);
+            event.sigev_notify_thread_id = libc::gettid();
+            if libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut timer) != 0 {
+                return None;
+            }
+            let period = libc::itimerspec { it_interval: Self::INTERVAL, it_value: Self::INTERVAL };
+            libc::timer_settime(timer, 0, &period, ptr::null_mut());
+            Some(Self(timer))
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+impl Drop for Interruptions {
+    fn drop(&mut self) {
+        // SAFETY: the timer exists, and is deleted only here.
+        unsafe { libc::timer_delete(self.0) };
     }
 }
 

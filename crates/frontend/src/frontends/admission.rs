@@ -25,7 +25,8 @@ impl Frontends {
         let Role::Listener(listener) = &self.endpoints[key] else { return false };
         let (disk, scope, protocol) = (listener.disk, listener.scope, listener.protocol);
         let closer = listener.socket.closer();
-        if !closer.has_room_for_a_connection() {
+        let rightful = if scope == Scope::Fixed { &self.offers[&disk].closer } else { closer };
+        if !closer.has_room_for_a_connection() || !rightful.has_room_for_a_connection() {
             return false;
         }
         let accepted = listener.socket.accept().map(|(socket, _)| closer.guard(socket));
@@ -75,7 +76,7 @@ impl Frontends {
 
     fn admit(
         &mut self,
-        socket: Guarded<UnixStream>,
+        mut socket: Guarded<UnixStream>,
         disk: DiskId,
         scope: Scope,
         protocol: Protocol,
@@ -84,6 +85,17 @@ impl Frontends {
             return self.admit_to_checkpoint(socket, disk);
         }
         let generation = self.stamp(&socket, disk, scope)?;
+        if scope == Scope::Fixed {
+            let offer = &self.offers[&disk];
+            let is_stale = generation != offer.export.generation;
+            if is_stale && !offer.stale_closer.has_room_for_a_connection() {
+                return Err(io::Error::other(
+                    "stale clients have sent descriptors that will not close",
+                ));
+            }
+            let closer = if is_stale { &offer.stale_closer } else { &offer.closer };
+            socket = closer.guard(socket.into_inner());
+        }
         self.make_room(disk, generation, protocol)?;
         let export = Export { generation, ..self.offers[&disk].export.clone() };
         let process = (protocol == Protocol::Nbd).then(|| process::behind(&*socket).ok()).flatten();

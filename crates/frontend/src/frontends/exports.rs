@@ -39,6 +39,10 @@ pub(super) struct Offer {
     /// Likewise.
     reaper: Reaper,
     stale_reaper: Reaper,
+    /// Likewise, at the fixed addresses, where the two kinds meet. A listener's own closer there gets
+    /// only the connections that are refused unread.
+    pub closer: Closer,
+    pub stale_closer: Closer,
     listeners: Vec<usize>,
     /// Oldest first.
     pub clients: Vec<usize>,
@@ -196,6 +200,8 @@ impl Frontends {
             stale_budget: self.budget.open_disk(),
             reaper: Reaper::new(dir.spare_cores),
             stale_reaper: Reaper::new(dir.spare_cores),
+            closer: Closer::default(),
+            stale_closer: Closer::default(),
             listeners: Vec::new(),
             clients: Vec::new(),
             absentees: Absentees::watch(
@@ -209,6 +215,7 @@ impl Frontends {
             // The connections that are open now keep the old one.
             offer.budget = self.budget.open_disk();
             offer.reaper = Reaper::new(dir.spare_cores);
+            offer.closer = Closer::default();
             offer.absentees = Absentees::default();
         }
         offer.export.clone_from(export);

@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use tandem_frontend::Addresses;
 use tempfile::tempdir;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_FLUSH};
 
 use crate::memory_host::{MemoryHost, State, wait_until};
 use crate::raw_nbd::{READ, RawNbd, header};
 use crate::raw_vhost::Guest;
+use crate::sockets::a_new_process_can_write;
 
 /// Sends one byte with the only reference to a TCP socket that lingers for as long as the returned
 /// listener lives. Nobody may read `socket` meanwhile, or the last close could be this function's.
@@ -96,4 +98,29 @@ fn descriptors_on_more_vhost_user_connections_than_the_relay_takes_hold_nobody_u
         };
         (0..40).map(attack).collect::<Vec<_>>()
     });
+}
+
+/// This process is older than the second attachment.
+#[test]
+fn a_stale_clients_descriptors_do_not_keep_the_rightful_guest_from_the_fixed_address() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    host.export("a", 2);
+    let address = Addresses::fixed(dir.path(), "a").nbd_socket;
+    let attack = |count| {
+        let address = address.clone();
+        host.with(move |_| {
+            let socket = UnixStream::connect(address).unwrap();
+            (count % 20 == 0).then(|| send_lingering(&socket, SendFlags::empty()))
+        })
+    };
+    let _lingers: Vec<_> = (0..600).map(attack).collect();
+    let path = dir.path().to_owned();
+    let rightful = std::thread::spawn(move || a_new_process_can_write(&path));
+    wait_until("the rightful guest is served", || {
+        // A daemon's timers wake its loop now and then.
+        host.with(|_| ());
+        rightful.is_finished()
+    });
+    assert!(rightful.join().unwrap());
 }

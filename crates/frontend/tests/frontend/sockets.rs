@@ -24,7 +24,7 @@ fn client_count(host: &MemoryHost) -> Option<usize> {
 }
 
 /// Whether a process that starts now can write at the fixed address of `a`.
-fn a_new_process_can_write(dir: &Path) -> bool {
+pub fn a_new_process_can_write(dir: &Path) -> bool {
     std::thread::sleep(until_next_tick());
     let mut qemu = Command::new("qemu-io");
     qemu.args(["-f", "raw", "-c", "write 0 512", &Addresses::fixed(dir, "a").nbd_uri]);
