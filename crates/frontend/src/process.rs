@@ -5,6 +5,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{fstat, fstatfs};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -54,16 +55,38 @@ impl Origin {
 /// The process that made a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Process {
+    /// Zero if the daemon cannot see it in `/proc`.
     pub pid: i32,
     pub started: Tick,
+    /// Names it in every namespace, for as long as the machine runs. Zero before Linux 6.9.
+    #[serde(default)]
+    pub inode: u64,
 }
 
 impl Process {
+    /// All that holds of it for a daemon that has other pids or another clock.
+    pub fn unseen(self) -> Self {
+        Self { pid: 0, started: Tick(0), ..self }
+    }
+
+    pub fn is_seen(self) -> bool {
+        self.pid != 0
+    }
+
+    /// Whether `later` is the same process. Without inodes, one unseen process passes for any other.
+    pub fn returns_as(self, later: Self) -> bool {
+        match self.is_seen() || self.inode == 0 {
+            true => (self.pid, self.started) == (later.pid, later.started),
+            false => self.inode == later.inode,
+        }
+    }
+
     /// A descriptor that becomes readable when the process exits, unless it has already.
     pub fn watch(self) -> Option<OwnedFd> {
         let pidfd = pidfd_open(Pid::from_raw(self.pid)?, PidfdFlags::empty()).ok()?;
-        let started = start_time(&fs::read(format!("/proc/{}/stat", self.pid)).ok()?)?;
-        (started == self.started && !has_exited(&pidfd)).then_some(pidfd)
+        // If `/proc` hides the process that has the pid now, it may well be the same.
+        let started = start_time(&fs::read(format!("/proc/{}/stat", self.pid)).unwrap_or_default());
+        (started.is_none_or(|it| it == self.started) && !has_exited(&pidfd)).then_some(pidfd)
     }
 }
 
@@ -106,16 +129,38 @@ pub fn behind(socket: &impl AsFd) -> io::Result<Process> {
     if has_gone(socket)? {
         return Err(Unidentified::Gone.into());
     }
-    Ok(Process { pid, started })
+    Ok(Process { pid, started, inode: inode_behind(socket).unwrap_or(0) })
+}
+
+/// Like [`behind`], but also for a process that cannot be seen. `None` if it has gone.
+pub fn client_behind(socket: &impl AsFd) -> Option<Process> {
+    let unseen = || Process { pid: 0, started: Tick(0), inode: inode_behind(socket).unwrap_or(0) };
+    behind(socket).ok().or_else(|| has_gone(socket).is_ok_and(|gone| !gone).then(unseen))
+}
+
+/// What pids are counted in.
+pub fn pid_namespace() -> String {
+    fs::read_link("/proc/self/ns/pid").unwrap_or_default().display().to_string()
+}
+
+fn inode_behind(socket: &impl AsFd) -> Option<u64> {
+    const PID_FS_MAGIC: u32 = 0x5049_4446;
+    let pidfd = pidfd_behind(socket).ok()?;
+    (fstatfs(&pidfd).ok()?.f_type as u32 == PID_FS_MAGIC).then_some(fstat(&pidfd).ok()?.st_ino)
+}
+
+#[allow(unsafe_code)]
+fn pidfd_behind(socket: &impl AsFd) -> io::Result<OwnedFd> {
+    let [pidfd] = socket_option(socket, libc::SO_PEERPIDFD)?;
+    // SAFETY: the kernel has just made this descriptor for the caller.
+    Ok(unsafe { OwnedFd::from_raw_fd(pidfd) })
 }
 
 /// Whether the process that connected has exited. Before Linux 6.5 the only sign is that its end
 /// of the connection is closed.
-#[allow(unsafe_code)]
 fn has_gone(socket: &impl AsFd) -> io::Result<bool> {
-    match socket_option(socket, libc::SO_PEERPIDFD) {
-        // SAFETY: the kernel has just made this descriptor for the caller.
-        Ok([pidfd]) => is(&unsafe { OwnedFd::from_raw_fd(pidfd) }, PollFlags::IN),
+    match pidfd_behind(socket) {
+        Ok(pidfd) => is(&pidfd, PollFlags::IN),
         Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => is(socket, PollFlags::HUP),
         Err(error) => Err(error),
     }

@@ -4,6 +4,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -141,4 +142,45 @@ fn with_both_directories_wiped_an_older_process_needs_the_printed_address() -> R
     cluster.force_detach("vm")?;
     cluster.attach("vm", "h1")?;
     run_tool(Command::new("qemu-io").args(["-f", "raw", "-c", "write 0 4k", &fixed.nbd])).map(drop)
+}
+
+/// Runs h1's daemon as in a container, until the result is dropped.
+fn start_h1_in_a_pid_namespace(cluster: &Cluster) -> Result<KillOnDrop> {
+    run_tool(Command::new("unshare").args(["--pid", "--fork", "--mount-proc", "true"]))
+        .context("the daemon needs namespaces of its own: run this test as root")?;
+    let mut command = Command::new("setpriv");
+    command.args("--pdeathsig KILL unshare --pid --mount-proc --kill-child".split(' '));
+    command.args([env!("CARGO_BIN_EXE_e2e-tandem"), "host", "run", "h1", "--config"]);
+    let daemon = KillOnDrop(command.arg(cluster.config_path()).stdin(Stdio::null()).spawn()?);
+    cluster.wait_until_up("h1")?;
+    Ok(daemon)
+}
+
+#[test]
+fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() -> Result<()> {
+    let (cluster, printed) = disk_at_h1()?;
+    let mut guest = QemuIo::start(&printed)?;
+    assert!(guest.writes()?);
+    let expect_a_refusal = || {
+        let refusal = cluster.refusal(&["disk", "detach", "vm"])?;
+        ensure!(refusal.contains("1 open connection"), "{refusal}");
+        Ok(())
+    };
+    expect_a_refusal()?;
+    cluster.kill("h1")?;
+    // The first of these inherits a pid from another namespace, and the second has none.
+    for _ in 0..2 {
+        let daemon = start_h1_in_a_pid_namespace(&cluster)?;
+        expect_a_refusal()?;
+        assert!(guest.writes()?);
+        expect_a_refusal()?;
+        drop(daemon);
+        let address = nbd_socket(&printed)?;
+        wait_until("the daemon to end", || UnixStream::connect(&address).is_err())?;
+    }
+
+    let _daemon = start_h1_in_a_pid_namespace(&cluster)?;
+    assert!(guest.writes()?);
+    drop(guest);
+    wait_for("the disk to detach", || cluster.detach("vm"))
 }

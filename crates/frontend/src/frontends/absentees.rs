@@ -2,6 +2,7 @@
 //!
 //! QEMU's NBD client reconnects only at its next request, so an idle guest has no connection after
 //! the daemon has restarted. It counts as a client all the same, until its process exits.
+//! One that the daemon cannot see, as from a container, counts until it connects again.
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -12,19 +13,27 @@ use mio::{Interest, Registry, Token};
 use crate::process::{Process, has_exited};
 
 #[derive(Default)]
-pub(super) struct Absentees(BTreeMap<Process, OwnedFd>);
+pub(super) struct Absentees(BTreeMap<Process, Option<OwnedFd>>);
 
 impl Absentees {
-    /// Those of `processes` that still run. The exit of each causes an event with `token`.
+    /// Those of `processes` that may still run. The exit of each that is seen causes an event with `token`.
     pub fn watch(
+        disk: &str,
         processes: impl Iterator<Item = Process>,
         registry: &Registry,
         token: Token,
     ) -> Self {
         let watch = |process: Process| {
+            if !process.is_seen() {
+                tracing::warn!(
+                    disk,
+                    "an NBD client of the last run is out of this daemon's sight, so it counts as connected until it returns; if it has gone, `disk detach` needs --force"
+                );
+                return Some((process, None));
+            }
             let pidfd = process.watch()?;
             registry.register(&mut SourceFd(&pidfd.as_raw_fd()), token, Interest::READABLE).ok()?;
-            Some((process, pidfd))
+            Some((process, Some(pidfd)))
         };
         Self(processes.filter_map(watch).collect())
     }
@@ -34,11 +43,11 @@ impl Absentees {
     }
 
     pub fn has_returned(&mut self, process: Process) {
-        self.0.remove(&process);
+        self.0.retain(|absent, _| !absent.returns_as(process));
     }
 
     /// Returns whether there were any.
     pub fn forget_exited(&mut self) -> bool {
-        self.0.extract_if(.., |_, pidfd| has_exited(pidfd)).count() > 0
+        self.0.extract_if(.., |_, pidfd| pidfd.as_ref().is_some_and(has_exited)).count() > 0
     }
 }

@@ -98,7 +98,8 @@ impl Frontends {
         }
         self.make_room(disk, generation, protocol)?;
         let export = Export { generation, ..self.offers[&disk].export.clone() };
-        let process = (protocol == Protocol::Nbd).then(|| process::behind(&*socket).ok()).flatten();
+        let process =
+            (protocol == Protocol::Nbd).then(|| process::client_behind(&*socket)).flatten();
         let key = self.endpoints.vacant_key();
         let (registry, token) = (Rc::clone(&self.registry), self.token(key));
         let (connection, relayed): (Box<dyn Connection>, _) = match protocol {

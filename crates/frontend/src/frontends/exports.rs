@@ -205,6 +205,7 @@ impl Frontends {
             listeners: Vec::new(),
             clients: Vec::new(),
             absentees: Absentees::watch(
+                &export.name,
                 dir.log.nbd_clients(export),
                 &self.registry,
                 self.watch_token,

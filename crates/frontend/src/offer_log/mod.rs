@@ -20,7 +20,7 @@ use tandem_protocol::{Export, Generation};
 
 use self::copies::Copies;
 use crate::address::attachment_stem;
-use crate::process::{Origin, Process, Tick};
+use crate::process::{Origin, Process, Tick, pid_namespace};
 
 const EXTENSION: &str = "offer";
 /// A file has the disk's id, which QEMU's user must not read.
@@ -37,6 +37,9 @@ struct Record {
     /// The processes that were connected over NBD when this was last written.
     #[serde(default)]
     nbd_clients: BTreeSet<Process>,
+    /// The one that their pids belong to.
+    #[serde(default = "pid_namespace")]
+    pid_namespace: String,
     /// Only its copy was left. That proves nothing about later offers, whose copies may be missing.
     #[serde(skip)]
     is_restored: bool,
@@ -98,6 +101,7 @@ impl OfferLog {
                 first_offered: now,
                 exact,
                 nbd_clients: BTreeSet::new(),
+                pid_namespace: pid_namespace(),
                 is_restored: false,
             });
         record.export.clone_from(export);
@@ -187,8 +191,12 @@ fn replace(path: &Path, text: &[u8]) -> io::Result<File> {
 }
 
 impl Record {
-    /// Restates the time of the first offer on this run's clock.
+    /// Restates the time of the first offer on this run's clock, and its clients as this run sees them.
     fn rebase(&mut self, origin: &Origin, now: Tick) {
+        let former_namespace = std::mem::replace(&mut self.pid_namespace, pid_namespace());
+        if former_namespace != self.pid_namespace || self.origin != *origin {
+            self.nbd_clients = self.nbd_clients.iter().map(|it| it.unseen()).collect();
+        }
         if self.origin.boot_id != origin.boot_id {
             // Every process has started since.
             self.first_offered = Tick(0);

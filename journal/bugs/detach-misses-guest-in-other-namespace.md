@@ -1,0 +1,25 @@
+# `detach` took the disk of an idle guest in another PID namespace
+
+## How it showed
+
+A daemon ran in a PID namespace of its own, and restarted under an idle NBD guest. `disk detach` without `--force` succeeded, and the guest could not go on.
+
+## Cause
+
+An NBD client reconnects only at its next request, so a daemon counts the processes that were connected before its restart. It had no pid for one outside its namespace, and recorded nothing.
+A daemon that restarted in another namespace also took the recorded pids for those of processes that had exited.
+
+## Fix
+
+A client that the daemon cannot see is recorded too, by the inode of its pidfd, which is the same in every namespace. It counts until that process connects again, or the attachment ends.
+The record names the namespace of its pids, and a daemon in another one treats those clients as unseen.
+
+## Test
+
+`detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see` in `lab/e2e/tests/addresses.rs`.
+
+## Cost
+
+If an unseen client exits without having reconnected, `detach` needs `--force` for the rest of that attachment. The daemon's log says so as it starts. A `.offer` file has two new fields, and older files are read as before.
+
+Before Linux 6.9 a pidfd has no inode of its own, and the kernel tells nothing else of such a process. There the first unseen client to connect stands for all that were absent.
