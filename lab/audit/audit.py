@@ -24,12 +24,13 @@ from round import Round  # noqa: E402
 from scenarios import SCENARIOS  # noqa: E402
 
 HERE = Path(__file__).resolve().parent
-TOOLS = "cc etcd ip nft nsenter tc losetup tgtd tgtadm".split()
+TOOLS = "cc etcd ip nft nsenter tc losetup tgtd tgtadm ceph-mon ceph-osd rbd mkfs.ext4 fsfreeze".split()
 EVERY_ROUND = "B2 C3 D1 D2 D3 D5 F28".split()  # what every round tries, whatever it plays
 ALWAYS_NEEDED = {"writes": 1000, "reads": 300, "trims and zeros": 10, "flushes": 10, "requests over vhost-user": 500}
 TRIED_BY = {"C1": "drains compared", "C4": "checkpoints read", "C5": "checkpoints compared on the array", "C6": "resizes",
             "C7": "settings changed", "C9": "write-through volumes compared", "C10": "checkpoints that held", "C16": "reloads",
-            "C13": "disks removed and added again", "A6": "fault: array killed", "A1": "moves on a SAN"}
+            "C13": "disks removed and added again", "A6": "fault: array killed", "A1": "moves on a SAN",
+            "A8": "moves on Ceph"}
 
 
 def variety(seed, scenario):
@@ -79,7 +80,8 @@ def play_round(name, seed, seconds, folder):
         # Later findings are often echoes. The first, unless it is more specific, is held against its episode's promises too.
         shared = [p for p in story.promises if p[0] in "FMC"] if story and not index and all(p[0] in "BD" for p in promises) else []
         findings[index] = sorted({*promises, *shared}), f"{history.clock(moment)} in {story.__name__ if story else 'the start'}: {text}"
-    counts["moves on a SAN"] = rig.san * sum(count for what, count in counts.items() if what.startswith("move: "))
+    moves = sum(count for what, count in counts.items() if what.startswith("move: "))
+    counts["moves on a SAN"], counts["moves on Ceph"] = rig.san * moves, rig.ceph * moves
     tried = Counter(EVERY_ROUND + [promise for story, _, end in r.played if end < float("inf") for promise in story.promises])
     tried.update({promise: counts[what] for promise, what in TRIED_BY.items() if counts[what]})
     (folder / "findings.txt").write_text("".join(f"{' '.join(promises)}: {text}\n" for promises, text in findings))

@@ -2,6 +2,8 @@
 from dataclasses import dataclass, field
 
 from episodes import *  # noqa: F403
+from flaws import *  # noqa: F403
+from tenants import hostile_vmms
 
 
 @dataclass
@@ -14,7 +16,7 @@ class Scenario:
     disks: tuple = ({}, {"base_mib": 4084}, {"copies": 3})
     endings: tuple = (calm_ending, owner_never_returns)
     load: tuple = ()  # names in guests.LOADS; by default any
-    array_has_cache: bool = False  # only on a SAN, which then loses that cache whenever it is killed
+    array_has_cache: bool = False  # it then loses that cache whenever it is killed, and its volumes can have flaws
 
 
 OUTAGES = [outages, outages, rolling_restart, everything_killed, mirror_away]
@@ -25,6 +27,7 @@ OPERATIONS = (drain, resize, change, checkpoint, checkpoint, retune)
 ONE_DISK, TWO_DISKS = ({},), ({}, {"base_mib": 4084})
 ROOMY, ANY_FLASH, SCRUB = {"flash_mib": 256}, {"flash": "any", "flash_mib": 64}, {"scrub_bytes_per_second": 64 * MIB}
 DRIVES = {"hosts": 3, "flash_mib": 64, "flash_sector": "4K", "drives": ("h1", "h2", "h3")}
+SMALL_SAN = {"hosts": 3, "flash_mib": 64, "san": True}
 
 SCENARIOS = {
     # Many things at once
@@ -37,6 +40,8 @@ SCENARIOS = {
     "storm-with-rot": Scenario([flash_rots_in_a_storm], "fault: flash rotted", (drain, checkpoint, change), ANY_FLASH, SCRUB),
     "waves": Scenario([maintenance, forced_attach, owner_destroyed, outages], "move: migration", disks=({"span_mib": 6, "pace": 0.2},) * 12),
     "san": Scenario([storm, *AMID, forced_attach, owner_alone, etcd_lost], "", (drain, resize, change, checkpoint), {"san": True}),
+    "ceph": Scenario([storm, *AMID[:4], forced_attach, etcd_lost], "resizes, drains compared", (drain, resize, change, checkpoint), {"ceph": True},
+                     disks=({}, {"copies": 3})),
 
     # One kind of fault
     "outages": Scenario([*OUTAGES, copies_counted], "censuses"),
@@ -74,6 +79,27 @@ SCENARIOS = {
                                {"hosts": 3, "flash_mib": 64, "san": True}, disks=TWO_DISKS, array_has_cache=True),
     "failing-flash": Scenario([flash_fails, flash_fails, outages, migrations], cluster={"hosts": 5, "flash_mib": 64, "drives": ("h1", "h2")}),
     "bad-flash": Scenario([flash_rots, flash_forgets], "fault: flash rotted", cluster=ANY_FLASH, tuning=SCRUB),
+
+    # Faults that leave most of a thing working
+    "full-volume": Scenario([volume_full], "times that full volume was met, times that flash was full", cluster={"hosts": 3, "flash_mib": 32, "shards": [1]},
+                            array_has_cache=True),
+    "slow-volume": Scenario([volume_slow], "times that slow volume was met", cluster=SMALL_SAN | ROOMY | {"shards": [1], "san_threads": 16}, array_has_cache=True,
+                            disks=({"span_mib": 128, "pace": 0.1},) * 2),
+    "bad-lun": Scenario([volume_unwritable, volume_lossy, volume_unreadable, volume_unsyncable],
+                        ", ".join(f"times that {kind} volume was met" for kind in ("unwritable", "lossy", "unreadable", "unsyncable")),
+                        cluster=SMALL_SAN | {"san_threads": 4}, disks=TWO_DISKS, array_has_cache=True),
+    "bad-sectors": Scenario([flash_has_bad_sectors, flash_has_a_slow_sector, flash_has_a_dead_superblock],
+                            "times that unreadable flash was met, times that dead flash was met", cluster=DRIVES, tuning=SCRUB, disks=TWO_DISKS),
+    "failed-syncs": Scenario([flash_unsyncable], "times that unsyncable flash was met", cluster=DRIVES, tuning={"hold": "5s"}, disks=TWO_DISKS,
+                             load=("mixed", "surges", "surges and large")),
+    "half-connected": Scenario([mirror_without_etcd, mirror_without_array, owner_without_array], cluster={"hosts": 5}, disks=TWO_DISKS),
+    "hostile": Scenario(hostile_vmms, "hostile connections", cluster={"hosts": 3, "shards": [1]}, disks=TWO_DISKS),
+
+    # Narrow cases, each of which needs one rule of the protocol
+    "adopted-tail": Scenario([tail_adopted], "censuses", cluster=DRIVES, disks=({"span_mib": 6},), array_has_cache=True,
+                             load=("mixed", "surges")),
+    "forgotten-watermark": Scenario([watermark_forgotten], "fault: etcd emptied", cluster={"hosts": 2}, tuning={"stamp_interval": "1h", "hold": "1s"},
+                                    disks=ONE_DISK, load=("mixed", "surges")),
 
     # Where the documents promise less than the requirements. These are kept apart, since a round stops when a disk does.
     "zeroed-flash": Scenario([flash_zeroed_while_clean, flash_zeroed_while_busy], "fault: flash zeroed under its daemon", cluster=ANY_FLASH, tuning=SCRUB),

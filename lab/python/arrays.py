@@ -95,8 +95,11 @@ class WornFile(FaultyFile):
             with contextlib.suppress(OSError): os.write(dev, struct.pack("IiQ", 16 + len(out), -err, unique) + out)
 
 class Ceph:
-    """A monitor and `osds` OSDs on loopback, with the pool `rbd`, which keeps one copy."""
-    def __init__(self, osds=1): self.osds, self.daemons = osds, {}
+    """A monitor and `osds` OSDs, on loopback or `beside` a cluster's array, with the pool `rbd`, which keeps one copy."""
+    def __init__(self, osds=1, beside=None):
+        array = beside.processes["array"] if beside else {"address": loopback()}
+        self.enter = ["nsenter", f"--net={Path('/run/netns') / array['netns']}"] if beside else []
+        self.osds, self.daemons, self.address = osds, {}, array["address"].split(":")[0]
     def __enter__(self):
         self.dir = Path(tempfile.mkdtemp(prefix="ceph-", dir="/dev/shm")); self.conf = self.dir / "ceph.conf"
         try: self._start(); return self
@@ -105,7 +108,7 @@ class Ceph:
         for p in self.daemons.values(): p.kill(); p.wait()
         shutil.rmtree(self.dir, ignore_errors=True)
     def run(self, line, check=True):
-        p = subprocess.run(["timeout", "120", *line.split()], env={**os.environ, "CEPH_CONF": str(self.conf)}, cwd=self.dir, capture_output=True, text=True)
+        p = subprocess.run([*self.enter, "timeout", "120", *line.split()], env={**os.environ, "CEPH_CONF": str(self.conf)}, cwd=self.dir, capture_output=True, text=True)
         assert not (check and p.returncode), f"{line}: {p.stderr}"
         return p.stdout + p.stderr * bool(p.returncode)
     def image(self, name, size, flags=""):
@@ -115,9 +118,9 @@ class Ceph:
     def export(self, name):
         self.run(f"rbd export --no-progress {name} export"); data = (self.dir / "export").read_bytes(); (self.dir / "export").unlink(); return data
     def _daemon(self, kind, name):
-        self.daemons[f"{kind}.{name}"] = subprocess.Popen(dying(f"ceph-{kind}", "--id", name, "-f", "-c", self.conf), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        self.daemons[f"{kind}.{name}"] = subprocess.Popen(dying(*self.enter, f"ceph-{kind}", "--id", name, "-f", "-c", self.conf), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     def _start(self):
-        d, fsid, address = self.dir, uuid.uuid4(), loopback(); monitor, port = f"[v2:{address}:3300]", random.randrange(10000, 20000)
+        d, fsid, address = self.dir, uuid.uuid4(), self.address; monitor, port = f"[v2:{address}:3300]", random.randrange(10000, 20000)
         self.conf.write_text("\n".join([
             "[global]", f"fsid = {fsid}", f"mon_host = {monitor}", f"run_dir = {d}", f"crash_dir = {d}", f"keyring = {d}/keyring",
             f"mon_data = {d}/$name", f"osd_data = {d}/$name", "admin_socket =", "log_file =", "mon_cluster_log_file =", "ms_bind_msgr1 = false",
