@@ -23,7 +23,7 @@ mod top;
 mod trace;
 mod upgrade;
 
-use std::process::ExitCode;
+use std::io::Write;
 
 use clap::{Parser, Subcommand};
 
@@ -77,7 +77,7 @@ enum Command {
     Manual(manual::Command),
 }
 
-fn run(Cli { global, command }: Cli) -> anyhow::Result<ExitCode> {
+fn run(Cli { global, command }: Cli) -> anyhow::Result<u8> {
     match command {
         Command::Status(args) => return status::run(&global, &args),
         Command::Disk(command) => disk::run(&global, command),
@@ -95,11 +95,11 @@ fn run(Cli { global, command }: Cli) -> anyhow::Result<ExitCode> {
             toml::to_string(config).unwrap_or_else(|error| error.to_string())
         }),
     }?;
-    Ok(ExitCode::SUCCESS)
+    Ok(0)
 }
 
 /// Runs the command that the process's arguments name.
-pub fn main() -> ExitCode {
+pub fn main() -> ! {
     let cli = Cli::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() && std::env::args_os().any(|word| word == "--json") {
             failure::print_json(failure::USAGE, error.to_string().trim_end());
@@ -108,11 +108,21 @@ pub fn main() -> ExitCode {
     });
     let (json, is_check) =
         (cli.global.json, matches!(&cli.command, Command::Status(args) if args.check));
-    run(cli).unwrap_or_else(|error| {
+    let status = run(cli).unwrap_or_else(|error| {
         eprintln!("tandem: {error:#}");
         if json {
             failure::print_json(failure::code(&error), &format!("{error:#}"));
         }
-        if is_check { status::UNKNOWN.into() } else { daemon::exit_code(&error) }
-    })
+        if is_check { status::UNKNOWN } else { daemon::exit_code(&error) }
+    });
+    exit_at_once(status)
+}
+
+/// Ends the process without running any library's destructors. librbd's would free what its threads
+/// still use, and a command that has given up cannot wait for those.
+#[allow(unsafe_code)]
+fn exit_at_once(status: u8) -> ! {
+    let _ = std::io::stdout().flush();
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(status.into()) }
 }

@@ -1,7 +1,5 @@
 //! `tandem status`: what is wrong, and then a summary, on one screen whatever the cluster's size.
 
-use std::process::ExitCode;
-
 use tandem_admin::problems::{Problem, Severity, count, tally};
 use tandem_admin::view::{ClusterView, DiskView};
 
@@ -25,13 +23,13 @@ pub struct Args {
     pub check: bool,
 }
 
-pub fn run(global: &Global, args: &Args) -> anyhow::Result<ExitCode> {
+pub fn run(global: &Global, args: &Args) -> anyhow::Result<u8> {
     let view = look(global, async |operator| operator.status_with_members().await)?;
     global.print(&view, text)?;
     Ok(match view.problems.iter().map(|it| it.severity).max().filter(|_| args.check) {
-        Some(Severity::Critical) => 2.into(),
-        Some(Severity::Warning) => 1.into(),
-        Some(Severity::Notice) | None => ExitCode::SUCCESS,
+        Some(Severity::Critical) => 2,
+        Some(Severity::Warning) => 1,
+        Some(Severity::Notice) | None => 0,
     })
 }
 

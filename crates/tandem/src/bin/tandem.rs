@@ -1,5 +1,5 @@
 //! The daemon and the operator's commands.
 
-fn main() -> std::process::ExitCode {
+fn main() {
     tandem::main()
 }

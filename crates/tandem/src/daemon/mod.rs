@@ -13,7 +13,7 @@ mod watchdog;
 use std::convert::Infallible;
 use std::net::TcpListener;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, ExitCode};
+use std::process::Command;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
@@ -126,11 +126,11 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
 }
 
 /// The status to exit with after `error`. The systemd unit does not restart a twin.
-pub fn exit_code(error: &anyhow::Error) -> ExitCode {
+pub fn exit_code(error: &anyhow::Error) -> u8 {
     /// `EX_CONFIG` in sysexits.h.
     const MISCONFIGURED: u8 = 78;
     match error.downcast_ref() {
-        Some(tandem_registry::Error::NameInUse { .. }) => MISCONFIGURED.into(),
-        _ => ExitCode::FAILURE,
+        Some(tandem_registry::Error::NameInUse { .. }) => MISCONFIGURED,
+        _ => 1,
     }
 }
