@@ -12,6 +12,7 @@ A round that fails once has found a bug, even if it then passes.
 | 03e211f3 | 513002000 | 35 | 44 | 0 | 19,806,062 | 1,242 | 1,423 | 55 | none |
 | 26ff7780 | 513003000 | 35 | 38 | 0 | 16,949,315 | 939 | 1,007 | 55 | none |
 | b78756fa | 513004000 | 16 | 16 | 0 | 6,704,268 | 507 | 502 | 44 | none |
+| 7dcb682d | 513005000 | 35 | 35 | 0 | 14,789,486 | 886 | 719 | 55 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -19,6 +20,8 @@ A round that fails once has found a bug, even if it then passes.
 | 82d1a02c | 430,000,000 to 430,039,999 | 35,375,278 | 1,280,750 | 430,029,514 |
 | 03e211f3 | 430,040,000 to 430,069,999 | 26,563,196 | 960,681 | none |
 | 72b03987 | 440,000,000 to 440,029,999 | 26,515,389 | 962,994 | none |
+| b78756fa | 440,100,000 to 440,139,999 | 35,059,739 | 1,287,928 | none |
+| 7dcb682d | 440,140,000 to 440,154,999 | 13,294,970 | 483,404 | none |
 
 ## What broke at eb67427
 
