@@ -224,6 +224,7 @@ fn lists_from_two_copies_of_the_folder_are_both_kept_through_a_restart() {
 fn a_trial_key_is_refused_only_where_every_revoked_key_is() {
     let dir = tempdir().unwrap();
     let server = credentials(dir.path(), Role::Array);
+    credentials(dir.path(), host("h2"));
     let copy = copy_of(dir.path());
     let published = revoke(dir.path(), "h1");
     server.learn(published.clone());
