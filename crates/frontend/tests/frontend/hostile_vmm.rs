@@ -1,11 +1,19 @@
 //! Whatever a VMM sends or withholds costs only its own connection.
 
+use std::io::{Read, Write};
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
+use rustix::net::sockopt::set_socket_send_buffer_size;
+use rustix::net::{RecvFlags, recv};
 use tempfile::tempdir;
+use vhost::vhost_user::message::FrontendReq;
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
+use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::MemoryHost;
+use crate::memory_host::{MemoryHost, TIMEOUT, wait_until};
 use crate::raw_vhost::*;
 
 #[test]
@@ -24,4 +32,49 @@ fn a_region_in_which_a_rings_addresses_could_overflow_is_refused() {
         };
         assert_eq!(negotiate(&host, "a").set_mem_table(&[region]).is_ok(), is_taken);
     }
+}
+
+/// The kernel counts them against the relay's user, for as long as the VMM keeps its sockets.
+#[test]
+fn a_disks_vmms_can_leave_only_sixteen_of_the_relays_descriptors_unread() {
+    const REPLY_BYTES: u64 = 36;
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let request = [FrontendReq::GET_INFLIGHT_FD.into(), 1, 24, 0, 0, 0, 0, 0, 0];
+    let ask_twice = || {
+        let mut vmm = UnixStream::connect(host.addresses("a").vhost_user).unwrap();
+        vmm.set_read_timeout(Some(TIMEOUT)).unwrap();
+        // Any of these fails if the connection is refused.
+        let _ = vmm.write_all(&request.map(u32::to_ne_bytes).as_flattened().repeat(2));
+        let _ = vmm.shutdown(Shutdown::Write);
+        let _ = recv(&vmm, &mut [0], RecvFlags::PEEK);
+        vmm
+    };
+    let unread = |vmm: &UnixStream| rustix::io::ioctl_fionread(vmm).unwrap() / REPLY_BYTES;
+    let vmms: Vec<_> = (0..40).map(|_| ask_twice()).collect();
+    assert_eq!(vmms.iter().map(unread).sum::<u64>(), 16);
+
+    for mut vmm in vmms {
+        let _ = vmm.read_to_end(&mut Vec::new());
+    }
+    wait_until("the disk can be used again", || unread(&ask_twice()) == 1);
+}
+
+#[test]
+fn the_relay_queues_only_a_few_descriptors_for_a_daemon_that_is_not_reading() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut vmm = UnixStream::connect(host.addresses("a").vhost_user).unwrap();
+    let get_features = [FrontendReq::GET_FEATURES.into(), 1, 0].map(u32::to_ne_bytes);
+    vmm.write_all(get_features.as_flattened()).unwrap();
+    vmm.read_exact(&mut [0; 20]).unwrap();
+    set_socket_send_buffer_size(&vmm, 0).unwrap();
+    vmm.set_write_timeout(Some(Duration::from_millis(500))).unwrap();
+    let sent = host.with(move |_| {
+        let (socket, call) = (Socket(vmm.as_raw_fd()), Guest::new().call);
+        let message = [FrontendReq::SET_VRING_CALL.into(), 1, 8, 0, 0].map(u32::to_ne_bytes);
+        let send = || socket.send_with_fd(message.as_flattened(), call.as_raw_fd()).ok();
+        std::iter::from_fn(send).count()
+    });
+    assert!(sent < 32, "{sent} messages were taken");
 }

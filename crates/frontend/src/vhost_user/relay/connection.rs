@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
+use rustix::net::sockopt::set_socket_send_buffer_size;
 use vhost::vhost_user::message::FrontendReq;
 
 use super::Attachment;
 use super::address_space::Share;
-use super::message::{Message, Received, malformed};
+use super::message::{self, Message, Received, malformed};
 use super::successor::Successor;
 use super::vmm_state::{RELAY_FEATURES, VmmState};
+use crate::connection::Complaints;
 
 /// How long a VMM may take to send the rest of a message, or to make room for a reply.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,6 +27,9 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
 /// The pause after a daemon has refused the device's set-up, which it may well do again.
 const REFUSAL_INTERVAL: Duration = Duration::from_secs(1);
+/// The bounds of the pause between two looks at whether a VMM has read a reply.
+const FIRST_PAUSE: Duration = Duration::from_micros(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 /// How long a VMM must have been silent before it is told of a new size. QEMU 7.2 serves that request
 /// even while it waits for a reply, and then takes one reply for the other.
@@ -57,24 +62,36 @@ impl Sockets {
     }
 }
 
-pub fn run(attachment: &Attachment, sockets: &Sockets, share: Share) {
-    let mut connection = Connection { sockets, state: VmmState::new(attachment, share) };
+pub fn run(
+    attachment: &Attachment,
+    sockets: &Sockets,
+    share: Share,
+    complaints: &Mutex<Complaints>,
+) {
+    let (disk, state) = (attachment.export.name.as_str(), VmmState::new(attachment, share));
+    let mut connection = Connection { disk, sockets, complaints, state };
     let outcome = set_timeouts(&sockets.vmm())
+        // The least buffer holds a few messages. So few descriptors wait for a daemon that is busy.
+        .and_then(|()| Ok(set_socket_send_buffer_size(&sockets.daemon, 0)?))
         .and_then(|()| connection.forward())
         .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
-    let disk = &attachment.export.name;
     if connection.state.has_stale_memory() {
-        return hold(disk, sockets);
+        drop(connection);
+        return hold(disk, sockets, complaints);
     }
     if let Err(error) = outcome
         && !is_hangup(&error)
+        && complaints.lock().worth_logging()
     {
         tracing::warn!(disk, reason = %error, "the relay closed a vhost-user connection");
     }
 }
 
 struct Connection<'a> {
+    disk: &'a str,
     sockets: &'a Sockets,
+    /// Shared by the attachment's connections, so that they cannot fill the log.
+    complaints: &'a Mutex<Complaints>,
     state: VmmState<'a>,
 }
 
@@ -187,18 +204,42 @@ impl Connection<'_> {
 
     fn reply(&mut self, reply: &Message) -> io::Result<()> {
         self.state.observe_reply(reply)?;
-        reply.write(&self.sockets.vmm())
+        let vmm = self.sockets.vmm();
+        reply.write(&vmm)?;
+        if reply.has_files() {
+            self.wait_until_read(&vmm);
+        }
+        Ok(())
+    }
+
+    /// The kernel counts an unread descriptor against the sender's user, even after it has hung up,
+    /// and lets a user with too many send none. So this connection keeps its place among its
+    /// attachment's few until the VMM has read the reply or closed its socket.
+    fn wait_until_read(&self, vmm: &UnixStream) {
+        let (mut pause, mut warn_at) = (FIRST_PAUSE, Some(Instant::now() + MESSAGE_TIMEOUT));
+        while message::has_unread(vmm) {
+            std::thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(2 * pause);
+            self.sockets.pass_on_hangup();
+            if warn_at.take_if(|at| Instant::now() >= *at).is_some()
+                && self.complaints.lock().worth_logging()
+            {
+                tracing::warn!(disk = self.disk, "a VMM does not read the relay's reply");
+            }
+        }
     }
 }
 
 /// Leaves the VMM waiting for a reply, before it has run the guest. Hanging up would let it go on.
 /// The daemon has not seen the rings start, so the disk stays with the source.
-fn hold(disk: &str, sockets: &Sockets) {
-    tracing::error!(
-        disk,
-        "a migrated guest's memory is incomplete, because its source's vhost-user relay was killed; \
-         kill this QEMU with SIGKILL, resume the source's, and migrate again"
-    );
+fn hold(disk: &str, sockets: &Sockets, complaints: &Mutex<Complaints>) {
+    if complaints.lock().worth_logging() {
+        tracing::error!(
+            disk,
+            "a migrated guest's memory is incomplete, because its source's vhost-user relay was killed; \
+             kill this QEMU with SIGKILL, resume the source's, and migrate again"
+        );
+    }
     let _ = sockets.daemon.shutdown(Shutdown::Both);
     let _ = wait([(&sockets.vmm(), PollFlags::RDHUP)], None);
 }
@@ -220,7 +261,7 @@ fn wait<const N: usize>(
     Ok(sockets.map(|socket| !socket.revents().is_empty()))
 }
 
-fn is_hangup(error: &io::Error) -> bool {
+pub fn is_hangup(error: &io::Error) -> bool {
     use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
     matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof)
 }

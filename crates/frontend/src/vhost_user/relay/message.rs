@@ -78,6 +78,14 @@ pub fn announce_new_config(channel: impl AsFd) -> io::Result<()> {
     Ok(rustix::net::send(channel, ByteValued::as_slice(&header), flags).map(drop)?)
 }
 
+/// Whether the other end is open, and has yet to read something that was sent.
+#[allow(unsafe_code)]
+pub fn has_unread(socket: &UnixStream) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request, which sockets call `SIOCOUTQ`, stores one integer.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) == 0 && bytes > 0 }
+}
+
 impl Received {
     pub fn read(socket: &UnixStream) -> io::Result<Self> {
         let (mut header, mut files) = ([0u32; 3], Vec::new());
@@ -118,6 +126,10 @@ impl Message {
 
     pub fn with_file(self, file: Rc<OwnedFd>) -> Self {
         Self { files: vec![file], ..self }
+    }
+
+    pub fn has_files(&self) -> bool {
+        !self.files.is_empty()
     }
 
     pub fn write(&self, socket: &UnixStream) -> io::Result<()> {

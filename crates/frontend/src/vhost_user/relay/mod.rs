@@ -21,6 +21,7 @@ mod setup;
 mod successor;
 mod vmm_state;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -30,6 +31,7 @@ use std::process::{Child, Command};
 use std::sync::{Arc, Weak};
 use std::thread::{self, ScopedJoinHandle};
 
+use parking_lot::Mutex;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use serde::{Deserialize, Serialize};
 use tandem_log::DiskId;
@@ -38,6 +40,7 @@ use tandem_protocol::{Export, Generation};
 use self::address_space::AddressSpace;
 use self::connection::Sockets;
 pub(super) use self::message::{announce_size, dismiss};
+use crate::connection::Complaints;
 
 /// Four times the daemon's own limit, which does not count those that wait to be closed.
 const MAX_CONNECTIONS_PER_ATTACHMENT: usize = 16;
@@ -102,8 +105,9 @@ impl Relay {
         ours.set_nonblocking(true)?;
         let (text, sockets) = (serde_json::to_vec(attachment)?, [vmm.as_fd(), theirs.as_fd()]);
         if let Err(error) = message::send(&self.socket, &text, &sockets) {
-            if error.kind() == io::ErrorKind::WouldBlock {
-                return Err(io::Error::other("the vhost-user relay is not taking connections"));
+            if !connection::is_hangup(&error) {
+                let reason = format!("the vhost-user relay is not taking connections: {error}");
+                return Err(io::Error::other(reason));
             }
             self.socket = connect(&mut self.launch)?;
             message::send(&self.socket, &text, &sockets)?;
@@ -117,6 +121,7 @@ impl Relay {
         let space = &AddressSpace::default();
         thread::scope(|scope| {
             let mut threads: Vec<(AttachmentId, Weak<Sockets>, ScopedJoinHandle<()>)> = Vec::new();
+            let mut complaints: BTreeMap<AttachmentId, Arc<Mutex<Complaints>>> = BTreeMap::new();
             loop {
                 let (attachment, sockets) = match next_connection(&daemon) {
                     Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
@@ -128,7 +133,12 @@ impl Relay {
                 threads.retain(|(.., thread)| !thread.is_finished());
                 let siblings = threads.iter().filter(|(other, ..)| *other == id);
                 let siblings: Vec<_> = siblings.map(|(_, sockets, _)| sockets.clone()).collect();
+                let complaints = Arc::clone(complaints.entry(id).or_default());
                 if siblings.len() >= MAX_CONNECTIONS_PER_ATTACHMENT {
+                    if complaints.lock().worth_logging() {
+                        let disk = &attachment.export.name;
+                        tracing::warn!(disk, "the relay has too many of this disk's connections");
+                    }
                     continue;
                 }
                 let sockets = Arc::new(sockets);
@@ -136,7 +146,8 @@ impl Relay {
                 let run = move || {
                     // A VMM that reconnects must not have its rings served twice, even for a moment.
                     siblings.iter().filter_map(Weak::upgrade).for_each(|it| it.pass_on_hangup());
-                    let run = || connection::run(&attachment, &sockets, space.open(id));
+                    let run =
+                        || connection::run(&attachment, &sockets, space.open(id), &complaints);
                     if catch_unwind(AssertUnwindSafe(run)).is_err() {
                         let disk = &attachment.export.name;
                         tracing::error!(disk, "a bug in the relay closed a vhost-user connection");
