@@ -1,6 +1,7 @@
 //! Letting clients in, each under the attachment that it has a right to.
 
 use std::io::{self, ErrorKind};
+use std::net::Shutdown;
 use std::rc::Rc;
 
 use mio::Interest;
@@ -20,7 +21,7 @@ use crate::{nbd, process, vhost_user};
 const RESERVED_CONNECTIONS: usize = 4;
 
 impl Frontends {
-    /// Takes one connection from a listener's backlog. Returns whether there was one.
+    /// Takes one connection from a listener's backlog. Returns whether there may be more.
     pub(super) fn accept(&mut self, key: usize) -> bool {
         let Role::Listener(listener) = &self.endpoints[key] else { return false };
         let (disk, scope, protocol) = (listener.disk, listener.scope, listener.protocol);
@@ -28,6 +29,13 @@ impl Frontends {
         let rightful = if scope == Scope::Fixed { &self.offers[&disk].closer } else { closer };
         if !closer.has_room_for_a_connection() || !rightful.has_room_for_a_connection() {
             return false;
+        }
+        // Other disks' connections may have filled the relay's queue. This one waits in its backlog,
+        // and the loop stays awake, because no event will say that the relay has caught up.
+        if protocol == Protocol::VhostUser
+            && self.directory.lock().relay.as_ref().is_some_and(vhost_user::Relay::is_behind)
+        {
+            return true;
         }
         let accepted = listener.socket.accept().map(|(socket, _)| closer.guard(socket));
         if accepted.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
@@ -129,7 +137,14 @@ impl Frontends {
         offer.clients.push(key);
         process.into_iter().for_each(|it| offer.absentees.has_returned(it));
         self.recount.insert(disk);
-        self.insert(Role::Client(Client { protocol, connection, session, process, relayed }));
+        self.insert(Role::Client(Client {
+            protocol,
+            connection,
+            session,
+            process,
+            relayed,
+            is_evicted: false,
+        }));
         Ok(())
     }
 
@@ -156,6 +171,7 @@ impl Frontends {
         let is_latest = |generation| generation == self.offers[&disk].export.generation;
         let rivals = self
             .clients(disk)
+            .filter(|it| !it.is_evicted)
             .filter(|it| {
                 it.protocol == protocol && is_latest(it.generation()) == is_latest(generation)
             })
@@ -169,7 +185,26 @@ impl Frontends {
         }
         let crowded = || io::Error::other("the disk has too many connections; close some");
         let (dawdler, _) = { rivals }.find(|(_, established)| !established).ok_or_else(crowded)?;
-        self.hang_up(dawdler, &Hangup::Io(crowded()));
+        self.evict(dawdler, &Hangup::Io(crowded()));
         Ok(())
+    }
+
+    /// A relayed connection is only told to end, and goes when the relay hangs up. The relay's main
+    /// thread may not have seen it yet, and must never be the last to close a VMM's socket.
+    fn evict(&mut self, key: usize, reason: &Hangup) {
+        let Some(Client { relayed: Some(vmm), connection, is_evicted, session, .. }) =
+            self.client(key)
+        else {
+            return self.hang_up(key, reason);
+        };
+        *is_evicted = true;
+        connection.dismiss();
+        let _ = vmm.shutdown(Shutdown::Both);
+        let disk = session.export.disk;
+        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
+        if offer.complaints.worth_logging() {
+            let (disk, protocol) = (&offer.export.name, Protocol::VhostUser);
+            tracing::warn!(disk, ?protocol, %reason, "closed a guest's connection");
+        }
     }
 }

@@ -81,6 +81,7 @@ impl Frontends {
             session,
             process: None,
             relayed: None,
+            is_evicted: false,
         }));
         Ok(())
     }

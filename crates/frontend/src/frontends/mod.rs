@@ -77,6 +77,8 @@ struct Client {
     /// A vhost-user client's own socket, which the relay serves. With this copy, the relay's is not
     /// the last, and its closing is the business of the address's closer.
     relayed: Option<Guarded<UnixStream>>,
+    /// It has given way to another connection, and the relay has yet to hang up.
+    is_evicted: bool,
 }
 
 impl Client {

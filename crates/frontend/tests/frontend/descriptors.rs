@@ -1,6 +1,6 @@
 //! Clients that send a descriptor whose last close never ends.
 
-use std::io::{IoSlice, Write};
+use std::io::{IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsFd;
@@ -11,9 +11,10 @@ use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use tandem_frontend::Addresses;
 use tempfile::tempdir;
+use vhost::vhost_user::message::FrontendReq;
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_FLUSH};
 
-use crate::memory_host::{MemoryHost, State, wait_until};
+use crate::memory_host::{MemoryHost, State, TIMEOUT, wait_until};
 use crate::raw_nbd::{READ, RawNbd, header};
 use crate::raw_vhost::Guest;
 use crate::sockets::a_new_process_can_write;
@@ -123,4 +124,39 @@ fn a_stale_clients_descriptors_do_not_keep_the_rightful_guest_from_the_fixed_add
         rightful.is_finished()
     });
     assert!(rightful.join().unwrap());
+}
+
+#[test]
+fn descriptors_on_connections_that_give_way_before_the_relay_sees_them_hold_nobody_up() {
+    let dir = tempdir().unwrap();
+    let (host, delay) = MemoryHost::start_with_late_relay(dir.path());
+    let attack = |_| {
+        let address = host.addresses("a").vhost_user;
+        host.with(|_| send_lingering(&UnixStream::connect(address).unwrap(), SendFlags::empty()))
+    };
+    let _lingers: Vec<_> = (0..40).map(attack).collect();
+    let mut vmm = UnixStream::connect(host.addresses("b").vhost_user).unwrap();
+    drop(delay);
+    expect_an_answer(&mut vmm);
+}
+
+#[test]
+fn a_flood_of_connections_to_one_disk_gets_none_to_another_refused() {
+    let dir = tempdir().unwrap();
+    let (host, delay) = MemoryHost::start_with_late_relay(dir.path());
+    for _ in 0..400 {
+        // Once the backlog is full, this fails and does not wait.
+        let _ = mio::net::UnixStream::connect(host.addresses("a").vhost_user);
+    }
+    let mut vmm = UnixStream::connect(host.addresses("b").vhost_user).unwrap();
+    (0..2).for_each(|_| host.with(|_| ()));
+    drop(delay);
+    expect_an_answer(&mut vmm);
+}
+
+fn expect_an_answer(vmm: &mut UnixStream) {
+    let get_features = [FrontendReq::GET_FEATURES.into(), 1, 0].map(u32::to_ne_bytes);
+    vmm.set_read_timeout(Some(TIMEOUT)).unwrap();
+    vmm.write_all(get_features.as_flattened()).unwrap();
+    vmm.read_exact(&mut [0; 20]).unwrap();
 }

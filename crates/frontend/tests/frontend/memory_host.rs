@@ -89,6 +89,26 @@ impl MemoryHost {
         host
     }
 
+    /// Starts with disks `a` and `b`, and a relay that does nothing until the sender is dropped.
+    pub fn start_with_late_relay(socket_dir: &Path) -> (Self, Sender<()>) {
+        let directory = open_directory(socket_dir, SocketStore::default(), 1);
+        let (sender, dropped) = mpsc::channel();
+        let mut dropped = Some(dropped);
+        let relay = move |socket| {
+            let dropped = dropped.take().expect("the relay does not die");
+            let run = move || {
+                let _ = dropped.recv();
+                Relay::serve(socket).unwrap();
+            };
+            thread::Builder::new().spawn(run).map(drop)
+        };
+        directory.set_relay(Relay::start(relay).unwrap());
+        let host = Self::start_shard(socket_dir, directory, |_| true);
+        host.export("a", 1);
+        host.export("b", 1);
+        (host, sender)
+    }
+
     pub fn start_empty(socket_dir: &Path, store: SocketStore) -> Self {
         Self::start_shard(socket_dir, open_directory(socket_dir, store, 1), |_| true)
     }

@@ -32,6 +32,7 @@ use std::sync::{Arc, Weak};
 use std::thread::{self, ScopedJoinHandle};
 
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use serde::{Deserialize, Serialize};
 use tandem_log::DiskId;
@@ -95,6 +96,12 @@ impl Relay {
         Ok(Self { socket: connect(&mut launch)?, launch, allows_files: false })
     }
 
+    /// Whether it has so many connections still to take that another might not fit.
+    pub(crate) fn is_behind(&self) -> bool {
+        let mut room = [PollFd::new(&self.socket, PollFlags::OUT)];
+        poll(&mut room, Some(&Timespec::default())) == Ok(0)
+    }
+
     /// Gives a VMM's new connection to the relay, and returns the socket to serve in its place.
     pub(crate) fn interpose(
         &mut self,
@@ -103,7 +110,8 @@ impl Relay {
     ) -> io::Result<UnixStream> {
         let (ours, theirs) = UnixStream::pair()?;
         ours.set_nonblocking(true)?;
-        let (text, sockets) = (serde_json::to_vec(attachment)?, [vmm.as_fd(), theirs.as_fd()]);
+        // A relay that has room for only one descriptor loses the VMM's, while ours is still open.
+        let (text, sockets) = (serde_json::to_vec(attachment)?, [theirs.as_fd(), vmm.as_fd()]);
         if let Err(error) = message::send(&self.socket, &text, &sockets) {
             if !connection::is_hangup(&error) {
                 let reason = format!("the vhost-user relay is not taking connections: {error}");
@@ -170,7 +178,7 @@ impl Relay {
 fn next_connection(daemon: impl AsFd) -> io::Result<(Attachment, Sockets)> {
     let (mut packet, mut files) = (vec![0; MAX_ATTACHMENT_BYTES], Vec::new());
     let len = message::receive_once(daemon, &mut packet, &mut files)?;
-    let [vmm, daemon] = <[OwnedFd; 2]>::try_from(files).map_err(|_| io::ErrorKind::InvalidData)?;
+    let [daemon, vmm] = <[OwnedFd; 2]>::try_from(files).map_err(|_| io::ErrorKind::InvalidData)?;
     let sockets = Sockets::new(vmm.into(), daemon.into());
     Ok((serde_json::from_slice(&packet[..len])?, sockets))
 }
