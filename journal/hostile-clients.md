@@ -22,7 +22,7 @@ A stale client at the fixed address could still block that address for its right
 
 The limit of 4 TiB was for each connection, and nine disks' connections filled a process's 128 TiB. A limit from the host's RAM would refuse guests that
 overcommit. A limit that shrinks with the free space still tends to nothing. So address space is shared as memory for requests is: each attachment has a reserve,
-of 256 GiB, and all share 64 TiB beyond that. A VMM with 18 disks can still have a new guest of more than 256 GiB refused.
+of 256 GiB, and all share 64 TiB beyond that. A VMM with 18 disks could still have a new guest of more than 256 GiB refused, which [was mended later](bugs/one-vmm-takes-all-address-space.md).
 
 ## Stale clients' requests
 

@@ -156,6 +156,13 @@ fn pidfd_behind(socket: &impl AsFd) -> io::Result<OwnedFd> {
     Ok(unsafe { OwnedFd::from_raw_fd(pidfd) })
 }
 
+/// The pid of the process that connected `socket`, if it is in our PID namespace, and whether that
+/// process had our user.
+pub fn credentials(socket: &impl AsFd) -> io::Result<(Option<i32>, bool)> {
+    let [pid, uid, _gid] = socket_option(socket, libc::SO_PEERCRED)?;
+    Ok(((pid != 0).then_some(pid), uid.cast_unsigned() == rustix::process::geteuid().as_raw()))
+}
+
 /// Whether the process that connected has exited. Before Linux 6.5 the only sign is that its end
 /// of the connection is closed.
 fn has_gone(socket: &impl AsFd) -> io::Result<bool> {

@@ -78,3 +78,20 @@ fn the_relay_queues_only_a_few_descriptors_for_a_daemon_that_is_not_reading() {
     });
     assert!(sent < 32, "{sent} messages were taken");
 }
+
+#[test]
+fn a_vmm_that_takes_all_the_address_space_that_it_can_leaves_some_for_large_guests() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let share = |name: &str, memory_size| {
+        let file = shared_file(memory_size);
+        let mmap_handle = file.as_raw_fd();
+        let table = [VhostUserMemoryRegionInfo { memory_size, mmap_handle, ..Default::default() }];
+        Some(negotiate(&host, name)).filter(|it| it.set_mem_table(&table).is_ok())
+    };
+    let names: Vec<_> = ('b'..='s').map(String::from).collect();
+    names.iter().for_each(|name| host.export(name, 1));
+    let hoard: Vec<_> = names.iter().filter_map(|name| share(name, 4 << 40)).collect();
+    assert_eq!(hoard.len(), 8);
+    assert!(share("a", 1 << 40).is_some());
+}

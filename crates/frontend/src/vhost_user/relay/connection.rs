@@ -20,6 +20,7 @@ use super::message::{self, Message, Received, malformed};
 use super::successor::Successor;
 use super::vmm_state::{RELAY_FEATURES, VmmState};
 use crate::connection::Complaints;
+use crate::process;
 
 /// How long a VMM may take to send the rest of a message, or to make room for a reply.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,10 +70,11 @@ pub fn run(
     complaints: &Mutex<Complaints>,
 ) {
     let (disk, state) = (attachment.export.name.as_str(), VmmState::new(attachment, share));
-    let mut connection = Connection { disk, sockets, complaints, state };
+    let mut connection = Connection { disk, sockets, complaints, state, may_change_peer: true };
     let outcome = set_timeouts(&sockets.vmm())
         // The least buffer holds a few messages. So few descriptors wait for a daemon that is busy.
         .and_then(|()| Ok(set_socket_send_buffer_size(&sockets.daemon, 0)?))
+        .and_then(|()| connection.charge_peer())
         .and_then(|()| connection.forward())
         .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
     if connection.state.has_stale_memory() {
@@ -93,9 +95,21 @@ struct Connection<'a> {
     /// Shared by the attachment's connections, so that they cannot fill the log.
     complaints: &'a Mutex<Complaints>,
     state: VmmState<'a>,
+    may_change_peer: bool,
 }
 
 impl Connection<'_> {
+    /// Counts the guest's memory against the process at the other end of the socket.
+    fn charge_peer(&mut self) -> io::Result<()> {
+        let (pid, is_our_user) = process::credentials(&*self.sockets.vmm())?;
+        // An earlier relay hands over its VMM's socket. A VMM could hand over anybody's.
+        if std::mem::take(&mut self.may_change_peer) {
+            self.state.share.charge_to(pid);
+            self.may_change_peer = is_our_user;
+        }
+        Ok(())
+    }
+
     /// Passes messages both ways. Returns `Ok` when the daemon has gone, and the VMM has had every
     /// reply that it waited for.
     fn forward(&mut self) -> io::Result<()> {
@@ -188,6 +202,7 @@ impl Connection<'_> {
             Received::HandOver(socket) => {
                 set_timeouts(&socket)?;
                 let former = std::mem::replace(&mut *self.sockets.vmm.lock(), Arc::new(socket));
+                self.charge_peer()?;
                 former.shutdown(Shutdown::Both).map(|()| None)
             }
             Received::Dismissal | Received::NewSize(_) => Err(malformed("an unknown message")),

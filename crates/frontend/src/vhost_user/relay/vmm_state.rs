@@ -66,7 +66,7 @@ pub struct VmmState<'a> {
     event_index: bool,
     status: u64,
     memory: Memory,
-    share: Share<'a>,
+    pub share: Share<'a>,
     queues: BTreeMap<u32, Queue>,
     has_had_log: bool,
     /// The VMM is starting the device with no in-flight region: after a migration, or a reset.
