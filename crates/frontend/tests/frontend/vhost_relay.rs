@@ -8,6 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use tandem_frontend::{Addresses, SocketStore};
+use tandem_protocol::Export;
 use tempfile::{TempDir, tempdir};
 use vhost::vhost_user::message::{FrontendReq, VhostUserConfigFlags};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
@@ -16,7 +17,7 @@ use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::{DISK_BYTES, MemoryHost, TIMEOUT, wait_until};
+use crate::memory_host::{DISK_BYTES, MemoryHost, TIMEOUT, export, wait_until};
 use crate::raw_vhost::*;
 
 /// Where the relay marks a queue that does not use event indexes.
@@ -324,4 +325,35 @@ fn daemons_may_come_and_go_between_any_two_messages_and_during_a_hand_over() {
             host = MemoryHost::start(dir.path());
         }
     });
+}
+
+/// QEMU drops the notice while its device is stopped.
+#[test]
+fn a_vmm_is_told_of_a_new_size_at_each_start_until_it_has_read_it() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, mut vmm) = Guest::boot(&host, "a");
+    let read_size = |vmm: &mut Frontend| {
+        vmm.get_config(0, 8, VhostUserConfigFlags::empty(), &[0; 8]).unwrap().1
+    };
+    read_size(&mut vmm);
+    let (mut channel, theirs) = UnixStream::pair().unwrap();
+    channel.set_read_timeout(Some(TIMEOUT)).unwrap();
+    vmm.set_backend_request_fd(&theirs).unwrap();
+    let restart = |vmm: &mut Frontend| {
+        (0..QUEUES).for_each(|queue| assert_eq!(vmm.get_vring_base(queue).unwrap(), 0));
+        guest.start_rings(vmm);
+    };
+
+    host.export_disk(Export { size_bytes: 2 * DISK_BYTES, ..export("a", 1) });
+    channel.read_exact(&mut [0; 12]).unwrap();
+    restart(&mut vmm);
+    channel.read_exact(&mut [0; 12]).unwrap();
+    assert_eq!(read_size(&mut vmm), (2 * DISK_BYTES / 512).to_le_bytes());
+
+    channel.set_nonblocking(true).unwrap();
+    while channel.read(&mut [0; 12]).is_ok() {}
+    restart(&mut vmm);
+    thread::sleep(Duration::from_millis(200));
+    assert!(channel.read(&mut [0; 12]).is_err());
 }

@@ -57,8 +57,10 @@ impl Queue {
 pub struct VmmState<'a> {
     pub allows_files: bool,
     pub size_bytes: u64,
-    /// The size that the VMM has, or has been asked to read.
+    /// The size that the VMM is known to have read. QEMU does not read it when it reconnects.
     told_bytes: u64,
+    /// The size that it has been asked to read since its rings started.
+    announced_bytes: u64,
     channel: Option<File>,
     /// The daemon acknowledges no message before the VMM has asked for the features.
     has_features: bool,
@@ -80,7 +82,8 @@ impl<'a> VmmState<'a> {
         Self {
             allows_files: attachment.allows_files,
             size_bytes: attachment.export.size_bytes,
-            told_bytes: attachment.export.size_bytes,
+            told_bytes: 0,
+            announced_bytes: 0,
             channel: None,
             has_features: false,
             protocol_features: 0,
@@ -120,11 +123,7 @@ impl<'a> VmmState<'a> {
             }
             SET_BACKEND_REQ_FD => self.channel = Some(message.file()?),
             // No guest writes the capacity. An earlier relay does, to say what the VMM has.
-            SET_CONFIG if message.field::<VhostUserConfig>(0)?.offset == 0 => {
-                let sectors = message.field::<u64>(size_of::<VhostUserConfig>());
-                self.told_bytes =
-                    sectors.map_or(self.told_bytes, |it| it.saturating_mul(SECTOR_BYTES));
-            }
+            SET_CONFIG => self.note_capacity(message),
             SET_STATUS => self.status = message.field(0)?,
             GET_INFLIGHT_FD => self.is_first_start = true,
             SET_VRING_ENABLE => self.is_first_start = false,
@@ -182,24 +181,38 @@ impl<'a> VmmState<'a> {
             let VhostUserVringState { index, num } = reply.field(0)?;
             self.stop(index)?;
             self.queue(index).base = num;
+        } else if reply.request == GET_CONFIG {
+            self.note_capacity(reply);
         }
         Ok(())
     }
 
+    fn note_capacity(&mut self, message: &Message) {
+        if message.field::<VhostUserConfig>(0).is_ok_and(|it| it.offset == 0)
+            && let Ok(sectors) = message.field::<u64>(size_of::<VhostUserConfig>())
+        {
+            self.told_bytes = sectors.saturating_mul(SECTOR_BYTES);
+        }
+    }
+
     fn stop(&mut self, index: u32) -> io::Result<()> {
+        self.announced_bytes = 0;
         self.setup.stop(index);
         let Some(rings) = self.queue(index).rings.take() else { return Ok(()) };
         // The VMM collects the log as soon as its rings have stopped.
         self.marker(rings).put(&self.memory, false).map_err(io::Error::other)
     }
 
-    /// Whether the VMM can be told of a new size, and has yet to be.
+    /// Whether the VMM can be told of a new size, and has yet to be. QEMU drops the notice while
+    /// the device is stopped.
     pub fn owes_new_size(&self) -> bool {
-        self.channel.is_some() && self.told_bytes < self.size_bytes
+        self.channel.is_some()
+            && self.rings().next().is_some()
+            && self.told_bytes.max(self.announced_bytes) < self.size_bytes
     }
 
     pub fn tell_new_size(&mut self) {
-        self.told_bytes = self.size_bytes;
+        self.announced_bytes = self.size_bytes;
         // A VMM that has closed its channel, or does not read it, does not want to know.
         self.channel.iter().for_each(|channel| drop(announce_new_config(channel)));
     }
