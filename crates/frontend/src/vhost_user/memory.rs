@@ -211,7 +211,7 @@ impl Memory {
     }
 
     #[inline]
-    fn field(&self, address: GuestAddress) -> Result<&AtomicU16, Fault> {
+    pub fn field(&self, address: GuestAddress) -> Result<&AtomicU16, Fault> {
         match self.locate(address, 2).map(|field| field.cast::<u16>()) {
             // SAFETY: it is aligned, and mapped for as long as `self` is borrowed.
             Some(field) if field.is_aligned() => Ok(unsafe { AtomicU16::from_ptr(field) }),

@@ -26,6 +26,8 @@ use super::memory::Memory;
 const RING_HEADER_BYTES: u64 = 4;
 const AVAILABLE_ENTRY_BYTES: u64 = 2;
 const USED_ENTRY_BYTES: u64 = 8;
+/// A bit that no head has. The relay sets it in an idle available ring as a migration begins.
+pub const IDLE_TAG: u16 = 1 << 15;
 
 /// The two rings of a queue, in guest memory. Positions are free-running indexes.
 #[derive(Clone, Copy, Debug)]
@@ -75,6 +77,12 @@ impl Rings {
         self.available.unchecked_add(RING_HEADER_BYTES + offset)
     }
 
+    /// The head in an entry of the available ring.
+    #[inline]
+    pub fn head(self, memory: &Memory, position: u16) -> Result<u16, Fault> {
+        Ok(memory.load(self.available_entry(position))? & !IDLE_TAG)
+    }
+
     /// An entry begins with its head, in little-endian order.
     pub fn used_entry(self, position: u16) -> GuestAddress {
         let offset = USED_ENTRY_BYTES * u64::from(position & (self.size - 1));
@@ -101,10 +109,11 @@ impl Outstanding {
         // No driver offers a head twice. If the oldest is there twice, its back end died between
         // `completing` and the used index, and the head that was replaced is in the used ring.
         let available_index = rings.available_index(memory)?;
-        let oldest = memory.load(rings.available_entry(used_index))?;
+        let oldest = rings.head(memory, used_index)?;
         for distance in 1..available_index.wrapping_sub(used_index).min(rings.size) {
-            let entry = rings.available_entry(used_index.wrapping_add(distance));
-            if memory.load(entry)? == oldest {
+            let position = used_index.wrapping_add(distance);
+            if rings.head(memory, position)? == oldest {
+                let entry = rings.available_entry(position);
                 memory.store(entry, memory.load(rings.used_entry(used_index))?)?;
                 break;
             }

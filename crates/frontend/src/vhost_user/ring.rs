@@ -109,7 +109,7 @@ impl Ring {
             offered if offered > self.rings.size => return Err(Fault::RingOverrun),
             _ => {}
         }
-        let head = memory.load(self.rings.available_entry(self.next_available))?;
+        let head = self.rings.head(memory, self.next_available)?;
         self.next_available = self.next_available.wrapping_add(1);
         self.outstanding.taken(head)?;
         // An event index that has been passed asks for no more kicks by itself.

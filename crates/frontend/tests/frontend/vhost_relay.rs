@@ -357,3 +357,54 @@ fn a_vmm_is_told_of_a_new_size_at_each_start_until_it_has_read_it() {
     thread::sleep(Duration::from_millis(200));
     assert!(channel.read(&mut [0; 12]).is_err());
 }
+
+/// Whether a destination runs a guest whose source never stopped its rings. `at_source` is the
+/// number of requests before the migration and in it.
+fn runs_after_unstopped_migration(at_source: [u32; 2]) -> bool {
+    let (dir, other_dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let (source, destination) =
+        (MemoryHost::start(dir.path()), MemoryHost::start(other_dir.path()));
+    let (guest, vmm) = Guest::boot(&source, "a");
+    (0..at_source[0]).for_each(|_| assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK));
+    let _log = Guest::begin_migration(&vmm);
+    (0..at_source[1]).for_each(|_| assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK));
+
+    let mut arrival = Guest::new();
+    arrival.poke(0, &guest.peek(0, DATA as usize));
+    assert_ne!(arrival.peek_u16(marker(0)), 0);
+    let mut vmm = arrival.connect(&destination, "a");
+    wait_for_client(&destination);
+    let start = thread::spawn(move || {
+        arrival.start_rings(&mut vmm);
+        assert_eq!(read_into(&arrival, DATA), VIRTIO_BLK_S_OK);
+        assert_eq!([0, 1].map(|queue| arrival.peek_u16(marker(queue))), [0, 0]);
+        vmm
+    });
+    // A relay that holds a guest hangs up on its daemon, and leaves the VMM waiting.
+    let count = || destination.with(|it| it.frontends.next_client_count().map(|it| it.count));
+    wait_until("the relay has decided", || start.is_finished() || count() == Some(0));
+    start.is_finished() && start.join().map(|_| true).unwrap()
+}
+
+/// QEMU 10 starts a paused guest's rings when it reconnects, and then does not stop them.
+#[test]
+fn a_marked_guest_runs_if_it_has_made_no_request_since_its_migration_began() {
+    assert!([0, 1, 100].into_iter().all(|before| runs_after_unstopped_migration([before, 0])));
+}
+
+#[test]
+fn a_marked_guest_is_held_if_it_has_made_any_request_since_its_migration_began() {
+    assert!(![1, 63, 64, 65].into_iter().any(|during| runs_after_unstopped_migration([1, during])));
+}
+
+#[test]
+fn a_ring_with_an_unfinished_request_is_not_tagged_as_idle() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    host.stall(Some("a"));
+    guest.submit(0, 0, VIRTIO_BLK_T_IN, 0, &[(DATA, 512, WRITABLE)]);
+    wait_until("the request is in", || host.waiting() == 1);
+    let _log = Guest::begin_migration(&vmm);
+    assert_eq!(guest.peek_u16(available(0) + 4), 0);
+}

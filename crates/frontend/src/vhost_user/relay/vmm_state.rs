@@ -224,10 +224,10 @@ impl<'a> VmmState<'a> {
 
     fn inspect_marker(&mut self, rings: Rings) -> io::Result<()> {
         let marker = self.marker(rings);
-        if self.is_first_start {
-            self.has_stale_memory |= marker.is_set(&self.memory).map_err(io::Error::other)?;
-        } else if !self.memory.logging {
-            // This is a source, whose migration ended while it had no relay.
+        self.has_stale_memory |=
+            self.is_first_start && marker.shows_loss(&self.memory).map_err(io::Error::other)?;
+        if !self.has_stale_memory && !self.memory.logging {
+            // The ring was idle, or this is a source whose migration ended while it had no relay.
             marker.put(&self.memory, false).map_err(io::Error::other)?;
         }
         Ok(())
