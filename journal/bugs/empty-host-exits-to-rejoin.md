@@ -19,4 +19,4 @@ Nor was joining in mid-run: no peer may hear from a flash before the registry ha
 
 ## Cost
 
-The first run's relay, once it has exited, stays in the process table until the daemon ends. If an upgrade has replaced the program's file meanwhile, the daemon exits as before.
+The first run's relay was left as a zombie, which [was mended later](old-relay-is-left-a-zombie.md). If an upgrade has replaced the program's file meanwhile, the daemon exits as before.

@@ -488,6 +488,14 @@ fn a_host_that_never_had_a_disk_outlives_a_cluster_that_blank_flash_founds() -> 
         ensure!(since.contains(" ready host=h2"), "{log}");
         Ok(())
     })?;
+    wait_for("the first run's relay to be reaped", || {
+        let parent = format!("PPid:\t{}\n", cluster.process("h2")?.pid);
+        let status = |it: std::fs::DirEntry| std::fs::read_to_string(it.path().join("status")).ok();
+        let processes = std::fs::read_dir("/proc")?.flatten().filter_map(status);
+        let children: Vec<_> = processes.filter(|it| it.contains(&parent)).collect();
+        ensure!(children.len() == 1, "{children:?}");
+        Ok(())
+    })?;
     cluster.create_disk("vm", "8M")?;
     io(&cluster.attach("vm", "h2")?.nbd, "write -P 1 0 4K")
 }

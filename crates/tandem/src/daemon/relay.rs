@@ -5,6 +5,8 @@ use std::process::{Command, Stdio};
 use std::{panic, thread};
 
 use anyhow::Context;
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, WaitOptions, waitpid};
 use tandem_frontend::Relay;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -13,6 +15,7 @@ use crate::global::Global;
 use crate::operate::block_on;
 
 pub fn spawn(global: &Global) -> anyhow::Result<Relay> {
+    reap_earlier_relays();
     let json = global.json;
     let command = move || {
         // This is the daemon's own program, even after an upgrade has replaced the file.
@@ -23,6 +26,17 @@ pub fn spawn(global: &Global) -> anyhow::Result<Relay> {
         command
     };
     Relay::spawn(command).context("cannot start the vhost-user relay")
+}
+
+/// A daemon that has replaced itself with a new run still has the last run's relay as a child.
+fn reap_earlier_relays() {
+    let list = format!("/proc/self/task/{}/children", std::process::id());
+    let children = std::fs::read_to_string(list).unwrap_or_default();
+    for pid in children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)) {
+        let reap = move || retry_on_intr(|| waitpid(Some(pid), WaitOptions::empty()));
+        // Without a thread, a zombie is all the harm.
+        let _ = thread::Builder::new().name("reaper".into()).spawn(reap);
+    }
 }
 
 pub fn run(global: &Global) -> anyhow::Result<()> {

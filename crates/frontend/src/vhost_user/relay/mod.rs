@@ -81,8 +81,11 @@ impl Relay {
         let mut running: Option<Child> = None;
         Self::start(move |socket| {
             if let Some(mut dead) = running.replace(command().stdin(socket).spawn()?) {
-                let status = dead.try_wait().ok().flatten();
-                tracing::warn!(?status, "the vhost-user relay had died, and was started again");
+                // It may take seconds to unmap its guests' memory.
+                let _ = thread::Builder::new().name("reaper".into()).spawn(move || {
+                    let status = dead.wait().ok();
+                    tracing::warn!(?status, "the vhost-user relay had died, and was started again");
+                });
             }
             Ok(())
         })
