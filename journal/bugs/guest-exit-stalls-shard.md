@@ -23,7 +23,9 @@ A VMM can map faster than any thread unmaps. So while its reaper has over 256 Gi
 
 `a_guests_pages_are_never_freed_on_the_data_thread` and `a_vmm_that_maps_faster_than_its_memory_is_freed_waits_alone` in `crates/frontend/tests/frontend/guest_memory.rs`.
 
+With the fix, a neighbour waited 11 ms at most while a guest of 6 GiB was killed, which is no more than for a small one. A VMM that added and removed a region of 200 GiB as fast as it could never had more than two mapped.
+
 ## Cost
 
 One more system call for each control message, and a short-lived thread when memory is shared or given up. A guest of more than 256 GiB that changes its map waits until its old region is unmapped, as it did before, and its
-shard does not sleep meanwhile. A region's address space is given back a moment after the relay has stopped counting it.
+shard does not sleep meanwhile. Going through an untouched region takes time too: a few milliseconds for 200 GiB. A region's address space is given back a moment after the relay has stopped counting it.

@@ -20,6 +20,7 @@ read, and a refused connection is never read.
 ## Test
 
 `a_stale_clients_descriptors_do_not_keep_the_rightful_guest_from_the_fixed_address` in `crates/frontend/tests/frontend/descriptors.rs`. It uses lingering sockets. FUSE needs privileges, and has no test there.
+It was tried by hand: a stale client sent a file whose flush was never answered, on 600 connections. The rightful guest was served with the fix, and not without it.
 
 ## Cost
 
