@@ -82,6 +82,9 @@ pub enum Rule {
     /// An intent means that the guest may already run at the destination. So the source offers its
     /// attachment to no other guest until the intent has been dropped.
     GuestMayHaveLeft,
+    /// A command that finds the entry as it wants it still has the revision move on, so that no swap of
+    /// an interrupted command lands after it.
+    OvertakeLateSwaps,
     /// A migration's destination hears of every write, write-throughs included.
     FollowWriteThroughs,
     /// Holders free records only below the registry's watermark.

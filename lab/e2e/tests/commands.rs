@@ -185,6 +185,29 @@ fn a_disk_is_discarded_with_or_without_its_volume_and_frees_its_hosts() -> Resul
 }
 
 #[test]
+fn a_command_that_finds_nothing_to_do_lets_no_earlier_swap_land() -> Result<()> {
+    let cluster = cluster().up()?;
+    let overtakes = |line: &str| {
+        // This swap expects the revision from before the command.
+        let mut outcome = Ok(Value::Null);
+        let late = cluster.edit_entry("vm", |_| outcome = run(&cluster, line));
+        outcome?;
+        ensure!(late.is_err_and(|it| it.to_string().contains("changed meanwhile")), "{line}");
+        Ok(())
+    };
+    cluster.create_disk("vm", "16M")?;
+    overtakes("disk detach vm")?;
+    overtakes("disk migrate vm --abort")?;
+    overtakes("disk set vm --weight 1")?;
+    overtakes("disk resize vm --size 16M")?;
+    cluster.attach("vm", "h1")?;
+    cluster.drain("vm")?;
+    overtakes("disk attach vm --host h1")?;
+    cluster.migrate("vm", "h2")?;
+    overtakes("disk migrate vm --to h2")
+}
+
+#[test]
 fn status_shows_what_it_can_while_etcd_is_down_and_a_host_is_paused() -> Result<()> {
     let cluster = cluster().hosts(4).up()?;
     dirty_disk(&cluster)?;

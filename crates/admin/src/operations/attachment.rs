@@ -56,6 +56,7 @@ impl Operator {
     /// Drains a disk, and ends its attachment. Unless `force`, it refuses if a client is connected, or
     /// if the attached host is not there to say.
     pub async fn detach(&self, name: &str, force: bool) -> Result<()> {
+        self.overtake_late_swaps(name).await?;
         let route = async |disk: &Disk| match disk.entry.attachment {
             // This comes first, since a detach raises the entry's epoch towards the fence's.
             _ if disk.entry.is_at_rest() && self.confirm_at_rest(disk).await?.is_none() => {

@@ -419,6 +419,7 @@ impl Operator {
 
     /// Changes a disk's limits. Its owner follows within moments.
     pub async fn set_limits(&self, name: &str, limits: Limits) -> Result<DiskSpec> {
+        self.overtake_late_swaps(name).await?;
         loop {
             let disk = self.disk(name).await?;
             let mut entry = disk.entry.clone();

@@ -75,6 +75,7 @@ impl Operator {
 
     /// Replaces a LUN's further portals. Its owner logs in again within moments.
     pub async fn set_portals(&self, name: &str, portals: &[String]) -> Result<()> {
+        self.overtake_late_swaps(name).await?;
         let (array, mut checked) = (self.array(), None);
         loop {
             let disk = self.disk(name).await?;
@@ -102,6 +103,7 @@ impl Operator {
     }
 
     async fn change(&self, name: &str, change: Change) -> Result<DiskSpec> {
+        self.overtake_late_swaps(name).await?;
         let route = async |Disk { entry, .. }: &Disk| {
             let is_complete = change.is_complete_in(entry).map_err(Error::Unusable)?;
             let claimant = entry.attachment.map(|right| right.host).or(entry.taker);

@@ -41,6 +41,7 @@ impl Operator {
     ///
     /// The destination is asked if it is up, so that it answers with errors once this returns.
     pub async fn abort_migration(&self, name: &str) -> Result<Option<HostId>> {
+        self.overtake_late_swaps(name).await?;
         let mut entry = self.disk(name).await?.entry;
         let mut tried = BTreeSet::new();
         while let Some(intent) = entry.migration {

@@ -156,6 +156,16 @@ impl Operator {
         self.believe(|| self.registry.find(name)).await
     }
 
+    /// Comes first in a command that may find nothing to do. A swap of an interrupted command can still be
+    /// on its way to etcd. After this one, whether or not it succeeds, that has landed or never will.
+    async fn overtake_late_swaps(&self, name: &str) -> Result<()> {
+        let Disk { entry, revision } = self.disk(name).await?;
+        if entry.why_stopped().is_none() && entry.spec.has_journal() {
+            let _ = self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?;
+        }
+        Ok(())
+    }
+
     /// Every disk for which `host` has a role.
     async fn scan(&self, host: HostId) -> Result<Vec<Disk>> {
         self.believe(|| self.registry.scan(std::slice::from_ref(&host))).await

@@ -88,7 +88,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         Command::ReleaseCheckpoint(_, job) => checkpoints::release(&disk, job).await,
         Command::FinishMigration(_) => finish_migration(&disk).await,
         Command::AbortMigration(_) => {
-            disk.update(|entry| Ok(entry.migration.take())).await.map(drop)
+            disk.decide(|entry| Ok(entry.migration.take())).await.map(drop)
         }
         Command::Drain(_) => drain(&disk).await,
         Command::Detach { force, .. } => detach(&disk, force).await,
@@ -162,7 +162,7 @@ fn refuse_if_leaving(entry: &Entry, host: HostId) -> Result<(), Refusal> {
 
 async fn take_from(disk: &Rc<Disk>, from: HostId) -> Result<(), Refusal> {
     let me = disk.node.me.host;
-    disk.update(|entry| match entry.attachment.ok_or(Refusal::NotAttached)?.host {
+    disk.decide(|entry| match entry.attachment.ok_or(Refusal::NotAttached)?.host {
         host if host == me => Ok(()),
         host if host == from => {
             attach_to(entry, me);
@@ -180,7 +180,7 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
     accepted.set(accepted.get() + u32::from(accept_loss));
     let _only_for_now = OnDrop(|| accepted.set(accepted.get() - u32::from(accept_loss)));
 
-    disk.update(|entry| {
+    disk.decide(|entry| {
         let last_generation = disk.former_export.get().max(disk.last_generation());
         if force && destination_from(entry, me).is_some() {
             // The attachment stays as it is, so that repeating this costs its guest nothing.
@@ -228,7 +228,7 @@ async fn attach_restored(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
 
 async fn prepare_migration(disk: &Rc<Disk>) -> Result<(), Refusal> {
     let me = disk.node.me.host;
-    disk.update(|entry| {
+    disk.decide(|entry| {
         refuse_if_leaving(entry, me)?;
         match (entry.attachment.ok_or(Refusal::NotAttached)?, entry.migration) {
             (attachment, _) if attachment.host == me => entry.record_arrival(),
@@ -296,13 +296,15 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
         }
         Ok(entry.is_at_rest())
     };
-    while !disk.update(release).await? {
+    let mut is_released = disk.decide(release).await?;
+    while !is_released {
         let owner = owner(disk).await?;
         // Drain twice. The first drain may be long, and the guest goes on writing during it.
         // `close` then stops the guest's writes, and drains only what came meanwhile.
         unless(owner.ended(), owner.drain()).await;
         unused()?;
         owner.close(true, |entry| release(entry).map(drop)).await;
+        is_released = disk.update(release).await?;
     }
     Ok(())
 }

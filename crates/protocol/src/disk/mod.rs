@@ -223,4 +223,21 @@ impl Disk {
             }
         }
     }
+
+    /// The same for an operator's command, which has just read the entry. A swap that an interrupted
+    /// command has sent may still be on its way, and lands for as long as the revision stays. So if
+    /// there is nothing to change, the entry is swapped for itself.
+    async fn decide<T>(
+        self: &Rc<Self>,
+        mut change: impl FnMut(&mut Entry) -> Result<T, Refusal>,
+    ) -> Result<T, Refusal> {
+        let read = self.revision();
+        loop {
+            let result = self.update(&mut change).await?;
+            if self.revision() != read || !holds(Rule::OvertakeLateSwaps) {
+                return Ok(result);
+            }
+            self.swap_if_sound(Entry::clone(&*self.usable_entry()?)).await?;
+        }
+    }
 }

@@ -97,6 +97,8 @@ needed! {
     a_stale_write_steals_the_disk: Intent, random_run => OneOwner;
     a_guest_that_was_forced_out_takes_its_disk_back:
         GuestMayHaveLeft, a_disk_is_forced_back_to_its_source => Drain;
+    an_interrupted_attach_undoes_the_next:
+        OvertakeLateSwaps, an_interrupted_attach_lands_late => Drain;
     a_destination_keeps_stale_warm_data:
         FollowWriteThroughs, a_write_through_precedes_a_handover => LatestRead;
     an_impossible_watermark_frees_dirty_data: SoundEntries, an_entry_is_overwritten => LatestRead;

@@ -486,3 +486,20 @@ pub fn an_idle_disks_last_record_rots(seed: u64) -> Verdict {
     let read = world.ask(world.connect(owner, disk).expect("it is attached"), Ask::Read(0..8));
     world.succeeds(read, secs(5)).map(drop)
 }
+
+/// A forced attach is interrupted while its swap is on the way, and the operator takes it back.
+pub fn an_interrupted_attach_lands_late(seed: u64) -> Verdict {
+    let Scene { mut world, third, .. } = scene(seed, 0)?;
+    world.run_for(secs(30))?;
+    let bait = |action: &Action| {
+        matches!(action, Action::Registry { request: RegistryOp::CompareAndSwap { .. }, .. })
+    };
+    world.set_trap(Trap { bait, before: true, fault: Fault::RegistryStalls, lasts: secs(1) });
+    let attach = Command::Attach { disk: DISK, force: true, accept_loss: false };
+    let interrupted = world.command(third, attach.clone()).expect("it runs");
+    world.run_for(ms(100))?;
+    world.abandon(interrupted);
+    world.require(OWNER, attach)?;
+    world.run_for(secs(2))?;
+    world.write(OWNER, DISK, 0..8)
+}
