@@ -1,6 +1,7 @@
 //! What the operator's commands ask of an array.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 use tandem_log::{Epoch, SECTOR_BYTES};
@@ -143,23 +144,43 @@ impl ArrayAdmin {
         spec: &DiskSpec,
         after: Epoch,
     ) -> Result<Option<u64>, AdminError> {
-        let backend = self.of(&spec.volume)?;
+        // A resize writes its superblock ahead, and may never give the guest that space.
+        let has_served = |it: &Entry| it.log.opened > after && it.old_journal.is_none();
+        self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, has_served).await
+    }
+
+    /// Returns the size of a disk whose superblock lies past the journal of `old`, and before that of `new`.
+    pub async fn find_size_between(
+        &self,
+        old: &DiskSpec,
+        new: &DiskSpec,
+    ) -> Result<Option<u64>, AdminError> {
+        let is_smaller = |it: &Entry| it.spec.journal_end() < new.journal_end();
+        let within = old.journal_end()..JournalSuperblock::extent(new).start;
+        self.find_last_superblock(&new.volume, within, is_smaller).await
+    }
+
+    async fn find_last_superblock(
+        &self,
+        volume: &Volume,
+        within: Range<u64>,
+        is_wanted: impl Fn(&Entry) -> bool,
+    ) -> Result<Option<u64>, AdminError> {
+        let backend = self.of(volume)?;
         if backend.keeps_journal_apart() {
             return Ok(None);
         }
         let volume_end = backend.inspect().await?.size_bytes / SECTOR_BYTES * SECTOR_BYTES;
-        let mut end = volume_end;
-        while end > spec.journal_end() {
-            let start = end.saturating_sub(SEARCH_BYTES).max(spec.journal_end());
+        let mut end = volume_end.min(within.end);
+        while end > within.start {
+            let start = end.saturating_sub(SEARCH_BYTES).max(within.start);
             let extent = start..volume_end.min(end + JournalSuperblock::BYTES);
             let bytes = Bytes::from(backend.read_spare(extent).await?.0);
             let size_in_slot = |at: usize| {
                 let slot =
                     JournalSuperblock::starts_slot(&bytes[at..]).then(|| bytes.slice(at..))?;
                 let facts = VolumeFacts::new(Token::default(), volume_end, &[Some(slot), None]);
-                // A resize writes its superblock ahead, and may never give the guest that space.
-                let has_served = |it: &&Entry| it.log.opened > after && it.old_journal.is_none();
-                let found = &facts.last_entry().filter(has_served)?.spec;
+                let found = &facts.last_entry().filter(|it| is_wanted(it))?.spec;
                 let is_in_place =
                     JournalSuperblock::slots(found).iter().any(|it| it.start == start + at as u64);
                 is_in_place.then_some(found.size_bytes)

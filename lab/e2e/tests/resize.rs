@@ -512,3 +512,44 @@ fn a_disk_that_is_forgotten_in_the_middle_of_a_resize_comes_back_with_the_size_o
     disk.uri = cluster.attach("vm", "h2")?.nbd;
     disk.check(80 * MIB)
 }
+
+/// Leaves on the volume what a resize does that is given up just before its switch.
+fn leave_superblock_of_resize(cluster: &Cluster, from: u64, to: u64) -> Result<()> {
+    let place = |size| size + JOURNAL - (64 << 10);
+    let volume = OpenOptions::new().read(true).write(true).open(cluster.array_path("vm"))?;
+    let mut slot = vec![0; 32 << 10];
+    volume.read_exact_at(&mut slot, place(from))?;
+    let len = u32::from_le_bytes(slot[8..12].try_into()?) as usize;
+    let mut entry: Value = serde_json::from_slice(&slot[12..][..len])?;
+    entry["spec"]["size_bytes"] = to.into();
+    entry["old_journal"] = serde_json::json!({"start": from, "end": from + JOURNAL});
+    let json = serde_json::to_vec(&entry)?;
+    let (sum, len) = (tandem_log::checksum(&json).to_le_bytes(), (json.len() as u32).to_le_bytes());
+    volume.set_len(to + JOURNAL)?;
+    Ok(volume.write_all_at(&[&slot[..4], &sum, &len, &json].concat(), place(to))?)
+}
+
+#[test]
+fn a_resize_that_was_given_up_is_not_believed_once_a_smaller_one_has_followed() -> Result<()> {
+    let cluster = builder().hosts(2).up()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    disk.write_end()?;
+    cluster.drain("vm")?;
+    leave_superblock_of_resize(&cluster, 8 * MIB, 80 * MIB)?;
+    resize(&cluster, 10 * MIB)?;
+    disk.check(10 * MIB)?;
+    disk.write_end()?;
+    cluster.drain("vm")?;
+
+    let stranger = builder().hosts(2).up()?;
+    fs::copy(cluster.array_path("vm"), stranger.array_path("vm"))?;
+    let add = |size| ["disk", "add", "vm", "--volume", "vm.raw", "--recover", "--size", size];
+    let refusal = stranger.refusal(&add("80M"))?;
+    assert!(refusal.contains(&format!("--size {}", 10 * MIB)), "{refusal}");
+    stranger.run(&add("10M"))?;
+    stranger.run(&["recover", "--yes", "--accept-loss", "vm"])?;
+    stranger.run(&["disk", "attach", "vm", "--host", "h2", "--force", "--accept-loss"])?;
+    disk.uri = stranger.attach("vm", "h2")?.nbd;
+    disk.check(10 * MIB)
+}

@@ -171,7 +171,7 @@ impl Operator {
                 if !accepted.overwrite_data {
                     self.refuse_a_guests_place(&spec).await?;
                 }
-                self.free_for_recovery(&spec).await?;
+                self.free_for_recovery(&spec, accepted).await?;
             }
             let adopt =
                 || array.adopt(&spec.volume, spec.size_bytes, accepted.preempt_without_abort);
@@ -194,7 +194,7 @@ impl Operator {
                 let data = ForeignData { first_offset: first.start, bytes };
                 return Err(Error::JournalOverData(data));
             }
-            if let Some(entry) = self.bring_back(&spec, &facts, accepted.forgotten_disk).await? {
+            if let Some(entry) = self.bring_back(&spec, &facts, accepted).await? {
                 warnings.push(format!(
                     "it stays stopped until you run `tandem recover --yes --accept-loss {}`",
                     spec.name
@@ -250,7 +250,7 @@ impl Operator {
 
     /// Ends a forgotten disk's reservation, but only once its journal has been found. At any other
     /// size, the reservation is the only sign that the LUN was used.
-    async fn free_for_recovery(&self, new: &DiskSpec) -> Result<()> {
+    async fn free_for_recovery(&self, new: &DiskSpec, accepted: AddRisks) -> Result<()> {
         let array = self.array();
         let lay_out = || array.lay_out_if_reserved(&new.volume, new.size_bytes);
         let Some(volume) = self.ask_array(lay_out).await? else { return Ok(()) };
@@ -258,7 +258,7 @@ impl Operator {
         let laid_out = DiskSpec { volume, ..new.clone() };
         let mut facts = self.ask_array(|| array.read_facts(&laid_out)).await?;
         facts.forget_forged_slots(&laid_out);
-        let found = self.bring_back(&laid_out, &facts, Some(ForgottenDisk::Recover)).await?;
+        let found = self.bring_back(&laid_out, &facts, accepted).await?;
         found.ok_or(Error::NothingToRecover)?;
         self.ask_array(|| array.end_reservation(&new.volume)).await
     }
@@ -279,8 +279,9 @@ impl Operator {
         &self,
         new: &DiskSpec,
         facts: &VolumeFacts,
-        choice: Option<ForgottenDisk>,
+        accepted: AddRisks,
     ) -> Result<Option<Entry>> {
+        let choice = accepted.forgotten_disk;
         if facts.hides_its_last_entry() && choice != Some(ForgottenDisk::AcceptLoss) {
             let known = self.with_retries(|| self.registry.entries()).await?;
             let is_explained = known.iter().any(|Disk { entry, .. }| {
@@ -309,7 +310,7 @@ impl Operator {
                 let mut entry = facts.brought_back(last, era);
                 let journal_bytes = last.spec.volume.journal_bytes;
                 entry.spec.volume = Volume { journal_bytes, ..new.volume.clone() };
-                self.check_old_journal_is_gone(&entry).await?;
+                self.check_resize_was_made(&entry, !accepted.overwrite_data).await?;
                 Ok(Some(entry))
             }
             _ => Err(Error::ForgottenDisk(last.spec.name.clone())),

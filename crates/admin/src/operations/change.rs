@@ -45,20 +45,26 @@ impl Operator {
     }
 
     /// For an entry that was found on a volume. A resize writes its new superblock before the switch,
-    /// and one that is given up leaves it there. A takeover from that would zero a journal that is in use.
-    pub(super) async fn check_old_journal_is_gone(&self, found: &Entry) -> Result<()> {
+    /// and one that is given up leaves it there. A takeover from that would zero a journal that is in use,
+    /// or a guest's data if a smaller resize has followed. The new space was zeroed first, so any superblock
+    /// in it is later.
+    pub(super) async fn check_resize_was_made(&self, found: &Entry, search: bool) -> Result<()> {
         let Some(old) = found.old_journal.clone() else {
             return Ok(());
         };
         let (array, mut before) = (self.array(), found.spec.clone());
         (before.size_bytes, before.volume.journal_bytes) = (old.start, old.end - old.start);
-        match self.ask_array(|| array.read_facts(&before)).await?.superblock.entry(&before) {
-            None => Ok(()),
-            Some(_) => Err(Error::Volume(AdminError::Refused(format!(
-                "its resize was never finished, and its journal is in the old place: add it with --size {}",
-                old.start
-            )))),
+        let facts = self.ask_array(|| array.read_facts(&before)).await?;
+        let mut real_bytes = facts.last_entry().map(|_| old.start);
+        if real_bytes.is_none() && search {
+            self.note("the volume is being searched for a later resize, which --force skips");
+            real_bytes = self.ask_array(|| array.find_size_between(&before, &found.spec)).await?;
         }
+        real_bytes.map_or(Ok(()), |size_bytes| {
+            Err(Error::Volume(AdminError::Refused(format!(
+                "its resize was never finished, and its journal is in another place: add it with --size {size_bytes}"
+            ))))
+        })
     }
 
     /// Changes on how many hosts a write must be, or when it is acknowledged. It returns when that
