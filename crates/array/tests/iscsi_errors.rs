@@ -127,7 +127,11 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let san = San::tgt(DISK_BYTES + JOURNAL_BYTES).unwrap();
+        Self::with_room(0)
+    }
+
+    fn with_room(spare_bytes: u64) -> Self {
+        let san = San::tgt(DISK_BYTES + JOURNAL_BYTES + spare_bytes).unwrap();
         let (portal, listener) = (san.portal(), TcpListener::bind("127.0.0.1:0").unwrap());
         let uri = san.uri_at(listener.local_addr().unwrap());
         let script: Arc<Mutex<Script>> = Arc::new(Mutex::new(Box::new(|_| None)));
@@ -210,6 +214,41 @@ fn no_later_owner_believes_an_unmap_on_a_lun_that_has_ignored_one() {
     block_on(admin.give_back(&scene.volume, tandem_log::Epoch(4))).unwrap();
     scene.host.fence(token(5, 0));
     scene.host.run(token(5, 0), trim).unwrap();
+}
+
+#[test]
+fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
+    const MARK: u64 = DISK_BYTES + JOURNAL_BYTES;
+    // The least growth puts the new superblock on the old mark.
+    for (more, is_seen_first) in [(1 << 20, true), (1 << 20, false), (64 << 10, true)] {
+        let mut scene = Scene::with_room(2 << 20);
+        let admin = ArrayAdmin::new(ClientOptions::default());
+        let grow = |volume| block_on(admin.grow(volume, DISK_BYTES + more)).unwrap();
+        let volume = scene.volume.clone();
+        let early = (!is_seen_first).then(|| grow(&volume));
+        let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };
+        scene.host.run(token(1, 0), write(0, 1, 4096)).unwrap();
+        scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
+        scene.host.run(token(1, 0), trim.clone()).unwrap();
+
+        let growth = early.unwrap_or_else(|| grow(&volume));
+        let len = growth.moves_journal_until.unwrap() - MARK;
+        let new_space = ArrayOp::Zero { offset: MARK, len, unmap: true, durable: true };
+        scene.host.run(token(1, 0), new_space).unwrap();
+        scene.host.run(token(1, 0), write(MARK + more - (64 << 10), 1, 512)).unwrap();
+
+        scene.play(|cdb| match cdb[..2] {
+            [WRITE_SAME, FLAG] => Some(Answer::Good),
+            [WRITE_SAME, _] => Some(Answer::Sense(0x70, 3, 0x0c00)),
+            _ => None,
+        });
+        let mut taker = Host::on(growth.volume, ClientOptions::default());
+        for epoch in [66, 67] {
+            taker.fence(token(epoch, 0));
+            assert_eq!(taker.run(token(epoch, 0), trim.clone()), Err(ArrayError::Medium));
+            taker.run(token(epoch, 0), write(MARK, 0, 512)).unwrap();
+        }
+    }
 }
 
 #[test]

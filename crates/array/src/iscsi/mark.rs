@@ -8,7 +8,8 @@
 //! login, but [admits none](super::entrance).
 //!
 //! It also tells later owners that the LUN has failed to zero what it had unmapped. They could not
-//! find that out again, since the target's cache may show zeros that it has failed to write.
+//! find that out again, since the target's cache may show zeros that it has failed to write. So a
+//! resize leaves the old copy until the first login at the new size has taken that over.
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use tandem_log::SECTOR_BYTES;
@@ -54,6 +55,14 @@ pub(super) async fn read_whole(session: &Session, offset: u64) -> Result<Option<
     let key = Key(field(&sector, MAGIC.len(), 8)?);
     let mark = Mark { key, ignores_unmap: field(&sector, IGNORES_UNMAP_AT, 1)? == 1 };
     Ok((sector == encode(mark) && key.token().is_ok()).then_some(mark))
+}
+
+/// Whether the mark in `sector` says that the LUN ignores unmaps, or may.
+pub(super) async fn may_ignore_unmap(session: &Session, sector: u64) -> Result<bool, Fault> {
+    match read_whole(session, sector.saturating_mul(SECTOR_BYTES)).await {
+        Err(Fault::Unusable(_) | Fault::Failed { .. }) => Ok(true),
+        found => Ok(found?.is_some_and(|mark| mark.ignores_unmap)),
+    }
 }
 
 /// Fails if the mark that was `found` rules `own` out.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tandem_log::{Epoch, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Growth, JOURNAL_BYTES, Token, Volume};
 use tokio::sync::oneshot;
 use tokio::task::{LocalSet, spawn_blocking};
@@ -262,7 +263,15 @@ pub(super) async fn grow(
             journal.end
         )));
     }
+    lun.old_mark_sector = lun.mark_sector;
     let moves_journal_until = Some(place_mark(&mut lun, &mut journal, lun_bytes) + SECTOR_BYTES);
+    // The least growth puts the new superblock on the old mark, so no later login can read that.
+    let superblock = (journal.end - JournalSuperblock::BYTES) / SECTOR_BYTES;
+    if lun.old_mark_sector == Some(superblock) {
+        let look =
+            async move |lun: &Lun| mark::may_ignore_unmap(&login(lun).await?, superblock).await;
+        lun.unmap &= !on_own_thread(lun.clone(), look).await?;
+    }
     let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
     let volume = Volume { uri, journal_bytes, ..from.clone() };
     Ok(Growth { size_bytes, from, volume, moves_journal_until })

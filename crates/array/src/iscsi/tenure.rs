@@ -137,7 +137,7 @@ impl Tenure {
         };
         if let Some(offset) = tenure.mark_offset {
             let started = Instant::now();
-            let raised = tenure.raise_mark(offset, had_an_owner).await;
+            let raised = tenure.raise_mark(offset, lun.old_mark_sector, had_an_owner).await;
             // A target whose queue is full of slow commands is silent too, and would be on any path.
             tenure.session.be_patient_for(2 * started.elapsed());
             // If it was preempted meanwhile, that is the better reason.
@@ -146,10 +146,19 @@ impl Tenure {
         Ok(tenure)
     }
 
-    async fn raise_mark(&self, offset: u64, had_an_owner: bool) -> Result<(), Fault> {
+    async fn raise_mark(
+        &self,
+        offset: u64,
+        old_sector: Option<u64>,
+        had_an_owner: bool,
+    ) -> Result<(), Fault> {
         let found = self.watched(mark::read_whole(&self.session, offset)).await?;
         mark::check(found.map(|mark| mark.key), self.key)?;
-        if found.is_some_and(|mark| mark.ignores_unmap) {
+        let ignores_unmap = match (found, old_sector) {
+            (None, Some(old)) => self.watched(mark::may_ignore_unmap(&self.session, old)).await?,
+            _ => found.is_some_and(|mark| mark.ignores_unmap),
+        };
+        if ignores_unmap {
             *self.ignores_unmap.lock().await = true;
             self.stop_unmapping(IGNORES_UNMAP);
         }
@@ -248,12 +257,12 @@ impl Tenure {
             ArrayOp::Read { offset, len } => read = self.read(offset, len).await?,
             ArrayOp::Zero { offset, len, unmap, durable } => {
                 self.confirm_if_idle().await?;
+                // A resize's new space starts with the mark, which is zeroed after the switch.
+                let spared = if Some(offset) == self.mark_offset { SECTOR_BYTES } else { 0 };
+                let range = offset + spared.min(len)..offset + len;
                 match self.granules.get().filter(|_| unmap) {
-                    Some(granules) => self.unmap(offset..offset + len, granules).await?,
-                    None => {
-                        self.beside_other_writes(self.zero_and_allocate(offset..offset + len))
-                            .await?
-                    }
+                    Some(granules) => self.unmap(range, granules).await?,
+                    None => self.beside_other_writes(self.zero_and_allocate(range)).await?,
                 }
                 if durable {
                     self.sync().await?;

@@ -27,6 +27,8 @@ pub(crate) struct Lun {
     pub(super) unmap: bool,
     /// `mark=SECTOR`: where the fence is copied to. `disk add` sets it.
     pub(super) mark_sector: Option<u64>,
+    /// `old-mark=SECTOR`: where that copy was before the last resize.
+    pub(super) old_mark_sector: Option<u64>,
     /// What every login must find there. It is kept beside the URI, and not in it.
     pub(super) identity: Option<VolumeId>,
 }
@@ -86,6 +88,7 @@ impl Lun {
             abort: true,
             unmap: true,
             mark_sector: None,
+            old_mark_sector: None,
             identity,
         };
         lun.add_portal(host)?;
@@ -95,6 +98,7 @@ impl Lun {
                 Some(("unmap", "no", _)) => lun.unmap = false,
                 Some(("portal", portal, _)) => lun.add_portal(portal)?,
                 Some(("mark", _, Ok(sector))) => lun.mark_sector = Some(sector),
+                Some(("old-mark", _, Ok(sector))) => lun.old_mark_sector = Some(sector),
                 _ => return Err(BadUri("has an unknown option")),
             }
         }
@@ -119,6 +123,7 @@ impl Lun {
         let abort = (!self.abort).then(|| "abort=no".to_owned());
         let unmap = (!self.unmap).then(|| "unmap=no".to_owned());
         let mark = self.mark_sector.map(|sector| format!("mark={sector}"));
+        let mark = self.old_mark_sector.map(|it| format!("old-mark={it}")).into_iter().chain(mark);
         let portals = self.portals[1..].iter().map(|portal| format!("portal={portal}"));
         let options: Vec<_> = abort.into_iter().chain(unmap).chain(portals).chain(mark).collect();
         let (options, portal, Self { target, number, .. }) =

@@ -1,0 +1,24 @@
+# A resize forgot that its LUN ignores unmaps
+
+## How it showed
+
+By reading, and then on tgt behind a relay. After a resize, an owner believed an unmap on a LUN that had been seen to ignore one. That can [lose a trim](repeated-trim-trusts-cached-zeros.md).
+
+## Cause
+
+One byte in the copy of the fence says so. A resize zeroed the old copy with the new space, and the first login at the new size began a fresh one.
+
+## Fix
+
+Zeros never cover the copy that a session uses. The takeover after the switch zeroed that sector already, since any login could put the copy back. The new URI names the old place, and a login that finds no copy
+at the new one takes the byte from there. If that sector cannot be read, it unmaps no more.
+
+Growth by exactly 64 KiB puts the new superblock on the old copy. For that size the command reads the byte itself, and adds `unmap=no` to the URI. That misses a LUN whose first ignored unmap falls within that one resize.
+
+## Test
+
+`a_resize_remembers_that_its_lun_has_ignored_an_unmap` in `crates/array/tests/iscsi_errors.rs`.
+
+## Cost
+
+One more read at the first login after a resize, and a new option in the stored URI.
