@@ -208,6 +208,22 @@ fn a_command_that_finds_nothing_to_do_lets_no_earlier_swap_land() -> Result<()> 
 }
 
 #[test]
+fn a_discard_that_is_interrupted_fences_its_volume_when_it_is_repeated() -> Result<()> {
+    let cluster = cluster().up()?;
+    let mut guest = dirty_disk(&cluster)?;
+    let epoch = cluster.show("vm")?.epoch;
+    cluster.pause("array")?;
+    cluster.refusal(&words("disk remove vm --discard --timeout 3s"))?;
+    cluster.kill("array")?;
+    cluster.start("array")?;
+    run(&cluster, "disk remove vm --discard")?;
+    let fence = std::fs::read_to_string(cluster.array_path("vm").with_extension("fence"))?;
+    ensure!(words(&fence)[0].parse::<u64>()? > epoch, "the fence is at {fence}");
+    wait_until("the guest's errors", || guest.write(0, &DATA).is_err())?;
+    cluster.create_disk("next", "16M").map(drop)
+}
+
+#[test]
 fn status_shows_what_it_can_while_etcd_is_down_and_a_host_is_paused() -> Result<()> {
     let cluster = cluster().hosts(4).up()?;
     dirty_disk(&cluster)?;

@@ -21,6 +21,7 @@ const MAX_NAME_BYTES: usize = 64;
 const LONGEST_ARRAY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a command that can do without the array waits for it.
 const ARRAY_LAST_CALL: Duration = Duration::from_secs(5);
+const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be repeated if it was interrupted. To keep the disk";
 
 /// What the operator chooses for every new disk.
 #[derive(Clone, Debug)]
@@ -378,18 +379,28 @@ impl Operator {
     /// is gone, and which can therefore never come to rest.
     pub async fn discard(&self, name: &str) -> Result<()> {
         while let Some(mut disk) = self.find(name).await? {
+            // A tombstone has no URI, so the fence comes before it, or a repeat could not raise it. The
+            // disk is stopped first: an owner that met the fence would otherwise suspect etcd.
+            if disk.entry.why_stopped().is_none() {
+                disk.entry.stopped = Some(BEING_DISCARDED.into());
+                let stop = || self.registry.compare_and_swap(disk.revision, &disk.entry);
+                match self.with_retries(stop).await? {
+                    Ok(revision) => disk.revision = revision,
+                    // No swap can change an entry of another era.
+                    Err(now) if now.revision == disk.revision => {}
+                    Err(_) => continue,
+                }
+            }
             // No later disk could climb over a fence at an impossible epoch.
-            let may_fence = disk.entry.check_counts().is_ok();
-            // An owner that meets the fence must find a newer claim, or it would halt etcd.
-            disk.entry.epoch.0 += u64::from(may_fence);
-            if self.with_retries(|| self.registry.remove(&disk)).await? {
+            if disk.entry.check_counts().is_ok() {
+                disk.entry.epoch.0 += 1;
                 // If the volume is there after all, this shuts out an owner that is cut off from etcd.
                 let (array, fence) =
                     (self.array(), Token { epoch: disk.entry.epoch, connection: 0 });
-                if may_fence {
-                    let _ =
-                        timeout(ARRAY_LAST_CALL, array.fence(&disk.entry.spec.volume, fence)).await;
-                }
+                self.note("the array has not answered");
+                let _ = timeout(ARRAY_LAST_CALL, array.fence(&disk.entry.spec.volume, fence)).await;
+            }
+            if self.with_retries(|| self.registry.remove(&disk)).await? {
                 self.announce_removal(disk.entry.spec.id).await?;
             }
         }
