@@ -29,7 +29,7 @@ use super::array::{Failure, OPERATION_SECTORS, Streak};
 use super::fetch::{Part, join, parts_in};
 use super::locks::Mode;
 use super::payload::Payload;
-use super::{Image, Owner, OwnerIndex, Phase};
+use super::{Image, Owner, OwnerIndex};
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, Steps, yield_now};
 use crate::{ArrayOp, Urgency};
@@ -329,7 +329,7 @@ impl Owner {
                 || self.write_path().has_room_to_append() && !self.is_being_logged(block);
             self.progress.until(|| may_append() || oldest_piece().is_none()).await;
             let Some(Piece { range, .. }) = oldest_piece() else { return Some(()) };
-            if self.phase() != Phase::Serving || !self.can_commit() {
+            if !self.takes_writes() || !self.can_commit() {
                 return None;
             }
             self.log_and_commit(payload.slice(range)).await;

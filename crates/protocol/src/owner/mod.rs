@@ -76,6 +76,8 @@ pub struct Owner {
     pub epoch: Epoch,
     entry: RefCell<Rc<Entry>>,
     phase: Cell<Phase>,
+    /// A change keeps new writes waiting, and may yet let them go on.
+    holds_writes: Cell<bool>,
     scope: Scope,
     /// Wakes the tasks: at each heartbeat, and when anything changes but the commit point.
     changed: Signal,
@@ -125,6 +127,7 @@ impl Owner {
             disk: disk.clone(),
             epoch,
             phase: Phase::Opening.into(),
+            holds_writes: Cell::default(),
             scope: Scope::default(),
             changed: Signal::default(),
             progress: Signal::default(),
@@ -223,6 +226,25 @@ impl Owner {
     /// Stops taking requests, and waits until every write that has begun is committed.
     pub async fn quiesce(&self) {
         self.enter(Phase::Closing);
+        self.writes_finished().await;
+    }
+
+    /// Whether a new record or a write-through may begin.
+    fn takes_writes(&self) -> bool {
+        self.phase() == Phase::Serving && !self.holds_writes.get()
+    }
+
+    /// Keeps new writes waiting for as long as the result lives. Reads go on.
+    fn hold_writes(&self) -> impl Sized {
+        self.holds_writes.set(true);
+        OnDrop(|| {
+            self.holds_writes.set(false);
+            self.admissible.notify();
+            self.changed.notify();
+        })
+    }
+
+    async fn writes_finished(&self) {
         self.progress
             .until(|| {
                 self.writes.borrow().commits.oldest().is_none() && self.locks.borrow().is_quiet()

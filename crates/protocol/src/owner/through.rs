@@ -19,7 +19,7 @@ use super::array::{Backoff, MediumError, OPERATION_SECTORS};
 use super::locks::{Lock, Mode};
 use super::payload::Payload;
 use super::write::Waiter;
-use super::{NotLoaded, Owner, Phase};
+use super::{NotLoaded, Owner};
 use crate::rules::{Rule, holds};
 use crate::task::yield_now;
 use crate::write::admission::WritePart;
@@ -152,13 +152,12 @@ impl Owner {
     async fn lock_for_write_through(self: &Rc<Self>, range: &Range<Sector>) -> Lock {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;
-            let may_go =
-                self.phase() == Phase::Serving && (self.can_commit() || !self.is_logged(range));
+            let may_go = self.takes_writes() && (self.can_commit() || !self.is_logged(range));
             if may_go && (self.image().is_none() || !holds(Rule::BreakBeforeWritingPast)) {
                 return lock;
             }
             drop(lock);
-            if self.phase() == Phase::Serving {
+            if self.takes_writes() {
                 self.give_up_checkpoint(Breakage::WriteThrough);
             }
             self.sweeps.borrow_mut().hurry();

@@ -21,10 +21,10 @@ use tandem_log::draft::MAX_DRAFT_SECTORS;
 use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{HostId, SECTOR_BYTES, Sector, Seq, Span};
 
+use super::Owner;
 use super::payload::Payload;
 use super::send_window::{SendWindow, Traffic};
 use super::through::Priority;
-use super::{Owner, Phase};
 use crate::fullness::Fullness;
 use crate::holder::{Completion, Stream};
 use crate::limits::{COMMIT_WINDOW_BYTES, DRAFT_TRUSTED_FOR, MIRROR_GRACE, STAGING_WINDOW_BYTES};
@@ -151,7 +151,7 @@ impl WritePath<'_> {
     /// Admits one write, or one part of it, unless all must wait. Returns the bytes that it logged.
     fn admit_next(&mut self) -> Option<u64> {
         let key = self.state.admission.next(self.large_may_go());
-        let key = key.filter(|_| self.owner.phase() == Phase::Serving)?;
+        let key = key.filter(|_| self.owner.takes_writes())?;
         match self.route() {
             Route::Log => Some(self.admit_to_log(key)),
             Route::Through(priority) => {
@@ -406,7 +406,7 @@ fn store_locally(owner: &Owner, pending: &mut Pending<Waiter>) {
 impl WritePath<'_> {
     fn can_stage(&self) -> bool {
         self.state.admission.has_large()
-            && self.owner.phase() == Phase::Serving
+            && self.owner.takes_writes()
             && self.entry.spec.policy == Policy::WriteBack
             && self.check_write_back().is_ok()
     }
