@@ -11,7 +11,7 @@ use crate::{Change, Refusal, takeover};
 pub async fn make(disk: &Rc<Disk>, change: Change) -> Result<(), Refusal> {
     disk.changers.set(disk.changers.get() + 1);
     let _leave = OnDrop(|| disk.changers.set(disk.changers.get() - 1));
-    // A change goes on after its caller has gone, and may yet undo what the entry has now.
+    // A change whose caller has gone may have sent its swap, and may yet undo what the entry has now.
     drop(disk.changes.take(1).await);
     while !change.is_complete_in(&*disk.usable_entry()?)? {
         if disk.claim().is_none() && disk.attached().is_none() && disk.is_unattended() {
