@@ -12,7 +12,7 @@ const BURST: u32 = 16;
 /// The time between claims once the burst is used up.
 const INTERVAL: Duration = Duration::from_secs(10);
 
-/// A token bucket, which a new attachment or migration refills: those are the operator's doing.
+/// A token bucket, which a new attachment, a migration or a change refills: those are the operator's doing.
 #[derive(Default)]
 pub struct ClaimRate {
     generation: Generation,
@@ -20,6 +20,10 @@ pub struct ClaimRate {
 }
 
 impl ClaimRate {
+    pub fn refill(&mut self) {
+        self.full_at = Time(0);
+    }
+
     /// Takes a token for one claim, or says when there will be one.
     pub fn take(&mut self, generation: Generation, now: Time) -> Result<(), Time> {
         if std::mem::replace(&mut self.generation, generation) != generation {
