@@ -439,6 +439,13 @@ impl Entry {
         Self { log, era, rebuilt, stopped, doubt, removed, unknown, ..claimed } == *other
     }
 
+    /// Whether both can be copies of one version. A later release spells out its defaults in its ledger,
+    /// although whoever stored that version had never heard of them.
+    pub(crate) fn has_same_known_fields(&self, other: &Self) -> bool {
+        let spec = DiskSpec { unknown: other.spec.unknown.clone(), ..self.spec.clone() };
+        Self { spec, unknown: other.unknown.clone(), ..self.clone() } == *other
+    }
+
     /// Gives an entry that is about to replace `old` its log version.
     pub(crate) fn set_version_after(&mut self, old: &Self) {
         self.log = old.log;

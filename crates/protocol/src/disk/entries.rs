@@ -411,6 +411,18 @@ mod tests {
     }
 
     #[test]
+    fn a_default_that_a_later_release_has_spelled_out_in_the_ledger_is_no_evidence() {
+        let in_registry = attached_entry();
+        let mut known = in_registry.clone();
+        known.unknown.insert("later".into(), 0.into());
+        assert!(is_usable(&known, 10, Some(&in_registry)));
+        known.spec.unknown.insert("later".into(), 0.into());
+        assert!(is_usable(&known, 10, Some(&in_registry)));
+        known.spec.weight += 1;
+        assert!(!is_usable(&known, 10, Some(&in_registry)));
+    }
+
+    #[test]
     fn an_entry_of_a_later_era_is_usable_at_any_revision() {
         let known = attached_entry();
         assert!(is_usable(&known, 1, Some(&Entry { era: Era(1), ..known.clone() })));

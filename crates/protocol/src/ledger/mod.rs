@@ -64,7 +64,7 @@ impl LedgerRecord {
     pub fn is_followed_by(&self, entry: &Entry, revision: Revision) -> bool {
         let position = (entry.era, revision);
         entry.era > self.entry.era
-            || (position == self.position() && *entry == self.entry)
+            || (position == self.position() && entry.has_same_known_fields(&self.entry))
             || (position > self.position() && entry.descends_from(&self.entry))
     }
 }
