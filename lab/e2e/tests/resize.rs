@@ -553,3 +553,29 @@ fn a_resize_that_was_given_up_is_not_believed_once_a_smaller_one_has_followed() 
     disk.uri = stranger.attach("vm", "h2")?.nbd;
     disk.check(10 * MIB)
 }
+
+#[test]
+fn a_resize_goes_on_after_a_timeout_but_not_after_an_interrupt() -> Result<()> {
+    // Zeroing then takes minutes for the mistyped size, and more than a second for the other.
+    let cluster = builder().array_latency("100ms").up()?;
+    cluster.create_disk("vm", "8M")?;
+    cluster.attach("vm", "h1")?;
+    let requests = || cluster.log("h1").map_or(0, |it| it.matches("changes a disk").count());
+    let mut command = cluster.command(&["disk", "resize", "vm", "--size", "1T"]).spawn()?;
+    wait_until("the resize to begin", || requests() > 0)?;
+    std::thread::sleep(Duration::from_secs(1));
+    command.kill().and_then(|()| command.wait())?;
+    cluster.run(&["disk", "set", "vm", "--copies", "2"])?;
+    assert_eq!(cluster.show("vm")?.size, 8 * MIB);
+
+    // On a slow machine, a command may time out before it has asked.
+    let (before, mut timeout_ms) = (requests(), 500);
+    while requests() == before {
+        timeout_ms *= 2;
+        let timeout = format!("{timeout_ms}ms");
+        cluster
+            .command(&["disk", "resize", "vm", "--size", "16M", "--timeout", &timeout])
+            .output()?;
+    }
+    cluster.wait_for_disk("vm", "the new size", |view| view.size == 16 * MIB).map(drop)
+}

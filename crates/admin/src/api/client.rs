@@ -96,8 +96,15 @@ impl HostClient {
     }
 
     /// Has it change a disk's size, copies or policy, however long that takes.
-    pub async fn change(&self, disk: &str, change: &Change) -> Result<(), CallError> {
-        let (path, body) = (format!("/v1/changes/{disk}"), serde_json::json!(change).to_string());
+    pub async fn change(
+        &self,
+        disk: &str,
+        change: &Change,
+        go_on_after: Option<Duration>,
+    ) -> Result<(), CallError> {
+        let query = go_on_after.map(|it| format!("?go_on_after_ms={}", it.as_millis()));
+        let path = format!("/v1/changes/{disk}{}", query.unwrap_or_default());
+        let body = serde_json::json!(change).to_string();
         self.send::<serde::de::IgnoredAny>(Method::POST, &path, body.into()).await.map(drop)
     }
 

@@ -321,7 +321,7 @@ async fn command(
 #[utoipa::path(
     post,
     path = "/v1/changes/{name}",
-    params(("name" = String, Path, description = "The disk.")),
+    params(("name" = String, Path, description = "The disk."), Patience),
     request_body(content = Object, description = "The change."),
     responses(
         (status = OK, description = "It is done.", body = Done),
@@ -334,6 +334,7 @@ async fn command(
 async fn change(
     State(daemon): State<Arc<Daemon>>,
     Path(name): Path<String>,
+    Query(Patience { go_on_after_ms }): Query<Patience>,
     body: axum::body::Bytes,
 ) -> Answer<Response> {
     let bad =
@@ -341,7 +342,23 @@ async fn change(
     let change: Change = serde_json::from_slice(&body).map_err(bad)?;
     let disk = daemon.entry_of(&name).await?.spec.id;
     tracing::info!(disk = name, ?change, "an operator changes a disk");
-    daemon.carry_out(Command::Change(disk, change.into()), &name, disk).await
+    // Any other change could undo a later one, if it outlived its caller.
+    let go_on_after = go_on_after_ms.filter(|_| matches!(change, Change::Growth(_)));
+    let command = Command::Change(disk, change.into());
+    let mut work = Box::pin(async move { daemon.carry_out(command, &name, disk).await });
+    match timeout(go_on_after.map_or(Duration::MAX, Duration::from_millis), &mut work).await {
+        Ok(answer) => answer,
+        Err(_) => tokio::spawn(work).await.unwrap_or_else(|failure| {
+            Err(Problem::new(ProblemCode::Unavailable, failure.to_string()))
+        }),
+    }
+}
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Patience {
+    /// Closing the connection calls a change off. A resize goes on if that is after so many milliseconds.
+    go_on_after_ms: Option<u64>,
 }
 
 /// Whether this host hears another, and what it could do for that host's disks

@@ -1,16 +1,17 @@
 //! Changing a disk's size, copies, policy or portals, in use or not.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use tandem_array::{AdminError, VolumeUri};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Change, DiskSpec, Entry, Policy, Refusal};
 use tandem_registry::Disk;
 
-use super::Operator;
 use super::attachment::ask_the_owner;
 use super::catalog::{check_copies, check_size};
 use super::owner_routing::Step;
+use super::{Operator, TIMEOUT};
 use crate::Error;
 use crate::api::HostClient;
 use crate::error::Result;
@@ -124,7 +125,10 @@ impl Operator {
                 }
             }
         };
-        let call = async |client: &HostClient| client.change(name, &change).await;
+        // An interrupt calls a resize off, but one that times out has only stopped waiting.
+        let go_on_after =
+            || Some(self.deadline.get()?.saturating_duration_since(Instant::now() + TIMEOUT));
+        let call = async |client: &HostClient| client.change(name, &change, go_on_after()).await;
         self.route(name, route, async |host| self.retry_call(host, name, true, &call).await)
             .await?;
         Ok(self.disk(name).await?.entry.spec)

@@ -18,7 +18,7 @@ mod survey;
 mod upgrade;
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use catalog::{AddRisks, ForgottenDisk, Limits, NewDisk};
 pub use failover::{Failover, MovedDisk};
@@ -49,6 +49,8 @@ pub struct Operator {
     progress: watch::Sender<Progress>,
     /// How long a host or etcd has to answer before a view is made without it.
     time_limit: Cell<Duration>,
+    /// When the present operation times out.
+    deadline: Cell<Option<Instant>>,
 }
 
 /// What the present operation is waiting for.
@@ -78,6 +80,7 @@ impl Operator {
             registry,
             progress: watch::Sender::default(),
             time_limit: TIMEOUT.into(),
+            deadline: Cell::default(),
         })
     }
 
@@ -93,6 +96,7 @@ impl Operator {
         operation: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.time_limit.set(TIMEOUT.min(limit / 2));
+        self.deadline.set(Instant::now().checked_add(limit));
         self.note("etcd has not answered");
         timeout(limit, operation).await.unwrap_or_else(|_| {
             let etcd = self.registry.connection_error().map(tandem_registry::Error::Unavailable);
