@@ -22,6 +22,8 @@ An outage that begins within the round trip before the switch, or during the tak
 
 `a_change_waits_for_the_registry_before_it_stops_the_guest` and `a_resize_that_an_outage_stops_before_its_switch_lets_the_guest_go_on` in `lab/sim/tests/changes.rs`.
 
+The second half of the first script no longer reached the last steps within its 20 s, since a resize has come to read the whole ring first. With 120 s it showed the bug before this fix, and not after it.
+
 ## Cost
 
 Two more writes to etcd for each change. The guest's pause is longer by one round trip to etcd or the array, whichever is slower. Its reads now go on until the switch.
