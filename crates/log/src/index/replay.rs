@@ -2,8 +2,10 @@
 //!
 //! Record by record, nearly all the time goes in cache misses. So whole blocks are sorted by radix:
 //! into a few regions as they come, and at the end into chunks and slots, one region at a time. The
-//! rest (parts of blocks, zeros and invalidations) is then applied wherever no later block covers
-//! it.
+//! rest (parts of blocks, zeros and invalidations) is then laid over them.
+//!
+//! Of the rest, only what no later record has covered is kept. So it takes about as much memory as it
+//! does in the index, and each sector is applied once, however often the guest has trimmed it.
 //!
 //! Regions are independent, so they can be sorted in the order in which reads need them.
 
@@ -11,10 +13,12 @@ use std::collections::HashMap;
 use std::hash::{BuildHasherDefault, Hasher};
 use std::ops::Range;
 
+use rangemap::RangeMap;
+
 use super::blocks::{self, CHUNK_BLOCKS};
 use super::{BLOCK_SECTORS, Index, Version, sectors_of, whole_blocks_of};
+use crate::Sector;
 use crate::record::RecordMeta;
-use crate::{Sector, Seq};
 
 const REGION_CHUNKS: u64 = 256;
 const REGION_BLOCKS: u64 = REGION_CHUNKS * CHUNK_BLOCKS;
@@ -41,7 +45,8 @@ type Batch = Vec<(u8, [u8; 8])>;
 struct Region {
     full: Vec<Batch>,
     last: Batch,
-    rest: Vec<(Seq, Range<Sector>, Option<Version>)>,
+    /// Newer than any block in the same place.
+    rest: RangeMap<Sector, Option<Version>>,
 }
 
 /// The default hasher would take as long as all the rest, and is seeded at random.
@@ -66,13 +71,17 @@ impl Replay {
     /// Takes the next record of the log.
     #[inline]
     pub fn push(&mut self, meta: &RecordMeta) {
-        let (seq, range, version) = (meta.seqs.start, &meta.range, Version::of(meta));
+        let (range, version) = (&meta.range, Version::of(meta));
         let whole = whole_blocks_of(range);
         let Some(data) = version.filter(|it| !it.is_zero() && !whole.is_empty()) else {
-            return self.push_rest(seq, range.clone(), version);
+            return self.push_rest(range.clone(), version);
         };
         for block in whole.clone() {
-            let Region { full, last, .. } = self.regions.entry(block / REGION_BLOCKS).or_default();
+            let Region { full, last, rest } =
+                self.regions.entry(block / REGION_BLOCKS).or_default();
+            if !rest.is_empty() {
+                rest.remove(sectors_of(block..block + 1));
+            }
             let chunk = (block % REGION_BLOCKS / CHUNK_BLOCKS) as u8;
             last.push((chunk, blocks::word(block, data).to_ne_bytes()));
             if last.len() == BATCH_BLOCKS {
@@ -81,16 +90,16 @@ impl Replay {
         }
         let middle = sectors_of(whole);
         if middle != *range {
-            self.push_rest(seq, range.start..middle.start, version);
-            self.push_rest(seq, middle.end..range.end, version);
+            self.push_rest(range.start..middle.start, version);
+            self.push_rest(middle.end..range.end, version);
         }
     }
 
-    fn push_rest(&mut self, seq: Seq, mut range: Range<Sector>, version: Option<Version>) {
+    fn push_rest(&mut self, mut range: Range<Sector>, version: Option<Version>) {
         while !range.is_empty() {
             let region = range.start.0 / REGION_SECTORS;
             let end = range.end.min(Sector((region + 1) * REGION_SECTORS));
-            self.regions.entry(region).or_default().rest.push((seq, range.start..end, version));
+            self.regions.entry(region).or_default().rest.insert(range.start..end, version);
             range.start = end;
         }
     }
@@ -120,9 +129,10 @@ impl Replay {
             index.dirty_sectors += sectors;
             pause().await;
         }
-        for some in rest.chunks(REST_IN_A_STEP) {
-            for (seq, range, version) in some {
-                index.set_behind(*seq, range.clone(), *version);
+        let mut rest = rest.into_iter().peekable();
+        while rest.peek().is_some() {
+            for (range, version) in rest.by_ref().take(REST_IN_A_STEP) {
+                index.set(range, version);
             }
             pause().await;
         }
@@ -138,15 +148,53 @@ impl Replay {
     }
 }
 
-impl Index {
-    /// Sets the parts of a range that have nothing later than `seq`.
-    fn set_behind(&mut self, seq: Seq, range: Range<Sector>, version: Option<Version>) {
-        let later = self.pieces(range.clone()).filter(|piece| piece.version.seq() > seq);
-        let mut from = range.start;
-        for kept in later.map(|piece| piece.range).collect::<Vec<_>>() {
-            self.set(from..kept.start, version);
-            from = kept.end;
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+    use crate::Seq;
+    use crate::record::{Kind, SECTOR_LIMIT};
+
+    /// Replays records of these kinds and sectors. Returns how much of the rest was waiting at the
+    /// end of the log, and how many steps the sort took.
+    fn replay(records: impl Iterator<Item = (Kind, Range<u64>)>) -> (usize, usize) {
+        let (mut replay, mut expected) = (Replay::default(), Index::default());
+        for (seq, (kind, range)) in (0..).step_by(100).zip(records) {
+            let meta = RecordMeta::new(Seq(seq), kind, Sector(range.start)..Sector(range.end), 512);
+            replay.push(&meta);
+            expected.apply(&meta);
         }
-        self.set(from..range.end, version);
+        let (waiting, mut steps) = (replay.regions.values().map(|it| it.rest.len()).sum(), 0);
+        let index = replay.finish(async || steps += 1).now_or_never().unwrap();
+        assert!(index.pieces(Sector(0)..SECTOR_LIMIT).eq(expected.pieces(Sector(0)..SECTOR_LIMIT)));
+        (waiting, steps)
+    }
+
+    #[test]
+    fn sectors_that_are_trimmed_or_written_again_and_again_take_memory_once() {
+        for kind in [Kind::Zero, Kind::Data, Kind::Invalidate] {
+            let (waiting, _) = replay((0..50_000).map(|n| (kind, n % 100..n % 100 + 1)));
+            assert!(waiting <= 100, "{waiting} of {kind:?}");
+        }
+    }
+
+    #[test]
+    fn sectors_that_a_whole_block_has_replaced_take_no_memory() {
+        let of_block = |block: u64| {
+            let sectors = block * 8..block * 8 + 8;
+            sectors.clone().map(|at| (Kind::Zero, at..at + 1)).chain([(Kind::Data, sectors)])
+        };
+        assert_eq!(replay((0..1000).flat_map(of_block)).0, 0);
+    }
+
+    #[test]
+    fn the_steps_of_a_sort_follow_the_size_of_the_index_and_not_the_number_of_trims() {
+        let steps = |trims: usize| {
+            let blocks = (0..2048).map(|block| (Kind::Data, block * 16..block * 16 + 8));
+            replay(std::iter::repeat_n((Kind::Zero, 0..2048 * 16), trims).chain(blocks)).1
+        };
+        assert_eq!(steps(1), steps(200));
+        assert!(steps(1) > 2048 / REST_IN_A_STEP, "the gaps between blocks were done in one step");
     }
 }

@@ -110,6 +110,36 @@ proptest! {
     }
 }
 
+proptest! {
+    #[test]
+    fn a_replay_of_a_long_log_agrees_with_a_table_of_every_sector(
+        records in prop::collection::vec((0..8usize, 0..4000u64, 1..=64u64, 0..4u8), 1..1500),
+    ) {
+        use Kind::*;
+        let base = REGION_SECTORS - 2000;
+        let (mut replay, mut table) = (Replay::default(), vec![None; 8000]);
+        for (seq, (kind, start, len, shape)) in (0..).step_by(100).zip(records) {
+            let kind = [Data, Data, Data, Data, Data, Zero, AllocatedZero, Invalidate][kind];
+            let (start, len) = match shape {
+                0 => (start, 1),
+                1 => (start & !7, len.next_multiple_of(8)),
+                2 if kind != Data => (start, len * len / 2 + 1),
+                _ => (start, len),
+            };
+            replay.push(&meta(seq, kind, base + start..base + start + len));
+            table[start as usize..][..len as usize].fill((kind != Invalidate).then_some((Seq(seq), kind)));
+        }
+        let (index, mut found) = (replay.finish(async || {}).now_or_never().unwrap(), vec![None; 8000]);
+        for Piece { range, version } in index.pieces(Sector(0)..SECTOR_LIMIT) {
+            found[(range.start.0 - base) as usize..][..range.sectors() as usize]
+                .fill(Some((version.seq(), version.kind())));
+        }
+        prop_assert_eq!(&found, &table);
+        let sectors = table.iter().flatten().count() as u64;
+        prop_assert_eq!((index.sectors(), index.dirty_sectors()), (sectors, sectors));
+    }
+}
+
 #[test]
 fn randomly_placed_blocks_cost_under_twelve_bytes_each() {
     let mut index = Index::default();
