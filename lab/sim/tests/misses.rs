@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tandem_log::DiskId;
+use tandem_log::segment::Summary;
 use tandem_sim::{
     Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, Workload, World, ms, secs,
 };
@@ -127,5 +128,26 @@ fn a_volume_that_is_offline_does_not_hold_up_its_neighbours_misses() -> Verdict 
     (2..=4).for_each(|disk| world.inject(Fault::VolumeOffline(DiskId(disk))));
     world.run_for(ms(500))?;
     assert!(array_reads_in_a_second(&mut world)? > 1100);
+    Ok(())
+}
+
+/// The store keeps each run in memory, where no budget counts it.
+#[test]
+fn misses_and_what_they_fetch_ahead_each_lie_in_one_run_of_a_segment() -> Verdict {
+    let (mut world, geometry) = (attached(1, 100_000)?, Layout::plain(2).hosts[OWNER.0].geometry);
+    for miss in 0..200 {
+        cost_of(&mut world, [miss * 1000].into_iter(), 8)?;
+    }
+    world.run_for(secs(1))?;
+    let summary = |segment: u64| {
+        let (end, mut tail) = (segment * geometry.segment_bytes, Vec::new());
+        for offset in (end - 4096..end).step_by(512) {
+            world.alter_flash(OWNER, offset, |sector| tail.extend_from_slice(sector));
+        }
+        Summary::decode(&tail, &geometry).ok()
+    };
+    let summaries: Vec<_> = (1..=geometry.segments.into()).filter_map(summary).collect();
+    assert!(summaries.iter().any(|it| it.records() > 20), "no segment of misses has been closed");
+    assert_eq!(summaries.iter().map(|it| it.runs.len()).max(), Some(1));
     Ok(())
 }

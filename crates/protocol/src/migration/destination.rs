@@ -188,7 +188,7 @@ async fn open(
         }
     }
     owner.clean.lineage.set(closed.lineage);
-    owner.clean.next_fill.set(closed.next_fill);
+    owner.clean.number_fills_from(closed.next_fill);
     owner.journal.borrow_mut().adopt(closed.frames, closed.journal_tail);
     owner.warm_source.set(Some(source));
     owner.serve();

@@ -175,7 +175,7 @@ fn close(owner: &Owner, unsent: Option<Sector>) -> Closed {
         epoch: owner.epoch,
         end: owner.committed(),
         lineage: owner.clean.lineage.get(),
-        next_fill: owner.clean.next_fill.get(),
+        next_fill: owner.clean.end_of_fills(),
         frames: journal.frames(),
         journal_tail: journal.tail(),
         unsent,

@@ -2,7 +2,7 @@
 //!
 //! A *fill* is a record outside the log, on this host only, that copies what the array has.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -13,6 +13,7 @@ use tandem_log::record::{Header, Kind, MAX_DATA_SECTORS, Record, RecordMeta};
 use tandem_log::{Epoch, Sector, Seq, Span};
 
 use super::fetch::{Part, join};
+use super::fill_numbers::FillNumbers;
 use super::locks::Mode;
 use super::saved_cache::Restore;
 use super::{Owner, Phase};
@@ -34,7 +35,7 @@ pub struct Clean {
     /// after each, and on through migrations and clean restarts, so a takeover discards all clean
     /// data by no longer trusting it.
     pub lineage: Cell<Epoch>,
-    pub next_fill: Cell<Seq>,
+    numbers: RefCell<FillNumbers>,
     pub(super) restore: Restore,
     run: Cell<(Sector, Sector)>,
 }
@@ -42,7 +43,18 @@ pub struct Clean {
 impl Clean {
     pub fn new(lineage: Epoch) -> Self {
         let (restore, run) = Default::default();
-        Self { lineage: lineage.into(), next_fill: Seq::FIRST_FILL.into(), restore, run }
+        let numbers = FillNumbers::starting_at(Seq::FIRST_FILL).into();
+        Self { lineage: lineage.into(), numbers, restore, run }
+    }
+
+    /// No fill of this lineage has a position from here on.
+    pub fn end_of_fills(&self) -> Seq {
+        self.numbers.borrow().end().min(Seq::LIMIT)
+    }
+
+    /// Gives later fills no position before `first`.
+    pub fn number_fills_from(&self, first: Seq) {
+        self.numbers.replace(FillNumbers::starting_at(first));
     }
 
     pub fn trusts(&self, header: &Header) -> bool {
@@ -135,14 +147,14 @@ impl Owner {
         stream: Stream,
         then: Completion,
     ) -> Option<RecordMeta> {
-        let (seq, align) = (self.clean.next_fill.get(), self.node.geometry.sector_bytes);
+        let seq = self.clean.numbers.borrow_mut().next(stream);
         // After a migration, the position is the source's word.
-        let meta = RecordMeta::new(seq, Kind::Data, range, align);
+        let meta = RecordMeta::new(seq, Kind::Data, range, self.node.geometry.sector_bytes);
         // Once the claim has ended, the next numbers may be another host's.
         if !meta.is_sound() || self.phase() == Phase::Ended {
             return None;
         }
-        self.clean.next_fill.set(meta.seqs.end);
+        self.clean.numbers.borrow_mut().advance(stream, meta.seqs.end);
         let (disk, epoch) = (self.disk.id, self.clean.lineage.get());
         let record = [Record::new(Header { disk, epoch, committed: Seq(0), meta }, data)];
         let is_taken = self.node.append(disk, stream, &record, then) > 0;

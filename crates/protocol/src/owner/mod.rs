@@ -9,6 +9,7 @@ mod checkpoint;
 mod clean;
 mod destage;
 mod fetch;
+mod fill_numbers;
 mod index;
 mod inventory;
 mod journal;

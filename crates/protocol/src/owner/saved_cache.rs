@@ -108,13 +108,14 @@ impl Owner {
     pub(super) async fn save_cache(&self) -> Option<SavedCache> {
         let (node, attachment) = (&self.node, self.disk.attached()?);
         self.is_index_loaded().then_some(())?;
-        let (token, first) = (node.rng.borrow_mut().u64(..), self.clean.next_fill.get());
+        let (token, first) = (node.rng.borrow_mut().u64(..), self.clean.end_of_fills());
+        self.clean.number_fills_from(first);
         let is_whole = node.clock.within(CACHE_SAVE_LIMIT, self.write_pages(token)).await;
         if is_whole != Some(true) {
             tracing::warn!(disk = self.entry().spec.name, "not all of the read cache was saved");
         }
         node.clock.within(CACHE_SYNC_LIMIT, node.close_fills(self.disk.id)).await;
-        let (lineage, pages) = (self.clean.lineage.get(), first..self.clean.next_fill.get());
+        let (lineage, pages) = (self.clean.lineage.get(), first..self.clean.end_of_fills());
         let saved = SavedCache { token, attachment, last_epoch: self.epoch, lineage, pages };
         Some(saved).filter(|saved| !saved.pages.is_empty())
     }
@@ -142,7 +143,7 @@ impl Owner {
     /// Goes on with a saved cache. The epoch is about to open, and has changed nothing yet.
     pub fn start_restoring_cache(self: &Rc<Self>, saved: SavedCache) {
         self.clean.lineage.set(saved.lineage);
-        self.clean.next_fill.set(saved.pages.end);
+        self.clean.number_fills_from(saved.pages.end);
         let is_wanted = |lineage| lineage == saved.lineage || !holds(Rule::SameToken);
         self.node.store.borrow_mut().adopt_found_fills(self.disk.id, is_wanted);
         let restore = &self.clean.restore;
