@@ -26,7 +26,7 @@ The test of a file that was cut short required it to keep its id, and now requir
 
 The format gains two blocks of 4 KiB. Flash without them gets them at its next start. A device whose first 64 KiB were overwritten, and no more, no longer counts for a takeover. Beside a lost copy its disks then need `--accept-loss`, which finds all the records.
 
-An erasure in the middle, which spares both ends, is like rot: beside a lost copy it can hide the last few seconds' writes.
+An erasure in the middle, which spares both ends, needed [a fix of its own](erasure-in-the-middle-passes-for-intact.md).
 
 ## Attack on the guards
 

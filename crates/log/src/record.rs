@@ -33,7 +33,7 @@ pub const MAX_RECORD_SECTORS: u64 = MAX_DATA_SECTORS + 8;
 pub const SECTOR_LIMIT: Sector = Sector(1 << 40);
 
 const SECTOR: usize = SECTOR_BYTES as usize;
-const MAGIC: [u8; 4] = *b"TDR1";
+pub(crate) const MAGIC: [u8; 4] = *b"TDR1";
 const CHECKED_FROM: usize = 8;
 /// How much of a record each of its checksums covers. The last block may be shorter.
 pub const BLOCK_BYTES: u64 = 4096;

@@ -93,6 +93,26 @@ pub struct Summary {
 const MAGIC: [u8; 4] = *b"TDS1";
 const SECTOR: usize = SECTOR_BYTES as usize;
 
+/// What may stand in the first and the last 512 bytes of a segment that holds nothing. To a host it
+/// is as good as zeros, but it shows that nobody has erased the segment.
+pub const UNUSED_MARK: [u8; SECTOR] = {
+    let mut mark = [0; SECTOR];
+    (mark[0], mark[1], mark[2], mark[3]) = (b'T', b'D', b'U', b'1');
+    mark
+};
+
+/// Whether these sectors, at one end of a segment, have never held a record or a summary.
+pub fn is_blank(sectors: &[u8]) -> bool {
+    sectors.chunks(SECTOR).all(|it| it == UNUSED_MARK || it.iter().all(|byte| *byte == 0))
+}
+
+/// Whether these 512 bytes have the magic of anything that belongs at one end of a segment.
+pub fn is_an_end(sector: &[u8]) -> bool {
+    sector.starts_with(&UNUSED_MARK[..MAGIC.len()])
+        || sector.starts_with(&crate::record::MAGIC)
+        || Trailer::ref_from_suffix(sector).is_ok_and(|(_, trailer)| trailer.magic == MAGIC)
+}
+
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct RawRun {

@@ -10,7 +10,7 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::Serialize;
 use tandem_log::record::{Header, Record};
-use tandem_log::segment::{Run, Summary};
+use tandem_log::segment::{self, Run, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Seq, Span};
 
 use crate::flash::{FlashError, SEGMENTS_OFFSET, Superblock, is_blank, length};
@@ -131,7 +131,7 @@ impl Inspection {
         let summary = Summary::decode(bytes, &geometry).ok().filter(|summary| {
             first.as_ref().is_none_or(|it| summary.starts_with(it.disk, it.meta.seqs.start))
         });
-        let never_used = bytes[..SECTOR_BYTES as usize].iter().all(|&byte| byte == 0);
+        let never_used = segment::is_blank(&bytes[..SECTOR_BYTES as usize]);
         let (records, problem) = match (summary, first) {
             (Some(label), _) if label.is_label() => {
                 self.open_segments += 1;

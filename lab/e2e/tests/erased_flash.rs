@@ -90,3 +90,26 @@ fn flash_whose_erasure_was_cut_short_does_not_pass_for_intact() -> Result<()> {
     ["array", "h2", "h1"].iter().try_for_each(|name| cluster.start(name))?;
     cluster.wait_for_disk("vm", "to say so", |view| view.state == "lost").map(drop)
 }
+
+/// Zeroes half of the segments, and spares the superblocks, the guards and the ledger.
+fn zero_middle(flash: &Path) -> Result<()> {
+    let file = File::options().write(true).open(flash)?;
+    file.write_all_at(&vec![0; 16 << 20], 64 << 10)?;
+    Ok(file.sync_all()?)
+}
+
+#[test]
+fn flash_that_was_erased_in_its_middle_does_not_pass_for_intact() -> Result<()> {
+    let (cluster, mut guest) = clean_cluster()?;
+    guest.write(0, &[2; 4096])?;
+    cluster.kill_together(&["h1", "h2", "array"])?;
+    cluster.wipe_flash("h1")?;
+    zero_middle(&cluster.flash_path("h2")?)?;
+    ["array", "h2", "h1"].iter().try_for_each(|name| cluster.start(name))?;
+    cluster.wait_for_disk("vm", "to say so", |view| view.state == "lost").map(drop)
+}
+
+#[test]
+fn flash_that_was_erased_in_its_middle_stops_counting() -> Result<()> {
+    a_later_write_survives_a_restart(zero_middle)
+}

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tandem_log::segment::UNUSED_MARK;
 
 use super::cache::Class;
 use super::recovery::SCAN_STEP_BYTES;
@@ -111,11 +112,12 @@ impl Node {
             self.device.borrow().takes_operations().then_some(())?;
             self.submit(Urgency::Background, request).await.ok()
         };
-        let (size, zeros) = (self.geometry.segment_bytes, vec![0; SCAN_STEP_BYTES as usize]);
-        let zeros = Bytes::from(zeros);
+        // Zeros at the ends of a few segments would pass for an erasure of the flash.
+        let marks = Bytes::from(UNUSED_MARK.repeat(SCAN_STEP_BYTES as usize / UNUSED_MARK.len()));
+        let size = self.geometry.segment_bytes;
         for start in (0..size).step_by(SCAN_STEP_BYTES as usize) {
             let (offset, len) = (self.flash_offset(id, start), SCAN_STEP_BYTES.min(size - start));
-            let data = zeros.slice(..len as usize);
+            let data = marks.slice(..len as usize);
             if run(FlashOp::Write { offset, data: data.clone() }).await.is_none()
                 || run(FlashOp::Read { offset, len }).await != Some(data)
             {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 use tandem_log::record::{MAX_RECORD_SECTORS, VerifiedHeader};
-use tandem_log::segment::Summary;
+use tandem_log::segment::{self, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Span};
 
 use super::Device;
@@ -211,9 +211,7 @@ impl Store {
 async fn identify(node: &Node, id: SegmentId) -> Result<Option<Found>, DeviceFailed> {
     let Geometry { sector_bytes, segment_bytes, .. } = node.geometry;
     let (recovery, label_offset) = (&node.shard.common().recovery, segment_bytes - sector_bytes);
-    let is_blank = |sector: &Option<Bytes>| {
-        sector.as_ref().is_some_and(|bytes| bytes.iter().all(|byte| *byte == 0))
-    };
+    let is_blank = |sector: &Option<Bytes>| sector.as_deref().is_some_and(segment::is_blank);
     let head = node.read_unless_damaged(id, 0..sector_bytes, Urgency::Background).await?;
     let first = head.as_ref().and_then(|head| VerifiedHeader::parse(head).ok());
     let lineage = first.as_ref().map(|it| it.header().epoch);

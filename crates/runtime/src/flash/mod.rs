@@ -4,6 +4,7 @@ pub mod deadline;
 pub mod device;
 mod format;
 mod ledger;
+mod marks;
 mod open;
 mod superblock;
 #[cfg(test)]

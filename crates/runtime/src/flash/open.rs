@@ -13,6 +13,7 @@ use tandem_log::{FlashId, HostId};
 
 use super::deadline::Progress;
 use super::format;
+use super::marks::Stretches;
 use super::superblock::{MIN_FLASH_BYTES, Superblock, length};
 use crate::FlashSettings;
 
@@ -129,7 +130,8 @@ impl Medium {
             Err(_) => false,
         };
         let file = claim(path, is_device, progress)?;
-        let superblock = Opening { file: &file, is_device, host, settings, progress }.prepare()?;
+        let opening = Opening { file: &file, is_device, host, settings, progress };
+        let (superblock, is_new) = opening.prepare()?;
         format::label(&file);
         // A host reports what it reads as durable, and the last run may have died in mid-write.
         file.sync_all()?;
@@ -137,6 +139,9 @@ impl Medium {
         superblock.write_copies(&file)?;
         progress.step()?;
         superblock.write_guards(&file);
+        if is_new {
+            Stretches::of(&superblock).mark_erased(&file, progress)?;
+        }
         if !is_device {
             File::open(directory(&fs::canonicalize(path)?))?.sync_all()?;
         }
@@ -151,7 +156,7 @@ pub enum FlashContents {
     Formatted(u64),
     /// Nothing, so it would format this much.
     Blank(u64),
-    /// It was flash, and has lost both superblocks or has been overwritten from one end.
+    /// It was flash, and has lost both superblocks or has been partly overwritten.
     Damaged,
 }
 
@@ -174,7 +179,7 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
         true => fit_device(length(&file)?, size_bytes).map(|()| size_bytes),
         false => Ok(size_bytes),
     };
-    match Superblock::find(&file)? {
+    match recognise(&file, progress)? {
         Some((found, _)) if found.host != host => Err(FlashError::OtherHost(found.host)),
         Some((found, _)) if found.geometry.sector_bytes != settings.sector_bytes => {
             Err(FlashError::OtherSectorSize(found.geometry.sector_bytes))
@@ -185,6 +190,14 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
         None if format::was_flash(&file) => Ok(FlashContents::Damaged),
         None => Err(FlashError::Foreign),
     }
+}
+
+/// What the flash was formatted with, and whether it may keep that id.
+fn recognise(file: &File, progress: &Progress) -> Result<Option<(Superblock, bool)>, FlashError> {
+    Ok(match Superblock::find(file)? {
+        Some((it, true)) => Some((it, Stretches::of(&it).erased(file, progress)?.is_empty())),
+        other => other,
+    })
 }
 
 fn directory(path: &Path) -> &Path {
@@ -278,20 +291,22 @@ struct Opening<'a> {
 }
 
 impl Opening<'_> {
-    /// Recognises the flash or formats it. Returns the superblock that it should have.
-    fn prepare(&self) -> Result<Superblock, FlashError> {
+    /// Recognises the flash or formats it. Returns the superblock that it should have, and whether
+    /// that has a new id.
+    fn prepare(&self) -> Result<(Superblock, bool), FlashError> {
         let smallest_write_bytes = self.check_device()?;
-        match Superblock::find(self.file)? {
+        let new = match recognise(self.file, self.progress)? {
             Some((found, _)) if found.host != self.host => Err(FlashError::OtherHost(found.host)),
             Some((found, _)) if found.geometry.sector_bytes < smallest_write_bytes => {
                 self.reformat(&found)
             }
-            Some((found, true)) => self.reuse(found),
+            Some((found, true)) => return Ok((self.reuse(found)?, false)),
             Some((found, false)) => self.rename(found),
             None if format::is_blank(self.file)? => self.clear(),
             None if format::was_flash(self.file) => self.salvage(),
             None => Err(FlashError::Foreign),
-        }
+        };
+        Ok((new?, true))
     }
 
     /// Refuses a device that cannot work, before anything is written to it. Returns the size of

@@ -10,7 +10,7 @@
 //!
 //! The *guards* have the same bytes. Whatever overwrites the flash from one end must pass a copy and
 //! its guard before it reaches a record. So flash that has lost both does not keep its id, under
-//! which it would pass for intact.
+//! which it would pass for intact. `super::marks` does the same for an erasure between the guards.
 
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom};
@@ -47,7 +47,8 @@ struct Raw {
     segment_bytes: U64,
     /// Padded with zeros.
     host: [u8; 32],
-    reserved: [u8; 428],
+    has_marks: u8,
+    reserved: [u8; 427],
     /// CRC-32C of everything before it.
     checksum: U32,
 }
@@ -69,13 +70,17 @@ pub struct Superblock {
     pub size_bytes: u64,
     /// Its segments.
     pub geometry: Geometry,
+    /// Whether its unused segments were marked, so that zeros there show an erasure.
+    #[serde(skip)]
+    pub(super) has_marks: bool,
 }
 
 impl Superblock {
     /// Lays out `size_bytes` of new flash, which is at least [`MIN_FLASH_BYTES`].
     pub(crate) fn new(flash: FlashId, host: HostId, size_bytes: u64, sector_bytes: u64) -> Self {
         let room = last_copy_offset(size_bytes) - SEGMENTS_OFFSET - COPY_BYTES;
-        Self { flash, host, size_bytes, geometry: Geometry::for_size(room, sector_bytes) }
+        let geometry = Geometry::for_size(room, sector_bytes);
+        Self { flash, host, size_bytes, geometry, has_marks: true }
     }
 
     /// The first and the last copy, where they are intact. If neither is and one cannot be read,
@@ -181,6 +186,7 @@ impl Superblock {
             size_bytes: self.size_bytes.into(),
             sector_bytes: self.geometry.sector_bytes.into(),
             segment_bytes: self.geometry.segment_bytes.into(),
+            has_marks: self.has_marks.into(),
             ..Raw::new_zeroed()
         };
         let name = self.host.as_str().as_bytes();
@@ -209,7 +215,8 @@ impl Superblock {
             && (64 << 10..=1 << 30).contains(&geometry.segment_bytes)
             && SEGMENTS_OFFSET + geometry.ledger().end <= last_copy_offset(size_bytes);
         let host = String::from_utf8_lossy(&raw.host).trim_end_matches('\0').parse().ok();
-        Ok(host.filter(|_| sound).map(|host| Self { flash, host, size_bytes, geometry }))
+        let has_marks = raw.has_marks != 0;
+        Ok(host.filter(|_| sound).map(|host| Self { flash, host, size_bytes, geometry, has_marks }))
     }
 }
 

@@ -67,7 +67,28 @@ fn formatting_leaves_nothing_in_the_segments() {
     fs::write(&scratch.settings.path, contents).unwrap();
     let bytes = scratch.open().unwrap().superblock.geometry.bytes() as usize;
     let contents = fs::read(&scratch.settings.path).unwrap();
-    assert!(contents[SEGMENTS_OFFSET as usize..][..bytes].iter().all(|&byte| byte == 0));
+    assert!(tandem_log::segment::is_blank(&contents[SEGMENTS_OFFSET as usize..][..bytes]));
+}
+
+#[test]
+fn flash_from_before_the_marks_and_the_guards_keeps_its_id_unless_it_looks_erased_from_one_end() {
+    for is_damaged in [false, true] {
+        let scratch = Scratch::new();
+        let old = Superblock { has_marks: false, ..scratch.open().unwrap().superblock };
+        let meta = RecordMeta::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
+        let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
+        let (record, place) = (Record::new(header, &[]).bytes(), SEGMENTS_OFFSET + (1 << 20));
+        scratch.overwrite(0, &vec![0; SIZE as usize]);
+        scratch.overwrite(place, &record);
+        scratch.overwrite(SIZE - 4096, &old.block());
+        // Without this copy, all that lies before the record may have been erased.
+        if !is_damaged {
+            scratch.overwrite(0, &old.block());
+        }
+        let [first, second] = [(); 2].map(|()| scratch.open().unwrap().superblock);
+        assert_eq!((first == old, second), (!is_damaged, first));
+        assert!(fs::read(&scratch.settings.path).unwrap()[place as usize..].starts_with(&record));
+    }
 }
 
 #[test]
@@ -454,6 +475,7 @@ fn every_device_writes_a_list_of_buffers_whether_or_not_they_are_aligned() {
 #[test]
 fn a_read_past_the_end_of_a_truncated_file_fails() {
     for mut rig in Rig::each(Duration::ZERO) {
+        rig.scratch.overwrite(SEGMENTS_OFFSET, &[0; 4096]);
         rig.scratch.file().set_len(SEGMENTS_OFFSET + 4096).unwrap();
         for urgency in [Urgency::Guest, Urgency::Background] {
             let reads = [(0, 4096), (0, 8192), (8192, 512)];

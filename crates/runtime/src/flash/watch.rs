@@ -4,6 +4,7 @@
 //! takes time, so it would then outlive both, and the device would come back under its old id and
 //! pass for intact and empty. The next start mends a single copy.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use rustix::io::Errno;
 use tandem_protocol::{FlashOp, OpId, Time};
 
 use super::device::{Device, Drive, Ticket};
+use super::marks::{MOST_STRETCHES, Stretches};
 use super::superblock::{COPY_BYTES, FIRST_GUARD_OFFSET, copy_offsets, ends};
 use super::{Class, Medium, SEGMENTS_OFFSET, Superblock};
 use crate::doorbell::Doorbell;
@@ -27,6 +29,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOK_AGAIN_EVERY: Duration = Duration::from_secs(1);
 /// For the same reason a guard that cannot be read is left alone, for some ten minutes.
 const LOOKS_WITHOUT_A_BAD_GUARD: u32 = 6000;
+/// So each stretch of marked segments has its turn within half a minute.
+const STRETCHES_IN_A_LOOK: u32 = 4;
+/// A prime, which reaches every stretch. It leaps far, so that a large erasure is met at once.
+const STRETCH_STEP: u32 = 1657;
+const _: () = assert!(STRETCH_STEP > MOST_STRETCHES);
 
 /// What a start must find.
 pub struct Watch {
@@ -37,6 +44,10 @@ pub struct Watch {
     intact: usize,
     /// For how many more looks each guard is left alone.
     rests: [u32; 2],
+    /// The stretch whose turn it is. One that is erased keeps it.
+    stretch: u32,
+    /// These are left alone, since they may have bad sectors.
+    unreadable_stretches: BTreeSet<u32>,
     /// A device's path is not watched, because udev may take a link away for a moment.
     file: Option<(PathBuf, Inode)>,
 }
@@ -67,6 +78,8 @@ impl Watch {
             offsets: copy_offsets(file)?,
             intact: 0,
             rests: [0; 2],
+            stretch: 0,
+            unreadable_stretches: BTreeSet::new(),
             file: inode.map(|inode| (path.to_owned(), inode)),
         })
     }
@@ -118,7 +131,23 @@ impl Watch {
                 return Some(false);
             }
         }
-        Some(!self.is_overwritten(1 - self.intact, run))
+        Some(!self.is_overwritten(1 - self.intact, run) && !self.meets_an_erasure(run))
+    }
+
+    /// Looks at the next few stretches of marked segments.
+    fn meets_an_erasure(&mut self, run: &mut impl FnMut(FlashOp) -> Option<Bytes>) -> bool {
+        let stretches = Stretches::of(&self.superblock);
+        for _ in 0..STRETCHES_IN_A_LOOK.min(stretches.count) {
+            if !self.unreadable_stretches.contains(&self.stretch) {
+                match stretches.is_erased(self.stretch, |offset| run(self.read_sector(offset))) {
+                    Some(true) => return true,
+                    Some(false) => {}
+                    None => drop(self.unreadable_stretches.insert(self.stretch)),
+                }
+            }
+            self.stretch = (self.stretch + STRETCH_STEP) % stretches.count;
+        }
+        false
     }
 
     /// Whether one end has lost both its guard and its copy.
@@ -290,6 +319,35 @@ mod tests {
         let mut rig = Rig::new();
         rig.scratch.file().set_len(size / 2).unwrap();
         assert_eq!(rig.look(&[]), Some(false));
+    }
+
+    #[test]
+    fn flash_that_is_erased_in_its_middle_stops_counting_and_gets_one_new_id() {
+        let Superblock { geometry, .. } = Rig::new().watch.superblock;
+        let length = 9 * geometry.segment_bytes;
+        for (offset, byte) in [(0, 0), (1 << 20, 7), (3_000_320, 0), (geometry.bytes() - length, 7)]
+        {
+            let mut rig = Rig::new();
+            assert!((0..20).all(|_| rig.look(&[]) == Some(true)));
+            rig.scratch.overwrite(SEGMENTS_OFFSET + offset, &vec![byte; length as usize]);
+            assert!((0..20).any(|_| rig.look(&[]) == Some(false)));
+            assert!((0..20).all(|_| rig.look(&[]) == Some(false)));
+            drop(rig.access);
+            let [first, second] = [(); 2].map(|()| rig.scratch.open().unwrap().superblock);
+            assert!(first.flash != rig.watch.superblock.flash && second == first);
+        }
+    }
+
+    #[test]
+    fn segments_that_have_lost_both_ends_here_and_there_are_no_erasure() {
+        let mut rig = Rig::new();
+        let geometry = rig.watch.superblock.geometry;
+        for segment in (0..u64::from(geometry.segments)).filter(|it| it % 4 != 0) {
+            let start = SEGMENTS_OFFSET + segment * geometry.segment_bytes;
+            rig.scratch.overwrite(start, &vec![0; geometry.segment_bytes as usize]);
+        }
+        assert!((0..20).all(|_| rig.look(&[SEGMENTS_OFFSET]) == Some(true)));
+        assert!(rig.restart().unwrap());
     }
 
     #[test]

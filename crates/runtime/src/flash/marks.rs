@@ -1,0 +1,99 @@
+//! Noticing that flash has been erased somewhere between its guards.
+//!
+//! A segment that has been erased looks like one that was never used, and a takeover would believe
+//! that its host never had those records. So formatting marks both ends of some segments, in short
+//! *stretches* all over the flash. Whatever a host writes there later has a magic too. A stretch with
+//! no magic at any of its ends has therefore been overwritten by somebody else.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use tandem_log::segment::{UNUSED_MARK, is_an_end};
+use tandem_log::{Geometry, SECTOR_BYTES};
+
+use super::deadline::Progress;
+use super::{SEGMENTS_OFFSET, Superblock};
+
+/// Rot that has harmed a sixth of all sectors takes all eight ends of one stretch in a million.
+const STRETCH_SEGMENTS: u32 = 4;
+/// A start reads one sector of each, while its host's guests wait.
+pub const MOST_STRETCHES: u32 = 1024;
+/// This many reads may each be slow to fail. The rest share a deadline.
+const SLOW_FAILURES: usize = 8;
+
+/// Where the marked segments are.
+#[derive(Clone, Copy)]
+pub struct Stretches {
+    geometry: Geometry,
+    pub count: u32,
+}
+
+impl Stretches {
+    pub fn of(superblock: &Superblock) -> Self {
+        let Superblock { geometry, has_marks, .. } = *superblock;
+        let count = (geometry.segments / STRETCH_SEGMENTS).min(MOST_STRETCHES);
+        Self { geometry, count: if has_marks { count } else { 0 } }
+    }
+
+    /// The offsets of the first and the last 512 bytes of each of a stretch's segments.
+    fn ends(self, stretch: u32) -> impl Iterator<Item = u64> {
+        let Geometry { segments, segment_bytes, .. } = self.geometry;
+        let first = u64::from(stretch) * u64::from(segments) / u64::from(self.count);
+        let segments = first..first + u64::from(STRETCH_SEGMENTS);
+        let starts = segments.map(move |segment| SEGMENTS_OFFSET + segment * segment_bytes);
+        starts.flat_map(move |start| [start, start + segment_bytes - SECTOR_BYTES])
+    }
+
+    /// `read` gives the whole sector at an offset. If it fails, there is no verdict.
+    pub fn is_erased<Sector: AsRef<[u8]>>(
+        self,
+        stretch: u32,
+        mut read: impl FnMut(u64) -> Option<Sector>,
+    ) -> Option<bool> {
+        for offset in self.ends(stretch) {
+            let within = offset % self.geometry.sector_bytes;
+            let sector = read(offset - within)?;
+            if is_an_end(&sector.as_ref()[within as usize..][..SECTOR_BYTES as usize]) {
+                return Some(false);
+            }
+        }
+        Some(true)
+    }
+
+    pub fn erased(self, file: &File, progress: &Progress) -> io::Result<Vec<u32>> {
+        let read = |offset| {
+            let mut sector = vec![0; self.geometry.sector_bytes as usize];
+            file.read_exact_at(&mut sector, offset).ok().map(|()| sector)
+        };
+        let (mut erased, mut failures) = (Vec::new(), 0);
+        for stretch in 0..self.count {
+            if failures < SLOW_FAILURES {
+                progress.step()?;
+            }
+            match self.is_erased(stretch, read) {
+                Some(is_erased) => erased.extend(is_erased.then_some(stretch)),
+                None => failures += 1,
+            }
+        }
+        Ok(erased)
+    }
+
+    /// Call it once the flash has its new id, since it removes the signs of an erasure. No start
+    /// finds a record in a segment that has neither end, so this hides none.
+    pub fn mark_erased(self, file: &File, progress: &Progress) -> io::Result<()> {
+        for stretch in self.erased(file, progress)? {
+            progress.step()?;
+            for offset in self.ends(stretch) {
+                if let Err(error) = file.write_all_at(&UNUSED_MARK, offset) {
+                    tracing::warn!(%error, offset, "a segment of the flash cannot be marked");
+                }
+            }
+        }
+        progress.step()?;
+        if let Err(error) = file.sync_data() {
+            tracing::warn!(%error, "not all segments of the flash could be marked");
+        }
+        Ok(())
+    }
+}
