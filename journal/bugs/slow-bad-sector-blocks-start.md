@@ -32,5 +32,5 @@ retries one sector still counts as hung.
 A whole page of 4 KiB was made to take 4 s to fail each read, in five places. Under either superblock or either guard it only delayed the start.
 
 **In the ledger it still cost the whole device, at every start.** The ledger is read by sectors before the host runs, and a page's eight failures together outlasted the 15 s that one step of opening may take. So the daemon
-started without flash, and after a power cut the disk waited. Now each of the first 16 bad sectors has a deadline of its own. Such a start waits for 54 failures, which took under four minutes, and its guests wait too. The test is
+started without flash, and after a power cut the disk waited. Now each of the first 16 bad sectors has a deadline of its own. Such a start then [waited for 54 failures](slow-bad-page-in-ledger-delays-start.md). The test is
 `a_bad_page_whose_sectors_are_each_slow_to_fail_does_not_pass_for_a_hang` in `crates/runtime/src/flash/ledger.rs`.

@@ -60,6 +60,7 @@ pub struct Runtime {
     settings: Settings,
     config: HostConfig,
     ledger: HostLedger,
+    bad_ledger_sectors: Vec<u64>,
     inboxes: Vec<Inbox>,
     bulk_inbox: Option<Inbox>,
     drive: Drive,
@@ -109,6 +110,7 @@ impl Runtime {
                 &ledger.bytes,
                 ledger.bad_sectors.len(),
             ),
+            bad_ledger_sectors: ledger.bad_sectors,
             config: HostConfig { identity, geometry, flash_failure, tuning: settings.tuning },
             inboxes,
             bulk_inbox,
@@ -210,7 +212,17 @@ impl Runtime {
         }
 
         let (bulk, backlogs) = (bulk.into(), Backlogs::new(count));
-        let common = &Common { settings, config, drive, directory, services, bulk, backlogs };
+        let bad_ledger_sectors = self.bad_ledger_sectors;
+        let common = &Common {
+            settings,
+            config,
+            drive,
+            bad_ledger_sectors,
+            directory,
+            services,
+            bulk,
+            backlogs,
+        };
         let mut shards = Shard::split(count).into_iter().zip(inboxes).zip(endpoints);
         let ((first, inbox), endpoint) = shards.next().expect("there is a shard");
         std::thread::scope(|scope| {
@@ -254,6 +266,8 @@ struct Common {
     settings: Settings,
     config: HostConfig,
     drive: Drive,
+    /// The host reads its ledger again, and need not wait for these to fail again.
+    bad_ledger_sectors: Vec<u64>,
     directory: SocketDirectory,
     services: Services,
     bulk: Arc<BulkQueue>,
@@ -300,7 +314,8 @@ impl Common {
         let wiring = Wiring {
             relief: self.backlogs.relief_for(index),
             alarm: Alarm::new(poll.registry(), WAKE)?,
-            flash: Flash::new(device, self.settings.flash.latency),
+            flash: Flash::new(device, self.settings.flash.latency)
+                .with_bad_sectors(&self.bad_ledger_sectors),
             peers: Peers::new(endpoint, (tokens()?, FIRST_PEER), &bell),
             guests: Guests::new(frontends),
             control: ControlChannel::new(index, messages, self.services.clone()),

@@ -2,6 +2,8 @@
 //! bad sector costs no more than it does the host's own reading.
 
 use std::io;
+use std::panic::resume_unwind;
+use std::thread::Builder;
 
 use bytes::Bytes;
 use tandem_log::Geometry;
@@ -10,6 +12,7 @@ use super::SEGMENTS_OFFSET;
 use super::deadline::Progress;
 
 const READ_BYTES: u64 = 64 << 10;
+const PAGE_BYTES: u64 = 4096;
 const MAX_PASSES: usize = 3;
 /// This many sectors may each be slow to fail, which is two of a drive's own pages. The rest share
 /// a deadline, or a device that has died would keep its host's guests waiting for hours.
@@ -29,7 +32,7 @@ impl LedgerImage {
     pub fn read(
         geometry: Geometry,
         progress: &Progress,
-        read: impl Fn(u64, u64) -> io::Result<Bytes>,
+        read: impl Fn(u64, u64) -> io::Result<Bytes> + Sync,
     ) -> io::Result<Self> {
         let mut bad_before = Vec::new();
         for _ in 0..MAX_PASSES {
@@ -46,7 +49,7 @@ impl LedgerImage {
     fn read_once(
         geometry: Geometry,
         progress: &Progress,
-        read: impl Fn(u64, u64) -> io::Result<Bytes>,
+        read: impl Fn(u64, u64) -> io::Result<Bytes> + Sync,
     ) -> io::Result<Self> {
         let (mut image, sector_bytes) = (Self::default(), geometry.sector_bytes);
         for start in geometry.ledger().step_by(READ_BYTES as usize).map(|it| SEGMENTS_OFFSET + it) {
@@ -56,25 +59,46 @@ impl LedgerImage {
                 continue;
             }
             progress.step()?;
-            for offset in (start..start + READ_BYTES).step_by(sector_bytes as usize) {
-                if image.bad_sectors.len() <= SLOW_BAD_SECTORS {
-                    progress.step()?;
-                }
-                let sector = read(offset, sector_bytes).unwrap_or_else(|_| {
-                    image.bad_sectors.push(offset);
-                    vec![0; sector_bytes as usize].into()
-                });
-                image.bytes.extend_from_slice(&sector);
+            for page in (start..start + READ_BYTES).step_by(PAGE_BYTES as usize) {
+                image.read_page(page, sector_bytes, progress, &read)?;
             }
         }
         Ok(image)
+    }
+
+    /// The sectors of a page tend to fail together, so they are all asked for at once. A drive may
+    /// still take them in turn and in any order, so each answer starts the deadline anew.
+    fn read_page(
+        &mut self,
+        page: u64,
+        sector_bytes: u64,
+        progress: &Progress,
+        read: &(impl Fn(u64, u64) -> io::Result<Bytes> + Sync),
+    ) -> io::Result<()> {
+        let may_be_slow = self.bad_sectors.len() < SLOW_BAD_SECTORS;
+        let read_sector = |offset| {
+            let sector = read(offset, sector_bytes);
+            may_be_slow.then(|| progress.step()).transpose().map(|_| (offset, sector))
+        };
+        std::thread::scope(|scope| {
+            let start = |offset| Builder::new().spawn_scoped(scope, move || read_sector(offset));
+            let offsets = (page..page + PAGE_BYTES).step_by(sector_bytes as usize);
+            for reader in offsets.map(start).collect::<io::Result<Vec<_>>>()? {
+                let (offset, sector) =
+                    reader.join().unwrap_or_else(|panic| resume_unwind(panic))?;
+                self.bad_sectors.extend(sector.is_err().then_some(offset));
+                self.bytes.extend(sector.unwrap_or_else(|_| vec![0; sector_bytes as usize].into()));
+            }
+            Ok(())
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
     use std::ops::Range;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::sync::{Condvar, Mutex};
     use std::time::Duration;
 
     use super::*;
@@ -84,7 +108,7 @@ mod tests {
         Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 8 };
 
     /// Reads a ledger that is all ones, on a device that fails the reads that `fails` picks.
-    fn read(fails: impl Fn(Range<u64>) -> bool) -> LedgerImage {
+    fn read(fails: impl Fn(Range<u64>) -> bool + Sync) -> LedgerImage {
         let start = SEGMENTS_OFFSET + GEOMETRY.ledger().start;
         let device = |offset, len| match fails(offset - start..offset - start + len) {
             true => Err(io::Error::from_raw_os_error(libc::EIO)),
@@ -103,10 +127,12 @@ mod tests {
     #[test]
     fn a_bad_page_whose_sectors_are_each_slow_to_fail_does_not_pass_for_a_hang() {
         let start = SEGMENTS_OFFSET + GEOMETRY.ledger().start;
+        let one_at_a_time = Mutex::new(());
         let device = move |offset, len| {
             if offset >= start + 4096 {
                 return Ok(vec![1; len as usize].into());
             }
+            let _turn = one_at_a_time.lock();
             std::thread::sleep(Duration::from_millis(400));
             Err(io::Error::from_raw_os_error(libc::EIO))
         };
@@ -115,9 +141,27 @@ mod tests {
     }
 
     #[test]
+    fn the_sectors_of_a_bad_page_are_waited_for_together() {
+        let (asked, another) = (Mutex::new(0usize), Condvar::new());
+        let image = read(|bytes| {
+            if bytes.end <= 4096 {
+                let mut asked = asked.lock().unwrap();
+                *asked += 1;
+                another.notify_all();
+                let all = asked.next_multiple_of(8);
+                let wait =
+                    another.wait_timeout_while(asked, Duration::from_secs(60), |it| *it < all);
+                assert!(!wait.unwrap().1.timed_out(), "a sector was asked for by itself");
+            }
+            bytes.start < 4096
+        });
+        assert_eq!(image.bad_sectors.len(), 8);
+    }
+
+    #[test]
     fn a_passing_failure_costs_nothing() {
-        let reads = Cell::new(0);
-        let image = read(|_| reads.replace(reads.get() + 1) < 50);
+        let reads = AtomicUsize::new(0);
+        let image = read(|_| reads.fetch_add(1, SeqCst) < 50);
         assert!(image.bad_sectors.is_empty() && image.bytes.first() == Some(&1));
     }
 

@@ -11,7 +11,8 @@ mod superblock;
 pub mod tests;
 mod watch;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -79,6 +80,8 @@ pub struct Flash {
     /// Done by the device, and waiting out the injected latency. The earliest due is first.
     finished: VecDeque<Completion>,
     failures: u64,
+    /// The offsets of sectors that have failed again and again, and have not been written since.
+    known_bad: BTreeSet<u64>,
 }
 
 impl Flash {
@@ -88,7 +91,14 @@ impl Flash {
             [GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, GUEST_WINDOW_BYTES, BACKGROUND_WINDOW_BYTES]
                 .map(Queue::new);
         let (started, finished) = Default::default();
-        Self { device, latency, queues, submitted: true, started, finished, failures: 0 }
+        let known_bad = BTreeSet::new();
+        Self { device, latency, queues, submitted: true, started, finished, failures: 0, known_bad }
+    }
+
+    /// Fails the reads of these sectors without asking the device, which may take seconds over each.
+    /// A sector gets another chance when it is written.
+    pub fn with_bad_sectors(self, offsets: &[u64]) -> Self {
+        Self { known_bad: offsets.iter().copied().collect(), ..self }
     }
 
     /// Takes an operation, without starting it.
@@ -172,7 +182,16 @@ impl Flash {
             started_bytes += len.max(OPERATION_BYTES);
             queue.in_flight_bytes += len.max(OPERATION_BYTES);
             self.started.push(op);
-            self.device.start(Ticket { op, class, len, due: clock::now() + self.latency }, request);
+            let ticket = Ticket { op, class, len, due: clock::now() + self.latency };
+            let extent = request.extent();
+            if !matches!(request, FlashOp::Read { .. }) {
+                self.known_bad.extract_if(extent, |_| true).for_each(drop);
+            } else if self.known_bad.range(extent).next().is_some() {
+                queue.in_flight_bytes -= len.max(OPERATION_BYTES);
+                self.finished.push_back((ticket, Err(io::Error::other("the sector is bad"))));
+                continue;
+            }
+            self.device.start(ticket, request);
         }
         started_bytes > 0
     }

@@ -473,6 +473,24 @@ fn every_device_writes_a_list_of_buffers_whether_or_not_they_are_aligned() {
 }
 
 #[test]
+fn a_sector_that_is_known_to_be_bad_is_not_asked_for_until_it_has_been_written() {
+    for rig in Rig::each(Duration::ZERO) {
+        let mut rig = Rig { flash: rig.flash.with_bad_sectors(&[SEGMENTS_OFFSET + 1024]), ..rig };
+        let readable = |rig: &mut Rig| {
+            let reads = [(512, 512), (1024, 512), (1536, 512), (0, 4096)];
+            let reads = reads.map(|(offset, len)| FlashOp::Read { offset, len });
+            Vec::from_iter(rig.run(Urgency::Background, reads.into()).iter().map(Result::is_ok))
+        };
+        for _ in 0..100 {
+            assert_eq!(readable(&mut rig), [true, false, true, false]);
+        }
+        let write = FlashOp::Write { offset: 1024, data: vec![1; 512].into() };
+        assert!(rig.run(Urgency::Guest, vec![write])[0].is_ok());
+        assert_eq!(readable(&mut rig), [true; 4]);
+    }
+}
+
+#[test]
 fn a_read_past_the_end_of_a_truncated_file_fails() {
     for mut rig in Rig::each(Duration::ZERO) {
         rig.scratch.overwrite(SEGMENTS_OFFSET, &[0; 4096]);

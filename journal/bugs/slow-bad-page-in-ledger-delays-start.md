@@ -1,0 +1,27 @@
+# A bad page in the ledger delayed its host's start by minutes
+
+## How it showed
+
+One page of 4 KiB in a ledger took 4 s to fail each read. Its host's start, and its guests, waited for over three minutes.
+
+## Cause
+
+The start waited for 54 failures, one after another. The daemon reads the ledger in two passes as it opens the flash, and each met one failure for a large read and eight for the sectors. The host then made two passes of its own,
+and tried each read twice.
+
+## Fix
+
+The daemon asks for the eight sectors of a page at once. The sectors that have failed in both of its passes are then failed at once for the host, until they are written. That leaves four waits.
+
+The host does not simply ask for all sectors at once too. A drive may take them in turn, and eight failures of 4 s would outlast a read's deadline and cost the device. In the daemon's own reading each answer starts the deadline anew.
+
+## Test
+
+`the_sectors_of_a_bad_page_are_waited_for_together` in `crates/runtime/src/flash/ledger.rs`, and `a_sector_that_is_known_to_be_bad_is_not_asked_for_until_it_has_been_written` in `crates/runtime/src/flash/tests.rs`.
+In the test that a slow page does not pass for a hang, the device now takes its reads in turn, so that they still outlast the deadline together.
+
+On real processes, the first read after such a start was answered within 19 s.
+
+## Cost
+
+A drive that takes failing reads in turn still makes the start wait for 18 of them. A sector that fails in both of the daemon's passes, and would have been read a moment later, now counts as bad.
