@@ -16,10 +16,14 @@ The same.
 
 The same.
 
-With the fix the original case passed on QEMU 7.2, and in most runs on 10.0. Of about thirty runs of it and of variants on 10.0, on a machine with several times more work than cores, four stalled. One was caught in the act.
-Every request in both rings was complete, and the disk's interrupt was pending at a virtual CPU whose APIC still had an earlier timer interrupt in service. So the guest's write of the end of that interrupt
-had been lost, which no back end has a part in. The guests are emulated, and a race between the emulator and the change of the map is the likely cause. The other three were not examined, but in one of them
-the shell stopped while QEMU was waiting for no reply. A few runs with QEMU's own virtio-blk did not show such a stall.
+With the fix the original case passed on QEMU 7.2, and in three runs of four on 10.0. Of about thirty runs of it and of variants on 10.0, on a machine with several times more work than cores, five stalled.
+The guests are emulated, and what was seen points to a race between the emulator and the change of the map:
+
+- In one, QEMU aborted in `iotlb_to_section`, where the emulator looks a device up by a stale index into the map.
+- In another, every request in both rings was complete, and interrupts were pending at a virtual CPU whose APIC still had a timer interrupt in service. So the guest's write of the end of that interrupt had been lost.
+- Of four runs with QEMU's own virtio-blk on a plain file, and no disk of Tandem's, one hung its disk too.
+
+The other three stalls were not examined. It has not been run under KVM.
 
 ## Cost
 
