@@ -13,6 +13,8 @@ A round that fails once has found a bug, even if it then passes.
 | 26ff7780 | 513003000 | 35 | 38 | 0 | 16,949,315 | 939 | 1,007 | 55 | none |
 | b78756fa | 513004000 | 16 | 16 | 0 | 6,704,268 | 507 | 502 | 44 | none |
 | 7dcb682d | 513005000 | 35 | 35 | 0 | 14,789,486 | 886 | 719 | 55 | none |
+| 5d42cd5f | 514013000 | 5 | 6 | 2 | 1,803,023 | 100 | 25 | 36 | S1, V5 |
+| b2df9d66 | 514014000 | 6 | 8 | 2 | 1,237,435 | 226 | 8 | 18 | A6, A9, B5, D2 |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -51,3 +53,20 @@ write set of its new epoch. It had no guest, and destaged everything. When the a
 two lost members of a write set with two copies, and asked for `--accept-loss`. [The promises](../docs/promises.md) admit this for a device that dies just as it joins a write set. The simulator
 excuses it only if the swap that lists the host was already on its way. An owner that is still running knows where its acknowledged writes end, and could say so when it seals. That has not been tried.
 The same number passes at 03e211f3, which shows nothing, because a seed means the same run only for the same code.
+
+## What the ten new scenarios broke
+
+The whole run at 7dcb682d was of the audit as it had been at eb67427. It then gained ten scenarios, which [its README](../lab/audit/README.md#what-a-pass-proves) lists with the build on which each was seen to fail.
+The runs at 5d42cd5f and b2df9d66 were of those ten only, on debug builds. While they were being written, each also had some rounds at 7dcb682d, which the table leaves out.
+
+| scenario | at 7dcb682d | later |
+| --- | --- | --- |
+| `ceph` | D5: [a command crashed as it gave up](bugs/command-crashes-leaving-ceph.md). This bug was new. | Passed three rounds with its fix. |
+| `hostile` | D5, V2, S1, V5: a ring's address aborted the relay, and a file that hung stopped the neighbours. Both were known. | At 5d42cd5f a lingering socket, also known, kept new guests from starting. Passed three rounds at b2df9d66. |
+| `full-volume` | A9, B5, D2: the neighbours' writes stopped. This was known. | The same at b2df9d66. |
+| `slow-volume` | A6, B5: a neighbour's drain took 27 s, and not 0.2 s. This was known. | The same at b2df9d66. |
+| the other six | Passed. | Passed. |
+
+The first form of `slow-volume` only waited 90 s for the neighbour's drain, and passed at eb67427, where that took up to 77 s. It now allows ten times what the same drain took before, and 15 s.
+The first forms of `adopted-tail` and `failed-syncs` missed their planted bugs too, and were sharpened until they caught them. Six episodes have not been seen to fail on any build, though others of their scenarios have:
+`random_messages`, `scribbled_rings`, `volume_unwritable`, `volume_unreadable`, `flash_has_bad_sectors` and `owner_without_array`.
