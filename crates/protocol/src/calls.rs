@@ -2,17 +2,22 @@
 //!
 //! Only so much data may be on its way for them. A deep queue of reads would otherwise fill a slow
 //! link until every reply came too late, and would hold up the acknowledgements behind it.
+//! Several hosts' windows together can still be more than a link carries within a call's time limit,
+//! so that limit stretches with the time that replies take. See [`Patience`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use futures_util::future::{Either, select};
 use tandem_log::{DiskId, HostId, Span};
 
-use crate::limits::{CALL_WINDOW_BYTES, OUTLINE_BYTES, SMALLEST_READ_BYTES};
+use crate::limits::{CALL_WINDOW_BYTES, LONGEST_PATIENCE, OUTLINE_BYTES, SMALLEST_READ_BYTES};
 use crate::message::{Body, Health, HolderRequest, Reply, Request, SourceRequest};
 use crate::node::Node;
-use crate::task::{OnDrop, Room, Window, unless};
+use crate::patience::Patience;
+use crate::task::{OnDrop, Room, Window};
 use crate::{Identity, MAX_SHARDS, Time, Urgency};
 
 /// A reply, and exactly who gave it.
@@ -26,6 +31,7 @@ pub struct Answer {
 pub struct Calls {
     waiting: BTreeMap<u64, Call>,
     windows: BTreeMap<(HostId, Traffic), Window>,
+    patience: BTreeMap<(HostId, Traffic), Patience>,
     /// The calls from peers that this host is working on.
     serving: BTreeSet<(HostId, u64)>,
 }
@@ -33,9 +39,18 @@ pub struct Calls {
 struct Call {
     callee: HostId,
     answer: oneshot::Sender<Answer>,
-    /// Once it has been sent: its room in a window, and when its reply counts as lost. The reply
-    /// fills the link whether or not the caller still wants it, so the room is kept until then.
-    room: Option<(Room, Time)>,
+    /// If it moves data: as what traffic, and when its first try was sent. It is remembered long
+    /// after its caller has gone, so that a late reply shows how slow the link is.
+    first_sent: Option<(Traffic, Time)>,
+    room: Option<Booking>,
+}
+
+/// A call's room in a window. The reply fills the link whether or not the caller still wants it, so
+/// the room is kept until that counts as lost.
+struct Booking {
+    _room: Room,
+    sent: Time,
+    time_limit: Duration,
 }
 
 /// Each kind has its own window at a peer, so that none waits for a slower one.
@@ -46,6 +61,8 @@ enum Traffic {
     ForwardedReads,
     /// Reads of checkpoints. They wait for the array too, and no guest may wait behind them.
     Checkpoints,
+    /// Orders to copy. They take as long as the callee's own calls do.
+    Copies,
 }
 
 /// How many bytes of data a request carries or asks for, and as what traffic, if there are any.
@@ -74,7 +91,7 @@ fn load(request: &Request, urgency: Urgency) -> Option<(Traffic, u64)> {
         Request::Holder(_, HolderRequest::Seal(_))
         | Request::Source(_, SourceRequest::Follow { .. } | SourceRequest::LookUp(..)) => None,
         // The records travel in the callee's own window, as `Lend`.
-        Request::Holder(_, HolderRequest::Copy { .. }) => None,
+        Request::Holder(_, HolderRequest::Copy { .. }) => Some((Traffic::Copies, 0)),
         Request::Record => None,
     }
 }
@@ -84,10 +101,14 @@ impl Calls {
         self.windows.entry((to, traffic)).or_insert_with(|| Window::new(CALL_WINDOW_BYTES)).clone()
     }
 
-    pub fn answer(&mut self, call: u64, answer: Answer) {
+    pub fn answer(&mut self, call: u64, answer: Answer, now: Time) {
         if self.waiting.get(&call).is_some_and(|call| call.callee == answer.from.host)
             && let Some(call) = self.waiting.remove(&call)
         {
+            if let Some((traffic, sent)) = call.first_sent {
+                let patience = self.patience.entry((call.callee, traffic)).or_default();
+                patience.answered_after(now - sent, now);
+            }
             let _ = call.answer.send(answer);
         }
     }
@@ -98,26 +119,53 @@ impl Calls {
 
     /// Frees the room of calls whose callers have gone, and whose replies are lost.
     pub fn expire(&mut self, now: Time) {
-        self.waiting.retain(|_, call| !call.answer.is_canceled() || call.is_on_its_way(now));
+        self.waiting.retain(|_, call| {
+            !call.answer.is_canceled() || call.outlives_caller(&self.patience, now)
+        });
     }
 
     /// The caller waits no longer.
     fn abandon(&mut self, call: u64, now: Time) {
-        if !self.waiting.get(&call).is_some_and(|call| call.is_on_its_way(now)) {
+        if !self.waiting.get_mut(&call).is_some_and(|it| it.outlives_caller(&self.patience, now)) {
             self.waiting.remove(&call);
         }
+    }
+
+    /// How much longer the reply to a call that moves data may just be queued, if at all.
+    fn time_left(&self, call: u64, now: Time) -> Option<Duration> {
+        self.waiting.get(&call)?.time_left(&self.patience, now)
     }
 }
 
 impl Call {
-    fn is_on_its_way(&self, now: Time) -> bool {
-        self.room.as_ref().is_some_and(|(_, lost_at)| now < *lost_at)
+    fn time_left(
+        &self,
+        patience: &BTreeMap<(HostId, Traffic), Patience>,
+        now: Time,
+    ) -> Option<Duration> {
+        let ((traffic, _), booking) = self.first_sent.zip(self.room.as_ref())?;
+        let patience = patience.get(&(self.callee, traffic)).copied().unwrap_or_default();
+        Some(booking.sent + patience.limit(booking.time_limit, now) - now)
+            .filter(|left| !left.is_zero())
+    }
+
+    /// Frees the room if the reply counts as lost. Returns whether a late one is still looked for.
+    fn outlives_caller(
+        &mut self,
+        patience: &BTreeMap<(HostId, Traffic), Patience>,
+        now: Time,
+    ) -> bool {
+        if self.time_left(patience, now).is_none() {
+            self.room = None;
+        }
+        self.room.is_some() || self.first_sent.is_some_and(|(_, at)| now < at + LONGEST_PATIENCE)
     }
 }
 
 impl Node {
     /// Asks a peer, once. Gives up when the peer is found to be down, or `time_limit` after the
-    /// request was sent. Waiting for room in the window does not count towards that.
+    /// request was sent. Waiting for room in the window does not count towards that. A request that
+    /// moves data gets longer, while others of its kind are slow.
     pub async fn call(
         &self,
         to: HostId,
@@ -152,17 +200,31 @@ impl Node {
         request: Request,
     ) -> Option<Answer> {
         let (answer, mut receiver) = oneshot::channel();
-        self.calls.borrow_mut().waiting.insert(call, Call { callee: to, answer, room: None });
+        let last_try = self.calls.borrow_mut().waiting.remove(&call).filter(|it| it.callee == to);
+        let first_sent = last_try.and_then(|it| it.first_sent);
+        let waiting = Call { callee: to, answer, first_sent, room: None };
+        self.calls.borrow_mut().waiting.insert(call, waiting);
         let _abandon = OnDrop(|| self.calls.borrow_mut().abandon(call, self.now()));
 
         if let Some((traffic, bytes)) = load(&request, urgency) {
             let window = self.calls.borrow_mut().window(to, traffic);
-            let room = unless(&mut receiver, window.take(bytes)).await?;
-            self.calls.borrow_mut().waiting.get_mut(&call)?.room =
-                Some((room, self.now() + time_limit));
+            let _room = match select(&mut receiver, pin!(window.take(bytes))).await {
+                Either::Left((to_last_try, _)) => return to_last_try.ok(),
+                Either::Right((room, _)) => room,
+            };
+            let (mut calls, sent) = (self.calls.borrow_mut(), self.now());
+            let waiting = calls.waiting.get_mut(&call)?;
+            waiting.first_sent.get_or_insert((traffic, sent));
+            waiting.room = Some(Booking { _room, sent, time_limit });
         }
         self.send(to, urgency.into(), Body::Request { call, urgency, disk, request });
-        self.clock.within(time_limit, receiver).await?.ok()
+        let mut time_left = time_limit;
+        loop {
+            if let Some(answer) = self.clock.within(time_left, &mut receiver).await {
+                return answer.ok();
+            }
+            time_left = self.calls.borrow().time_left(call, self.now())?;
+        }
     }
 }
 

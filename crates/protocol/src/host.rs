@@ -256,7 +256,7 @@ fn receive(node: &Rc<Node>, from: Identity, body: Body) {
         }
         Body::Reply { call, reply, health } => {
             node.answered_by(from, health);
-            node.calls.borrow_mut().answer(call, Answer { from, health, reply });
+            node.calls.borrow_mut().answer(call, Answer { from, health, reply }, node.now());
         }
     }
 }

@@ -37,6 +37,7 @@ mod node;
 mod outbox;
 mod owner;
 mod pace;
+mod patience;
 mod read;
 pub mod recovery;
 mod replica_map;

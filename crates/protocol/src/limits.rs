@@ -267,6 +267,8 @@ pub const COPY_SLICE: Duration = Duration::from_millis(200);
 pub const LEND_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the owner waits for the report.
 pub const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+/// On a slow link, the limits of all requests that move data stretch as far as this.
+pub const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
 
 const _: () = assert!(
     ms(CLAIM_TIMEOUT) > ms(LEDGER_WRITE_TIMEOUT),

@@ -21,6 +21,7 @@ const LAYERS: [&[&str]; 4] = [
         "message",
         "outbox",
         "pace",
+        "patience",
         "read",
         "replica_map",
         "routing",
