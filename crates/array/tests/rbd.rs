@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use common::{Array, Hold, Host, block_on, is_broken, token, write};
 use tandem_array::{AdminError, ArrayAdmin, ClientOptions};
@@ -326,6 +327,43 @@ fn the_journal_is_not_in_the_image_and_a_full_pool_says_so_and_takes_trims() {
     let trim = ArrayOp::Zero { offset: 0, len: DISK_BYTES, unmap: true, durable: true };
     host.run(token(1, 1), trim).unwrap();
     assert_eq!(image.allocated_bytes(), 0);
+}
+
+#[test]
+fn a_journaled_image_takes_writes_again_once_its_full_pool_has_room() {
+    let ceph = Ceph::start().unwrap();
+    let features = "--image-feature exclusive-lock,journaling";
+    ceph.run(&format!("rbd create vm --size {DISK_BYTES}B {features}")).unwrap();
+    let (mut host, first) = (host_on(&add(&ceph.uri("vm")).unwrap()), token(1, 0));
+    host.fence(first);
+    host.run(first, write(0, 1, 512)).unwrap();
+
+    for ratio in ["nearfull", "backfillfull", "full"] {
+        ceph.run(&format!("ceph osd set-{ratio}-ratio 0.0001")).unwrap();
+    }
+    let grow = |host: &mut Host, token| host.run(token, write(DISK_BYTES / 2, 2, 512));
+    wait_until("the pool to be full", || grow(&mut host, first) == Err(ArrayError::NoSpace))
+        .unwrap();
+    // While it is full, the client is kept, even once it is old enough to be suspected.
+    thread::sleep(Duration::from_secs(11));
+    assert_eq!(grow(&mut host, first), Err(ArrayError::NoSpace));
+    assert!(*host.read(first, 0, 512) == [1; 512]);
+
+    for (ratio, value) in [("full", 0.99), ("backfillfull", 0.98), ("nearfull", 0.97)] {
+        ceph.run(&format!("ceph osd set-{ratio}-ratio {value}")).unwrap();
+    }
+    let mut connection = 0;
+    let works = || {
+        let result = grow(&mut host, token(1, connection));
+        if is_broken(&result) {
+            host.release(token(1, connection));
+            connection += 1;
+            host.fence(token(1, connection));
+        }
+        result.is_ok()
+    };
+    wait_until("a write to succeed", works).unwrap();
+    assert!(*host.read(token(1, connection), DISK_BYTES / 2, 512) == [2; 512]);
 }
 
 fn image_bytes(volume: &Volume) -> u64 {

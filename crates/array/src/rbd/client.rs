@@ -182,6 +182,17 @@ impl Client {
         Ok(until.and_then(|until| until.split('-').next()?.parse().ok()))
     }
 
+    /// Whether the monitors say that the pool is full, or at its quota.
+    pub(super) fn is_pool_full(&self) -> Result<bool, Fault> {
+        let json = r#"{"prefix": "osd pool ls", "detail": "detail"}"#;
+        let list = self.ask_monitors("list the pools", json)?;
+        // SAFETY: the handle is live.
+        let start = format!("pool {} ", unsafe { (self.api.rados_ioctx_get_id)(self.pool) });
+        let pool = list.lines().find(|line| line.starts_with(&start));
+        let flags = pool.and_then(|line| line.split_once(" flags ")?.1.split(' ').next());
+        Ok(flags.is_some_and(|flags| flags.split(',').any(|flag| flag == "full")))
+    }
+
     /// Runs a command, and returns its output.
     pub(super) fn ask_monitors(&self, what: &'static str, json: &str) -> Result<String, Fault> {
         let (json, mut output, mut len) = (c_string(json), null_mut(), 0);
@@ -326,6 +337,16 @@ impl Image {
             (self.client.api.rbd_get_size)(self.handle, &mut size)
         })?;
         Ok(size)
+    }
+
+    /// Whether librbd keeps a journal of it, as for rbd-mirror.
+    pub(super) fn is_journaled(&self) -> Result<bool, Fault> {
+        let mut features = 0;
+        // SAFETY: the handle is live.
+        Fault::check("read the image's features", unsafe {
+            (self.client.api.rbd_get_features)(self.handle, &mut features)
+        })?;
+        Ok(features & library::FEATURE_JOURNALING != 0)
     }
 
     /// Fails if it is smaller than its disk. librbd cuts a request short at the image's end, and reports success.

@@ -53,6 +53,10 @@ impl Fault {
         matches!(self, Self::Failed(_, it) if *it == errno)
     }
 
+    pub(super) fn is_no_space(&self) -> bool {
+        self.is(Errno::NOSPC) || self.is(Errno::DQUOT)
+    }
+
     pub(super) fn is_denial(&self) -> bool {
         self.is(Errno::ACCESS) || self.is(Errno::PERM)
     }
@@ -62,7 +66,7 @@ impl Fault {
         match self {
             Self::Fenced => ArrayError::Fenced,
             Self::TokenUsed => ArrayError::TokenUsed,
-            Self::Failed(_, Errno::NOSPC | Errno::DQUOT) => ArrayError::NoSpace,
+            _ if self.is_no_space() => ArrayError::NoSpace,
             Self::WrongImage { expected, found } => {
                 ArrayError::WrongVolume { expected: expected.clone(), found: found.clone() }
             }

@@ -7,6 +7,7 @@ use crate::dynamic::library;
 
 pub(super) const COMPARE_EQUAL: u8 = 1;
 pub(super) const CREATE_EXCLUSIVE: c_int = 1;
+pub(super) const FEATURE_JOURNALING: u64 = 1 << 6;
 pub(super) const LOCK_EXCLUSIVE: c_int = 0;
 pub(super) const THICK_PROVISION: c_int = 1;
 
@@ -85,6 +86,7 @@ library! {
     rbd_close(Handle) -> c_int;
     rbd_get_id(Handle, *mut c_char, usize) -> c_int;
     rbd_get_data_pool_id(Handle) -> i64;
+    rbd_get_features(Handle, *mut u64) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
     rbd_config_image_list(Handle, *mut Setting, *mut c_int) -> c_int;
     rbd_config_image_list_cleanup(*mut Setting, c_int);
@@ -112,6 +114,7 @@ mod tests {
         let numbers = [
             ("LIBRADOS_CMPXATTR_OP_EQ", COMPARE_EQUAL as usize),
             ("LIBRADOS_CREATE_EXCLUSIVE", CREATE_EXCLUSIVE as usize),
+            ("RBD_FEATURE_JOURNALING", FEATURE_JOURNALING as usize),
             ("RBD_LOCK_MODE_EXCLUSIVE", LOCK_EXCLUSIVE as usize),
             ("RBD_WRITE_ZEROES_FLAG_THICK_PROVISION", THICK_PROVISION as usize),
             ("sizeof(rbd_config_option_t)", size_of::<Setting>()),

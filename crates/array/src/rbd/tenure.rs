@@ -27,6 +27,8 @@ use crate::backend::KeepAlive;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A host that wakes from a longer pause looks before it writes, in case its entry in the blocklist has gone.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
+/// While writes find no space, this is how often the client is suspected. It bounds the logins that follow.
+const SUSPECT_EVERY: Duration = Duration::from_secs(10);
 
 type Call = Box<dyn FnOnce(&Image) + Send>;
 
@@ -75,10 +77,10 @@ impl OpenImage {
     }
 
     /// Makes a call that may block, unless nobody waits for it any longer when its turn comes.
-    async fn call(
+    async fn call<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Image) -> Result<(), Fault> + Send + 'static,
-    ) -> Result<(), Fault> {
+        work: impl FnOnce(&Image) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Fault> {
         let (done, result) = tokio::sync::oneshot::channel();
         let call = move |image: &Image| {
             if !done.is_closed() {
@@ -107,6 +109,8 @@ pub(crate) struct Tenure {
     /// When the fence was last seen to be ours.
     confirmed_at: Cell<Instant>,
     looking: Mutex<()>,
+    /// When the client began, or was last suspected of keeping an old error.
+    suspected_at: Cell<Instant>,
 }
 
 impl Tenure {
@@ -137,6 +141,7 @@ impl Tenure {
             journal_offset,
             confirmed_at: Instant::now().into(),
             looking: Mutex::default(),
+            suspected_at: Instant::now().into(),
         })
     }
 
@@ -238,9 +243,36 @@ impl Tenure {
     async fn change(&self, write: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
         self.confirm_if_older(TRUSTED_FOR).await?;
         self.open.status.unsettled.fetch_add(1, SeqCst);
-        write.await?;
+        if let Err(fault) = write.await {
+            if fault.is_no_space() {
+                self.check_for_stale_refusal().await?;
+            }
+            return Err(fault);
+        }
         self.open.status.unsettled.fetch_sub(1, SeqCst);
         Ok(())
+    }
+
+    /// Once librbd has failed to append to an image's journal, it gives every later write that error.
+    /// So such a client fails here, and is replaced, when its pool has room again. Until then it
+    /// still reads, which a new client might not.
+    async fn check_for_stale_refusal(&self) -> Result<(), Fault> {
+        if self.suspected_at.get().elapsed() < SUSPECT_EVERY {
+            return Ok(());
+        }
+        self.suspected_at.set(Instant::now());
+        if !self.open.call(Image::is_journaled).await? {
+            return Ok(());
+        }
+        let (client, status) =
+            (self.open.connection.objects.client.clone(), self.open.status.clone());
+        let is_full = on_own_thread(move || (client.is_pool_full(), status).0).await;
+        match is_full {
+            Ok(true) => Ok(()),
+            Ok(false) | Err(_) => Err(Fault::Unusable(
+                "librbd's journal says that there is no space, so a new client will try".into(),
+            )),
+        }
     }
 
     async fn watch(&self) -> Result<Infallible, Fault> {
