@@ -286,3 +286,23 @@ fn a_sweep_that_a_brief_checkpoint_has_cut_short_moves_no_watermark() -> Verdict
     }
     Ok(())
 }
+
+/// The backup keeps far more in flight than the array gives in the 5 s after which a read is repeated.
+#[test]
+fn a_backup_from_a_slow_array_reads_each_sector_once_at_the_owner_and_elsewhere() -> Verdict {
+    for has_moved in [false, true] {
+        let mut layout = Layout::plain(4);
+        (layout.disks[0].spec.size_bytes, layout.speeds.array_ops_per_second) = (16 << 20, 10);
+        let mut world = scene_of(layout)?;
+        if has_moved {
+            world.require(Node(3), Command::PrepareMigration(DISK))?;
+            world.write(Node(3), DISK, 0..16)?;
+        }
+        let reads = world.start_backup(OWNER, DISK);
+        // Its 281 operations take 28 s.
+        world.run_for(secs(32))?;
+        let left = reads.iter().filter(|it| world.answer(**it).is_none_or(|it| it.0.is_err()));
+        assert_eq!((left.count(), reads.len()), (0, 47), "{has_moved}");
+    }
+    Ok(())
+}

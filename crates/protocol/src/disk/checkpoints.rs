@@ -20,7 +20,7 @@ use crate::write::cut;
 use crate::*;
 
 const SLICES_AT_ONCE: usize = 8;
-/// How long the owner has to answer a read. It may have to load the image's index first.
+/// A read that another host has not answered in this time is repeated, in case it was lost.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the checkpoint's id. If the claim ends meanwhile, it goes on with the same checkpoint.
@@ -116,16 +116,18 @@ impl Disk {
     async fn read_slice(&self, id: Generation, range: Range<Sector>) -> Result<Bytes, GuestError> {
         let (node, mut backoff) = (&self.node, Backoff::default());
         let owner = || self.entry().and_then(|entry| entry.owner);
+        // A repeat joins the read that is running, and must not start it again.
+        let call = node.new_call_number();
         loop {
             self.check_held(id, &range)?;
-            let asked = owner();
+            let (asked, began) = (owner(), node.now());
             let moved = self.changed.until(|| owner() != asked);
             let reply = match asked.map(|it| it.host).filter(|host| *host != node.me.host) {
                 None => unless(moved, self.read_checkpoint_here(id, range.clone())).await.flatten(),
                 Some(host) => {
                     let request = Request::Checkpoint(id, range.clone());
-                    let call =
-                        node.call(host, Urgency::Background, FORWARD_TIMEOUT, self.id, request);
+                    let (urgency, limit) = (Urgency::Background, FORWARD_TIMEOUT);
+                    let call = node.call_numbered(call, host, urgency, limit, self.id, request);
                     unless(moved, call).await.flatten().map(|answer| answer.reply)
                 }
             };
@@ -134,29 +136,28 @@ impl Disk {
                 Some(Reply::Damaged) => return Err(GuestError::Damaged),
                 _ => {
                     let is_over = || owner() != asked || self.check_held(id, &range).is_err();
-                    let pause = backoff.next(&mut node.rng.borrow_mut());
-                    either(self.changed.until(is_over), node.clock.sleep(pause)).await;
+                    // After a slow try there is no pause, in which its reply would be missed.
+                    let again = began + backoff.next(&mut node.rng.borrow_mut());
+                    either(self.changed.until(is_over), node.clock.sleep_until(again)).await;
                 }
             }
         }
     }
 
     /// Reads a slice of the image, once this host serves the disk and if it holds that checkpoint. Were
-    /// it to refuse during a takeover, every slice of a backup would ask again and again. It gives up
-    /// when the caller will have, so that repeated requests cannot pile up.
+    /// it to refuse during a takeover, every slice of a backup would ask again and again. The read itself
+    /// has no deadline: the array would go on with one that was cancelled, outside every window.
     pub async fn read_checkpoint_here(
         &self,
         id: Generation,
         range: Range<Sector>,
     ) -> Option<Reply> {
-        let read = async {
-            let is_held = || self.check_held(id, &range).is_ok();
-            self.changed.until(|| self.serving().is_some() || !is_held()).await;
-            let is_valid = is_held() && (1..=SLICE_SECTORS).contains(&range.sectors());
-            let owner = self.serving().filter(|_| is_valid)?;
-            unless(owner.ended(), owner.read_image(id, range.clone())).await
-        };
-        match self.node.clock.within(FORWARD_TIMEOUT, read).await?? {
+        let is_held = || self.check_held(id, &range).is_ok();
+        let is_decided = self.changed.until(|| self.serving().is_some() || !is_held());
+        self.node.clock.within(FORWARD_TIMEOUT, is_decided).await?;
+        let is_valid = is_held() && (1..=SLICE_SECTORS).contains(&range.sectors());
+        let owner = self.serving().filter(|_| is_valid)?;
+        match unless(owner.ended(), owner.read_image(id, range.clone())).await? {
             Ok(data) => Some(Reply::Bytes(data)),
             Err(GuestError::Damaged) => Some(Reply::Damaged),
             Err(GuestError::Moved | GuestError::Invalid) => None,
