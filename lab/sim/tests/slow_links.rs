@@ -93,3 +93,27 @@ fn drafts_that_come_too_late_neither_pile_up_nor_take_half_of_the_link() -> Verd
     assert!(world.now() - start < secs(95), "{:?}", world.now() - start);
     Ok(())
 }
+
+/// The simulated array is not behind the link, so the story gives it the link's delay by hand.
+#[test]
+fn cold_reads_do_not_take_the_queue_of_a_flooded_link_for_one_at_the_array() -> Verdict {
+    let (mut layout, cold) = (layout(2, 41, 37_000_000), DiskId(41));
+    layout.disks[40].spec.size_bytes = 32 << 20;
+    let mut world = World::new(layout, 1);
+    (1..=41).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
+    world.run_for(secs(1))?;
+    (0..16).try_for_each(|at| world.read(OWNER, cold, at * MIB..(at + 1) * MIB))?;
+
+    for disk in 1..=40 {
+        let guest = world.connect(OWNER, DiskId(disk)).expect("the disk is attached");
+        (0..4).for_each(|at| _ = world.ask(guest, Ask::Write(at * MIB..(at + 1) * MIB)));
+    }
+    world.speeds_mut().array = ms(36);
+    let guest = world.connect(OWNER, cold).expect("the disk is attached");
+    let reads = (16..32).map(|at| world.ask(guest, Ask::Read(at * MIB..(at + 1) * MIB)));
+    let reads: Vec<_> = reads.collect();
+    // One at a time, their 128 slices take over 4 s.
+    world.run_for(secs(2))?;
+    assert!(reads.iter().all(|read| world.answer(*read).is_some_and(|(it, _)| it.is_ok())));
+    Ok(())
+}

@@ -207,7 +207,7 @@ impl Owner {
         };
         // A failure can be quick, and says nothing of the array's queue.
         if result.is_ok() {
-            let rest = share.took(node.now(), node.now() - sent);
+            let rest = share.took(node.now(), node.now() - sent, node.shard.is_link_flooded());
             if let Some(permit) = permit.filter(|_| !rest.is_zero()) {
                 let clock = node.clock.clone();
                 node.spawn(Urgency::Guest, async move {

@@ -39,6 +39,13 @@ pub struct Unanswered {
     delay: Cell<Duration>,
 }
 
+impl Shard {
+    /// Whether its records or drafts are waiting in a long queue.
+    pub(crate) fn is_link_flooded(&self) -> bool {
+        self.unanswered.iter().any(|it| it.bytes.get() > 0 && it.delay.get() >= LONGEST_QUEUE)
+    }
+}
+
 /// One disk's part in the shard's window. Dropping it frees that part.
 pub struct SendWindow {
     shard: Rc<Shard>,

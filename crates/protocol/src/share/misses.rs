@@ -23,6 +23,9 @@ const SCHEDULING: Duration = Duration::from_micros(100);
 const FAIRNESS_STEP: f64 = 0.05;
 /// With three shards and 4 ms, this is over half of a host's share of the array.
 const LEAST_WINDOW: f64 = 0.5;
+/// While this host's writes flood its link, reads are slow however few they are. Their latency then says
+/// nothing of the array, and most of this window is on the link.
+const LEAST_WINDOW_IN_A_FLOOD: f64 = 4.0;
 /// The baseline is the lowest that the mean and the standard deviation of this many reads have added up
 /// to. So an array that is uneven by nature, as one with a cache of its own is, does not seem to queue.
 const READS_IN_A_BATCH: u32 = 32;
@@ -134,7 +137,7 @@ impl MissShare {
 
     /// Adjusts the window from a miss's time at the array. Call it while the permit is still held.
     /// Returns how much longer that must be.
-    pub fn took(&self, now: Time, latency: Duration) -> Duration {
+    pub fn took(&self, now: Time, latency: Duration, is_link_flooded: bool) -> Duration {
         self.baseline.add(now, latency);
         // The window stays at one until then, or the first batch would include its own queue.
         let Some(baseline) = self.baseline.get() else { return Duration::ZERO };
@@ -144,7 +147,8 @@ impl MissShare {
         let step = (speed - 1.0 + FAIRNESS_STEP / window) * window.min(1.0);
         // A window that is not being used has not been tested, and must not grow.
         if step < 0.0 || window < 1.0 || !queue.waiting.borrow().is_empty() {
-            self.window.set((window + step).clamp(LEAST_WINDOW, MAX_WINDOW));
+            let least = if is_link_flooded { LEAST_WINDOW_IN_A_FLOOD } else { LEAST_WINDOW };
+            self.window.set((window + step).clamp(least, MAX_WINDOW));
             queue.extra_window.set((self.window.get() - 1.0).max(0.0));
             queue.grant();
         }

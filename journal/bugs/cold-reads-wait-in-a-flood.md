@@ -1,0 +1,26 @@
+# Cold reads waited for half a minute while writes flooded the link
+
+## How it showed
+
+In `bench flood`, a guest that kept 32 MiB of cold reads in flight waited for up to 28 s, although the array was nearly idle.
+
+## Cause
+
+No read was stuck. A log of every miss showed that the shard's window for misses had closed to its least, which is one read at a time with a rest after each. The window shrinks whenever reads take 2% longer than
+at their best, because it takes that for a queue at the array. But the delay was on the host's own link, and did not fall with the window. In the worst 10 s of that log, records spent 109 ms on the links, reads took 18 ms
+against a baseline of 13, and the shard made 72 a second. Three guests' 96 MiB take 11 s at that rate, and longer where the baseline was learned on an idle link.
+
+## Fix
+
+While a shard's records or drafts spend 50 ms or more on the links, its window for misses is at least four (`share/misses.rs`). That is the same sign of a flood that closes the windows for writes.
+
+Adding the link's delay to the latency that the window aims at would have hidden a real queue at the array, and let scans [starve destage](../slow-links.md#cold-scans-starved-destage) again.
+A least window in proportion to the delay that reads show beyond their baseline gained too little, since a baseline that is learned in a flood includes most of it.
+
+## Test
+
+`cold_reads_do_not_take_the_queue_of_a_flooded_link_for_one_at_the_array` in `lab/sim/tests/slow_links.rs`.
+
+## Cost
+
+A shard whose link is flooded may keep four reads at a congested array, and not a half. A guest with 32 MiB in flight still waits for as long as its share of the link needs to carry that.
