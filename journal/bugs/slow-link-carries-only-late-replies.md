@@ -18,23 +18,23 @@ A shard remembers a call that moves data for a minute after its caller has gone,
 three times the slowest recent reply of that kind from that peer, if that is more than usual (`patience.rs`). Calls that are already waiting get the longer limit too. Orders to copy count as such a kind,
 since they last as long as the callee's own calls. Seals, the handover and leases keep their fixed limits, and no rule of safety depends on the others.
 
-A disk whose draft was confirmed too late sends no new one for eight times as long as that took, and at most for a minute.
+A late draft keeps its room by the same rule, from the time that its disk's confirmations have taken.
 
 | not chosen | why |
 | --- | --- |
 | A fixed 30 s on the bulk lane | It passed the script. But a lost reply, or a lender that is paused and that nobody pings, would cost 30 s on a healthy link too, and small reads share the defect. |
 | A probe behind the overdue request, whose answer shows that the reply is not queued | Small messages overtake large ones, so it would show nothing. |
-| The stretching limit for drafts too | It ended the drops. But every draft was still useless, so large writes crossed the link twice. |
+| No drafts for a while after one has come too late to be used | In the simulator the link then carried nothing twice. But in ten minutes of the real flood at 100 Mbit/s, the fast lane dropped 15 times. Probably the records that then go whole are sent again while they are queued, since their timers allow for at most 500 ns a byte. |
 
 ## Test
 
-`repair_ends_although…`, `reads_end_although…` and `drafts_that_come_too_late…` in `lab/sim/tests/slow_links.rs`. Without the fix, repair does not end in time, and the link falls 161 s and 82 s behind.
+`repair_ends_although…`, `reads_end_although…` and `drafts_that_are_late…` in `lab/sim/tests/slow_links.rs`. Without the fix, repair does not end in time, and the link falls 161 s and 62 s behind.
 
 On real processes, at 10 Mbit/s, the link carried 34 MiB in 30 s and repair gained 34 MiB.
 
 ## Cost
 
 Until the first late reply has come, each asker may add a window or two that are wasted. For 10 s and more after a slow reply, a read waits longer for that holder before it tries another, unless the holder is found to be down.
-After a pause of over a second, a disk's small writes may wait behind its large ones for eight times as long as the pause.
+A draft that takes over a second is still of no use, so large writes then cross the link twice.
 
 A read of clean data still gives a peer only 20 ms, and then goes to the array. On a slow link those replies are wasted, though never more than a window of them is on its way.

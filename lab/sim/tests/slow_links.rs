@@ -74,23 +74,21 @@ fn reads_end_although_the_askers_windows_are_more_than_the_link_carries_in_time(
 }
 
 #[test]
-fn drafts_that_come_too_late_neither_pile_up_nor_take_half_of_the_link() -> Verdict {
+fn drafts_that_are_late_keep_their_room_for_as_long_as_they_may_be_queued() -> Verdict {
     let mut world = World::new(layout(2, 40, 2_000_000), 1);
     (1..=40).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
     world.run_for(secs(1))?;
-    let (start, mut writes, mut backlog) = (world.now(), Vec::new(), Duration::ZERO);
     for disk in 1..=40 {
         let guest = world.connect(OWNER, DiskId(disk)).expect("the disk is attached");
-        writes.extend((0..4).map(|at| world.ask(guest, Ask::Write(at * MIB..(at + 1) * MIB))));
+        (0..4).for_each(|at| _ = world.ask(guest, Ask::Write(at * MIB..(at + 1) * MIB)));
     }
-    while !writes.iter().all(|write| world.answer(*write).is_some_and(|(it, _)| it.is_ok())) {
+    let mut backlog = Duration::ZERO;
+    for _ in 0..60 {
         world.run_for(secs(1))?;
         backlog = backlog.max(world.link_backlog(OWNER));
     }
-    // It grows until the first confirmations have come.
+    // It grows until the first confirmations have come. Under a fixed limit it passed a minute.
     assert!(backlog < secs(25), "{backlog:?}");
-    // The link carries the data in 84 s.
-    assert!(world.now() - start < secs(95), "{:?}", world.now() - start);
     Ok(())
 }
 

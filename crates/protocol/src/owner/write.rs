@@ -419,7 +419,6 @@ impl WritePath<'_> {
         let window_bytes = self.staging_window_bytes();
         let WriteState { admission, staging, replicas, draft_window, .. } = &mut *self.state;
         while staging.bytes() < window_bytes
-            && staging.is_of_use(self.node.now())
             && draft_window.has_room(staging.unconfirmed_bytes())
             && let Some((write, draft)) = admission.next_draft()
         {

@@ -17,14 +17,12 @@ use tandem_log::{Sector, Span};
 use super::admission::WriteKey;
 use super::replica_set::MemberSet;
 use crate::Time;
-use crate::limits::{DRAFT_KEPT_FOR, DRAFT_TRUSTED_FOR, LONGEST_PATIENCE};
+use crate::limits::{DRAFT_KEPT_FOR, DRAFT_TRUSTED_FOR};
 use crate::message::DraftId;
+use crate::patience::Patience;
 
 /// A draft is late when none has reached enough mirrors for this long, or for four round trips.
 const LEAST_PATIENCE: Duration = Duration::from_millis(5);
-/// A draft that arrives when it is no longer trusted has only made its data cross the link twice.
-/// The next is then sent after this many times as long as it took.
-const REST_AFTER_FUTILE: u32 = 8;
 
 #[derive(Default)]
 pub struct Staging {
@@ -34,8 +32,8 @@ pub struct Staging {
     /// id, size, missing confirmations and time. They keep their room in the windows, or a slow link
     /// would get ever more.
     overtaken: VecDeque<(DraftId, u64, usize, Time)>,
-    /// No draft is sent until then, because the last came too late to be of use.
-    futile_until: Time,
+    /// When those count as lost.
+    patience: Patience,
     next_id: u64,
     /// The smoothed time that a confirmation takes.
     round_trip: Duration,
@@ -86,12 +84,8 @@ impl Staging {
 
     /// Takes the overtaken drafts that are still unconfirmed after a long time for lost.
     pub fn expire(&mut self, now: Time) {
-        self.overtaken.retain(|(.., staged_at)| now < *staged_at + DRAFT_KEPT_FOR);
-    }
-
-    /// Whether a new draft is likely to arrive in time. If not, records go whole.
-    pub fn is_of_use(&self, now: Time) -> bool {
-        now >= self.futile_until
+        let limit = self.patience.limit(DRAFT_KEPT_FOR, now);
+        self.overtaken.retain(|(.., staged_at)| now < *staged_at + limit);
     }
 
     /// Adds the next draft of the large writes. The caller then sends it.
@@ -128,10 +122,7 @@ impl Staging {
 
     /// A member has a draft that was sent at `asked_at`. The draft may have been given up since.
     pub fn confirm(&mut self, id: DraftId, member: MemberSet, asked_at: Time, now: Time) {
-        let took = now - asked_at;
-        if took > DRAFT_TRUSTED_FOR {
-            self.futile_until = now + (took * REST_AFTER_FUTILE).min(LONGEST_PATIENCE);
-        }
+        self.patience.answered_after(now - asked_at, now);
         self.overtaken.retain_mut(|(overtaken, _, missing, _)| {
             *missing -= usize::from(*overtaken == id);
             *missing > 0
@@ -142,7 +133,7 @@ impl Staging {
                 return;
             }
         }
-        self.round_trip = (self.round_trip * 7 + took.min(DRAFT_TRUSTED_FOR)) / 8;
+        self.round_trip = (self.round_trip * 7 + (now - asked_at).min(DRAFT_TRUSTED_FOR)) / 8;
         self.confirmed_at = now;
     }
 
