@@ -17,6 +17,10 @@ While a shard's records or drafts spend 50 ms or more on the links, its window f
 Adding the link's delay to the latency that the window aims at would have hidden a real queue at the array, and let scans [starve destage](../slow-links.md#cold-scans-starved-destage) again.
 A least window in proportion to the delay that reads show beyond their baseline gained too little, since a baseline that is learned in a flood includes most of it.
 
+**That is only a part of a cure.** In ten minutes of the flood afterwards, on a machine with a load average of 150, the longest cold read still took 25 s. That run had no log of misses.
+The likely cause is the same: the window also closes when reads are late for any other reason, such as a link that is busy but under 50 ms, or busy cores. A higher least window at all times would end that,
+but a fleet's cold disks would then queue at the array, which is what the window is there to prevent.
+
 ## Test
 
 `cold_reads_do_not_take_the_queue_of_a_flooded_link_for_one_at_the_array` in `lab/sim/tests/slow_links.rs`.
