@@ -63,7 +63,7 @@ The first run shared its cores with a second flood, so the comparison flatters t
 
 - At 100 Mbit/s with three shards, bulk connections still drop, and always because "the peer is too far behind": 4 in five minutes before the changes, and 5 in three and a half after them, on busier cores.
   Some peers also miss their pings. In both runs the drops began over a minute into the flood. We suspect, but have not shown, that the cause is the windows' timeouts. A call or a draft that is 2 s overdue
-  gives up its room while it is still queued, so a lane that moves less than its windows in 2 s falls ever further behind. That was so, and [is mended](bugs/slow-link-carries-only-late-replies.md).
+  gives up its room while it is still queued, so a lane that moves less than its windows in 2 s falls ever further behind. That was so, and [is mostly mended](bugs/slow-link-carries-only-late-replies.md).
 - The neighbour's writes still wait for a draft's round trip, behind every other disk's reserve. If that passes 200 ms, it again asks for more than its share.
 - A guest that reads cold data or fragments flat out waited for up to 28 s, and 30 s before the changes. [The window for misses had closed](bugs/cold-reads-wait-in-a-flood.md).
 - A disk that `write_limit` holds back still stages a whole window, which may expire.

@@ -38,3 +38,10 @@ Until the first late reply has come, each asker may add a window or two that are
 A draft that takes over a second is still of no use, so large writes then cross the link twice.
 
 A read of clean data still gives a peer only 20 ms, and then goes to the array. On a slow link those replies are wasted, though never more than a window of them is on its way.
+
+## What is left
+
+In the flood at 100 Mbit/s with three shards, a run of 150 s logged no lost connection, but in one of 300 s a bulk connection dropped as "too far behind". The cause is not proved. Pings wait behind small records, so
+a peer is sometimes taken for down, and that frees the room of all calls to it while their replies are still queued.
+
+That flood also ends in an error, as it did before. Every request is answered, but a disk with 32 MiB of writes in flight needed 271 s at its share of the link, and the benchmark waits only 180 s before it fails a disk over.
