@@ -20,7 +20,7 @@ If the target has forgotten the reservation as well, and the operator gives anot
 of its fence, in a place that follows from its size. So `disk add` reads that place for every round size: a whole number up to 2,048 of MiB, GB, GiB or
 TiB. A guest can forge such a copy, so one that is found only makes the command refuse, until it is given `--accept-loss`.
 
-A disk of any other size is still missed. Finding it means reading every sector of every LUN that is added, which would take weeks for a fleet. A sign in a
+A disk of any other size was still missed. Finding it means reading every sector of every LUN that is added, which would take weeks for a fleet. A sign in a
 fixed place would do, but the start of a LUN is its guest's, and its end moves when it grows.
 
 ## Test
@@ -35,5 +35,5 @@ Adding a LUN of 300 GiB takes about 3,200 more reads of one sector, 16 at a time
 
 ## Attack
 
-With the reservation gone, `disk add` at too large a size took the LUN. That brought the search above. `add_misses_journal_of_odd_size` in
-`lab/known-issues` shows the case that is left.
+With the reservation gone, `disk add` at too large a size took the LUN. That brought the search above. Sizes that are not round
+[came later](add-misses-journal-of-odd-size.md).

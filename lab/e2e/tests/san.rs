@@ -239,6 +239,48 @@ fn a_forgotten_disk_is_noticed_at_another_size_although_its_reservation_is_gone(
 }
 
 #[test]
+fn a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back() -> Result<()> {
+    // The journal ends at a round size's place, and at a multiple of 32 MiB. The last disk has grown.
+    for (first, size) in [(None, (16 << 20) + 512), (Some("16M"), (2100u64 << 20) + 512)] {
+        let (mut san, lost, size) = (San::tgt(3200 << 20)?, cluster()?, size.to_string());
+        let uri = san.uri();
+        let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
+        lost.run(&at(first.unwrap_or(&size)))?;
+        lost.run(&["disk", "resize", "vm", "--size", &size])?;
+        Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
+        lost.drain("vm")?;
+        let little_more = (size.parse::<u64>()? + (128 << 10)).to_string();
+        let too_little = lost.refusal(&["disk", "resize", "vm", "--size", &little_more]);
+        lost.kill_together(&["h1", "h2", "h3"])?;
+        san.restart()?;
+
+        let cluster = cluster()?;
+        let refusal = cluster.refusal(&at("3G"))?;
+        assert!(refusal.contains("no journal at this --size"), "{size}: {refusal}");
+        let added: serde_json::Value = cluster.json(&[&at(&size)[..], &["--recover"]].concat())?;
+        assert_eq!(added["size"].to_string(), size);
+        assert!(too_little?.contains("by 34 MiB or more"));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence() -> Result<()> {
+    let (san, cluster, size) = (San::tgt(LUN_BYTES)?, cluster()?, (16u64 << 20) + 512);
+    let mut mark = [*b"TNDMFNC1", 0x5400_0007_0000_0001u64.to_be_bytes()].concat();
+    mark.extend(tandem_log::checksum(&mark).to_be_bytes());
+    OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&mark, size + (64 << 20))?;
+    let (size, uri) = (size.to_string(), san.uri());
+    let add = ["disk", "add", "vm", "--size", &size, "--volume", &uri, WITHOUT_ABORT];
+    assert!(cluster.refusal(&add)?.contains("no journal at this --size"));
+    let added: serde_json::Value = cluster.json(&[&add[..], &["--accept-loss"]].concat())?;
+    assert_eq!(added["journal_bytes"], 64 << 20);
+    cluster.attach("vm", "h1")?;
+    assert!(cluster.show("vm")?.epoch > 7);
+    Ok(())
+}
+
+#[test]
 fn a_copy_of_the_fence_that_a_guest_made_up_is_data_and_spends_no_epochs() -> Result<()> {
     let cluster = cluster()?;
     // The last key there is, and one that is not Tandem's.

@@ -224,6 +224,7 @@ impl Operator {
             let epoch = fence_epoch.max(last_epoch).max(known);
             if accepted.forgotten_disk.is_none() {
                 // A LUN that has lost its reservation shows a disk of another size only by such a copy.
+                self.note("the volume is being searched for a forgotten disk's fence");
                 let fences = self.ask_array(|| array.search_for_fences(&spec.volume)).await?;
                 if fences.iter().any(|it| it.epoch > epoch && *it < Token::giving_back(it.epoch)) {
                     return Err(Error::ForgottenSize);

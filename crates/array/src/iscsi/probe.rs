@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Growth, JOURNAL_BYTES, Token, Volume};
+use tandem_protocol::{Growth, JOURNAL_BYTES, MAX_DISK_BYTES, Token, Volume};
 use tokio::sync::oneshot;
 use tokio::task::{LocalSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
@@ -30,7 +30,9 @@ const MARK_ROOM_BYTES: u64 = 1 << 20;
 /// A size is round if it is up to [`MOST_UNITS`] of one of these.
 const UNITS: [u64; 4] = [1 << 20, 1_000_000_000, 1 << 30, 1 << 40];
 const MOST_UNITS: u64 = 2048;
-const READS_AT_ONCE: usize = 16;
+/// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
+const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
+const READS_AT_ONCE: usize = 64;
 
 const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it was fenced may \
     still land, on top of newer data, unless LOGICAL UNIT RESET waits for it, as it does on tgt";
@@ -94,7 +96,7 @@ pub(super) async fn lay_out_if_reserved(
     on_own_thread(lun, async move |lun| {
         let (session, mut lun) = (login(lun).await?, lun.clone());
         let keys = Registrar { session: &session, abort: false }.keys().await?;
-        place_mark(&mut lun, &mut journal, Limits::read(&session).await?.size_bytes);
+        find_or_place_mark(&session, &mut lun, &mut journal).await?;
         let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
         let volume = Volume { uri, identity: lun.identity.clone(), journal_bytes };
         Ok((last_epoch(&keys)? > Epoch(0)).then_some(volume))
@@ -114,14 +116,15 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
     .await
 }
 
-/// Reads each place where a disk of a round size would have had its mark.
+/// Reads each place where [`place_mark`] can have put a mark.
 pub(super) async fn search_for_marks(lun: Lun) -> Result<Vec<Token>, AdminError> {
     on_own_thread(lun, async |lun| {
         let session = login(lun).await?;
         let lun_bytes = Limits::read(&session).await?.size_bytes;
-        let sizes = UNITS.iter().flat_map(|unit| (1..=MOST_UNITS).map(move |count| count * unit));
-        let ends = sizes.map(|size| size + JOURNAL_BYTES);
-        let places = ends.flat_map(|end| [end, end - MARK_ROOM_BYTES]);
+        let strides = (0..lun_bytes.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1))
+            .step_by(MARK_STRIDE_BYTES as usize)
+            .skip(1);
+        let places = round_places().chain(strides);
         let places: BTreeSet<_> = places.filter(|place| *place < lun_bytes).collect();
         let read = async |place| match mark::read(&session, place).await {
             // A bad sector among a guest's data must not keep its LUN out.
@@ -129,8 +132,7 @@ pub(super) async fn search_for_marks(lun: Lun) -> Result<Vec<Token>, AdminError>
             found => found,
         };
         let reads = stream::iter(places).map(read).buffer_unordered(READS_AT_ONCE);
-        let found: Vec<_> = reads.try_collect().await?;
-        Ok(found.into_iter().filter_map(|key| key?.token().ok()).collect())
+        reads.try_filter_map(async |key| Ok(key.and_then(|it| it.token().ok()))).try_collect().await
     })
     .await
 }
@@ -264,7 +266,14 @@ pub(super) async fn grow(
         )));
     }
     lun.old_mark_sector = lun.mark_sector;
-    let moves_journal_until = Some(place_mark(&mut lun, &mut journal, lun_bytes) + SECTOR_BYTES);
+    let (old_end, last) = (mark_offset(&lun), last_place(journal.end, lun_bytes));
+    // The journal must move, even if no place that is searched lets it. See `check_mark_is_searched`.
+    if place_mark(&mut lun, &mut journal, lun_bytes)
+        < old_end.saturating_add(JournalSuperblock::BYTES)
+    {
+        (journal.end, lun.mark_sector) = (last, Some(last / SECTOR_BYTES));
+    }
+    let moves_journal_until = Some(journal.end + SECTOR_BYTES);
     // The least growth puts the new superblock on the old mark, so no later login can read that.
     let superblock = (journal.end - JournalSuperblock::BYTES) / SECTOR_BYTES;
     if lun.old_mark_sector == Some(superblock) {
@@ -277,13 +286,56 @@ pub(super) async fn grow(
     Ok(Growth { size_bytes, from, volume, moves_journal_until })
 }
 
-/// Puts the mark after the journal, and returns its offset.
-fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
-    if journal.end >= lun_bytes {
-        journal.end -= MARK_ROOM_BYTES;
+fn mark_offset(lun: &Lun) -> u64 {
+    lun.mark_sector.unwrap_or(0).saturating_mul(SECTOR_BYTES)
+}
+
+/// Refuses a layout from [`grow`] in which [`search_for_marks`] would not find the disk.
+pub(super) fn check_mark_is_searched(lun: &Lun) -> Result<(), AdminError> {
+    let offset = mark_offset(lun);
+    if offset.is_multiple_of(MARK_STRIDE_BYTES) || round_places().any(|place| place == offset) {
+        return Ok(());
     }
+    Err(AdminError::Refused(format!(
+        "at that size `disk add` could not find its journal, if etcd lost the disk: on a LUN, grow it \
+         by {} MiB or more",
+        (MARK_STRIDE_BYTES + 2 * MARK_ROOM_BYTES) >> 20
+    )))
+}
+
+/// Where the disks of round sizes have their marks.
+fn round_places() -> impl Iterator<Item = u64> {
+    let sizes = UNITS.iter().flat_map(|unit| (1..=MOST_UNITS).map(move |count| count * unit));
+    sizes.map(|size| size + JOURNAL_BYTES).flat_map(|end| [end, end - MARK_ROOM_BYTES])
+}
+
+/// The last place for a mark that a journal which may reach `end` leaves on the LUN.
+fn last_place(end: u64, lun_bytes: u64) -> u64 {
+    if end >= lun_bytes { end - MARK_ROOM_BYTES } else { end }
+}
+
+/// Ends the journal at a place that [`search_for_marks`] reads, puts the mark there, and returns its
+/// offset. Once the target has lost its reservation, nothing else shows that the LUN was used.
+fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
+    let last = last_place(journal.end, lun_bytes);
+    let stride = last - last % MARK_STRIDE_BYTES;
+    journal.end = round_places().filter(|place| *place <= last).fold(stride, u64::max);
     lun.mark_sector = Some(journal.end / SECTOR_BYTES);
     journal.end
+}
+
+/// The same, unless a disk of this size has left its mark where version 0.2.0 put every one.
+async fn find_or_place_mark(
+    session: &Session,
+    lun: &mut Lun,
+    journal: &mut Range<u64>,
+) -> Result<u64, Fault> {
+    let lun_bytes = Limits::read(session).await?.size_bytes;
+    let last = last_place(journal.end, lun_bytes);
+    if place_mark(lun, journal, lun_bytes) != last && mark::read(session, last).await?.is_some() {
+        (journal.end, lun.mark_sector) = (last, Some(last / SECTOR_BYTES));
+    }
+    Ok(journal.end)
 }
 
 async fn examine(
@@ -294,8 +346,7 @@ async fn examine(
     // Before anything is registered, in case a portal leads elsewhere.
     initiator::check_paths(&lun, &[]).await?;
     let session = login(&lun).await?;
-    let lun_bytes = Limits::read(&session).await?.size_bytes;
-    let mark_offset = place_mark(&mut lun, &mut journal, lun_bytes);
+    let mark_offset = find_or_place_mark(&session, &mut lun, &mut journal).await?;
 
     // Another `disk add` removes this one's keys, and then the trial proves nothing.
     let aborts = match try_fencing(&lun, allow_no_abort).await {

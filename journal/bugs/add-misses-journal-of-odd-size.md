@@ -1,0 +1,31 @@
+# `disk add` missed a forgotten disk whose size was not round
+
+## How it showed
+
+etcd and every ledger had lost a disk of 16 MiB and one sector, the target had lost its reservation, and an acknowledged write was in the LUN's journal.
+`disk add --size 100M` made a new disk, and its guest read old data.
+
+## Cause
+
+All that shows such a disk is the copy of its fence, at the end of its journal. That place followed from the size, so it could be any sector, and `disk add`
+reads only the places of round sizes.
+
+## Fix
+
+No disk puts that copy in a place that the search does not read. The search now also reads every multiple of 32 MiB, and a journal ends at the last such
+place that it can reach, both in `disk add` and in `disk resize` (`place_mark` in `crates/array/src/iscsi/probe.rs`). A disk keeps its exact size, and needs no
+more of its LUN than before. Disks of round sizes are laid out as they were.
+
+Refusing sizes that are not round would have been simpler. But an image that is copied onto a LUN has the size that it has.
+
+A disk that 0.2.0 laid out keeps its place, and `disk add` at its size looks there first. If that size is not round, only a read of the whole LUN could find it
+at another size, until a resize has moved its journal. [promises.md](../../docs/promises.md) says so.
+
+## Test
+
+`a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back` and `a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence` in `lab/e2e/tests/san.rs`.
+
+## Cost
+
+The journal of a disk whose size is not round is up to 33 MiB shorter. A resize to such a size is refused if the journal's end would not move, which never
+happens if the disk grows by 34 MiB. Adding a LUN of 300 GiB reads about 13,000 sectors, 64 at a time, where it read about 5,000.
