@@ -31,5 +31,4 @@ before, because a restored etcd could be wrong about that as well. It also needs
 
 286 evacuations of a dead host and of running ones raised no false alarm, beside two writing guests and 1,248 commands that made, moved and removed disks.
 
-`host failover` and a repeated `disk remove` still believe such an etcd when it shows them nothing to do. The same test would catch that, but it waits
-while two fault domains have a silent host, which is when a fail-over must not. See `restored_etcd_leaves_nothing_to_do` in `lab/known-issues`.
+`host failover` and a repeated `disk remove` still believed such an etcd when it showed them nothing to do. That is [fixed too](restored-etcd-leaves-nothing-to-do.md).

@@ -105,6 +105,14 @@ pub enum Error {
         "etcd lacks changes that {0} has in its ledger, so it was restored and is not to be believed: start every host, and run `tandem recover`"
     )]
     EtcdBehind(HostId),
+    #[error(
+        "{0} do not give their ledgers, and they alone may know that etcd was restored. Bring back or retire all but those of one fault domain, and use the admin's key"
+    )]
+    EtcdUnconfirmed(String),
+    #[error(
+        "etcd lists no disk on {host}, but nothing confirms that: {silent} do not give their ledgers, and they alone may know that etcd was restored. If it was not, there is nothing to do. If it was, run `tandem recover`"
+    )]
+    NoDisksUnconfirmed { host: HostId, silent: String },
     #[error(transparent)]
     Unusable(tandem_protocol::Refusal),
     #[error(transparent)]

@@ -228,6 +228,25 @@ fn an_etcd_that_nobody_has_halted_is_compared_with_the_ledgers() -> Result<()> {
 }
 
 #[test]
+fn a_restored_etcd_that_shows_nothing_to_do_is_not_believed() -> Result<()> {
+    let cluster = cluster(2)?;
+    cluster.create_disk("vm", "8M")?;
+    let (remove, fail_over) = (["disk", "remove", "vm"], ["host", "failover", "h1"]);
+    cluster.run(&remove)?;
+    let old = cluster.snapshot_etcd()?;
+    cluster.run(&["disk", "add", "vm", "--volume", "vm.raw", "--size", "8M"])?;
+    io(&cluster.attach("vm", "h1")?.nbd, "write -P 1 0 4K")?;
+    cluster.kill_together(&["h1", "h2"])?;
+    restart_etcd(&cluster, Some(&old))?;
+    let refusal = cluster.refusal(&fail_over)?;
+    ensure!(refusal.contains("h1, h2 do not give their ledgers"), "{refusal}");
+    for command in [&remove[..], &["disk", "remove", "vm", "--discard"]] {
+        cluster.waits_for(command, "h1, h2 do not give their ledgers")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn flash_that_was_away_during_a_recovery_is_named_and_halts_nothing() -> Result<()> {
     let cluster = cluster(3)?;
     cluster.run(&["disk", "create", "lone", "--size", "8M", "--policy", "write-through"])?;

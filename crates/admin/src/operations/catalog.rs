@@ -373,12 +373,13 @@ impl Operator {
             is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
             self.announce_removal(disk.entry.spec.id).await?;
         }
-        self.confirm_removed(name).await.map(|()| is_removed_now)
+        self.confirm_removed(name, is_removed_now).await.map(|()| is_removed_now)
     }
 
     /// Forgets a disk in any state, with its attachment and its dirty data. It is for one whose volume
     /// is gone, and which can therefore never come to rest.
     pub async fn discard(&self, name: &str) -> Result<()> {
+        let mut is_removed_now = false;
         while let Some(mut disk) = self.find(name).await? {
             // A tombstone has no URI, so the fence comes before it, or a repeat could not raise it. The
             // disk is stopped first: an owner that met the fence would otherwise suspect etcd.
@@ -401,19 +402,22 @@ impl Operator {
                 self.note("the array has not answered");
                 let _ = timeout(ARRAY_LAST_CALL, array.fence(&disk.entry.spec.volume, fence)).await;
             }
-            if self.with_retries(|| self.registry.remove(&disk)).await? {
+            is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
+            if is_removed_now {
                 self.announce_removal(disk.entry.spec.id).await?;
             }
         }
-        self.confirm_removed(name).await
+        self.confirm_removed(name, is_removed_now).await
     }
 
     /// Only a tombstone shows that a disk was removed. Its name is also missing from an etcd that was
-    /// emptied, and in which new flash has founded a cluster.
-    async fn confirm_removed(&self, name: &str) -> Result<()> {
+    /// emptied, and in which new flash has founded a cluster. And an old tombstone is all that a restored
+    /// etcd has of a name that has been used again since.
+    async fn confirm_removed(&self, name: &str, is_removed_now: bool) -> Result<()> {
         let entries = self.believe(|| self.registry.entries()).await?;
         let is_removed = entries.iter().any(|it| it.entry.removed && it.entry.spec.name == name);
-        is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))
+        is_removed.then_some(()).ok_or_else(|| Error::NoSuchDisk(name.to_owned()))?;
+        if is_removed_now { Ok(()) } else { self.confirm_by_ledgers().await }
     }
 
     /// Puts the tombstone in the ledgers, so that no recovery brings the disk back. A host that does not

@@ -78,6 +78,9 @@ impl Operator {
             let (mut entries, fleet) = self.disks_of(dead).await?;
             entries.retain(|entry| !done.contains_key(&entry.spec.id));
             if entries.is_empty() {
+                if done.is_empty() {
+                    self.confirm_no_disks(dead).await?;
+                }
                 let mut disks: Vec<_> = done.into_values().collect();
                 disks.sort_by(|a, b| a.name.cmp(&b.name));
                 return Ok(Failover { host: dead, disks });
@@ -146,6 +149,16 @@ impl Operator {
         let all = here.chain(moved.into_iter().flatten()).map(|it| (it.entry.spec.id, it.entry));
         let newest: BTreeMap<_, _> = all.collect();
         Ok((newest.into_values().filter(|entry| entry.attachment.is_some()).collect(), fleet))
+    }
+
+    /// No takeover has compared etcd with a volume, so the ledgers must bear it out. This does not wait
+    /// for silent hosts, since the caller may have another of them to fail over next.
+    async fn confirm_no_disks(&self, host: HostId) -> Result<()> {
+        self.note("the hosts have not given their ledgers");
+        self.try_to_confirm_by_ledgers().await.map_err(|error| match error {
+            Error::EtcdUnconfirmed(silent) => Error::NoDisksUnconfirmed { host, silent },
+            other => other,
+        })
     }
 
     /// Silence is not death. A host that nobody hears may have stalled for a moment, or be out of reach.

@@ -20,31 +20,34 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_secs(1);
 
 impl Operator {
-    /// Returns once the ledgers show that etcd has lost nothing. A write that is only on flash is
-    /// known to ledgers in two fault domains, so the hosts of one domain may be silent.
+    /// Returns once the ledgers show that etcd has lost nothing.
     pub(super) async fn confirm_by_ledgers(&self) -> Result<()> {
         self.note("the hosts have not given their ledgers");
         loop {
-            let domains = self.fault_domains().await?;
-            let answers = join_all(domains.keys().map(|host| self.ledger_of(*host))).await;
-            let mut ledgers: Vec<_> = answers.into_iter().flatten().collect();
-            self.compare_with(&ledgers).await?;
-
-            ledgers.retain(|it| it.health != LedgerHealth::Unreadable);
-            let is_silent = |host: &&HostId| !ledgers.iter().any(|it| it.identity.host == **host);
-            let silent: Vec<_> = domains.keys().filter(is_silent).collect();
-            if silent.iter().map(|host| &domains[host]).collect::<BTreeSet<_>>().len() <= 1 {
-                return Ok(());
+            match self.try_to_confirm_by_ledgers().await {
+                Err(why @ Error::EtcdUnconfirmed(_)) => self.note(why),
+                result => return result,
             }
-            let names: Vec<_> = silent.iter().map(|host| host.as_str()).collect();
-            let why = format!(
-                "{} do not give their ledgers, and they alone may know that etcd was restored. \
-                 Bring back or retire all but those of one fault domain, and use the admin's key",
-                names.join(", ")
-            );
-            self.note(why);
             sleep(PAUSE).await;
         }
+    }
+
+    /// Asks each host once. A write that is only on flash is known to ledgers in two fault domains, so
+    /// the hosts of one domain may be silent.
+    pub(super) async fn try_to_confirm_by_ledgers(&self) -> Result<()> {
+        let domains = self.fault_domains().await?;
+        let answers = join_all(domains.keys().map(|host| self.ledger_of(*host))).await;
+        let mut ledgers: Vec<_> = answers.into_iter().flatten().collect();
+        self.compare_with(&ledgers).await?;
+
+        ledgers.retain(|it| it.health != LedgerHealth::Unreadable);
+        let is_silent = |host: &&HostId| !ledgers.iter().any(|it| it.identity.host == **host);
+        let silent: Vec<_> = domains.keys().filter(is_silent).collect();
+        if silent.iter().map(|host| &domains[host]).collect::<BTreeSet<_>>().len() <= 1 {
+            return Ok(());
+        }
+        let names: Vec<_> = silent.iter().map(|host| host.as_str()).collect();
+        Err(Error::EtcdUnconfirmed(names.join(", ")))
     }
 
     /// Fails if etcd has lost anything that one of `ledgers` has.

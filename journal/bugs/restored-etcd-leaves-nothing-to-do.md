@@ -1,0 +1,29 @@
+# A restored etcd showed `failover` and `remove` nothing to do
+
+## How it showed
+
+A disk was made and attached after a snapshot of etcd, under a name that had been removed before it. etcd was restored while both hosts were off, so nobody
+halted it. `host failover` exited 0 and listed no disk, and `disk remove` said that the disk was removed already.
+
+## Cause
+
+Both believed an etcd that was open. They had no entry whose volume could contradict it.
+
+## Fix
+
+A command that has found nothing to do compares etcd with the hosts' ledgers before it says so, as [`evacuate` does](unhalted-etcd-is-believed.md). If hosts in two
+fault domains are silent, `remove` waits. `failover` fails at once and says why, because its caller may have another dead host to fail over next.
+
+A fail-over that has disks to move does not ask the ledgers, and is as quick as before. Its list can still lack a disk that was attached after the snapshot, if
+every host that knows of that disk is off. No test can tell that from the plain death of two hosts, since all that differs is on flash that is switched off. The only
+other answer would be to fail every fail-over while a second host is down. Such a disk could not be served in any case, and the first of its hosts to
+return halts etcd.
+
+## Test
+
+`a_restored_etcd_that_shows_nothing_to_do_is_not_believed` in `lab/e2e/tests/recover.rs`.
+
+## Cost
+
+The fail-over of a host without disks reads every ledger, which takes 5 s if a host is switched off, and exits non-zero while a host in another fault domain is off too.
+A repeated `disk remove` waits in that case. Both need the admin's key.
