@@ -235,6 +235,10 @@ pub struct Entry {
     /// What `generation` was when a migration last reached its destination. See [`Entry::has_arrived`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub arrived: Option<Generation>,
+    /// The last few hosts that a fail-over took it from, the latest first. Only `tandem recover` reads
+    /// this, to rebuild what those hosts' records said.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_over_from: Vec<HostId>,
     /// The last generation given out. Version 0.2.0 drops the fields that it does not know, so this
     /// one is stored under a new name, without which it can neither read nor change the entry.
     #[serde(rename = "last_generation", alias = "generation")]
@@ -313,6 +317,7 @@ pub struct Entry {
 
 impl Entry {
     pub(crate) const MOST_CLOSED_UNHEARD: usize = 4;
+    const MOST_FAILOVERS: usize = 4;
 
     /// The entry of a disk that is added on a volume whose fence is at `epoch`.
     pub fn above_fence(spec: DiskSpec, epoch: Epoch) -> Self {
@@ -326,6 +331,7 @@ impl Entry {
             attachment: None,
             migration: None,
             arrived: None,
+            failed_over_from: Vec::new(),
             generation: Generation(0),
             epoch: Epoch(0),
             taker: None,
@@ -422,6 +428,7 @@ impl Entry {
         if other.attachment_order() > self.attachment_order() {
             (self.attachment, self.migration) = (other.attachment, other.migration);
             self.generation = self.generation.max(other.generation);
+            self.failed_over_from.clone_from(&other.failed_over_from);
         }
         self.arrived = self.arrived.max(other.arrived);
     }
@@ -436,6 +443,7 @@ impl Entry {
         let (rebuilt, removed, unknown) = (other.rebuilt, other.removed, other.unknown.clone());
         let claimed =
             Self { spec, attachment, migration, arrived, generation, epoch, taker, ..self.clone() };
+        let claimed = Self { failed_over_from: other.failed_over_from.clone(), ..claimed };
         Self { log, era, rebuilt, stopped, doubt, removed, unknown, ..claimed } == *other
     }
 
@@ -503,10 +511,16 @@ impl Entry {
     /// Moves the attachment. The old one's connections and any intent die with it.
     pub(crate) fn reattach(&mut self, attachment: Attachment) {
         self.attachment = Some(attachment);
+        self.failed_over_from.retain(|host| *host != attachment.host);
         if self.migration.take() == Some(attachment) {
             self.record_arrival();
         }
         self.claim(attachment.host);
+    }
+
+    pub(crate) fn note_failover(&mut self, from: HostId) {
+        self.failed_over_from.insert(0, from);
+        self.failed_over_from.truncate(Self::MOST_FAILOVERS);
     }
 
     /// Whether the disk is known to be where its last migration was to take it. Any later intent or

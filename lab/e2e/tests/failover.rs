@@ -96,6 +96,25 @@ fn it_spreads_the_disks_over_the_hosts_in_service_and_a_repeat_says_where_they_w
 }
 
 #[test]
+fn a_repeat_says_where_the_disks_went_although_etcd_has_been_lost_since() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    dirty_disks(&cluster, 2)?;
+    cluster.kill("h1")?;
+    let first = fail_over(&cluster)?;
+    // No daemon is left that remembers h1's record.
+    cluster.kill_together(&["h2", "h3", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h2", "h3"].into_iter().try_for_each(|process| cluster.start(process))?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--gone", "h1"]))?;
+
+    let places = |disks: &[Moved]| Vec::from_iter(disks.iter().map(|it| it.host.clone()));
+    let again = fail_over(&cluster)?;
+    assert_eq!(places(&again), places(&first));
+    assert!(again.iter().all(|it| it.moved_earlier), "{again:?}");
+    check_served(&cluster, &again, 2)
+}
+
+#[test]
 fn a_disk_goes_to_the_host_that_has_its_log() -> Result<()> {
     let cluster = hosts(6).set("standbys", "0").up()?;
     dirty_disks(&cluster, 1)?;

@@ -187,7 +187,27 @@ impl Operator {
         (witnesses, heard_by)
     }
 
-    /// Once a disk has moved, nothing in its entry says where from. A later run finds it here.
+    /// Puts back what [`Self::remember`] had noted, once a recovery has rebuilt the entries. Those do not
+    /// say whether the host has started since, so it may get names that its start had cleared.
+    pub(super) async fn remember_after_recovery(&self) -> Result<()> {
+        let disks = self.with_retries(|| self.registry.entries()).await?;
+        let mut moved = BTreeMap::<HostId, Vec<&Entry>>::new();
+        for entry in disks.iter().map(|it| &it.entry).filter(|it| !it.removed) {
+            entry
+                .failed_over_from
+                .iter()
+                .for_each(|from| moved.entry(*from).or_default().push(entry));
+        }
+        for (host, entries) in moved {
+            match self.remember(host, &entries).await {
+                Ok(()) | Err(Error::NoSuchHost(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// A later run finds a disk here once it has moved, without reading every entry.
     async fn remember(&self, dead: HostId, orphans: &[&Entry]) -> Result<()> {
         let add = |record: &mut HostRecord| {
             record.failed_over.extend(orphans.iter().map(|entry| entry.spec.name.clone()));

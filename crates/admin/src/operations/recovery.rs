@@ -252,6 +252,7 @@ impl Deployment for Site<'_> {
     }
 
     async fn open(&self, halt: Revision, era: Era) -> Result<bool> {
+        self.operator.remember_after_recovery().await?;
         self.operator.with_retries(|| self.operator.registry.finish_recovery(halt, era)).await
     }
 }

@@ -165,6 +165,7 @@ async fn take_from(disk: &Rc<Disk>, from: HostId) -> Result<(), Refusal> {
     disk.decide(|entry| match entry.attachment.ok_or(Refusal::NotAttached)?.host {
         host if host == me => Ok(()),
         host if host == from => {
+            entry.note_failover(from);
             attach_to(entry, me);
             Ok(())
         }
