@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 use crate::limits::{JOURNAL_SUPERBLOCK_BYTES, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
 use crate::rules::{Rule, holds};
 use crate::stamp::Stamp;
-use crate::{Checkpoint, Doubt};
+use crate::{Checkpoint, Doubt, Revision};
 
 /// The fields of a stored value that this release does not know.
 pub type UnknownFields = serde_json::Map<String, serde_json::Value>;
@@ -228,6 +228,10 @@ pub struct SavedCache {
 pub struct Entry {
     /// What the operator chose.
     pub spec: DiskSpec,
+    /// Orders the *settings*: the limits, and the portals and the password in the volume's URI. The
+    /// operator changes those without an epoch, so the log's version does not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings_version: Option<(Era, Revision)>,
     /// The host that may serve the guest.
     pub attachment: Option<Attachment>,
     /// The attachment that a prepared migration will become.
@@ -328,6 +332,7 @@ impl Entry {
     pub fn new(spec: DiskSpec) -> Self {
         Self {
             spec,
+            settings_version: None,
             attachment: None,
             migration: None,
             arrived: None,
@@ -433,6 +438,27 @@ impl Entry {
         self.arrived = self.arrived.max(other.arrived);
     }
 
+    /// Notes that its settings are about to change, in a swap that replaces `revision`. That orders two
+    /// changes of which neither knew the other, after the registry has lost the first.
+    pub fn note_new_settings(&mut self, Revision(revision): Revision) {
+        let next = self.settings_version.map(|(era, at)| (era, Revision(at.0.saturating_add(1))));
+        self.settings_version = next.max(Some((self.era, Revision(revision))));
+    }
+
+    /// Takes the settings of `other`, if those are later. A URI also says where the journal ends, so one
+    /// of another size is not taken.
+    pub(crate) fn keep_latest_settings(&mut self, other: &Self) {
+        if other.settings_version <= self.settings_version || self.removed || other.removed {
+            return;
+        }
+        self.settings_version = other.settings_version;
+        let (own, other) = (&mut self.spec, &other.spec);
+        (own.write_limit, own.weight) = (other.write_limit, other.weight);
+        if (own.size_bytes, own.journal_end()) == (other.size_bytes, other.journal_end()) {
+            own.volume.uri.clone_from(&other.volume.uri);
+        }
+    }
+
     /// A field that is not named here counts as part of the log's state. Whether an unknown field
     /// does is for the release that knows it to say, by the log version.
     pub(crate) fn has_same_log(&self, other: &Self) -> bool {
@@ -443,7 +469,9 @@ impl Entry {
         let (rebuilt, removed, unknown) = (other.rebuilt, other.removed, other.unknown.clone());
         let claimed =
             Self { spec, attachment, migration, arrived, generation, epoch, taker, ..self.clone() };
-        let claimed = Self { failed_over_from: other.failed_over_from.clone(), ..claimed };
+        let (failed_over_from, settings_version) =
+            (other.failed_over_from.clone(), other.settings_version);
+        let claimed = Self { failed_over_from, settings_version, ..claimed };
         Self { log, era, rebuilt, stopped, doubt, removed, unknown, ..claimed } == *other
     }
 
@@ -650,4 +678,26 @@ fn a_volumes_place_has_no_part_of_a_password_or_an_option() {
     ] {
         assert_eq!(Volume { uri: uri.into(), identity: None, journal_bytes: 0 }.place(), place);
     }
+}
+
+#[test]
+fn later_settings_are_taken_but_never_the_uri_of_another_size() {
+    let set = |entry: &Entry, revision, weight, uri: &str| {
+        let mut entry = entry.clone();
+        (entry.spec.weight, entry.spec.volume.uri) = (weight, uri.into());
+        entry.note_new_settings(Revision(revision));
+        entry
+    };
+    let first = set(&Entry::for_tests(), 90, 2, "first");
+    // A registry that has started afresh counts from zero again.
+    let second = set(&first, 5, 3, "second");
+    assert!(second.has_same_log(&first));
+    for (mut kept, other) in [(first.clone(), &second), (second.clone(), &first)] {
+        kept.keep_latest_settings(other);
+        assert_eq!(kept, second);
+    }
+    let mut grown = first;
+    grown.spec.size_bytes *= 2;
+    grown.keep_latest_settings(&second);
+    assert_eq!((grown.spec.weight, &*grown.spec.volume.uri), (3, "first"));
 }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use rustix::fs::{SeekFrom, seek};
-use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, run_tool, wait_until};
+use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, run_tool, wait_for, wait_until};
 use tandem_guest::{Client, Stamp};
 
 const DISK_BYTES: usize = 16 << 20;
@@ -297,6 +297,42 @@ fn a_copy_of_the_fence_that_a_guest_made_up_is_data_and_spends_no_epochs() -> Re
         cluster.force_detach("vm")?;
         cluster.run(&["disk", "remove", "vm"])?;
     }
+    Ok(())
+}
+
+/// Leaves no daemon that remembers anything, and recovers an empty etcd.
+fn lose_etcd_and_recover(cluster: &Cluster) -> Result<()> {
+    cluster.kill_together(&["h1", "h2", "h3", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h1", "h2", "h3"].into_iter().try_for_each(|process| cluster.start(process))?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes"])).map(drop)
+}
+
+#[test]
+fn a_recovery_keeps_the_settings_that_a_detached_disk_was_given() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
+    let (old, new) = (Valve::new(san.portal())?, Valve::new(san.portal())?);
+    cluster.run(&add(&san.uri_at(old.address()), &[WITHOUT_ABORT]))?;
+    write_image(&mut Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?, 1)?;
+    cluster.force_detach("vm")?;
+    let portal = new.address().to_string();
+    cluster.run(&[
+        "disk",
+        "set",
+        "vm",
+        "--portal",
+        &portal,
+        "--write-limit",
+        "500",
+        "--weight",
+        "7",
+    ])?;
+    drop(old);
+    lose_etcd_and_recover(&cluster)?;
+
+    let shown: serde_json::Value = cluster.json(&["disk", "show", "vm"])?;
+    assert_eq!((&shown["write_limit"], &shown["weight"]), (&500.into(), &7.into()));
+    assert!(reads_as(&mut Client::connect(&cluster.attach("vm", "h2")?.nbd, TIMEOUT)?, 1)?);
     Ok(())
 }
 

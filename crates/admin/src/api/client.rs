@@ -114,6 +114,12 @@ impl HostClient {
         self.call::<serde::de::IgnoredAny>(Method::POST, &path).await.map(drop)
     }
 
+    /// Has the host write a disk's present entry to its ledger.
+    pub async fn record(&self, disk: DiskId) -> Result<(), CallError> {
+        let path = format!("/v1/records/{}", disk.0);
+        self.call::<serde::de::IgnoredAny>(Method::POST, &path).await.map(drop)
+    }
+
     /// Has the host log that the caller runs this command line.
     pub async fn log_command(&self, command: &str) -> Result<(), CallError> {
         let body = Bytes::copy_from_slice(command.as_bytes());

@@ -97,6 +97,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(reload))
         .routes(routes!(ledger))
         .routes(routes!(note_removal))
+        .routes(routes!(record))
         .routes(routes!(log_command))
         .routes(routes!(command))
         .routes(routes!(change))
@@ -248,6 +249,30 @@ async fn note_removal(
     Path(id): Path<u64>,
 ) -> Answer<Json<serde_json::Value>> {
     daemon.ask(daemon.handle.command(Command::NoteRemoval(DiskId(id)))).await?;
+    Ok(Json(serde_json::json!({})))
+}
+
+/// Have this host record a disk's entry
+///
+/// The host reads the entry from etcd, and writes it to its ledger, so that `tandem recover` finds the disk's
+/// present settings.
+#[utoipa::path(
+    post,
+    path = "/v1/records/{id}",
+    params(("id" = u64, Path, description = "The disk's id.")),
+    responses(
+        (status = OK, description = "The host's ledger has the entry.", body = Object),
+        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
+        (status = CONFLICT, description = "The disk is stopped, or the ledger does not take it.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+async fn record(
+    State(daemon): State<Arc<Daemon>>,
+    Path(id): Path<u64>,
+) -> Answer<Json<serde_json::Value>> {
+    let answer = daemon.ask(daemon.handle.command(Command::Record(DiskId(id)))).await?;
+    answer.ok_or_else(|| Problem::unavailable("it has not joined etcd"))??;
     Ok(Json(serde_json::json!({})))
 }
 

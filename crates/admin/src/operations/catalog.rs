@@ -443,11 +443,9 @@ impl Operator {
             entry.spec.write_limit = limits.write_limit.unwrap_or(entry.spec.write_limit);
             entry.spec.weight = limits.weight.unwrap_or(entry.spec.weight).max(1);
             if entry == disk.entry {
-                return Ok(entry.spec);
+                return self.record_settings(&entry).await.map(|()| entry.spec);
             }
-            // Whatever came of it, the next reading shows.
-            let _ =
-                self.with_retries(|| self.registry.compare_and_swap(disk.revision, &entry)).await?;
+            self.swap_settings(&disk, entry).await?;
         }
     }
 

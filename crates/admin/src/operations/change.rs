@@ -7,6 +7,7 @@ use tandem_array::{AdminError, VolumeUri};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Change, DiskSpec, Entry, Policy, Refusal};
 use tandem_registry::Disk;
+use tokio::time::timeout;
 
 use super::attachment::ask_the_owner;
 use super::catalog::{check_copies, check_size};
@@ -93,7 +94,7 @@ impl Operator {
             let uri: VolumeUri = entry.spec.volume.uri.parse()?;
             entry.spec.volume.uri = uri.with_portals(portals)?.to_stored();
             if entry == disk.entry {
-                return Ok(());
+                return self.record_settings(&entry).await;
             }
             // A check can take longer than a busy disk's entry stays the same.
             let volumes = [&disk.entry, &entry].map(|it| it.spec.volume.clone());
@@ -106,10 +107,39 @@ impl Operator {
                 }
                 continue;
             }
-            // Whatever came of it, the next reading shows.
-            let _ =
-                self.with_retries(|| self.registry.compare_and_swap(disk.revision, &entry)).await?;
+            self.swap_settings(&disk, entry).await?;
         }
+    }
+
+    /// Tries to give a disk the settings of `new`. Whatever came of it, the next reading shows.
+    pub(super) async fn swap_settings(&self, disk: &Disk, mut new: Entry) -> Result<()> {
+        new.note_new_settings(disk.revision);
+        self.with_retries(|| self.registry.compare_and_swap(disk.revision, &new)).await.map(drop)
+    }
+
+    /// Gets a disk's settings into ledgers in two fault domains, since no host follows a detached disk.
+    /// If too few hosts are up, those that know the disk find the settings once they are back.
+    pub(super) async fn record_settings(&self, entry: &Entry) -> Result<()> {
+        if entry.settings_version.is_none() || entry.why_stopped().is_some() {
+            return Ok(());
+        }
+        let mut hosts = Vec::from_iter(self.with_retries(|| self.registry.fleet()).await?);
+        hosts.retain(|(_, member)| member.live);
+        // Otherwise the same two ledgers would get every detached disk.
+        let first = entry.spec.id.0 as usize % hosts.len().max(1);
+        hosts.rotate_left(first);
+        hosts.sort_by_key(|(host, _)| !entry.concerns(*host));
+        self.note("the settings are in force, but no two hosts have recorded them");
+        let mut domains = BTreeSet::new();
+        for (host, member) in hosts {
+            if domains.len() < 2 && !domains.contains(&member.record.domain) {
+                let client = self.client(host).await?;
+                if let Ok(Ok(())) = timeout(TIMEOUT, client.record(entry.spec.id)).await {
+                    domains.insert(member.record.domain);
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn change(&self, name: &str, change: Change) -> Result<DiskSpec> {

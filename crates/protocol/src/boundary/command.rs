@@ -46,6 +46,8 @@ pub enum Command {
     Change(DiskId, Box<Change>),
     /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
     NoteRemoval(DiskId),
+    /// For any host: done when its ledger has the disk's present entry.
+    Record(DiskId),
     /// Done when each peer has answered or is overdue, which takes two heartbeats at most. A report
     /// that follows does not vouch for a peer that fell silent a moment ago.
     ProbeReplicas,
@@ -76,6 +78,7 @@ impl Command {
             | Self::AbortMigration(disk)
             | Self::Drain(disk)
             | Self::NoteRemoval(disk)
+            | Self::Record(disk)
             | Self::Checkpoint { disk, .. }
             | Self::ReleaseCheckpoint(disk, _)
             | Self::Change(disk, _)

@@ -42,6 +42,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         | Command::FinishMigration(disk)
         | Command::AbortMigration(disk)
         | Command::Drain(disk)
+        | Command::Record(disk)
         | Command::Checkpoint { disk, .. }
         | Command::ReleaseCheckpoint(disk, _)
         | Command::Change(disk, _)
@@ -91,6 +92,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
             disk.decide(|entry| Ok(entry.migration.take())).await.map(drop)
         }
         Command::Drain(_) => drain(&disk).await,
+        Command::Record(_) => disk.record().await,
         Command::Detach { force, .. } => detach(&disk, force).await,
         Command::ProbeReplicas
         | Command::Witness(_)

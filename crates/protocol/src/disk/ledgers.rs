@@ -83,7 +83,16 @@ impl Disk {
         call.await.filter(|answer| matches!(answer.reply, Reply::Done)).map(|answer| answer.from)
     }
 
-    /// The peer's half of that.
+    /// Waits until this host's ledger has the entry as it was last read.
+    pub(super) async fn record(self: &Rc<Self>) -> Result<(), Refusal> {
+        let known = self.known().ok_or(Refusal::NoSuchDisk)?;
+        self.offer_to_ledger();
+        self.node.ledger.written(&known).await;
+        let durable = self.node.ledger.durable(self.id).filter(|_| self.is_in_own_ledger());
+        durable.filter(|it| it.position() >= known.position()).map(drop).ok_or(Refusal::NoLedger)
+    }
+
+    /// The peer's half of [`Self::ask`].
     pub async fn record_for_peer(self: &Rc<Self>) -> Option<Reply> {
         let record = async {
             self.refresh().await.ok()?;

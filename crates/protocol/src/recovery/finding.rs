@@ -118,10 +118,15 @@ fn may_have_grown(spec: &DiskSpec, all: &[Entry], volume: &VolumeFacts) -> bool 
 }
 
 impl<'a> Survey<'a> {
-    /// The newest of the ledgers' entries and the registry's, which says where the volume is.
-    pub fn newest(&self, disk: DiskId) -> &'a Entry {
-        newest(self.records(disk).map(|(_, record)| &record.entry).chain(self.in_registry(disk)))
-            .expect("the registry or a ledger has each disk that is decided about")
+    /// The newest of the ledgers' entries and the registry's, which says where the volume is, with the
+    /// latest settings, which say how to reach it.
+    pub fn newest(&self, disk: DiskId) -> Entry {
+        let all = || self.records(disk).map(|(_, it)| &it.entry).chain(self.in_registry(disk));
+        let found =
+            newest(all()).expect("the registry or a ledger has each disk that is decided about");
+        let mut found = found.clone();
+        all().for_each(|entry| found.keep_latest_settings(entry));
+        found
     }
 
     /// Weighs all that is known of one disk, for a recovery of `era`.
@@ -141,6 +146,7 @@ impl<'a> Survey<'a> {
         let candidates = all.iter().filter(|entry| !is_namesake(entry) && !is_shut_out(entry));
         let mut newest = newest(candidates).expect("no entry is its own namesake").clone();
         all.iter().for_each(|entry| newest.keep_latest_attachment(entry));
+        all.iter().for_each(|entry| newest.keep_latest_settings(entry));
         if newest.attachment.is_some_and(|right| !is_in_last_era(right, &all)) {
             (newest.attachment, newest.migration) = (None, None);
         }

@@ -109,7 +109,7 @@ impl Survey<'_> {
     /// The disks whose volumes [`decide`] needs. That of a disk which is removed may be long gone.
     pub fn volumes_to_read(&self, options: &Options) -> Vec<DiskSpec> {
         let entries = self.disks().into_iter().map(|disk| self.newest(disk));
-        entries.filter(|it| !is_given_up(it, options)).map(|it| it.spec.clone()).collect()
+        entries.filter(|it| !is_given_up(it, options)).map(|it| it.spec).collect()
     }
 }
 
