@@ -70,6 +70,12 @@ impl ArrayAdmin {
         self.at(uri)?.inspect().await
     }
 
+    /// Checks that a disk's volume can be reached as this says, and is the same one. It changes nothing,
+    /// and fences nobody.
+    pub async fn check_login(&self, volume: &Volume) -> Result<(), AdminError> {
+        self.of(volume)?.inspect().await.map(drop)
+    }
+
     /// Checks, by trying it, that a volume can fence a disk of `disk_bytes`. It changes no data.
     pub async fn adopt(
         &self,

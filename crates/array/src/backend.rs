@@ -42,6 +42,11 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Err(BadUri("is not a LUN's, and only those have portals"))
     }
 
+    /// The same URI, with the user and the password of `other`, if that has any.
+    fn with_login_of(&self, _other: &str) -> Result<String, BadUri> {
+        Ok(self.to_stored())
+    }
+
     /// Checks that each portal that is not `known` leads to the volume, and is under the fence of a
     /// disk that has reached `epoch`.
     async fn check_paths(&self, _known: &[String], _epoch: Epoch) -> Result<(), AdminError> {

@@ -43,6 +43,12 @@ impl VolumeUri {
         backend::open(&self.stored, None, &ClientOptions::default())?.with_portals(portals)?.parse()
     }
 
+    /// The same volume, with the user and the password of `other`, if that has any.
+    pub fn with_login_of(&self, other: &Self) -> Result<Self, BadUri> {
+        let backend = backend::open(&self.stored, None, &ClientOptions::default())?;
+        backend.with_login_of(&other.stored)?.parse()
+    }
+
     /// The text to keep in the registry. Unlike `to_string`, it includes any password and options.
     pub fn to_stored(&self) -> String {
         self.stored.clone()

@@ -337,6 +337,32 @@ fn a_recovery_keeps_the_settings_that_a_detached_disk_was_given() -> Result<()> 
 }
 
 #[test]
+fn a_repeated_add_gives_a_disk_its_luns_new_password() -> Result<()> {
+    let (mut san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
+    let old = san.uri();
+    cluster.run(&add(&old, &[WITHOUT_ABORT]))?;
+    write_image(&mut Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?, 1)?;
+    cluster.kill("h1")?;
+
+    // A takeover already waits at its login.
+    san.restart_with_password("the-second-secret")?;
+    cluster.waits_for(&["disk", "attach", "vm", "--host", "h2", "--force"], "CHAP")?;
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    assert!(cluster.refusal(&add(&old, &[WITHOUT_ABORT]))?.contains("CHAP"));
+    cluster.attach("vm", "h2")?;
+    cluster.force_detach("vm")?;
+    assert!(lun_holds(&san, 1)?);
+
+    // No host follows a detached disk, and yet a recovery must log in.
+    san.restart_with_password("the-third-secret")?;
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    cluster.start("h1")?;
+    lose_etcd_and_recover(&cluster)?;
+    assert!(reads_as(&mut Client::connect(&cluster.attach("vm", "h3")?.nbd, TIMEOUT)?, 1)?);
+    Ok(())
+}
+
+#[test]
 fn one_lun_cannot_be_two_disks_under_two_addresses() -> Result<()> {
     let (san, other, cluster) = (San::tgt(LUN_BYTES)?, San::tgt(LUN_BYTES)?, cluster()?);
     cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;

@@ -232,7 +232,11 @@ impl Operator {
             }
             Ok(Entry::above_fence(spec, epoch))
         });
-        Ok((spec.await?, warnings))
+        let spec = spec.await?;
+        if self.set_login(&spec, &uri).await? {
+            warnings.push("the disk was there already, and now has this user and password".into());
+        }
+        Ok((spec, warnings))
     }
 
     /// Nothing in a superblock tells an owner's from a guest's imitation. But a guest's space ends before

@@ -111,6 +111,28 @@ impl Operator {
         }
     }
 
+    /// Gives a disk the user and the password in `given`, once they have let this machine log in. Returns
+    /// whether it had others. Its owner logs in again within moments.
+    pub(super) async fn set_login(&self, spec: &DiskSpec, given: &VolumeUri) -> Result<bool> {
+        let (array, mut is_checked) = (self.array(), false);
+        loop {
+            let disk = self.disk(&spec.name).await?;
+            if disk.entry.spec.id != spec.id {
+                return Err(Error::Unusable(Refusal::ChangedMeanwhile));
+            }
+            let old: VolumeUri = disk.entry.spec.volume.uri.parse()?;
+            let (new, mut entry) = (old.with_login_of(given)?, disk.entry.clone());
+            if new == old {
+                return self.record_settings(&entry).await.map(|()| is_checked);
+            }
+            entry.spec.volume.uri = new.to_stored();
+            if !std::mem::replace(&mut is_checked, true) {
+                self.ask_array(|| array.check_login(&entry.spec.volume)).await?;
+            }
+            self.swap_settings(&disk, entry).await?;
+        }
+    }
+
     /// Tries to give a disk the settings of `new`. Whatever came of it, the next reading shows.
     pub(super) async fn swap_settings(&self, disk: &Disk, mut new: Entry) -> Result<()> {
         new.note_new_settings(disk.revision);

@@ -52,6 +52,12 @@ impl Backend for Lun {
         Ok(lun.to_stored())
     }
 
+    fn with_login_of(&self, other: &str) -> Result<String, BadUri> {
+        let other = other.strip_prefix("iscsi://").ok_or(BadUri("is not a LUN's"))?;
+        let chap = Self::parse(other, None)?.chap.or_else(|| self.chap.clone());
+        Ok(Self { chap, ..self.clone() }.to_stored())
+    }
+
     async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
         probe::check_paths(self.clone(), known.to_vec(), epoch).await
     }

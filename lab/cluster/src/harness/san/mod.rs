@@ -20,11 +20,12 @@ pub struct San {
     script: PathBuf,
     portals: [SocketAddr; 3],
     number: u16,
+    password: String,
     process: Option<Child>,
 }
 
 impl San {
-    /// The CHAP password.
+    /// The CHAP password that it starts with.
     pub const PASSWORD: &str = "not-for-the-logs";
 
     /// Debian's `tgt`, which has neither PREEMPT AND ABORT nor reservations that outlive it.
@@ -55,7 +56,8 @@ impl San {
             TcpListener::bind(SocketAddr::from((address, 0)))?.local_addr()
         };
         let portals = [portal()?, portal()?, portal()?];
-        let mut san = Self { dir: tempfile::tempdir()?, script, portals, number, process: None };
+        let (dir, password) = (tempfile::tempdir()?, Self::PASSWORD.to_owned());
+        let mut san = Self { dir, script, portals, number, password, process: None };
         if let Some(logs) = super::test_logs::new_folder()? {
             std::os::unix::fs::symlink(logs.join("target.log"), san.dir.path().join("log"))?;
         }
@@ -67,6 +69,12 @@ impl San {
     /// Restarts the target with a LUN that claims this identity, as if another had been mapped.
     pub fn restart_as(&mut self, identity: u64) -> Result<()> {
         fs::write(self.dir.path().join("identity"), format!("{identity:016x}"))?;
+        self.restart()
+    }
+
+    /// Restarts the target with another CHAP password.
+    pub fn restart_with_password(&mut self, password: &str) -> Result<()> {
+        password.clone_into(&mut self.password);
         self.restart()
     }
 
@@ -110,7 +118,7 @@ impl San {
         let log = File::create(&log_path)?;
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).arg(&self.script).current_dir(self.dir.path());
-        command.args([TARGET, &self.number.to_string(), USER, Self::PASSWORD]);
+        command.args([TARGET, &self.number.to_string(), USER, &self.password]);
         command.args(self.portals.map(|portal| portal.to_string()));
         command.stdin(Stdio::null()).stderr(log.try_clone()?).stdout(log);
         let process = self.process.insert(command.spawn().context("cannot run setpriv")?);
@@ -145,7 +153,7 @@ impl San {
 
     /// The same, through another address.
     pub fn uri_at(&self, portal: SocketAddr) -> String {
-        format!("iscsi://{USER}%{}@{portal}/{TARGET}/{}", Self::PASSWORD, self.number)
+        format!("iscsi://{USER}%{}@{portal}/{TARGET}/{}", self.password, self.number)
     }
 
     /// The file behind the LUN.

@@ -1,0 +1,24 @@
+# A new password on the SAN stranded its disks
+
+## How it showed
+
+After a key's theft, [security.md](../../docs/security.md) says to change the SAN's secrets. Each disk's next login then failed for ever, so none could be taken over or drained.
+`disk add` with the new password exited 0, and changed nothing.
+
+## Cause
+
+A repeated `disk add` compared the URI without its password, and kept the old one. No other command could change it.
+
+## Fix
+
+A repeated `disk add` stores a user or a password that differs, once it has logged in with them and has found the disk's own LUN. That login registers no key, so it disturbs no owner.
+A wrong password is refused, and one that is left out is kept. The owner follows the URI as it does after `disk set --portal`, even in a takeover that waits at its login.
+The password is one of the settings that [a recovery keeps](recover-undoes-disk-set.md).
+
+## Test
+
+`a_repeated_add_gives_a_disk_its_luns_new_password` in `lab/e2e/tests/san.rs`.
+
+## Cost
+
+The owner logs in again, and requests that need the array wait for that.
