@@ -44,4 +44,4 @@ asking again have helped: a partner offered an entry to its ledger only when it 
 Such a record now ranks with those of detached disks, which go late. The owner asks again every five minutes, and the partner offers the entry each time. That costs a partner one read of etcd for each such disk. The test is
 `a_partner_that_has_dropped_a_disk_for_want_of_room_records_it_again` in `lab/sim/tests/ledgers.rs`. A disk can still be in one ledger for those minutes, or for longer if its partners' ledgers have no room for all
 that is asked of them. `tandem recover` then names the missing host, and says that its disks are not listed.
-So the case above, which is over in under a minute, still leaves out two disks, and is [a known issue](../../lab/known-issues/full_partner_ledger_drops_disk.py).
+So the case above, which is over in under a minute, still left out two disks. [A partner now keeps such records](full-partner-ledger-drops-disk.md).

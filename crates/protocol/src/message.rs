@@ -305,6 +305,8 @@ pub(crate) enum Reply {
         pause: Duration,
     },
     Patch(Patch),
+    /// The ledger has no room for the disk.
+    Full,
 }
 
 /// What a holder has of one disk's log.

@@ -56,7 +56,8 @@ fn a_host_in_the_same_fault_domain_records_a_new_disk_if_no_other_can() -> Verdi
 
 #[test]
 fn a_host_whose_ledger_is_full_refuses_disks_and_a_recovery_finds_all_that_it_took() -> Verdict {
-    let mut world = write_through(2, 200)?;
+    // One partner would not record as many disks as fill the host's own ledger.
+    let mut world = write_through(3, 200)?;
     let (disks, mut taken) = (world.disks(), Vec::new());
     for &disk in &disks[1..] {
         match world.order(OWNER, attach(disk))? {
@@ -66,11 +67,11 @@ fn a_host_whose_ledger_is_full_refuses_disks_and_a_recovery_finds_all_that_it_to
         taken.push(disk);
     }
     assert!(taken.len() < disks.len() - 1, "no disk was refused");
-    world.attach(Node(1), DISK)?;
+    world.attach(Node(2), DISK)?;
     assert_eq!(world.order(OWNER, Command::PrepareMigration(DISK))?, Err(Refusal::LedgerFull));
     world.require(OWNER, attach(taken[0]))?;
 
-    (0..2).for_each(|node| world.inject_for(Fault::Down(Node(node)), ms(1)));
+    (0..3).for_each(|node| world.inject_for(Fault::Down(Node(node)), ms(1)));
     world.inject(Fault::RegistryEmptied);
     world.heal();
     world.recover(true)?;
@@ -96,5 +97,33 @@ fn a_partner_that_has_dropped_a_disk_for_want_of_room_records_it_again() -> Verd
     let Ok(Outcome::Ledger(ledger)) = world.order(PARTNER, read)? else { panic!("no ledger") };
     assert!(ledger.records.len() < world.disks().len(), "the ledger has dropped nothing");
     assert!(ledger.records.iter().any(|it| it.entry.spec.id == DISK));
+    Ok(())
+}
+
+#[test]
+fn a_partner_that_takes_disks_of_its_own_keeps_all_that_it_has_recorded_for_a_peer() -> Verdict {
+    const PARTNER: Node = Node(1);
+    let mut world = write_through(2, 400)?;
+    let (mut disks, mut taken) = (world.disks().into_iter(), Vec::new());
+    for host in [OWNER, PARTNER] {
+        let before = taken.len();
+        loop {
+            let disk = disks.next().expect("one is refused");
+            match world.order(host, attach(disk))? {
+                Err(Refusal::LedgerFull) => break,
+                other => assert!(other.is_ok(), "{other:?}"),
+            }
+            taken.push(disk);
+        }
+        assert!(taken.len() > before + 8, "{host:?} has no room for disks of its own");
+    }
+    // The partner forgets what only its memory had, and nobody is left to ask it.
+    world.inject(Fault::Down(OWNER));
+    world.inject_for(Fault::Down(PARTNER), ms(1));
+    world.run_for(secs(1))?;
+    let read = Command::ReadLedger { freeze: Era(0), doubts: Vec::new() };
+    let Ok(Outcome::Ledger(ledger)) = world.order(PARTNER, read)? else { panic!("no ledger") };
+    taken.retain(|disk| ledger.records.iter().all(|it| it.entry.spec.id != *disk));
+    assert_eq!(taken, [], "these are missing");
     Ok(())
 }

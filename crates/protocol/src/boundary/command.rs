@@ -220,7 +220,7 @@ pub enum Refusal {
     NoJournal(u64),
     /// A recovery of the registry could not learn of the disk from this host.
     #[error(
-        "this host's ledger is full, so `tandem recover` might not find the disk: choose another host, or move disks away from this one"
+        "this host's ledger is full, or its partners' are, so `tandem recover` might not find the disk: choose another host, or move disks away from this one"
     )]
     LedgerFull,
     /// The disk is new, and a recovery of the registry could not learn of it from any host.

@@ -3,7 +3,8 @@
 //! A recovery learns of volumes only from ledgers, so the superblock cannot stand in for the last of
 //! them. No host makes a disk's first claim until some ledger has the disk. After that the owner sees
 //! to it that two have, so that one host's flash may be lost with the registry. A mirror's ledger has
-//! the disk anyway. An owner that lists no mirror asks a partner to record the entry.
+//! the disk anyway. An owner that lists no mirror asks a partner to record the entry. The partner keeps
+//! that record for as long as it is needed, or says at once that it has no room.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,13 +16,13 @@ use crate::message::{Reply, Request};
 use crate::owner::Owner;
 use crate::rules::{Rule, holds};
 use crate::task::either;
-use crate::{Identity, Policy, Refusal, Urgency};
+use crate::{Entry, Identity, Policy, Refusal, Urgency};
 
 const LEDGERS: usize = 2;
 /// How long a partner has to read the entry and to record it.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY: Duration = Duration::from_millis(500);
-/// How often a partner is asked again. It has no role in the disk, so it may have dropped the record for room.
+/// How often a partner is asked again. It lets the record go if it has not been asked for twice as long.
 const REFRESH: Duration = Duration::from_secs(300);
 /// How long a command waits for some ledger to take a disk that is new.
 const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,7 +50,13 @@ impl Disk {
         let wanted = if entry.spec.policy == Policy::WriteThrough { LEDGERS } else { 1 };
         let (give_up_at, mut partners) = (self.node.now() + FIRST_RECORD_TIMEOUT, Vec::new());
         while self.node.now() < give_up_at {
-            self.ask_partners(&mut partners, wanted - usize::from(self.is_in_own_ledger())).await;
+            let missing = wanted - usize::from(self.is_in_own_ledger());
+            if self.ask_partners(&mut partners, missing).await
+                && self.is_in_own_ledger()
+                && partners.is_empty()
+            {
+                return Err(Refusal::LedgerFull);
+            }
             if self.is_in_own_ledger() || !partners.is_empty() {
                 return Ok(());
             }
@@ -57,7 +64,7 @@ impl Disk {
             let others = self.node.fleet.borrow().hosts().map(|it| it.host).collect::<Vec<_>>();
             for host in others.into_iter().filter(|it| *it != self.node.me.host) {
                 let is_live = self.node.fleet.borrow().is_live(host);
-                if is_live && self.node.now() < give_up_at && self.ask(host).await.is_some() {
+                if is_live && self.node.now() < give_up_at && self.ask(host).await.is_ok() {
                     return Ok(());
                 }
             }
@@ -66,21 +73,30 @@ impl Disk {
         Err(Refusal::NoLedger)
     }
 
-    /// Asks one partner after another to record the entry, until `wanted` of them are in `done`.
-    async fn ask_partners(&self, done: &mut Vec<Identity>, wanted: usize) {
-        let partners = self.node.fleet.borrow().partners().to_vec();
+    /// Asks one partner after another to record the entry, until `wanted` of them are in `done`. Returns
+    /// whether any had no room.
+    async fn ask_partners(&self, done: &mut Vec<Identity>, wanted: usize) -> bool {
+        let (partners, mut was_full) = (self.node.fleet.borrow().partners().to_vec(), false);
         for host in partners {
             let is_needed = done.len() < wanted && done.iter().all(|it| it.host != host);
             if is_needed && self.node.counts_as_copy(host) {
-                done.extend(self.ask(host).await);
+                match self.ask(host).await {
+                    Ok(run) => done.push(run),
+                    Err(why) => was_full |= why == Refusal::LedgerFull,
+                }
             }
         }
+        was_full
     }
 
-    /// Returns the run of `host` that has recorded the entry, if it has.
-    async fn ask(&self, host: HostId) -> Option<Identity> {
+    /// Returns the run of `host` that has recorded the entry.
+    async fn ask(&self, host: HostId) -> Result<Identity, Refusal> {
         let call = self.node.call(host, Urgency::Guest, RECORD_TIMEOUT, self.id, Request::Record);
-        call.await.filter(|answer| matches!(answer.reply, Reply::Done)).map(|answer| answer.from)
+        match call.await.map(|answer| (answer.reply, answer.from)) {
+            Some((Reply::Done, run)) => Ok(run),
+            Some((Reply::Full, _)) => Err(Refusal::LedgerFull),
+            _ => Err(Refusal::NoLedger),
+        }
     }
 
     /// Waits until this host's ledger has the entry as it was last read.
@@ -94,14 +110,37 @@ impl Disk {
 
     /// The peer's half of [`Self::ask`].
     pub async fn record_for_peer(self: &Rc<Self>) -> Option<Reply> {
+        let Some(room) = self.node.ledger.set_aside_for_peer(self.id) else {
+            return Some(Reply::Full);
+        };
         let record = async {
-            self.refresh().await.ok()?;
+            let epoch = self.refresh().await.ok()?.epoch;
             // The ledger may have refused or dropped a version that this host had read before.
             self.offer_to_ledger();
+            if self.node.ledger.is_full() && self.node.ledger.latest(self.id).is_none() {
+                return Some(Reply::Full);
+            }
             self.node.ledger.written(&*self.known()?).await;
-            self.is_in_own_ledger().then_some(Reply::Done)
+            self.is_in_own_ledger().then(|| {
+                self.keep_for_peer(epoch, room);
+                Reply::Done
+            })
         };
         self.node.clock.within(RECORD_TIMEOUT, record).await?
+    }
+
+    /// Watches the entry, so that the ledger cannot drop it, until the disk has a mirror or is detached.
+    /// One that is asked for before its first claim is not attached yet, and still has `epoch`.
+    fn keep_for_peer(self: &Rc<Self>, epoch: Epoch, room: impl Sized + 'static) {
+        let (disk, watched) = (self.clone(), self.in_use());
+        self.node.spawn(Urgency::Background, async move {
+            let _kept = (watched, room);
+            let is_needed = |it: Rc<Entry>| {
+                it.write_set.len() <= 1 && (it.attachment.is_some() || it.epoch == epoch)
+            };
+            let needless = disk.changed.until(|| !disk.entry().is_some_and(is_needed));
+            disk.node.clock.within(2 * REFRESH, needless).await;
+        });
     }
 }
 
@@ -109,7 +148,7 @@ impl Owner {
     /// Keeps the disk in two ledgers while its write set has only this host.
     pub async fn keep_in_two_ledgers(self: Rc<Self>) {
         let (disk, node, mut partners) = (&self.disk, &self.node, Vec::<Identity>::new());
-        let mut refresh_at = node.now() + REFRESH;
+        let (mut refresh_at, mut has_warned) = (node.now() + REFRESH, false);
         while holds(Rule::TwoLedgers) {
             if node.now() >= refresh_at {
                 partners.clear();
@@ -124,8 +163,14 @@ impl Owner {
             let entry = self.entry();
             let is_alone = entry.log.opened == self.epoch && entry.write_set.len() == 1;
             let wanted = if is_alone { LEDGERS - usize::from(disk.is_in_own_ledger()) } else { 0 };
-            disk.ask_partners(&mut partners, wanted).await;
+            let was_full = disk.ask_partners(&mut partners, wanted).await;
             if partners.len() < wanted {
+                if was_full && !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(
+                        disk = entry.spec.name,
+                        "a partner's ledger is full, so too few have the disk"
+                    );
+                }
                 node.clock.sleep(RETRY).await;
             } else if partners.is_empty() {
                 changed.await;

@@ -9,7 +9,7 @@ mod frame;
 mod table;
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
@@ -23,7 +23,7 @@ use crate::holder::FlashError;
 use crate::limits::LEDGER_WRITE_TIMEOUT;
 use crate::node::Node;
 use crate::recovery::LedgerHealth;
-use crate::task::Signal;
+use crate::task::{OnDrop, Signal};
 use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Urgency};
 
 const RETRY: Duration = Duration::from_millis(500);
@@ -83,6 +83,8 @@ pub struct LedgerState {
     frozen_until: Era,
     /// The disks whose entries some shard watches. Their records are never dropped for room.
     in_use: BTreeSet<DiskId>,
+    /// Those that are watched for a peer's sake, and how many of its requests each is kept for.
+    kept_for_peers: BTreeMap<DiskId, u32>,
     /// Counts the writes that have succeeded.
     writes: u64,
     /// Counts the times that the ledger may have become able to take records that it had refused.
@@ -194,6 +196,24 @@ impl Ledger {
         } else {
             disks.remove(&disk);
         }
+    }
+
+    /// Counts a record as a peer's for as long as the result lives, unless those have all the room that
+    /// they may. The rest is for the disks in which this host has a role.
+    pub fn set_aside_for_peer(&self, disk: DiskId) -> Option<impl Sized + use<>> {
+        let LedgerState { table, kept_for_peers: kept, .. } = &mut *self.state();
+        let is_crowded = |table: &Table| table.is_crowded_by(kept.keys().copied());
+        if !kept.contains_key(&disk) && table.as_ref().is_some_and(is_crowded) {
+            return None;
+        }
+        *kept.entry(disk).or_default() += 1;
+        let shard = self.shard.clone();
+        Some(OnDrop(move || {
+            let kept = &mut shard.common().ledger.lock().kept_for_peers;
+            if let Some(count @ 2..) = kept.remove(&disk) {
+                kept.insert(disk, count - 1);
+            }
+        }))
     }
 
     /// Starts to make a record durable, if the ledger works and has room. It is offered again later.

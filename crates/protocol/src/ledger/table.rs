@@ -181,6 +181,13 @@ impl Table {
         (self.geometry.ledger().end - self.geometry.ledger().start) / 2
     }
 
+    /// Whether the records of these disks take three quarters of the room for new ones.
+    pub fn is_crowded_by(&self, disks: impl Iterator<Item = DiskId>) -> bool {
+        let bytes =
+            disks.filter_map(|disk| self.rows.get(&disk)).map(|row| row.encoded.len() as u64);
+        bytes.sum::<u64>() >= self.half_bytes() / 16 * 3
+    }
+
     /// Replaces a disk's record, evicting those of disks that are not `in_use` if need be.
     pub fn put(
         &mut self,
