@@ -112,3 +112,4 @@ Two seeds in 150,000 lost etcd together with the only ledger that knew of a forc
 its guest wrote again. The volume's fence is the evidence that is left: if it is higher than every epoch that was found, some claim has been
 forgotten, and that claim may have moved the disk. Such a disk now comes back detached. The price is that a rightful guest gets errors if its
 host loses its ledger together with etcd, or could not write it and restarts, after a claim that no other ledger and no journal superblock recorded.
+It [keeps its guest](bugs/recover-brings-disk-back-detached.md) now if that claim is proved never to have served.

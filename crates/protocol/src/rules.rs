@@ -139,6 +139,8 @@ pub enum Rule {
     /// An epoch serves only once it has fenced the volume, has checked the superblock, and has written
     /// its entry there or had that write refused.
     SuperblockBeforeServing,
+    /// If that write is refused, the epoch serves only once another host's ledger has its opening.
+    PeerRecordsRefusedOpening,
     /// Another run's opening of the same epoch is another history.
     OneOpeningOfAnEpoch,
     /// A later version of an epoch that was closed without its owner is another history, even after

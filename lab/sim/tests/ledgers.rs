@@ -127,3 +127,27 @@ fn a_partner_that_takes_disks_of_its_own_keeps_all_that_it_has_recorded_for_a_pe
     assert_eq!(taken, [], "these are missing");
     Ok(())
 }
+
+#[test]
+fn a_guest_keeps_its_disk_although_a_claim_that_never_served_is_lost_with_the_registry() -> Verdict
+{
+    let mut layout = Layout::plain(3);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.standbys = 0);
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    let before = world.entry(DISK).clone();
+    let holders = Vec::from_iter(before.holders.iter().map(|it| Node::of(it.host)));
+    let taker = (0..3).map(Node).find(|it| !holders.contains(it)).expect("one holds nothing");
+    // The claim fences the volume, and then waits for the holders, which never hear of it.
+    holders.iter().for_each(|holder| world.inject(Fault::Down(*holder)));
+    world.command(taker, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(10))?;
+    assert_eq!(world.entry(DISK).taker, Some(taker.id()));
+    world.inject(Fault::Wiped(taker));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    assert_eq!(world.recover(false)?, []);
+    assert_eq!(world.entry(DISK).attachment, before.attachment);
+    world.read_back(OWNER, DISK)
+}

@@ -6,6 +6,7 @@
 //! the disk anyway. An owner that lists no mirror asks a partner to record the entry. The partner keeps
 //! that record for as long as it is needed, or says at once that it has no room.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -73,6 +74,24 @@ impl Disk {
         Err(Refusal::NoLedger)
     }
 
+    /// Waits until another host's ledger has the entry as it is now. A member's cannot drop it.
+    pub async fn recorded_by_a_peer(&self) {
+        loop {
+            let members = self.entry().map(|it| it.write_set.clone()).unwrap_or_default();
+            let mut hosts = Vec::from_iter(members.iter().map(|it| it.host));
+            hosts.extend(self.node.fleet.borrow().partners());
+            hosts.extend(self.node.fleet.borrow().hosts().map(|it| it.host));
+            let mut asked = BTreeSet::from([self.node.me.host]);
+            for host in hosts.into_iter().filter(|it| asked.insert(*it)) {
+                let is_live = self.node.fleet.borrow().is_live(host);
+                if is_live && self.ask(host).await.is_ok() {
+                    return;
+                }
+            }
+            self.node.clock.sleep(RETRY).await;
+        }
+    }
+
     /// Asks one partner after another to record the entry, until `wanted` of them are in `done`. Returns
     /// whether any had no room.
     async fn ask_partners(&self, done: &mut Vec<Identity>, wanted: usize) -> bool {
@@ -120,11 +139,9 @@ impl Disk {
             if self.node.ledger.is_full() && self.node.ledger.latest(self.id).is_none() {
                 return Some(Reply::Full);
             }
-            self.node.ledger.written(&*self.known()?).await;
-            self.is_in_own_ledger().then(|| {
-                self.keep_for_peer(epoch, room);
-                Reply::Done
-            })
+            self.record().await.ok()?;
+            self.keep_for_peer(epoch, room);
+            Some(Reply::Done)
         };
         self.node.clock.within(RECORD_TIMEOUT, record).await?
     }

@@ -108,6 +108,11 @@ impl Owner {
             let cause = detail.map(|it| format!(" ({it})")).unwrap_or_default();
             return (DiskState::Waiting, Some(format!("{why}{cause}")));
         }
+        if self.phase() == Phase::Open && self.is_opening_refused() {
+            let why = "waiting for the array to take the journal's superblock, or for any other \
+                       host to record this epoch";
+            return (DiskState::Waiting, Some(why.into()));
+        }
         if self.phase() < Phase::Serving {
             return (DiskState::Recovering, detail);
         }

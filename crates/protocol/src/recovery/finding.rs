@@ -183,11 +183,17 @@ impl<'a> Survey<'a> {
         let seen = seen.chain(fence.map(Floor::of_fence));
         let floor = seen.fold(Floor { era, ..Floor::default() }, Floor::above);
         let found_on = self.records(disk).filter(|(_, record)| record.entry.log == newest.log);
+        // An epoch serves only once the superblock has its opening, or else two ledgers do.
+        let shows_every_opening = unheard.len() <= 1
+            && reasons.is_empty()
+            && volume.is_ok_and(|it| it.superblock.is_whole(&newest.spec));
+        let fence = fence.unwrap_or_default();
+        let rebuilt = self.rebuild(&newest, &all, fence, floor, &unheard, shows_every_opening);
         Finding {
             found_on: found_on.map(|(identity, _)| identity.host).collect(),
             reasons,
             had_rival: kept(|it| matches!(it, Unproved::Rival(_)), &|_| true).is_some(),
-            rebuilt: self.rebuild(&newest, &all, fence.unwrap_or_default(), floor, &unheard),
+            rebuilt,
             unheard: unheard.into_iter().collect(),
             floor,
             newest,
@@ -225,6 +231,7 @@ impl<'a> Survey<'a> {
         fence: Epoch,
         floor: Floor,
         unheard: &BTreeSet<HostId>,
+        shows_every_opening: bool,
     ) -> Entry {
         let mut entry = Entry { era: floor.era, ..newest.clone() };
         (entry.epoch, entry.generation) =
@@ -239,9 +246,13 @@ impl<'a> Survey<'a> {
         (entry.taker, entry.rebuilt) = (None, true);
         // The change that ended it may be lost.
         entry.break_checkpoint(Breakage::Recovery);
-        // A claim that is forgotten may also have forced this guest out. And a host would go on to fence
-        // the volume, which must wait for the operator if nothing has ever shown it to be this disk's.
-        if all.iter().all(|it| it.epoch < fence) || fence == Epoch(0) {
+        // A claim that is forgotten may have served another guest, unless that would have left a trace. A
+        // migration's guest moves without being served.
+        let may_have_moved = all.iter().all(|it| it.epoch < fence)
+            && (!shows_every_opening || newest.migration.is_some());
+        // And a host would go on to fence the volume, which must wait for the operator if nothing has ever
+        // shown it to be this disk's.
+        if may_have_moved || fence == Epoch(0) {
             (entry.attachment, entry.migration) = (None, None);
         }
         // The source's ledger would have any later intent. Without it, one may have been forgotten.

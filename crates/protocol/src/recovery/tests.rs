@@ -329,6 +329,18 @@ mod entries {
     }
 
     #[test]
+    fn a_forgotten_claim_that_is_proved_not_to_have_served_ends_no_attachment() {
+        let entry = attached_entry();
+        let mut scene = Scene::new(&[(1, &entry), (2, &entry)]).gone(&[3]).fence(2);
+        scene.volume(DISK).superblock = JournalSuperblock::holding(entry.clone());
+        assert_eq!(scene.written().attachment, entry.attachment);
+        // If the superblock was refused, two ledgers had the opening.
+        assert_eq!(scene.clone().gone(&[4]).plan().disks[0].attached_to, None);
+        scene.volume(DISK).superblock = JournalSuperblock::decode_slots(&[None, None]);
+        assert_eq!(scene.written().attachment, None);
+    }
+
+    #[test]
     fn the_volume_of_a_detached_disk_is_fenced_only_if_a_forgotten_claim_may_write_to_it() {
         let mut scene = Scene::new(&[(2, &detached(&attached_entry()))]).gone(&[1]);
         scene.volume(DISK).superblock = JournalSuperblock::holding(attached_entry());

@@ -1,8 +1,9 @@
 //! Scenes in which the registry is emptied while few ledgers have a disk. The recovery must find it.
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Command, Policy};
-use tandem_sim::{Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -38,4 +39,29 @@ pub fn a_disk_without_mirrors_loses_its_owners_flash(seed: u64) -> Verdict {
     world.heal();
     world.recover(true)?;
     world.read_back(OWNER, DISK)
+}
+
+/// The array refuses the taker's superblock, no other host runs, and the taker's flash is then lost.
+pub fn only_the_taker_knows_of_a_forced_attach(seed: u64) -> Verdict {
+    const TAKER: Node = Node(1);
+    let mut layout = Layout::plain(2);
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, seed);
+    world.run_for(secs(1))?;
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    let old_guest = world.connect(OWNER, DISK).expect("it is attached");
+    world.inject(Fault::Down(OWNER));
+    for slot in JournalSuperblock::slots(&world.entry(DISK).spec) {
+        world.spoil_sector(DISK, slot.start / SECTOR_BYTES, Fault::UnwritableSectors(DISK));
+    }
+    world.command(TAKER, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(30))?;
+    world.inject(Fault::Wiped(TAKER));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    world.recover(true)?;
+    world.run_for(secs(10))?;
+    world.reconnect(old_guest).into_iter().for_each(|guest| _ = world.ask(guest, Ask::Write(0..8)));
+    world.run_for(secs(10))
 }

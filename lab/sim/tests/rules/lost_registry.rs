@@ -10,7 +10,10 @@ const OWNER: Node = Node(0);
 
 /// The owner and its one mirror have a dirty block, and the registry's snapshot is taken.
 fn scene(seed: u64, hosts: u16) -> Verdict<(World, Node)> {
-    let mut layout = Layout::plain(hosts);
+    scene_in(Layout::plain(hosts), seed)
+}
+
+fn scene_in(mut layout: Layout, seed: u64) -> Verdict<(World, Node)> {
     for host in &mut layout.hosts {
         (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
     }
@@ -96,9 +99,20 @@ pub fn only_the_owner_hears_of_the_watermark(seed: u64) -> Verdict {
     recover_and_read(&mut world, mirror)
 }
 
-/// A restarted owner has sealed its mirror, which then hears no more from the registry.
+/// A restarted owner has sealed its mirror, which then hears no more from the registry. With two hosts the
+/// mirror reads the entry all the same, since it is asked to record the opening. With three, the other
+/// host is asked in its place, and its flash then goes back to before that.
 pub fn only_the_owner_hears_that_its_epoch_is_open(seed: u64) -> Verdict {
-    let (mut world, mirror) = scene(seed, 2)?;
+    the_mirror_misses_an_opening(seed, 2)?;
+    the_mirror_misses_an_opening(seed, 3)
+}
+
+fn the_mirror_misses_an_opening(seed: u64, hosts: u16) -> Verdict {
+    let (mut layout, third) = (Layout::plain(hosts), (hosts > 2).then_some(Node(2)));
+    // In the owner's fault domain, it cannot replace the mirror.
+    third.into_iter().for_each(|third| layout.hosts[third.0].domain = layout.hosts[0].domain);
+    let (mut world, mirror) = scene_in(layout, seed)?;
+    third.into_iter().for_each(|third| world.snapshot(third));
     spoil_superblock(&mut world, Fault::UnwritableSectors);
     world.inject_for(Fault::Down(OWNER), ms(10));
     let flushes = |action: &Action| matches!(action, Action::Array { request: ArrayOp::Flush, .. });
@@ -110,8 +124,13 @@ pub fn only_the_owner_hears_that_its_epoch_is_open(seed: u64) -> Verdict {
     });
     world.run_for(ms(100))?;
     world.inject_for(Fault::WatchStalls(mirror), TIMEOUT);
+    if third.is_some() {
+        world.inject(Fault::RegistryStalls(mirror));
+        world.run_for(secs(6))?;
+    }
     world.run_for(secs(2))?;
     try_at(&mut world, OWNER, Ask::Write(8..16))?;
+    third.into_iter().for_each(|third| world.inject(Fault::RolledBack(third)));
     world.inject(Fault::Destroyed(OWNER));
     world.inject(Fault::Down(mirror));
     world.inject(Fault::RegistryEmptied);

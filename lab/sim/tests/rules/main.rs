@@ -137,6 +137,8 @@ needed! {
         SuperblockBeforeWriteThrough, only_the_owner_hears_of_the_watermark => OneOwner;
     an_epoch_that_its_volume_lacks_is_opened_again:
         SuperblockBeforeServing, a_destination_cannot_reach_the_array => OneOwner;
+    a_recovery_brings_back_a_guest_that_was_forced_out:
+        PeerRecordsRefusedOpening, only_the_taker_knows_of_a_forced_attach => OneOwner;
     a_second_opening_of_an_epoch_serves_old_data:
         OneOpeningOfAnEpoch, a_stalled_handover_ends_on_a_restored_registry => LatestRead;
     a_second_history_hides_behind_its_later_epochs:
