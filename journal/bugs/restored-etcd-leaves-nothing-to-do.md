@@ -17,7 +17,7 @@ fault domains are silent, `remove` waits. `failover` fails at once and says why,
 A fail-over that has disks to move does not ask the ledgers, and is as quick as before. Its list can still lack a disk that was attached after the snapshot, if
 every host that knows of that disk is off. No test can tell that from the plain death of two hosts, since all that differs is on flash that is switched off. The only
 other answer would be to fail every fail-over while a second host is down. Such a disk could not be served in any case, and the first of its hosts to
-return halts etcd.
+return halts etcd. [`failover_omits_disk_of_restored_etcd`](../../lab/known-issues/failover_omits_disk_of_restored_etcd.py) shows it.
 
 ## Test
 
