@@ -41,7 +41,7 @@ A read of clean data still gives a peer only 20 ms, and then goes to the array. 
 
 ## What is left
 
-In the flood at 100 Mbit/s with three shards, a run of 150 s logged no lost connection, but in one of 300 s a bulk connection dropped as "too far behind". The cause is not proved. Pings wait behind small records, so
-a peer is sometimes taken for down, and that frees the room of all calls to it while their replies are still queued.
+In the flood at 100 Mbit/s with three shards, a run of 150 s logged no lost connection, but in one of 300 s a bulk connection dropped once as "too far behind". The cause is not known. One suspect is that a draft
+gives up its room once enough mirrors have it, although it may still be queued for a slower one. Peers were also taken for down after missed pings, but not near that drop.
 
 That flood also ends in an error, as it did before. Every request is answered, but a disk with 32 MiB of writes in flight needed 271 s at its share of the link, and the benchmark waits only 180 s before it fails a disk over.
