@@ -18,9 +18,11 @@ use crate::message::{Body, Health, Ping};
 use crate::node::{Node, Stage, Totals};
 use crate::rules::{Rule, holds};
 use crate::write::replica_set;
-use crate::{HostInfo, Identity, Lane, Time};
+use crate::{HostInfo, Identity, Lane, Time, Urgency};
 
 const PROBE_POLL: Duration = Duration::from_millis(1);
+const PAUSES_AFTER_BREAK: [Duration; 3] =
+    [Duration::from_millis(20), Duration::from_millis(40), Duration::from_millis(80)];
 /// How long a peer that is said to be dead has to answer a ping.
 const LAST_CALL: Duration = Duration::from_millis(250);
 /// Long enough for every host to renew its lease after the registry has been away.
@@ -268,7 +270,27 @@ impl Node {
         }
     }
 
-    pub fn lost_touch(&self, host: HostId) {
+    /// A link that has just broken may lose the ping that follows too, so that is repeated well before
+    /// the next heartbeat. Reads of what only this peer has wait meanwhile.
+    pub fn link_broke(self: &Rc<Self>, host: HostId) {
+        let was_up = self.fleet.borrow().up(host).is_some();
+        self.lost_touch(host);
+        if !was_up {
+            return;
+        }
+        let node = self.clone();
+        self.spawn(Urgency::Guest, async move {
+            for pause in PAUSES_AFTER_BREAK {
+                node.clock.sleep(pause).await;
+                if node.fleet.borrow().up(host).is_some() {
+                    return;
+                }
+                node.send(host, Lane::Fast, Body::Ping(node.new_ping()));
+            }
+        });
+    }
+
+    fn lost_touch(&self, host: HostId) {
         self.calls.borrow_mut().fail_all_to(host);
         if self.fleet.borrow_mut().peers.get_mut(&host).and_then(|peer| peer.up.take()).is_some() {
             tracing::info!(peer = %host, "peer is not answering");
@@ -409,5 +431,31 @@ pub async fn heartbeat(node: Rc<Node>) {
         node.share.set_need(need);
         node.held_trend.sample(node.now(), node.store.borrow().held_bytes());
         node.clock.tick(HEARTBEAT).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many messages a host sends from when a link breaks until its next heartbeat is due.
+    fn pings_after_break(node: &Rc<Node>, peer: HostId) -> usize {
+        let broke = node.now();
+        node.link_broke(peer);
+        while node.now() < broke + HEARTBEAT {
+            node.clock.wake_due();
+            while node.tasks.run_one() {}
+            node.clock.set(node.now() + PROBE_POLL);
+        }
+        std::iter::from_fn(|| node.actions.borrow_mut().pop()).count()
+    }
+
+    #[test]
+    fn a_peer_whose_link_breaks_is_pinged_a_few_times_unless_it_was_down_already() {
+        let node = Rc::new(Node::for_tests());
+        let peer = Identity { host: "b".parse().unwrap(), ..node.me };
+        node.answered_by(peer, node.health());
+        assert_eq!(pings_after_break(&node, peer.host), 4);
+        assert_eq!(pings_after_break(&node, peer.host), 0);
     }
 }

@@ -70,7 +70,7 @@ impl Host {
                 node.spawn(Urgency::Background, settled);
             }
             Event::Message { from, message } => receive(node, from, message.0),
-            Event::Unreachable(host) => node.lost_touch(host),
+            Event::Unreachable(host) => node.link_broke(host),
             Event::FlashDone { op, result } => node.flash_done(op, result),
             Event::FlashRecognisable(is) => node.set_flash_recognisable(is),
             Event::ArrayDone { op, result } => {
