@@ -4,6 +4,9 @@
 //! adjusts it from the latency that it sees, as FAST TCP does, to keep between one and eight of
 //! them queued at the array. The array's throughput divides in proportion to those numbers, so a
 //! fuller host keeps more queued. Within a host, disks share the window by weighted fair queueing.
+//!
+//! One volume may be far slower than the others, or hang. So a disk pays for the time for which it
+//! keeps a permit beyond what is usual, and loses the permit once its work is overdue.
 
 mod misses;
 
@@ -17,6 +20,7 @@ use futures_channel::oneshot;
 pub use self::misses::{MissDemand, MissShare};
 use crate::Time;
 use crate::fullness::Fullness;
+use crate::task::Signal;
 
 const MAX_WINDOW: f64 = 256.0;
 /// A request counts as having queued at the array if its latency is above the lowest ever seen,
@@ -30,6 +34,10 @@ const MOST_PERMITS_EACH: f64 = 4.0;
 const READS_MAY_TAKE: f64 = 1.25;
 /// How long destage leaves the array's reads alone after a guest's read has had to queue.
 const READS_RESERVED_FOR: Duration = Duration::from_secs(2);
+/// Work is overdue after this multiple of the usual time. That follows the array, so that the window
+/// still limits the load on one that is slow for every volume.
+const OVERDUE_MULTIPLE: u32 = 4;
+const SHORTEST_OVERDUE: Duration = Duration::from_millis(50);
 
 pub struct ArrayShare(Rc<State>);
 
@@ -44,10 +52,12 @@ struct State {
     best_latency: Cell<Option<Duration>>,
     write_latency: Smoothed,
     read_latency: Smoothed,
+    /// How long the work of one permit usually takes.
+    work_time: Smoothed,
     reads_reserved_until: Cell<Time>,
     /// Requests for permits, in the order of their virtual finishing times and then of their
     /// arrival.
-    waiting: RefCell<BTreeMap<(u64, u64), oneshot::Sender<Permit>>>,
+    waiting: RefCell<BTreeMap<(u64, u64), oneshot::Sender<Slot>>>,
     virtual_now: Cell<u64>,
     arrivals: Cell<u64>,
     background_reads: OnceCell<Rc<State>>,
@@ -66,10 +76,28 @@ impl Smoothed {
 }
 
 /// A disk's place in the weighted queue for permits.
+#[derive(Clone, Default)]
+pub struct Turn(Rc<Account>);
+
 #[derive(Default)]
-pub struct Turn(Cell<u64>);
+struct Account {
+    place: Cell<u64>,
+    /// How much of its work has lost its permit, and still goes on.
+    overdue: Cell<u32>,
+    caught_up: Signal,
+}
 
 impl Turn {
+    /// Waits until none of its work is overdue.
+    pub async fn caught_up(&self) {
+        self.0.caught_up.until(|| self.0.overdue.get() == 0).await;
+    }
+
+    /// Puts the disk as far back as so many permits would.
+    fn charge(&self, permits: f64, weight: u64) {
+        self.0.place.update(|place| place + (permits * Self::cost(weight) as f64) as u64);
+    }
+
     /// How far back one permit puts a disk.
     fn cost(weight: u64) -> u64 {
         (1 << 20) / weight.max(1)
@@ -77,9 +105,54 @@ impl Turn {
 }
 
 /// A permit for one in-flight array request. Dropping it frees the slot.
-pub struct Permit(Option<Rc<State>>);
+pub struct Permit {
+    /// `None` once its work is overdue.
+    slot: Option<Slot>,
+    state: Rc<State>,
+    turn: Turn,
+    weight: u64,
+}
+
+impl Permit {
+    /// How long its work may keep it.
+    pub fn overdue_after(&self) -> Duration {
+        (self.state.work_time.0.get() * OVERDUE_MULTIPLE).max(SHORTEST_OVERDUE)
+    }
+
+    /// Frees the slot, which was `held` so long, although the work goes on.
+    pub fn give_up(&mut self, held: Duration) {
+        self.pay_for(held);
+        self.turn.0.overdue.update(|count| count + u32::from(self.slot.is_some()));
+        self.slot = None;
+    }
+
+    /// Its work has ended, and `took` so long.
+    pub fn finish(self, took: Duration) {
+        self.pay_for(took);
+        self.state.work_time.add(took.min(self.overdue_after()));
+    }
+
+    fn pay_for(&self, held: Duration) {
+        if let Some(unit) = self.state.unqueued_latency().filter(|_| self.slot.is_some()) {
+            let beyond_usual = held.saturating_sub(self.state.work_time.0.get());
+            self.turn.charge(beyond_usual.div_duration_f64(unit), self.weight);
+        }
+    }
+}
 
 impl Drop for Permit {
+    fn drop(&mut self) {
+        if self.slot.is_none() {
+            self.turn.0.overdue.update(|count| count - 1);
+            self.turn.0.caught_up.notify();
+        }
+    }
+}
+
+/// A place in the window.
+struct Slot(Option<Rc<State>>);
+
+impl Drop for Slot {
     fn drop(&mut self) {
         if let Some(state) = self.0.take() {
             state.in_flight.set(state.in_flight.get() - 1);
@@ -97,7 +170,7 @@ impl State {
         while self.in_flight.get() < self.window() as u32 {
             let Some(((finish, _), sender)) = self.waiting.borrow_mut().pop_first() else { return };
             self.virtual_now.set(finish);
-            match sender.send(Permit(Some(self.clone()))) {
+            match sender.send(Slot(Some(self.clone()))) {
                 Ok(()) => self.in_flight.set(self.in_flight.get() + 1),
                 Err(mut unwanted) => unwanted.0 = None,
             }
@@ -126,13 +199,14 @@ impl ArrayShare {
     }
 
     pub async fn permit(&self, turn: &Turn, weight: u64) -> Permit {
-        let state = &self.0;
-        turn.0.set(turn.0.get().max(state.virtual_now.get()) + Turn::cost(weight));
+        let (state, place) = (&self.0, &turn.0.place);
+        place.set(place.get().max(state.virtual_now.get()) + Turn::cost(weight));
         let arrival = state.arrivals.replace(state.arrivals.get() + 1);
         let (sender, receiver) = oneshot::channel();
-        state.waiting.borrow_mut().insert((turn.0.get(), arrival), sender);
+        state.waiting.borrow_mut().insert((place.get(), arrival), sender);
         state.grant();
-        receiver.await.expect("a request leaves the queue only with a permit")
+        let slot = receiver.await.expect("a request leaves the queue only with a permit");
+        Permit { slot: Some(slot), state: state.clone(), turn: turn.clone(), weight }
     }
 
     /// Adjusts the window from the latency of a write that the array charged as one operation. Call

@@ -300,16 +300,25 @@ impl Owner {
         self.array.changed.notify();
     }
 
-    /// Runs `work` on a permit, which is given back early if the connection breaks. Otherwise one
-    /// volume that is offline would soon have all of this host's permits.
-    pub(super) async fn on_permit<T>(&self, permit: Permit, work: impl Future<Output = T>) -> T {
-        let mut work = std::pin::pin!(work);
+    /// Runs `work` on a permit, which is given back early if the work is overdue or the connection
+    /// breaks. Otherwise one volume that is slow or offline would soon have all of this host's permits.
+    pub(super) async fn on_permit<T>(
+        &self,
+        mut permit: Permit,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let (began, mut work) = (self.node.now(), std::pin::pin!(work));
         let broken = self.array.changed.until(|| !self.array.fenced.get());
-        if let Some(result) = unless(broken, &mut work).await {
-            return result;
-        }
-        drop(permit);
-        work.await
+        let timely = self.node.clock.within(permit.overdue_after(), unless(broken, &mut work));
+        let result = match timely.await.flatten() {
+            Some(result) => result,
+            None => {
+                permit.give_up(self.node.now() - began);
+                work.await
+            }
+        };
+        permit.finish(self.node.now() - began);
+        result
     }
 
     /// Sends a command. One that is overdue counts as a broken connection.

@@ -113,6 +113,8 @@ impl Owner {
         let pass = Rc::new(Pass { image, is_careful, ..Pass::default() });
         let (mut stopped_at, mut flushed_at) = (None, self.node.now());
         while let Some(start) = self.next_due(&pass, from, due).await {
+            // Overdue writes are outside the window, so nothing else limits their number.
+            self.destage_turn.caught_up().await;
             if should_stop() {
                 stopped_at = Some(start);
                 break;

@@ -55,7 +55,7 @@ use crate::replica_map::ReplicaMap;
 use crate::share::Turn;
 use crate::sweeps::Sweeps;
 use crate::takeover::BlockedReason;
-use crate::task::{Alarm, OnDrop, Scope, Signal, unless, yield_now};
+use crate::task::{Alarm, OnDrop, Scope, Signal, Window, unless, yield_now};
 use crate::write::commit_queue::CommitQueue;
 use crate::*;
 
@@ -103,6 +103,8 @@ pub struct Owner {
     /// so in one queue with write-throughs it would get one for every depth of the guest's.
     destage_turn: Turn,
     write_through_turn: Turn,
+    /// Only one write-through is in that queue, so that what the disk is charged acts at once.
+    write_through_gate: Window,
     pub clean: clean::Clean,
 
     /// Whether some of the log is short of copies that repair cannot give it.
@@ -150,6 +152,7 @@ impl Owner {
             sweeps: RefCell::default(),
             destage_turn: Turn::default(),
             write_through_turn: Turn::default(),
+            write_through_gate: Window::new(1),
             clean: clean::Clean::new(epoch),
             exposed: Cell::default(),
             warm_source: Cell::default(),

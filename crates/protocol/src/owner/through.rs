@@ -15,7 +15,7 @@ use futures_channel::oneshot;
 use tandem_log::record::{Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS};
 use tandem_log::{SECTOR_BYTES, Sector};
 
-use super::array::{Backoff, MediumError, OPERATION_SECTORS};
+use super::array::{Backoff, Failure, OPERATION_SECTORS};
 use super::locks::{Lock, Mode};
 use super::payload::Payload;
 use super::write::Waiter;
@@ -24,7 +24,7 @@ use crate::rules::{Rule, holds};
 use crate::task::yield_now;
 use crate::write::admission::WritePart;
 use crate::write::cut;
-use crate::{Breakage, MAX_ARRAY_BYTES, Policy};
+use crate::{ArrayOp, Breakage, MAX_ARRAY_BYTES, Policy};
 
 /// How a write-through shares the array with destage.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,20 +59,7 @@ impl Owner {
         };
         for part in cut(whole.range.clone(), limit) {
             let _lock = self.lock_for_write_through(&part).await;
-            let write = self.write_in_place(payload.slice(part.clone()));
-            let stored = if priority == Priority::BesideDestage {
-                let timed = async {
-                    let asked = self.node.now();
-                    let stored = write.await;
-                    self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
-                    stored
-                };
-                self.fenced().await;
-                let permit = self.node.share.permit(&self.write_through_turn, self.weight()).await;
-                self.on_permit(permit, timed).await
-            } else {
-                write.await
-            };
+            let stored = self.write_in_place(payload.slice(part.clone()), priority).await;
 
             let mut rest = part;
             while !rest.is_empty() {
@@ -109,12 +96,17 @@ impl Owner {
 
     /// Writes durably to the array. A failed write may have landed in part, so the caller keeps its
     /// lock until this returns.
-    async fn write_in_place(&self, payload: Payload) -> Stored {
+    async fn write_in_place(&self, payload: Payload, priority: Priority) -> Stored {
         let write = payload.to_request(true);
         let mut backoff = Backoff::default();
-        while let Err(MediumError) = self.retry_unless_medium_error(write.clone()).await {
+        while let Err(failure) = self.attempt_in_place(write.clone(), priority).await {
+            // The next try waits for the next fence, which backs off by itself.
+            if failure == Failure::Disconnected {
+                continue;
+            }
             // A disk with the write-through policy promises that the volume has what it acknowledges.
-            if self.entry().spec.policy == Policy::WriteBack && self.can_commit() {
+            let may_log = self.entry().spec.policy == Policy::WriteBack && self.can_commit();
+            if failure == Failure::Medium && may_log {
                 let limit = if payload.has_data() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS };
                 for part in cut(payload.range.clone(), limit) {
                     self.progress.until(|| self.write_path().has_room_to_append()).await;
@@ -126,6 +118,25 @@ impl Owner {
         }
         self.note_durable_write();
         Stored::InPlace
+    }
+
+    /// A permit is for one try, so a volume that refuses writes keeps none between them.
+    async fn attempt_in_place(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
+        if priority == Priority::AheadOfDestage {
+            return self.attempt(write).await.map(drop);
+        }
+        let gate = self.write_through_gate.take(1).await;
+        self.fenced().await;
+        let permit = self.node.share.permit(&self.write_through_turn, self.weight()).await;
+        drop(gate);
+        let timed = async {
+            self.fenced().await;
+            let asked = self.node.now();
+            self.attempt(write).await?;
+            self.node.share.wrote_in(self.node.now() - asked, Duration::ZERO);
+            Ok(())
+        };
+        self.on_permit(permit, timed).await
     }
 
     /// Appends a record of data or zeros, and waits until it commits.

@@ -8,7 +8,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use super::{ArrayShare, MAX_WINDOW, Permit, Turn};
+use super::{ArrayShare, MAX_WINDOW, Permit, SHORTEST_OVERDUE, Turn};
 use crate::Time;
 use crate::task::Window;
 
@@ -33,7 +33,6 @@ const READS_IN_A_BATCH: u32 = 32;
 const BASELINE_PERIOD: Duration = Duration::from_secs(600);
 /// A read gives up its permit after this many baselines, or a volume that hangs would keep them all.
 const OVERDUE_BASELINES: u32 = 16;
-const SHORTEST_OVERDUE: Duration = Duration::from_millis(50);
 
 /// One shard's window.
 pub struct MissShare {
@@ -70,8 +69,7 @@ impl MissDemand {
 
     /// Puts the disk as far back in the queue as if its overdue read had been many timely ones.
     pub fn charge_overdue(&self, weight: u64) {
-        let Turn(turn) = &self.turn;
-        turn.set(turn.get() + u64::from(OVERDUE_BASELINES) * Turn::cost(weight));
+        self.turn.charge(OVERDUE_BASELINES.into(), weight);
     }
 }
 

@@ -1,9 +1,12 @@
-//! What an operator's limits and weights do.
+//! How a host's disks share the array, and what an operator's limits and weights do.
+
+use std::time::Duration;
 
 use tandem_log::DiskId;
-use tandem_sim::Verdict;
+use tandem_protocol::Command;
+use tandem_sim::{Ask, DiskLayout, Fault, Verdict, World, ms, secs};
 
-use crate::host::{Habit, Host, layout};
+use crate::host::{Habit, Host, OWNER, layout};
 
 const EAGER: Habit = Habit { disk_mib: 256, write_kib: 4, writes_per_second: 4000.0 };
 
@@ -30,5 +33,69 @@ fn of_two_disks_that_are_slowed_the_one_with_more_weight_writes_more() -> Verdic
     let seen = host.watch(30)?;
     let [heavy, light] = [0, 1].map(|guest| seen.writes_each_second(guest).iter().sum::<usize>());
     assert!(heavy > 2 * light && light > 0, "{heavy} against {light}");
+    Ok(())
+}
+
+/// Dirties `blocks` blocks, no two of which one write can take.
+fn scatter(world: &mut World, disk: DiskId, blocks: u64) -> Verdict {
+    (0..blocks).try_for_each(|block| world.write(OWNER, disk, block * 256..block * 256 + 8))
+}
+
+fn time_drain(world: &mut World, disk: DiskId) -> Verdict<Duration> {
+    let began = world.now();
+    world.require(OWNER, Command::Drain(disk))?;
+    Ok(world.now() - began)
+}
+
+fn world_of(disks: u64, flash_mib: u32) -> Verdict<World> {
+    let mut layout = layout(2, flash_mib, 150_000);
+    layout.disks = (1..=disks).map(|number| DiskLayout::new(number, 256 << 20)).collect();
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.disks().into_iter().try_for_each(|disk| world.attach(OWNER, disk))?;
+    Ok(world)
+}
+
+#[test]
+fn slow_volumes_do_not_starve_the_destage_of_a_healthy_one() -> Verdict {
+    let healthy = DiskId(1);
+    for (slow_disks, late_millis, most) in [(1, 40, 3), (1, 2000, 10), (8, 2000, 40)] {
+        let mut world = world_of(1 + slow_disks, 256)?;
+        scatter(&mut world, healthy, 2000)?;
+        time_drain(&mut world, healthy)?;
+        scatter(&mut world, healthy, 2000)?;
+        for slow in world.disks().split_off(1) {
+            scatter(&mut world, slow, 2000)?;
+            world.inject(Fault::VolumeIsSlow(slow, late_millis));
+            world.command(OWNER, Command::Drain(slow));
+        }
+        world.run_for(secs(60))?;
+        let took = time_drain(&mut world, healthy)?;
+        assert!(took < secs(most), "{took:?} beside {slow_disks} of {late_millis} ms");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_volume_that_is_full_or_slow_does_not_stop_its_neighbours_write_throughs() -> Verdict {
+    let (healthy, sick) = (DiskId(1), DiskId(2));
+    for fault in [Fault::VolumeFull(sick), Fault::VolumeIsSlow(sick, 5000)] {
+        let mut world = world_of(2, 16)?;
+        scatter(&mut world, healthy, 8)?;
+        world.inject(fault);
+        let connection = world.connect(OWNER, sick).expect("it is attached");
+        let mut blocks = (0..2048).map(|block| Ask::Write(block * 256..block * 256 + 64));
+        while world.report(OWNER)?.expect("the host runs").counters.write_throughs < 64 {
+            world.ask(connection, blocks.next().expect("the flash fills"));
+            world.run_for(ms(100))?;
+        }
+        for _ in 0..20 {
+            let began = world.now();
+            scatter(&mut world, healthy, 1)?;
+            assert!(world.now() - began < secs(6), "{:?} with {fault:?}", world.now() - began);
+        }
+        let took = time_drain(&mut world, healthy)?;
+        assert!(took < secs(10), "{took:?} with {fault:?}");
+    }
     Ok(())
 }

@@ -1,0 +1,27 @@
+# One slow volume all but stopped the destage of the others
+
+## How it showed
+
+One LUN took two seconds for each answer. Every other disk of its shard then destaged one write in two seconds, to an array that was idle.
+
+## Cause
+
+The slow volume's latency shrank the shard's window to one. The queue for that permit was fair in requests, not in time, and a write kept it however long it took.
+
+## Fix
+
+Two rules, both in `on_permit`:
+
+- A disk falls back in the queue by the time for which it kept a permit beyond the usual. The healthy disks then get most of the turns, and their latency opens the window again.
+- Work that takes four times the usual, and at least 50 ms, gives up its permit. Its disk's destage starts nothing new until that has ended. Its latency still counts in the window.
+
+"Usual" is a moving average of the shard's own work. A fixed multiple of the best latency, which is what reads use, was not tried: a congested array would make every write overdue, and the window
+would then limit nothing. The second rule alone would leave a volume that is slow, but just short of overdue, with most of the time.
+
+## Test
+
+`slow_volumes_do_not_starve_the_destage_of_a_healthy_one` in `lab/sim/tests/credit/shares.rs`, with one volume at 40 ms, one at 2 s, and eight at 2 s.
+
+## Cost
+
+One stalled write pauses its own disk's destage until it ends. A healthy disk that starts to drain beside slow ones first waits for about two writes of each.
