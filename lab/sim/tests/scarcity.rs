@@ -126,3 +126,31 @@ fn disks_that_only_read_give_up_their_clean_index_when_memory_is_short() -> Verd
     assert_eq!(world.state(writer)?, Some(DiskState::WriteBack));
     world.read_back(OWNER, reader)
 }
+
+/// Each overwrite needs a record in the journal, whose room comes back only at the end of the log.
+#[test]
+fn without_a_mirror_overwrites_go_on_while_a_long_log_is_destaged() -> Verdict {
+    const BLOCKS: u64 = 3000;
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
+    layout.speeds.array_ops_per_second = 100;
+    for host in &mut layout.hosts {
+        (host.geometry.segments, host.tuning.hold) = (512, secs(3600));
+    }
+    let mut world = World::new(layout, 1);
+    let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
+    world.attach(OWNER, disk)?;
+    (0..BLOCKS).try_for_each(|block| world.write(OWNER, disk, sectors(block)))?;
+    world.inject(Fault::Destroyed(Node(1)));
+    world.run_for(secs(5))?;
+
+    let (guest, mut in_flight) = (world.connect(OWNER, disk).unwrap(), VecDeque::new());
+    for block in (BLOCKS - 1000..BLOCKS).rev() {
+        in_flight.push_back(world.ask(guest, Ask::Write(sectors(block))));
+        if in_flight.len() == 16 {
+            assert!(world.succeeds(in_flight.pop_front().unwrap(), secs(10))?, "block {block}");
+        }
+    }
+    assert!(world.report(OWNER)?.unwrap().counters.journal_bytes > DiskLayout::JOURNAL_BYTES / 8);
+    world.read_back(OWNER, disk)
+}

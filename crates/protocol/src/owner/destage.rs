@@ -331,7 +331,8 @@ impl Owner {
                 || self.write_path().has_room_to_append() && !self.is_being_logged(block);
             self.progress.until(|| may_append() || oldest_piece().is_none()).await;
             let Some(Piece { range, .. }) = oldest_piece() else { return Some(()) };
-            if !self.takes_writes() || !self.can_commit() {
+            let has_room = self.can_commit() || self.journal.borrow().has_room_to_log_again();
+            if !self.takes_writes() || !has_room {
                 return None;
             }
             self.log_and_commit(payload.slice(range)).await;

@@ -356,6 +356,7 @@ impl Owner {
             self.follower.take();
         }
         self.journal.borrow_mut().release(entry.journal_head);
+        self.journal.borrow_mut().pace(self.watermark()..entry.watermark);
         self.entry.replace(entry);
         self.follow_portals();
         self.changed.notify();

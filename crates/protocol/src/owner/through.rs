@@ -163,7 +163,9 @@ impl Owner {
     async fn lock_for_write_through(self: &Rc<Self>, range: &Range<Sector>) -> Lock {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;
-            let may_go = self.takes_writes() && (self.can_commit() || !self.is_logged(range));
+            let has_room = self.journal.borrow().has_paced_room()
+                || self.write_path().check_write_back().is_ok();
+            let may_go = self.takes_writes() && (has_room || !self.is_logged(range));
             if may_go && (self.image().is_none() || !holds(Rule::BreakBeforeWritingPast)) {
                 return lock;
             }
