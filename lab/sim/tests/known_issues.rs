@@ -11,35 +11,6 @@ const OWNER: Node = Node(0);
 const HEIR: Node = Node(1);
 const ROLLED_BACK: Fault = Fault::VolumeRolledBack(DISK);
 
-/// Repair begins only once an epoch is open on the volume too.
-#[test]
-fn still_open_a_handover_that_waits_for_the_array_replaces_no_dead_copy() -> Verdict {
-    let mut layout = Layout::plain(4);
-    for host in &mut layout.hosts {
-        (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
-    }
-    let mut world = World::new(layout, 1);
-    world.attach(OWNER, DISK)?;
-    world.write(OWNER, DISK, 0..8)?;
-    world.inject(Fault::ArrayCut(HEIR));
-    world.require(HEIR, Command::PrepareMigration(DISK))?;
-    world.ask(world.connect(HEIR, DISK).expect("the migration is prepared"), Ask::Write(8..16));
-    let has_opened =
-        |world: &mut World| Ok(world.entry(DISK).owner.is_some_and(|it| it.host == HEIR.id()));
-    assert!(world.run_until(TIMEOUT, has_opened)?);
-
-    let members = |world: &World| -> Vec<_> {
-        world.entry(DISK).write_set.iter().map(|member| Node::of(member.host)).collect()
-    };
-    let mirror = members(&world).into_iter().find(|node| *node != HEIR).expect("it has a mirror");
-    world.inject(Fault::Destroyed(mirror));
-    world.run_for(secs(600))?;
-    assert!(members(&world).contains(&mirror), "the bug is fixed");
-    world.lift(Fault::ArrayCut(HEIR));
-    assert!(world.run_until(TIMEOUT, |world| Ok(!members(world).contains(&mirror)))?);
-    world.read_back(HEIR, DISK)
-}
-
 /// After a medium error in one slot the other is written, and a failure there tears that too. Nothing
 /// is then left to show that the volume is the right one again.
 #[test]

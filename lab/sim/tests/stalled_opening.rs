@@ -149,3 +149,34 @@ fn a_volume_that_was_rolled_back_meanwhile_stops_it_until_that_is_mended_or_acce
     }
     Ok(())
 }
+
+#[test]
+fn it_replaces_a_mirror_that_dies_while_it_waits() -> Verdict {
+    let mut layout = Layout::plain(4);
+    for host in &mut layout.hosts {
+        (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(SOURCE, DISK)?;
+    world.write(SOURCE, DISK, 0..8)?;
+    world.inject(NO_PATH);
+    world.require(DESTINATION, Command::PrepareMigration(DISK))?;
+    let guest = world.connect(DESTINATION, DISK).expect("the migration is prepared");
+    let write = world.ask(guest, Ask::Write(8..16));
+    let members = |world: &World| -> Vec<_> {
+        world.entry(DISK).write_set.iter().map(|member| Node::of(member.host)).collect()
+    };
+    assert!(world.run_until(TIMEOUT, |world| Ok(members(world).first() == Some(&DESTINATION)))?);
+
+    // Neither of the hosts that had the write is left, unless the destination was one of them.
+    let keepers = world.census(DISK).into_values().flatten();
+    for keeper in keepers.filter(|node| *node != DESTINATION).collect::<Vec<_>>() {
+        world.inject(Fault::Destroyed(keeper));
+        world.run_for(secs(60))?;
+        assert!(!members(&world).contains(&keeper));
+    }
+    assert!(world.answer(write).is_none());
+    world.lift(NO_PATH);
+    assert!(world.succeeds(write, TIMEOUT)?);
+    world.read_back(DESTINATION, DISK)
+}

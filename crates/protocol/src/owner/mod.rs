@@ -175,7 +175,7 @@ impl Owner {
     /// Takes up the epoch that the entry shows open, and serves as soon as that is safe.
     pub fn serve(self: &Rc<Self>) {
         self.spawn(Urgency::Guest, async |owner| {
-            owner.opening_checked().await;
+            owner.opening_recoverable().await;
             if owner.phase() == Phase::Opening {
                 owner.start_upkeep();
                 owner.opening_recorded().await;
