@@ -317,6 +317,38 @@ fn a_lone_heir_does_not_wait_for_a_frame_that_cannot_be_written_again() -> Verdi
     world.read_back(HEIR, DISK)
 }
 
+/// Only flash has the write, and the first taker has found that it cannot write the frame again.
+#[test]
+fn a_migration_does_not_make_such_a_frame_count() -> Verdict {
+    let mut world = attached(|layout| {
+        *layout = Layout { disks: layout.disks.clone(), ..Layout::plain(5) };
+        never_sweep_unasked(layout);
+    })?;
+    world.inject(Fault::ReportsToAnyCommand(DISK));
+    [DISK_SECTORS, 0].into_iter().for_each(|it| world.spoil_sector(DISK, it, UNWRITABLE));
+    world.inject_for(Fault::Isolated(OWNER), ms(100));
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(secs(5))?;
+    let keepers = |world: &World| world.census(DISK).into_values().next().unwrap_or_default();
+    let mirror = keepers(&world).pop_last().expect("the record is on flash");
+    world.inject(Fault::Destroyed(OWNER));
+    world.retire(OWNER);
+    world.attach(mirror, DISK)?;
+    world.run_for(secs(20))?;
+
+    let destination = (1..5).map(Node).find(|it| !keepers(&world).contains(it)).expect("a third");
+    world.require(destination, Command::PrepareMigration(DISK))?;
+    world.write(destination, DISK, 8..16)?;
+    let holders = keepers(&world).into_iter().filter(|it| ![OWNER, destination].contains(it));
+    for holder in holders.collect::<Vec<_>>() {
+        world.inject(Fault::Destroyed(holder));
+        world.retire(holder);
+        world.run_for(secs(20))?;
+    }
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    world.read(destination, DISK, 0..16)
+}
+
 /// The mirror is late, so the owner tries the journal too. It is the mirror that commits the write.
 #[test]
 fn repair_does_not_count_a_frame_that_only_the_arrays_cache_has() -> Verdict {

@@ -115,6 +115,10 @@ impl Owner {
 
     /// Commits through the journal the records that the mirrors are not committing.
     pub(super) async fn keep_journal(self: Rc<Self>) {
+        // A takeover has tried this already. A migration's source does not say how its own try ended.
+        if self.warm_source.get().is_some() {
+            self.rewrite_inherited_frame().await;
+        }
         loop {
             let room = self.journal.borrow().owners_room_bytes();
             let due = self.write_path().journal_due();
