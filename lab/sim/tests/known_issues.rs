@@ -11,38 +11,6 @@ const OWNER: Node = Node(0);
 const HEIR: Node = Node(1);
 const ROLLED_BACK: Fault = Fault::VolumeRolledBack(DISK);
 
-/// After a medium error in one slot the other is written, and a failure there tears that too. Nothing
-/// is then left to show that the volume is the right one again.
-#[test]
-fn still_open_two_torn_slots_keep_a_disk_stopped_after_its_volume_is_put_right() -> Verdict {
-    let stays_stopped = |seed, bad_slots| -> Verdict<bool> {
-        let mut world = World::new(Layout::plain(3), seed);
-        world.snapshot_volume(DISK);
-        world.attach(OWNER, DISK)?;
-        world.write(OWNER, DISK, 0..8)?;
-        world.require(OWNER, Command::Drain(DISK))?;
-        for slot in JournalSuperblock::slots(&world.entry(DISK).spec).iter().take(bad_slots) {
-            world.spoil_sector(DISK, slot.start / SECTOR_BYTES + 1, Fault::UnwritableSectors(DISK));
-        }
-        world.inject_for(Fault::Down(OWNER), ms(1));
-        world.run_for(secs(10))?;
-        world.inject_for(Fault::ArrayPowerLoss, ms(1));
-        world.inject(ROLLED_BACK);
-        world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(64..72));
-        world.wait_for_rollback_alarm(DISK)?;
-        world.heal();
-        world.run_for(secs(120))?;
-        Ok(world.state(DISK)? == Some(DiskState::Stopped))
-    };
-    for seed in 0..40 {
-        if stays_stopped(seed, 2)? {
-            assert!(!stays_stopped(seed, 1)?);
-            return Ok(());
-        }
-    }
-    panic!("the bug is fixed");
-}
-
 /// A takeover counts the members that are lost, although the owner answers with all of its records.
 #[test]
 fn still_open_a_disk_says_lost_although_its_owner_has_every_write() -> Verdict {

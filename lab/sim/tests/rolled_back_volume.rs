@@ -396,3 +396,31 @@ fn a_caretaker_that_steps_down_stamps_what_it_has_destaged() -> Verdict {
     assert!(world.entry(DISK).stamp > opening);
     Ok(())
 }
+
+/// After a medium error in one slot the other is written, and a failure there tears that too.
+#[test]
+fn two_torn_slots_do_not_keep_a_disk_stopped_after_its_volume_is_put_right() -> Verdict {
+    let stays_stopped = |seed| -> Verdict<bool> {
+        let mut world = World::new(Layout::plain(3), seed);
+        world.snapshot_volume(DISK);
+        world.attach(OWNER, DISK)?;
+        world.write(OWNER, DISK, 0..8)?;
+        world.require(OWNER, Command::Drain(DISK))?;
+        for slot in JournalSuperblock::slots(&world.entry(DISK).spec) {
+            world.spoil_sector(DISK, slot.start / SECTOR_BYTES + 1, Fault::UnwritableSectors(DISK));
+        }
+        world.inject_for(Fault::Down(OWNER), ms(1));
+        world.run_for(secs(10))?;
+        world.inject_for(Fault::ArrayPowerLoss, ms(1));
+        world.inject(ROLLED_BACK);
+        world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Read(64..72));
+        world.wait_for_rollback_alarm(DISK)?;
+        world.heal();
+        world.run_for(secs(120))?;
+        Ok(world.state(DISK)? == Some(DiskState::Stopped))
+    };
+    for seed in 0..40 {
+        assert!(!stays_stopped(seed)?, "seed {seed}");
+    }
+    Ok(())
+}
