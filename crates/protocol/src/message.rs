@@ -322,6 +322,8 @@ pub(crate) struct Inventory {
     /// Sectors that may hold this disk's newest records could not be read at its start, so it may
     /// have more than it says of what earlier incarnations acknowledged.
     pub incomplete: bool,
+    /// The last epoch that this incarnation served as the disk's owner, and its final commit point.
+    pub last_served: Option<(Epoch, Seq)>,
 }
 
 /// Names one reply in a stream of index changes, so that none is skipped or repeated.

@@ -247,3 +247,26 @@ fn an_owner_on_old_flash_waits_for_a_mirror_whose_flash_gives_errors() -> Verdic
     }
     Ok(())
 }
+
+/// Its mirror and its standby have both lost their flash.
+#[test]
+fn a_disk_is_not_lost_while_its_old_owner_answers_with_every_write() -> Verdict {
+    let heir = Node(1);
+    let mut layout = Layout::plain(3);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.allow_loss();
+    world.inject(Fault::RegistryCut(OWNER));
+    world.inject(Fault::ArrayStalls(OWNER));
+    [heir, Node(2)].into_iter().for_each(|node| world.inject_for(Fault::Wiped(node), ms(1)));
+    world.run_for(secs(1))?;
+    world.command(heir, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(ms(100))?;
+    world.heal();
+    world.run_for(secs(10))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::WriteBack));
+    world.read_back(heir, DISK)
+}

@@ -49,7 +49,7 @@ pub use self::store::Store;
 use crate::calls::Answer;
 use crate::disk::Disk;
 use crate::limits::CLAIM_TIMEOUT;
-use crate::message::{AppendContext, Body, DraftId, HolderRequest, Reply, StagedRecord};
+use crate::message::{AppendContext, Body, DraftId, HolderRequest, Inventory, Reply, StagedRecord};
 use crate::node::{Node, Stage};
 use crate::rules::{Rule, holds};
 use crate::{Lane, Time, Urgency};
@@ -163,7 +163,10 @@ pub async fn serve(
         return None;
     }
     Some(match request {
-        HolderRequest::Seal(from) => Reply::Inventory(node.store.borrow().inventory(disk.id, from)),
+        HolderRequest::Seal(from) => {
+            let inventory = node.store.borrow().inventory(disk.id, from);
+            Reply::Inventory(Inventory { last_served: disk.last_commit.get(), ..inventory })
+        }
         HolderRequest::Outline(seqs) => Reply::Outline(node.outline(disk.id, seqs, urgency).await?),
         HolderRequest::Fetch(seqs) => {
             Reply::Bytes(node.read_records(disk.id, seqs, urgency).await.unwrap_or_default().1)

@@ -224,6 +224,7 @@ impl Store {
             committed: extents.committed,
             incomplete,
             damaged_until: missing.map(|seqs| seqs.end).max().unwrap_or_default(),
+            last_served: None,
         }
     }
 

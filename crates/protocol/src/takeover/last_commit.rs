@@ -20,6 +20,10 @@ impl LastCommit {
         self.0.set(Some((epoch, committed)));
     }
 
+    pub fn get(&self) -> Option<(Epoch, Seq)> {
+        self.0.get()
+    }
+
     /// Where the acknowledged writes of the entry's open epoch end, if this run served that epoch.
     ///
     /// The entry must be a rebuilt one, for which the ledgers were searched for later epochs. Any

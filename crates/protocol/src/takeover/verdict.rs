@@ -88,6 +88,14 @@ impl Evidence {
         entry.write_set.first().is_none_or(sealed)
     }
 
+    /// The final commit point of the open epoch, if the very run that served it has answered.
+    fn owners_last_commit(&self, entry: &Entry) -> Option<Seq> {
+        let owner = entry.write_set.first()?;
+        let answer = self.answers.get(&owner.host).filter(|it| it.from == *owner)?;
+        let (epoch, committed) = answer.inventory.last_served?;
+        (epoch == entry.owner?.epoch).then_some(committed)
+    }
+
     /// Whether an epoch is open, and the ledger of its owner has not been held against the entry.
     pub fn is_owner_unheard(&self, entry: &Entry) -> bool {
         let flash_of = |host| self.answers.get(&host).map(|it| it.from.flash);
@@ -117,6 +125,12 @@ impl Evidence {
 
         let sees_all = self.last_commit.is_some() && end >= committed;
         let reason = self.out_of_sight(entry, fleet, end.max(committed)).filter(|_| !sees_all);
+        // A holder that may return could know of a later epoch, so the owner's word ends no wait.
+        let reason = reason.filter(|it| {
+            let is_hopeless =
+                it.waiting_for.is_empty() && self.absent_holders(entry, fleet).is_empty();
+            !(is_hopeless && self.owners_last_commit(entry).is_some_and(|last| end >= last))
+        });
         let reason = reason.or_else(|| self.unlisted_mirrors(entry, fleet)).or_else(|| {
             (end < committed && holds(Rule::ReachCommitted))
                 .then(|| self.missing(entry, fleet, &found, committed))
