@@ -1,6 +1,6 @@
 # A failed write is read by the next owner, and later is gone
 
-**This bug is open.**
+**The case that first showed it is fixed. A narrower one is open.**
 
 ## How it showed
 
@@ -12,18 +12,24 @@ Linux keeps a page that it has failed to write, and reports that once, which was
 
 ## Fix
 
-There is none yet. Three were considered, and none was built.
+`Rule::LogFailedWrite`: a write-through that meets a bad sector is logged, whatever its disk's policy. The next owner then has it as dirty data, and writes it until that works. A disk with the `write-through` policy still
+acknowledges it only from the volume. So a guest that hangs on a bad sector, and is then restarted elsewhere, sees one value.
 
-| option | why not |
+**What is left** is a host that dies between the drive's failure and the commit of that record, or whose journal has no room for it. To close that, the next owner must learn of a write before it is sent.
+
+| option | outcome |
 | --- | --- |
-| Log the write once it has failed | The host can die before it hears of the failure. And a disk that writes through often has only the journal to commit to, on the same drive. |
-| Commit each write-through's range first, and have a takeover write those ranges again | It would be sound. It doubles the latency of every write-through, and a disk with no mirror and no room in its journal could not write at all. |
-| Write back whatever is read after a takeover | Nothing says how long the target keeps the page, so every miss would be a write for ever, and would allocate space. |
+| Log every write-through before it is sent | **Built, and undone.** Each write then takes three round trips to the array, and needs room in the journal. Of 43 stories about a failing array and scarce room, 5 failed, among them the one in which a disk without a mirror must go on writing. Hosts write through exactly when they have nowhere to log, so this trades a rare wrong read for common hangs. Logging only the range would need the same room. |
+| Write back whatever is read after a takeover | Not built. Nothing says how long the target keeps the page, so every miss would be a write for ever, and would allocate space. |
+| Have the target drop its cache | SCSI has no command for that, and the page is the kernel's, beneath the target. |
+
+A target whose backing store has no page cache does not have the bug.
 
 ## Test
 
-`lab/known-issues/failed_write_is_read_and_then_gone.py`, which is expected to fail.
+`a_failed_write_is_read_and_then_gone` in `lab/sim/tests/rules`. `lab/known-issues/failed_write_is_read_and_then_gone.py` now kills the host while the drive still has the write, and is expected to fail. With its first
+steps, in which the drive fails the write three seconds before the kill, the guest reads the same data twice.
 
 ## Cost
 
-None.
+After a medium error, a write on a `write-through` disk also needs the journal. If its host dies, that write stays dirty, and the disk cannot be drained until the sector can be written.

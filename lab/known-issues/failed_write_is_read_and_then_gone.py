@@ -1,10 +1,9 @@
-"""A write-through fails in the target's drive, and its host dies before it has succeeded. It was never acknowledged. The next owner's guest reads it all the same, and later reads
+"""A host dies while its write-through is in the target's drive, and the drive then fails it. It was never acknowledged. The next owner's guest reads it all the same, and later reads
 the data from before it. No acknowledged write is lost, but a block changes with nobody writing to it. The target is tgt over a loop device.
 
 Cause: Linux keeps a page that it has failed to write, and reports that once, which was to the dead host. So the next owner's flush succeeds, and its read shows the page until the
-target forgets it. The next owner cannot know which blocks were being written through.
-Remedy: Commit the range of each write-through before sending it, and have a takeover write those ranges again. That doubles its latency, and a disk with no mirror and no room in its
-journal could not write at all. On the target, use a backing store that has no page cache."""
+target forgets it. An owner that hears of the failure logs the write, but this one never did.
+Remedy: None is known that is not worse: see journal/bugs/failed-write-is-read-and-then-gone.md. On the target, use a backing store that has no page cache."""
 from common import *
 from pathlib import Path
 AT = 8 * M
@@ -18,9 +17,9 @@ with Cluster(hosts=2, flash_size="128M", set="stamp_interval=1h") as c:
                 c.run("disk", "add", "d", "--volume", target + "1", "--size", "32M", "--policy", "write-through", "--allow-preempt-without-abort")
                 n = connect(attach(c, "h1"))
                 assert write(n, AT, b"A") == 0
-                drive.set("eio")
+                drive.set("hang")
                 assert within(3, write, n, AT, b"B") is None, "the write should wait"
-                c.kill("h1"); time.sleep(1); drive.set("ok")
+                c.kill("h1"); drive.set("eio"); time.sleep(1); drive.set("ok")
                 first = read(connect(uri := attach(c, "h2", "--force", timeout=60)), AT)
                 c.kill("h2"); subprocess.run(["blockdev", "--flushbufs", device], check=True); c.start("h2")
                 second = read(connect(uri), AT)

@@ -116,6 +116,8 @@ pub enum Rule {
     /// A write-through over a logged record is acknowledged only after an invalidation record
     /// commits.
     Supersede,
+    /// A write-through that meets a bad sector is logged, whatever its disk's policy.
+    LogFailedWrite,
     /// When a claim ends in the middle of a large write, the next one does not repeat the parts
     /// that had committed.
     KeepFinishedParts,

@@ -5,7 +5,9 @@
 //! the range, an *invalidation record* follows the write, and must commit before the write is
 //! acknowledged. While the index loads, the log may have something on any range that it does not know.
 //!
-//! If the array cannot write some sector, the data goes into the log after all, and stays dirty.
+//! If the array cannot write some sector, the data goes into the log after all, and stays dirty. The
+//! array's cache may show what it has failed to write, so that holds even where the write cannot be
+//! acknowledged from there: if this host died, its successor would read the write, and later lose it.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -98,21 +100,31 @@ impl Owner {
     /// lock until this returns.
     async fn write_in_place(&self, payload: Payload, priority: Priority) -> Stored {
         let write = payload.to_request(true);
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut is_in_log) = (Backoff::default(), false);
         while let Err(failure) = self.attempt_in_place(write.clone(), priority).await {
             // The next try waits for the next fence, which backs off by itself.
             if failure == Failure::Disconnected {
                 continue;
             }
-            // A disk with the write-through policy promises that the volume has what it acknowledges.
-            let may_log = self.entry().spec.policy == Policy::WriteBack && self.can_commit();
-            if failure == Failure::Medium && may_log {
+            if failure == Failure::Medium && !is_in_log && self.can_commit() {
+                // A disk with the write-through policy promises that the volume has what it
+                // acknowledges, so it goes on trying. It must leave room for its invalidation records.
+                let is_write_back = self.entry().spec.policy == Policy::WriteBack;
+                let may_log = || {
+                    is_write_back
+                        || (!self.journal.borrow().is_filling() && holds(Rule::LogFailedWrite))
+                };
                 let limit = if payload.has_data() { MAX_DATA_SECTORS } else { MAX_RANGE_SECTORS };
                 for part in cut(payload.range.clone(), limit) {
                     self.progress.until(|| self.write_path().has_room_to_append()).await;
-                    self.log_and_commit(payload.slice(part)).await;
+                    if may_log() {
+                        self.log_and_commit(payload.slice(part)).await;
+                        is_in_log = true;
+                    }
                 }
-                return Stored::InLog;
+                if is_write_back {
+                    return Stored::InLog;
+                }
             }
             self.back_off(&mut backoff).await;
         }

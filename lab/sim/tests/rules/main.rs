@@ -55,6 +55,8 @@ needed! {
         RaiseCommitted, owner_dies_replacing_a_mirror => LatestRead;
     a_rotted_last_record_is_not_missed:
         RecordIdleCommitPoint, an_idle_disks_last_record_rots => LatestRead;
+    a_failed_write_is_read_and_then_gone:
+        LogFailedWrite, a_failed_write_through_outlives_its_owner => LatestRead;
     a_dropped_mirror_that_counts_loses_writes: StopCountingFirst, a_drop_lands_late => LatestRead;
     an_unlisted_mirror_that_counts_loses_writes:
         ListBeforeCounting, a_listing_never_lands => LatestRead;

@@ -503,3 +503,23 @@ pub fn an_interrupted_attach_lands_late(seed: u64) -> Verdict {
     world.run_for(secs(2))?;
     world.write(OWNER, DISK, 0..8)
 }
+
+/// The array's cache keeps a write that its drive has failed, until it loses power.
+pub fn a_failed_write_through_outlives_its_owner(seed: u64) -> Verdict {
+    let (heir, mut layout) = (Node(1), Layout::plain(3));
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.cache_failed_writes(DISK);
+    world.spoil_sector(DISK, 0, Fault::UnwritableSectors(DISK));
+    let write = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(3))?, "its policy is to wait for the volume");
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(heir, DISK)?;
+    world.read(heir, DISK, 0..8)?;
+    world.inject_for(Fault::ArrayPowerLoss, ms(10));
+    world.inject_for(Fault::Down(heir), ms(10));
+    world.run_for(secs(5))?;
+    world.read(heir, DISK, 0..8)
+}
