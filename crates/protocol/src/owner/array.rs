@@ -126,6 +126,10 @@ impl Connection {
         self.deadline.borrow_mut().set_usual(usual);
     }
 
+    pub fn is_fenced(&self) -> bool {
+        self.fenced.get()
+    }
+
     pub fn has_fence_failed(&self) -> bool {
         self.fence_error.borrow().is_some()
     }

@@ -106,7 +106,8 @@ impl Owner {
                 if pause == BACK_OFF.end && logged.replace(why) != Some(why) {
                     tracing::warn!(disk = self.entry().spec.name, %why, "repair is stalled");
                 }
-                if pause == BACK_OFF.end && self.is_past_checkpoint() {
+                // That lets destage protect the rest, so it is of no use without the array.
+                if pause == BACK_OFF.end && self.is_past_checkpoint() && self.array.is_fenced() {
                     self.give_up_checkpoint(Breakage::Underprotected);
                 }
             }
