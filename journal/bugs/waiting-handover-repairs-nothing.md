@@ -23,3 +23,12 @@ array can be reached.
 ## Cost
 
 None.
+
+## Attack
+
+**The fix let a second history serve old data.** It opened the epoch for more than repair: a clean shutdown now closed it too. Let a destination open an epoch on a restored etcd, when its source has already
+served one of that number, and be shut down before it reaches the array. The closed entry no longer says which run opened the epoch, so after the restart it passed for the one in the superblock, and the guest read
+zeros where a write had been acknowledged, in 20 seeds of 20.
+
+`Rule::CheckBeforeClosing`: an epoch is closed or handed over only once a login has checked it against the superblock. Until then a shutdown leaves it open, as it did before the fix. The test is
+`a_second_opening_that_is_closed_passes_for_the_first` in `lab/sim/tests/rules`. A crash, a forced attach, a migration onwards and a recovery in the same scene read nothing wrong, with or without that rule.

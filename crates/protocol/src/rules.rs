@@ -145,6 +145,8 @@ pub enum Rule {
     PeerRecordsRefusedOpening,
     /// Another run's opening of the same epoch is another history.
     OneOpeningOfAnEpoch,
+    /// An epoch is closed or handed over only once a login has checked it against the superblock.
+    CheckBeforeClosing,
     /// A later version of an epoch that was closed without its owner is another history, even after
     /// further epochs.
     RememberUnheardOwners,

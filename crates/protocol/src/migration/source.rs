@@ -13,7 +13,7 @@ use crate::disk::Disk;
 use crate::limits::{FOLLOWER_TIMEOUT, HANDOVER_TIMEOUT, INTENT_TIMEOUT, PIECES_PER_STEP};
 use crate::message::{Changes, Closed, Patch, Reply, SourceRequest, Step};
 use crate::node::Node;
-use crate::owner::{Owner, OwnerIndex, Phase, discard_index};
+use crate::owner::{Owner, OwnerIndex, discard_index};
 use crate::task::{OnDrop, unless};
 use crate::{Attachment, MAX_ARRAY_BYTES, Time, Urgency};
 
@@ -99,7 +99,7 @@ pub async fn serve(disk: &Rc<Disk>, from: Attachment, request: SourceRequest) ->
         }
         SourceRequest::Follow { after, hand_over } => {
             intended().await?;
-            let owner = disk.claim().filter(|owner| owner.phase() > Phase::Opening)?;
+            let owner = disk.claim().filter(|owner| owner.may_close())?;
             unless(owner.ended(), follow(&owner, after, hand_over)).await?.map(Reply::Changes)
         }
     }

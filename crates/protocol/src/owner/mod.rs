@@ -264,7 +264,7 @@ impl Owner {
         also: impl FnMut(&mut Entry) -> Result<(), Refusal>,
     ) {
         let _end = OnDrop(|| self.end("closed"));
-        if self.phase() == Phase::Opening {
+        if !self.may_close() {
             return;
         }
         let close = async {
@@ -282,7 +282,7 @@ impl Owner {
     /// Closes the epoch for a clean shutdown, and leaves the read cache for the next start.
     pub async fn shut_down(self: &Rc<Self>) {
         let save = async {
-            (self.phase() > Phase::Opening).then_some(())?;
+            self.may_close().then_some(())?;
             self.quiesce().await;
             join(self.save_cache(), self.stamp_last_writes()).await.0
         };

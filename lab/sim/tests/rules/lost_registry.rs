@@ -301,6 +301,32 @@ pub fn a_stalled_handover_ends_on_a_restored_registry(seed: u64) -> Verdict {
     world.read_back(OWNER, DISK)
 }
 
+/// The same, but the destination is shut down and started again before it has reached the array.
+pub fn a_second_opening_is_shut_down_before_it_reaches_the_array(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 4)?;
+    let [destination, spare] = strangers(mirror);
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.require(destination, Command::PrepareMigration(DISK))?;
+    world.snapshot_registry();
+    let away = [Fault::RegistryCut(destination), Fault::Down(spare)];
+    away.into_iter().for_each(|fault| world.inject(fault));
+    world.inject(Fault::WatchStalls(destination));
+    try_at(&mut world, destination, Ask::Arrive)?;
+    world.write(OWNER, DISK, 8..16)?;
+    [OWNER, mirror].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.inject(Fault::RegistryRestored);
+    world.inject_for(Fault::ArrayCut(destination), secs(45));
+    away.into_iter().for_each(|fault| world.lift(fault));
+    world.run_for(secs(20))?;
+    world.inject_for(Fault::ShutDown(destination), secs(20));
+    world.run_for(secs(35))?;
+    try_at(&mut world, destination, Ask::Read(8..16))?;
+    world.heal();
+    world.recover(true)?;
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
+}
+
 /// The source and its mirror miss the new entry, and the registry goes back to before it.
 pub fn a_destination_cannot_reach_the_array(seed: u64) -> Verdict {
     let (mut world, mirror) = scene(seed, 4)?;
