@@ -174,6 +174,20 @@ fn bad_sectors_starve_no_other_write_through() -> Verdict {
     world.read_back(OWNER, DISK)
 }
 
+/// The failed write is in the log, and destage must not queue for its lock ahead of the guest.
+#[test]
+fn a_write_that_waits_for_a_bad_sector_stops_no_write_beside_it() -> Verdict {
+    let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
+    world.spoil_sector(DISK, 0, UNWRITABLE);
+    let failing = world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+    world.run_for(secs(60))?;
+    world.write(OWNER, DISK, 64..72)?;
+    assert!(world.answer(failing).is_none());
+    world.heal();
+    assert!(world.succeeds(failing, TIMEOUT)?);
+    world.check_drain()
+}
+
 #[test]
 fn bad_sectors_starve_no_frame_of_the_journal() -> Verdict {
     let mut world = attached(|layout| layout.speeds.array = ms(100))?;

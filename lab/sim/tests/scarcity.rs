@@ -154,3 +154,30 @@ fn without_a_mirror_overwrites_go_on_while_a_long_log_is_destaged() -> Verdict {
     assert!(world.report(OWNER)?.unwrap().counters.journal_bytes > DiskLayout::JOURNAL_BYTES / 8);
     world.read_back(OWNER, disk)
 }
+
+/// The write can be logged only once destage has got past the dirty block just before it.
+#[test]
+fn a_write_to_a_bad_sector_does_not_keep_destage_from_emptying_a_full_journal() -> Verdict {
+    const BLOCKS: u64 = 3000;
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
+    layout.speeds.array_ops_per_second = 100;
+    for host in &mut layout.hosts {
+        (host.geometry.segments, host.tuning.hold) = (512, secs(3600));
+    }
+    let mut world = World::new(layout, 1);
+    let (disk, sectors) = (world.disks()[0], |block| block * 256..block * 256 + 8);
+    world.attach(OWNER, disk)?;
+    (0..BLOCKS).try_for_each(|block| world.write(OWNER, disk, sectors(block)))?;
+    world.inject(Fault::Destroyed(Node(1)));
+    world.run_for(secs(2))?;
+
+    let (guest, bad) = (world.connect(OWNER, disk).unwrap(), sectors(BLOCKS - 1).end);
+    world.spoil_sector(disk, bad, Fault::UnwritableSectors(disk));
+    (2000..2500).for_each(|block| _ = world.ask(guest, Ask::Write(sectors(block))));
+    world.run_for(secs(8))?;
+    assert!(world.report(OWNER)?.unwrap().counters.journal_bytes > DiskLayout::JOURNAL_BYTES / 5);
+    let write = world.ask(guest, Ask::Write(bad..bad + 8));
+    assert!(world.succeeds(write, secs(300))?);
+    world.read_back(OWNER, disk)
+}

@@ -31,7 +31,7 @@ use super::locks::Mode;
 use super::payload::Payload;
 use super::{Image, Owner, OwnerIndex};
 use crate::rules::{Rule, holds};
-use crate::task::{Signal, Steps, yield_now};
+use crate::task::{Signal, Steps, unless, yield_now};
 use crate::{ArrayOp, Urgency};
 
 /// A long pass flushes as it goes, so that a broken connection costs little of its work.
@@ -119,8 +119,22 @@ impl Owner {
                 stopped_at = Some(start);
                 break;
             }
-            let reach = self.reach(&pass, start);
-            let lock = self.lock(reach.clone(), Mode::Shared).await;
+            // A write-through that keeps failing may be waiting for the room that this pass frees. And
+            // whoever waits for its lock keeps later write-throughs from the rest of the range.
+            let mut reach = self.reach(&pass, start);
+            match self.locks.borrow().first_stuck(&reach) {
+                Some(stuck) if stuck.start == start => {
+                    pass.rejected.set(true);
+                    from = stuck.end;
+                    continue;
+                }
+                Some(stuck) => reach.end = stuck.start,
+                None => {}
+            }
+            let stuck = self.progress.until(|| self.locks.borrow().first_stuck(&reach).is_some());
+            let Some(lock) = unless(stuck, self.lock(reach.clone(), Mode::Shared)).await else {
+                continue;
+            };
             let permit = self.array_turn().await;
             if pass.is_overtaken(self) {
                 // The checkpoint may be gone again before the writes that are under way have ended.
@@ -205,8 +219,8 @@ impl Owner {
         if version.kind() == Kind::Zero || zeros.sectors() >= OPERATION_SECTORS {
             return Some((zeros, Plan::Zeros(version.kind())));
         }
-        let mut parts =
-            parts_in(&pass.index(self), &(reach.start..reach.start + OPERATION_SECTORS));
+        let end = reach.end.min(reach.start + OPERATION_SECTORS);
+        let mut parts = parts_in(&pass.index(self), &(reach.start..end));
         let needs_space =
             |part: &Part| part.version.is_some_and(|it| it.is_dirty() && it.kind() != Kind::Zero);
         let dirty_end = |parts: &[Part]| parts.iter().rposition(needs_space).map_or(0, |at| at + 1);

@@ -2,7 +2,7 @@
 //! destage and other write-throughs: it locks exclusively, and reads and destage share. Writes to
 //! the log need no lock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -22,6 +22,8 @@ pub enum Mode {
 pub struct Locks {
     shared: BTreeMap<u64, Range<Sector>>,
     exclusive: BTreeMap<u64, Range<Sector>>,
+    /// The exclusive locks of writes that the array has failed, and that may go on trying for ever.
+    stuck: BTreeSet<u64>,
     asked: u64,
 }
 
@@ -39,6 +41,12 @@ impl Locks {
         !self.is_quiet() && self.blocks(u64::MAX, range, Mode::Shared)
     }
 
+    /// The first part of a range that a stuck write-through holds.
+    pub fn first_stuck(&self, range: &Range<Sector>) -> Option<Range<Sector>> {
+        let held = self.stuck.iter().filter_map(|ticket| self.exclusive[ticket].overlap(range));
+        held.min_by_key(|it| it.start)
+    }
+
     fn blocks(&self, ticket: u64, range: &Range<Sector>, mode: Mode) -> bool {
         let earlier = |locks: &BTreeMap<u64, Range<Sector>>| {
             locks.range(..ticket).any(|(_, other)| other.overlap(range).is_some())
@@ -52,12 +60,22 @@ pub struct Lock {
     ticket: u64,
 }
 
+impl Lock {
+    /// Tells destage not to wait for this lock, which is an exclusive one.
+    pub fn mark_stuck(&self) {
+        if self.owner.locks.borrow_mut().stuck.insert(self.ticket) {
+            self.owner.progress.notify();
+        }
+    }
+}
+
 impl Drop for Lock {
     fn drop(&mut self) {
         let mut locks = self.owner.locks.borrow_mut();
         if !locks.is_quiet() {
             self.owner.progress.notify();
         }
+        locks.stuck.remove(&self.ticket);
         locks.shared.remove(&self.ticket).or_else(|| locks.exclusive.remove(&self.ticket));
     }
 }

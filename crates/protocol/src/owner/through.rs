@@ -60,8 +60,8 @@ impl Owner {
             (true, Priority::BesideDestage) => OPERATION_SECTORS,
         };
         for part in cut(whole.range.clone(), limit) {
-            let _lock = self.lock_for_write_through(&part).await;
-            let stored = self.write_in_place(payload.slice(part.clone()), priority).await;
+            let lock = self.lock_for_write_through(&part).await;
+            let stored = self.write_in_place(payload.slice(part.clone()), priority, &lock).await;
 
             let mut rest = part;
             while !rest.is_empty() {
@@ -98,7 +98,7 @@ impl Owner {
 
     /// Writes durably to the array. A failed write may have landed in part, so the caller keeps its
     /// lock until this returns.
-    async fn write_in_place(&self, payload: Payload, priority: Priority) -> Stored {
+    async fn write_in_place(&self, payload: Payload, priority: Priority, lock: &Lock) -> Stored {
         let write = payload.to_request(true);
         let (mut backoff, mut is_in_log) = (Backoff::default(), false);
         while let Err(failure) = self.attempt_in_place(write.clone(), priority).await {
@@ -106,7 +106,11 @@ impl Owner {
             if failure == Failure::Disconnected {
                 continue;
             }
-            if failure == Failure::Medium && !is_in_log && self.can_commit() {
+            // The lock keeps destage from logging these blocks again, so this has the room for that.
+            let has_room = self.can_commit()
+                || (self.is_logged(&payload.range)
+                    && self.journal.borrow().has_room_to_log_again());
+            if failure == Failure::Medium && !is_in_log && has_room {
                 // A disk with the write-through policy promises that the volume has what it
                 // acknowledges, so it goes on trying. It must leave room for its invalidation records.
                 let is_write_back = self.entry().spec.policy == Policy::WriteBack;
@@ -126,6 +130,7 @@ impl Owner {
                     return Stored::InLog;
                 }
             }
+            lock.mark_stuck();
             self.back_off(&mut backoff).await;
         }
         self.note_durable_write();

@@ -1,0 +1,26 @@
+# A write-through to a bad sector stopped its disk's destage
+
+## How it showed
+
+In the simulator, in two ways.
+
+- A disk had no mirror and a full journal, and its guest wrote to a bad sector within 64 KiB after a dirty block. That write was never answered, and the watermark never rose again.
+- A disk with the `write-through` policy had [logged a failed write](failed-write-is-read-and-then-gone.md). No write to the healthy sectors in the next 64 KiB was answered.
+
+## Cause
+
+A write-through keeps its lock until it has succeeded or is in the log, and destage waited for that lock. But the write waited for room in the journal, which only destage frees. And locks are granted in order, so
+later write-throughs waited behind destage.
+
+## Fix
+
+A write-through that has failed marks its lock as stuck. Destage stops short of such a range, and passes over what is dirty in it, which holds the watermark back as any block does that it could not write. If the range
+is in the log, the write may use the room that is kept for blocks that are logged again, since its record frees the watermark as theirs do.
+
+## Test
+
+`a_write_to_a_bad_sector_does_not_keep_destage_from_emptying_a_full_journal` in `lab/sim/tests/scarcity.rs`, and `a_write_that_waits_for_a_bad_sector_stops_no_write_beside_it` in `lab/sim/tests/array_errors.rs`.
+
+## Cost
+
+A pass that meets a write-through between two of its tries is repeated a second later.
