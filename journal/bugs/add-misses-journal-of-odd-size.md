@@ -12,8 +12,8 @@ reads only the places of round sizes.
 
 ## Fix
 
-No disk puts that copy in a place that the search does not read. The search now also reads every multiple of 32 MiB, and a journal ends at the last such
-place that it can reach, both in `disk add` and in `disk resize` (`place_mark` in `crates/array/src/iscsi/probe.rs`). A disk keeps its exact size, and needs no
+No disk that is added puts that copy in a place that the search does not read. The search now also reads every multiple of 32 MiB, and a journal ends at the last such
+place that it can reach, both in `disk add` and, [if it can](#attack), in `disk resize` (`place_mark` in `crates/array/src/iscsi/probe.rs`). A disk keeps its exact size, and needs no
 more of its LUN than before. Disks of round sizes are laid out as they were.
 
 Refusing sizes that are not round would have been simpler. But an image that is copied onto a LUN has the size that it has.
@@ -27,5 +27,17 @@ at another size, until a resize has moved its journal. [promises.md](../../docs/
 
 ## Cost
 
-The journal of a disk whose size is not round is up to 33 MiB shorter. A resize to such a size is refused if the journal's end would not move, which never
-happens if the disk grows by 34 MiB. Adding a LUN of 300 GiB reads about 13,000 sectors, 64 at a time, where it read about 5,000.
+The journal of a disk whose size is not round is up to 33 MiB shorter.
+Adding a LUN of 300 GiB reads about 13,000 sectors, 64 at a time, where it read about 5,000.
+
+## Attack
+
+The first fix refused a resize that reached no searched place, which is most growth by less than 34 MiB. That broke the promise that a disk in use can grow: under load, both rounds of faults on a LUN
+ended at a refused resize of 68 KiB. The refusal is gone, and `a_disk_grows_by_a_little_and_is_brought_back_at_that_size` in `lab/e2e/tests/san.rs` holds that.
+
+**So the bug is still open for a disk whose last resize was of that kind.** Its journal ends where it did before the fix, and only `disk add` at its own size finds it.
+[`add_misses_journal_after_small_resize`](../../lab/known-issues/add_misses_journal_after_small_resize.py) shows it. No placing can close that: a resize writes the new superblock past the old one while
+that is in use, and growth by 64 KiB at a time would need a searched place at every step. A resize that moved only the journal's start, and left its superblock and the fence's copy alone, would close it.
+That changes the switch, the takeover and recovery, and has not been tried.
+
+These held, on tgt: a journal of 32 MiB under writes without mirrors, one of them of 32 MiB, followed by a takeover; and a disk of an odd size that the earlier build had laid out, through six resizes, a removal and a new `disk add`.

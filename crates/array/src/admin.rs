@@ -102,15 +102,10 @@ impl ArrayAdmin {
         self.of(volume)?.end_reservation().await
     }
 
-    /// The fences that earlier disks of any size have left on a LUN, which outlast its reservation. A
+    /// The fences that earlier disks of other sizes have left on a LUN, which outlast its reservation. A
     /// guest can have written any of them. It changes nothing.
     pub async fn search_for_fences(&self, volume: &Volume) -> Result<Vec<Token>, AdminError> {
         self.of(volume)?.search_for_fences().await
-    }
-
-    /// Fails unless that search would find a disk which has grown into this volume.
-    pub fn check_is_findable(&self, volume: &Volume) -> Result<(), AdminError> {
-        self.of(volume)?.check_is_findable()
     }
 
     /// Checks that each portal that `volume` adds to the entry's leads to the same LUN, and is under

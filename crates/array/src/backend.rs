@@ -90,11 +90,6 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok(Vec::new())
     }
 
-    /// Fails unless that search would find a disk which is laid out as this says.
-    fn check_is_findable(&self) -> Result<(), AdminError> {
-        Ok(())
-    }
-
     /// Ends the reservation that [`Self::lay_out_if_reserved`] found, and leaves the fence's copy on the volume as it is.
     async fn end_reservation(&self) -> Result<(), AdminError> {
         Ok(())

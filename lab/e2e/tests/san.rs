@@ -249,8 +249,6 @@ fn a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back() -> Result<()> {
         lost.run(&["disk", "resize", "vm", "--size", &size])?;
         Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
         lost.drain("vm")?;
-        let little_more = (size.parse::<u64>()? + (128 << 10)).to_string();
-        let too_little = lost.refusal(&["disk", "resize", "vm", "--size", &little_more]);
         lost.kill_together(&["h1", "h2", "h3"])?;
         san.restart()?;
 
@@ -259,8 +257,23 @@ fn a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back() -> Result<()> {
         assert!(refusal.contains("no journal at this --size"), "{size}: {refusal}");
         let added: serde_json::Value = cluster.json(&[&at(&size)[..], &["--recover"]].concat())?;
         assert_eq!(added["size"].to_string(), size);
-        assert!(too_little?.contains("by 34 MiB or more"));
     }
+    Ok(())
+}
+
+#[test]
+fn a_disk_grows_by_a_little_and_is_brought_back_at_that_size() -> Result<()> {
+    let (mut san, lost) = (San::tgt(LUN_BYTES)?, cluster()?);
+    let (uri, size) = (san.uri(), ((16u64 << 20) + (68 << 10)).to_string());
+    let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
+    lost.run(&at("16M"))?;
+    lost.run(&["disk", "resize", "vm", "--size", &size])?;
+    Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(16 << 20, &[7; 4096])?;
+    lost.kill_together(&["h1", "h2", "h3"])?;
+    san.restart()?;
+
+    let added: serde_json::Value = cluster()?.json(&[&at(&size)[..], &["--recover"]].concat())?;
+    assert_eq!(added["size"].to_string(), size);
     Ok(())
 }
 

@@ -43,9 +43,6 @@ impl Operator {
         let (volume, disk_bytes) = (&entry.spec.volume, entry.spec.size_bytes);
         self.ask_array(|| array.check_size(volume, disk_bytes, size_bytes == disk_bytes)).await?;
         let growth = self.ask_array(|| array.grow(volume, size_bytes)).await?;
-        if size_bytes > disk_bytes {
-            array.check_is_findable(&growth.volume).map_err(Error::Volume)?;
-        }
         self.change(name, Change::Growth(growth)).await
     }
 

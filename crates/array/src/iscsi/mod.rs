@@ -86,10 +86,6 @@ impl Backend for Lun {
         probe::search_for_marks(self.clone()).await
     }
 
-    fn check_is_findable(&self) -> Result<(), AdminError> {
-        probe::check_mark_is_searched(self)
-    }
-
     async fn end_reservation(&self) -> Result<(), AdminError> {
         probe::end_reservation(self.clone()).await
     }

@@ -267,7 +267,7 @@ pub(super) async fn grow(
     }
     lun.old_mark_sector = lun.mark_sector;
     let (old_end, last) = (mark_offset(&lun), last_place(journal.end, lun_bytes));
-    // The journal must move, even if no place that is searched lets it. See `check_mark_is_searched`.
+    // The journal must move, even if no place that is searched lets it. Its next move may reach one.
     if place_mark(&mut lun, &mut journal, lun_bytes)
         < old_end.saturating_add(JournalSuperblock::BYTES)
     {
@@ -288,19 +288,6 @@ pub(super) async fn grow(
 
 fn mark_offset(lun: &Lun) -> u64 {
     lun.mark_sector.unwrap_or(0).saturating_mul(SECTOR_BYTES)
-}
-
-/// Refuses a layout from [`grow`] in which [`search_for_marks`] would not find the disk.
-pub(super) fn check_mark_is_searched(lun: &Lun) -> Result<(), AdminError> {
-    let offset = mark_offset(lun);
-    if offset.is_multiple_of(MARK_STRIDE_BYTES) || round_places().any(|place| place == offset) {
-        return Ok(());
-    }
-    Err(AdminError::Refused(format!(
-        "at that size `disk add` could not find its journal, if etcd lost the disk: on a LUN, grow it \
-         by {} MiB or more",
-        (MARK_STRIDE_BYTES + 2 * MARK_ROOM_BYTES) >> 20
-    )))
 }
 
 /// Where the disks of round sizes have their marks.
@@ -324,7 +311,8 @@ fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
     journal.end
 }
 
-/// The same, unless a disk of this size has left its mark where version 0.2.0 put every one.
+/// The same, unless a disk of this size has left its mark at the last place, as after a small
+/// resize. Version 0.2.0 put every mark there.
 async fn find_or_place_mark(
     session: &Session,
     lun: &mut Lun,
