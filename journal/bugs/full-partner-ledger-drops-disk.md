@@ -29,3 +29,7 @@ comes before the host's own ledger is full, which is what that story is about.
 ## Cost
 
 A partner has a watch in etcd for each such disk, and writes its ledger when the entry changes, as a mirror does. It may also become the disk's caretaker. Wire version 5 has a new reply.
+
+## Attack
+
+A mirror that had no more room for peers' disks said so for a disk of which it was the mirror, [which then waited for ever](recover-brings-disk-back-detached.md#attack) if its superblock was refused. That is mended.

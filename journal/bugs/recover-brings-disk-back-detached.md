@@ -33,3 +33,19 @@ records the opening in the mirror's place and later loses that record. Without i
 ## Cost
 
 A host that reaches no peer cannot open a disk while the array refuses that disk's superblock. `status` says so. A forced attach that had not finished when etcd was lost is undone, and must be repeated.
+
+## Attack
+
+Stories that were aimed at the rule found two ways to bring back a guest that had been forced out, and a hang. In each the array refused the taker's superblock. They are in `lab/sim/tests/ledgers.rs`, and each failed before its fix.
+
+- **A peer vouched for an entry without the opening.** It recorded whatever etcd had, and etcd had been restored since the opening. The forced attach succeeded, its host's flash was lost, and the recovery gave the disk back
+  to the old guest. The request now names the epoch, and a peer says that it is done only if its ledger has that run's opening of it. Wire version 5 has a new request.
+  Test: `a_peer_that_reads_a_restored_registry_does_not_vouch_for_an_opening`.
+- **Two lost ledgers were counted as none.** New flash joins a restored etcd under the cluster's own id, and then looked like flash that had never heard of the opening. A host now also counts as missing if it has had other flash,
+  unless that was retired before the newest entry. So a fleet that has replaced two devices without `host retire` gets such a disk back detached, as it did before the rule.
+  Test: `new_flash_that_has_joined_a_restored_registry_is_no_witness_against_an_opening`.
+- **A disk waited for ever for its own mirror,** whose ledger had the opening but no more room for peers' disks, and which therefore said that it was full. A host with a role in the disk now answers from its ledger.
+  Test: `a_mirror_records_a_refused_opening_although_it_has_no_more_room_for_peers_disks`.
+
+A second loss of etcd does not bring back a guest that the first recovery has shut out: `a_second_recovery_does_not_bring_back_a_guest_that_the_first_has_shut_out`.
+The proof still takes it that some record names each host that is lost, and each device that was replaced.

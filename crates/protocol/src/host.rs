@@ -280,6 +280,7 @@ async fn serve(
         Request::Lend { seqs, plan_until } => Some(node.lend(disk.id, seqs, plan_until).await),
         Request::Checkpoint(id, range) => disk.read_checkpoint_here(id, range).await,
         Request::Record => disk.record_for_peer().await,
+        Request::RecordOpening(epoch) => disk.record_opening(from, epoch).await,
         Request::Source(generation, request) => {
             migration::serve(&disk, Attachment { host: from.host, generation }, request).await
         }

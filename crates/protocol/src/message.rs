@@ -254,6 +254,9 @@ pub(crate) enum Request {
     Checkpoint(Generation, Range<Sector>),
     /// From a host that has no mirror for the disk: put its entry in the ledger, for a recovery to find.
     Record,
+    /// From a host that has opened this epoch, and whose superblock is refused: the same, but it is done only
+    /// if that entry has the opening.
+    RecordOpening(Epoch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

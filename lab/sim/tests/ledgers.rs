@@ -1,8 +1,9 @@
 //! A disk is not used before a recovery of the registry could find it.
 
-use tandem_log::DiskId;
+use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Command, Era, Outcome, Policy, Refusal};
-use tandem_sim::{DiskLayout, Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Connection, DiskLayout, Fault, Layout, Node, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -150,4 +151,102 @@ fn a_guest_keeps_its_disk_although_a_claim_that_never_served_is_lost_with_the_re
     assert_eq!(world.recover(false)?, []);
     assert_eq!(world.entry(DISK).attachment, before.attachment);
     world.read_back(OWNER, DISK)
+}
+
+const TAKER: Node = Node(1);
+const PEER: Node = Node(2);
+
+/// The owner of a write-through disk is off, the registry's snapshot is taken, and the array will refuse the
+/// next superblock. Also returns the connection of the owner's guest.
+fn before_a_refused_opening() -> Verdict<(World, Connection)> {
+    let mut world = write_through(3, 1)?;
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    world.inject(Fault::ShutDown(OWNER));
+    world.run_for(secs(30))?;
+    assert!(world.entry(DISK).is_at_rest());
+    // From here on nobody watches the entry.
+    world.inject_for(Fault::Down(PEER), ms(1));
+    world.run_for(secs(5))?;
+    world.snapshot_registry();
+    for slot in JournalSuperblock::slots(&world.entry(DISK).spec) {
+        world.spoil_sector(DISK, slot.start / SECTOR_BYTES, Fault::UnwritableSectors(DISK));
+    }
+    Ok((world, guest))
+}
+
+const FORCE: Command = Command::Attach { disk: DISK, force: true, accept_loss: false };
+
+/// The checkers object if that write is taken from a guest whose successor has been served.
+fn recover_and_write(world: &mut World, old_guest: Connection) -> Verdict {
+    world.recover(true)?;
+    world.run_for(secs(10))?;
+    world.reconnect(old_guest).into_iter().for_each(|guest| _ = world.ask(guest, Ask::Write(0..8)));
+    world.run_for(secs(10))
+}
+
+#[test]
+fn a_peer_that_reads_a_restored_registry_does_not_vouch_for_an_opening() -> Verdict {
+    let (mut world, old_guest) = before_a_refused_opening()?;
+    world.inject(Fault::Cut(TAKER, PEER));
+    world.inject(Fault::WatchStalls(PEER));
+    world.command(TAKER, FORCE);
+    world.run_for(secs(10))?;
+    assert_eq!(world.entry(DISK).owner.map(|it| it.host), Some(TAKER.id()));
+    world.inject(Fault::RegistryCut(TAKER));
+    world.inject(Fault::RegistryRestored);
+    world.lift(Fault::Cut(TAKER, PEER));
+    world.run_for(secs(10))?;
+    world.inject(Fault::Wiped(TAKER));
+    world.heal();
+    recover_and_write(&mut world, old_guest)
+}
+
+#[test]
+fn new_flash_that_has_joined_a_restored_registry_is_no_witness_against_an_opening() -> Verdict {
+    let (mut world, old_guest) = before_a_refused_opening()?;
+    world.require(TAKER, FORCE)?;
+    world.inject(Fault::Wiped(TAKER));
+    world.inject(Fault::Wiped(PEER));
+    world.inject(Fault::RegistryRestored);
+    world.lift(Fault::Wiped(TAKER));
+    world.lift(Fault::Wiped(PEER));
+    world.run_for(secs(2))?;
+    world.heal();
+    recover_and_write(&mut world, old_guest)
+}
+
+#[test]
+fn a_second_recovery_does_not_bring_back_a_guest_that_the_first_has_shut_out() -> Verdict {
+    let (mut world, old_guest) = before_a_refused_opening()?;
+    world.require(TAKER, FORCE)?;
+    world.inject(Fault::Wiped(TAKER));
+    world.inject(Fault::Wiped(PEER));
+    world.inject(Fault::RegistryRestored);
+    world.heal();
+    world.recover(true)?;
+    assert_eq!(world.entry(DISK).attachment, None);
+    world.run_for(secs(2))?;
+    // Nobody remembers any more that two hosts have had other flash.
+    (0..3).for_each(|node| world.inject(Fault::Down(Node(node))));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    recover_and_write(&mut world, old_guest)
+}
+
+#[test]
+fn a_mirror_records_a_refused_opening_although_it_has_no_more_room_for_peers_disks() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.disks = (1..=200).map(|number| DiskLayout::new(number, 64 << 10)).collect();
+    layout.disks[1..].iter_mut().for_each(|disk| disk.spec.policy = Policy::WriteThrough);
+    let mut world = World::new(layout, 1);
+    world.run_for(secs(1))?;
+    for slot in JournalSuperblock::slots(&world.entry(DISK).spec) {
+        world.spoil_sector(DISK, slot.start / SECTOR_BYTES, Fault::UnwritableSectors(DISK));
+    }
+    let mut others = world.disks().into_iter().skip(1);
+    while world.order(OWNER, attach(others.next().expect("one is refused")))?.is_ok() {}
+    world.require(OWNER, attach(DISK))?;
+    world.write(OWNER, DISK, 0..8)
 }

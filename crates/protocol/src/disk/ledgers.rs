@@ -65,7 +65,10 @@ impl Disk {
             let others = self.node.fleet.borrow().hosts().map(|it| it.host).collect::<Vec<_>>();
             for host in others.into_iter().filter(|it| *it != self.node.me.host) {
                 let is_live = self.node.fleet.borrow().is_live(host);
-                if is_live && self.node.now() < give_up_at && self.ask(host).await.is_ok() {
+                if is_live
+                    && self.node.now() < give_up_at
+                    && self.ask(host, Request::Record).await.is_ok()
+                {
                     return Ok(());
                 }
             }
@@ -74,8 +77,8 @@ impl Disk {
         Err(Refusal::NoLedger)
     }
 
-    /// Waits until another host's ledger has the entry as it is now. A member's cannot drop it.
-    pub async fn recorded_by_a_peer(&self) {
+    /// Waits until another host's ledger has this run's opening of `epoch`. A member's cannot drop it.
+    pub async fn recorded_by_a_peer(&self, epoch: Epoch) {
         loop {
             let members = self.entry().map(|it| it.write_set.clone()).unwrap_or_default();
             let mut hosts = Vec::from_iter(members.iter().map(|it| it.host));
@@ -84,7 +87,7 @@ impl Disk {
             let mut asked = BTreeSet::from([self.node.me.host]);
             for host in hosts.into_iter().filter(|it| asked.insert(*it)) {
                 let is_live = self.node.fleet.borrow().is_live(host);
-                if is_live && self.ask(host).await.is_ok() {
+                if is_live && self.ask(host, Request::RecordOpening(epoch)).await.is_ok() {
                     return;
                 }
             }
@@ -99,7 +102,7 @@ impl Disk {
         for host in partners {
             let is_needed = done.len() < wanted && done.iter().all(|it| it.host != host);
             if is_needed && self.node.counts_as_copy(host) {
-                match self.ask(host).await {
+                match self.ask(host, Request::Record).await {
                     Ok(run) => done.push(run),
                     Err(why) => was_full |= why == Refusal::LedgerFull,
                 }
@@ -109,8 +112,8 @@ impl Disk {
     }
 
     /// Returns the run of `host` that has recorded the entry.
-    async fn ask(&self, host: HostId) -> Result<Identity, Refusal> {
-        let call = self.node.call(host, Urgency::Guest, RECORD_TIMEOUT, self.id, Request::Record);
+    async fn ask(&self, host: HostId, request: Request) -> Result<Identity, Refusal> {
+        let call = self.node.call(host, Urgency::Guest, RECORD_TIMEOUT, self.id, request);
         match call.await.map(|answer| (answer.reply, answer.from)) {
             Some((Reply::Done, run)) => Ok(run),
             Some((Reply::Full, _)) => Err(Refusal::LedgerFull),
@@ -144,6 +147,22 @@ impl Disk {
             Some(Reply::Done)
         };
         self.node.clock.within(RECORD_TIMEOUT, record).await?
+    }
+
+    /// The peer's half of [`Self::recorded_by_a_peer`]. What it reads may be from a registry that has been
+    /// restored since the opening. A host with a role keeps the disk anyway, so it needs no room for peers.
+    pub async fn record_opening(self: &Rc<Self>, owner: Identity, epoch: Epoch) -> Option<Reply> {
+        let recorded = || {
+            let record = self.node.ledger.durable(self.id).filter(|_| self.is_in_own_ledger())?;
+            let Entry { log, write_set, .. } = &record.entry;
+            (log.opened == epoch && write_set.first() == Some(&owner)).then_some(record)
+        };
+        if !recorded().is_some_and(|it| it.entry.concerns(self.node.me.host))
+            && let full @ Reply::Full = self.record_for_peer().await?
+        {
+            return Some(full);
+        }
+        recorded().map(|_| Reply::Done)
     }
 
     /// Watches the entry, so that the ledger cannot drop it, until the disk has a mirror or is detached.

@@ -184,7 +184,8 @@ impl<'a> Survey<'a> {
         let floor = seen.fold(Floor { era, ..Floor::default() }, Floor::above);
         let found_on = self.records(disk).filter(|(_, record)| record.entry.log == newest.log);
         // An epoch serves only once the superblock has its opening, or else two ledgers do.
-        let shows_every_opening = unheard.len() <= 1
+        let replaced = self.replaced_since(self.position_of(&newest)).collect();
+        let shows_every_opening = unheard.union(&replaced).count() <= 1
             && reasons.is_empty()
             && volume.is_ok_and(|it| it.superblock.is_whole(&newest.spec));
         let fence = fence.unwrap_or_default();

@@ -173,6 +173,18 @@ impl<'a> Survey<'a> {
         lost.filter(move |(_, retired)| retired.is_none_or(|at| at >= position)).map(|it| *it.0)
     }
 
+    /// The hosts that answer, but have had other flash which might have had a change made after `position`.
+    /// New flash that has joined a restored registry shows no other sign of being new.
+    pub fn replaced_since(&self, position: (Era, Revision)) -> impl Iterator<Item = HostId> {
+        let is_replaced = move |it: &Identity| {
+            let FlashHistory { flashes, retired, retired_at } = &self.histories[&it.host];
+            let was_gone =
+                |flash| retired.contains(flash) && retired_at.is_some_and(|at| at < position);
+            flashes.iter().any(|flash| *flash != it.flash && !was_gone(flash))
+        };
+        self.ledgers.iter().map(|it| it.identity).filter(is_replaced).map(|it| it.host)
+    }
+
     /// The hosts whose ledgers are missing, other than those that had been retired before.
     pub fn newly_lost(&self) -> Vec<HostId> {
         self.lost.iter().filter(|(_, retired)| retired.is_none()).map(|it| *it.0).collect()
