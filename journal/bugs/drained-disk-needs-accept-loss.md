@@ -31,3 +31,7 @@ A drain's stamp proves nothing either. It shows that the volume has every write 
 ## Cost
 
 It takes the loss of etcd and of as many hosts' flash as the disk has copies. The operator then runs two more commands, and loses nothing by them.
+
+## Attack
+
+The argument was read again, and holds. Closing the epoch at a drain is the first mark in another form: the next write would wait for etcd, and then for the array.

@@ -22,3 +22,9 @@ The password is one of the settings that [a recovery keeps](recover-undoes-disk-
 ## Cost
 
 The owner logs in again, and requests that need the array wait for that.
+
+## Attack
+
+On tgt, the password was changed three times: under writes, between two resizes that one host missed, and just before etcd was lost. In the last case the recovery left the disk stopped, a repeated `disk add` gave it
+the password, and a second recovery opened it with all its data. The old password was refused. None of the four was in a log, in `status`, `disk show` or a recovery's plan, or in the LUN's journal and superblock.
+Ledgers have it, as [security.md](../../docs/security.md) says, and flash keeps earlier ones until that part of the ledger is written again.

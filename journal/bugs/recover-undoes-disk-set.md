@@ -26,3 +26,7 @@ The command swaps those settings into etcd itself, and no host follows a detache
 
 The entry has a new field, `settings_version`, and the admin API a new route. `disk set` waits for two more calls, and 1.5 s for each host that is silent but has a lease.
 A change that is made while no host is up is still only in etcd, until a host that knows the disk has found it.
+
+## Attack
+
+A disk on tgt grew and then got a new password while one host was off, and etcd was lost. The recovery took the new size, the journal's new place and the new password together, and every write was read back.
