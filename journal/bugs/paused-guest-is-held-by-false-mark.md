@@ -33,3 +33,7 @@ In `crates/frontend/tests/frontend/vhost_relay.rs`, `a_marked_guest_runs_if_it_h
 
 The relay writes one more field that the virtio specification gives to the driver, in an entry that has been used. A head of 32,768 or more is no longer a fault by that bit alone.
 A guest is still held, perhaps needlessly, if it used the disk during the migration, lost its relay, and was paused before QEMU reconnected. That is [the case of a relay that is killed in a migration](killed-relay-fails-migration.md).
+
+## Attack
+
+A guest with two disks, and a VMM that starts its rings one by one, [both broke it](idle-disk-leaves-a-held-guest.md), and are mended.

@@ -54,6 +54,8 @@ pub struct Device {
     /// The first ring has started, and the host has not been told. QEMU connects, negotiates and
     /// shares memory at a migration's destination long before, but starts rings only as the VM runs.
     pub arrived: bool,
+    /// Its rings have started, but only a request will prove that the guest runs.
+    awaits_guest: bool,
     /// The guest has made a mistake, so nothing more is taken until every ring has been stopped.
     broken: bool,
     /// A ring, or the next request in one, is outside memory. Nothing is taken until the map changes.
@@ -75,6 +77,7 @@ impl Device {
             memory: Memory::reaped_by(reaper),
             slots: Vec::new(),
             arrived: false,
+            awaits_guest: false,
             broken: false,
             lacks_memory: false,
             complaints: Complaints::default(),
@@ -102,9 +105,12 @@ impl Device {
         let queue = self.queue(&self.slots[index], addresses).ok_or_else(|| {
             io::Error::other("a ring has a bad size, is misaligned or is outside shared memory")
         })?;
-        let ring = Ring::start(queue, &self.memory);
-        self.arrived |= !self.is_running();
-        self.slots[index].ring = Some(ring.map_err(io::Error::other)?);
+        let ring = Ring::start(queue, &self.memory).map_err(io::Error::other)?;
+        if !self.is_running() {
+            self.awaits_guest = ring.may_be_held(&self.memory);
+            self.arrived |= !self.awaits_guest;
+        }
+        self.slots[index].ring = Some(ring);
         // The previous daemon may have died between a completion and its interrupt.
         self.slots[index].interrupt();
         Ok(())
@@ -174,6 +180,7 @@ impl Device {
             }
             if let Some((head, chain)) = taken? {
                 self.next_slot = index + 1;
+                self.arrived |= std::mem::take(&mut self.awaits_guest);
                 return Request::parse(
                     (index, head),
                     chain,

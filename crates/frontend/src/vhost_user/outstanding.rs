@@ -28,6 +28,9 @@ const AVAILABLE_ENTRY_BYTES: u64 = 2;
 const USED_ENTRY_BYTES: u64 = 8;
 /// A bit that no head has. The relay sets it in an idle available ring as a migration begins.
 pub const IDLE_TAG: u16 = 1 << 15;
+/// Another, which the relay adds where such a ring arrives and its guest may yet be held. The ring's
+/// start then does not mean that the guest runs.
+pub const HOLD_TAG: u16 = 1 << 14;
 
 /// The two rings of a queue, in guest memory. Positions are free-running indexes.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +84,18 @@ impl Rings {
     #[inline]
     pub fn head(self, memory: &Memory, position: u16) -> Result<u16, Fault> {
         Ok(memory.load(self.available_entry(position))? & !IDLE_TAG)
+    }
+
+    /// The available index and the entry before it, if every request has finished.
+    pub fn idle_at(self, memory: &Memory) -> Option<(u16, GuestAddress)> {
+        let index = self.available_index(memory).ok()?;
+        (self.size.is_power_of_two() && self.used_index(memory).ok()? == index)
+            .then(|| (index, self.available_entry(index.wrapping_sub(1))))
+    }
+
+    /// Whether the ring has had no request since it was given this tag.
+    pub fn has_tag(self, memory: &Memory, tag: u16) -> bool {
+        self.idle_at(memory).is_some_and(|(_, it)| memory.load(it).is_ok_and(|it| it & tag != 0))
     }
 
     /// An entry begins with its head, in little-endian order.

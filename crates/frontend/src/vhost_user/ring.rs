@@ -15,7 +15,7 @@ use vm_memory::{Address, GuestAddress};
 use super::Fault;
 use super::chain::{Chain, Spares, Table};
 use super::memory::Memory;
-use super::outstanding::{Outstanding, Rings};
+use super::outstanding::{HOLD_TAG, Outstanding, Rings};
 
 /// Where kicks are reported. They only end the loop's sleep: every ring is polled anyway.
 #[derive(Clone, Debug)]
@@ -91,6 +91,11 @@ impl Ring {
         let parts =
             [(self.table.address, 16 * size), (available, 6 + 2 * size), (used, 6 + 8 * size)];
         parts.into_iter().all(|(address, len)| memory.contains(address, len))
+    }
+
+    /// Whether its guest may yet be held, for the sake of another disk.
+    pub fn may_be_held(&self, memory: &Memory) -> bool {
+        self.rings.has_tag(memory, HOLD_TAG)
     }
 
     /// Whether there is certainly nothing to take.

@@ -128,20 +128,29 @@ impl Guest {
 
     pub fn start_rings(&self, vmm: &mut Frontend) {
         for queue in 0..QUEUES {
-            let ring = VringConfigData {
-                queue_max_size: QUEUE_SIZE,
-                queue_size: QUEUE_SIZE,
-                desc_table_addr: VMM_ADDRESS + descriptors(queue),
-                avail_ring_addr: VMM_ADDRESS + available(queue),
-                used_ring_addr: VMM_ADDRESS + used(queue),
-                ..Default::default()
-            };
-            vmm.set_vring_num(queue, QUEUE_SIZE).unwrap();
-            vmm.set_vring_base(queue, self.completed(queue)).unwrap();
-            vmm.set_vring_addr(queue, &ring).unwrap();
-            vmm.set_vring_kick(queue, &self.kick).unwrap();
+            self.name_ring(vmm, queue);
             vmm.set_vring_enable(queue, true).unwrap();
         }
+    }
+
+    /// QEMU names every ring before it enables any.
+    pub fn name_rings(&self, vmm: &Frontend) {
+        (0..QUEUES).for_each(|queue| self.name_ring(vmm, queue));
+    }
+
+    fn name_ring(&self, vmm: &Frontend, queue: usize) {
+        let ring = VringConfigData {
+            queue_max_size: QUEUE_SIZE,
+            queue_size: QUEUE_SIZE,
+            desc_table_addr: VMM_ADDRESS + descriptors(queue),
+            avail_ring_addr: VMM_ADDRESS + available(queue),
+            used_ring_addr: VMM_ADDRESS + used(queue),
+            ..Default::default()
+        };
+        vmm.set_vring_num(queue, QUEUE_SIZE).unwrap();
+        vmm.set_vring_base(queue, self.completed(queue)).unwrap();
+        vmm.set_vring_addr(queue, &ring).unwrap();
+        vmm.set_vring_kick(queue, &self.kick).unwrap();
     }
 
     pub fn boot(host: &MemoryHost, name: &str) -> (Self, Frontend) {

@@ -408,3 +408,59 @@ fn a_ring_with_an_unfinished_request_is_not_tagged_as_idle() {
     let _log = Guest::begin_migration(&vmm);
     assert_eq!(guest.peek_u16(available(0) + 4), 0);
 }
+
+/// The VMM starts one disk after another, and a later one may hold the guest. The source then goes on.
+#[test]
+fn an_idle_disk_of_a_marked_guest_moves_only_when_the_guest_uses_it() {
+    let dirs = [(); 3].map(|()| tempdir().unwrap());
+    let [source, destination, third] = [0, 1, 2].map(|it| MemoryHost::start(dirs[it].path()));
+    let arrive = |from: &Guest, host: &MemoryHost| {
+        let mut guest = Guest::new();
+        guest.poke(0, &from.peek(0, DATA as usize));
+        let mut vmm = guest.connect(host, "a");
+        guest.name_rings(&vmm);
+        (0..QUEUES).for_each(|queue| vmm.set_vring_enable(queue, true).unwrap());
+        (guest, vmm)
+    };
+    let arrivals = |host: &MemoryHost| {
+        (0..2).for_each(|_| host.with(|_| ()));
+        host.with(|state| state.arrivals)
+    };
+    let (guest, vmm) = Guest::boot(&source, "a");
+    let _log = Guest::begin_migration(&vmm);
+    let (guest, vmm) = arrive(&guest, &destination);
+    assert_eq!(arrivals(&destination), 0);
+
+    drop(destination);
+    let destination = MemoryHost::start(dirs[1].path());
+    wait_until("one relay is left", || crate::memory_host::relays_in(dirs[1].path()) == 1);
+    assert_eq!(arrivals(&destination), 0);
+    assert_eq!(guest.ask(1, VIRTIO_BLK_T_FLUSH, 0, &[]), VIRTIO_BLK_S_OK);
+    assert_eq!(arrivals(&destination), 1);
+
+    // The first ring is still idle, and its next migration is an ordinary one.
+    let _log = Guest::begin_migration(&vmm);
+    guest.name_rings(&vmm);
+    (0..QUEUES).for_each(|queue| drop(vmm.get_vring_base(queue)));
+    let _running = arrive(&guest, &third);
+    assert_eq!(arrivals(&third), 1);
+}
+
+#[test]
+fn a_ring_that_was_used_holds_its_guest_although_an_idle_one_has_started() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [source, destination] = [0, 1].map(|it| MemoryHost::start(dirs[it].path()));
+    let (guest, vmm) = Guest::boot(&source, "a");
+    let _log = Guest::begin_migration(&vmm);
+    assert_eq!(guest.ask(1, VIRTIO_BLK_T_IN, 0, &[(DATA, 512, WRITABLE)]), VIRTIO_BLK_S_OK);
+
+    let mut arrival = Guest::new();
+    arrival.poke(0, &guest.peek(0, DATA as usize));
+    let mut vmm = arrival.connect(&destination, "a");
+    wait_for_client(&destination);
+    let start = thread::spawn(move || (arrival.start_rings(&mut vmm), vmm));
+    let count = || destination.with(|it| it.frontends.next_client_count().map(|it| it.count));
+    wait_until("the relay has decided", || start.is_finished() || count() == Some(0));
+    assert!(!start.is_finished());
+    assert_eq!(destination.with(|state| state.arrivals), 0);
+}

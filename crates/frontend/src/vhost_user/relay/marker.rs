@@ -9,6 +9,9 @@
 //! a ring with no unfinished request, it also tags the available ring's last entry. Any later request
 //! has a last entry of its own, which the guest writes, and the VMM tracks the guest's writes itself.
 //! A tag that arrives therefore proves that the ring has had no request in the whole migration.
+//!
+//! It proves nothing of the guest's other disks, which the VMM may start later. If one of those holds
+//! the guest, the source must still have this disk. So a second tag makes the disk wait for a request.
 
 use std::sync::atomic::Ordering;
 
@@ -16,7 +19,7 @@ use vm_memory::{Bytes, GuestAddress};
 
 use crate::vhost_user::Fault;
 use crate::vhost_user::memory::Memory;
-use crate::vhost_user::outstanding::{IDLE_TAG, Rings};
+use crate::vhost_user::outstanding::{HOLD_TAG, IDLE_TAG, Rings};
 
 /// The lowest bit is clear, because in a used ring's flags it would mean "do not kick".
 const MARK: u16 = 0x7a9e;
@@ -33,10 +36,18 @@ impl Marker {
         Self { address: if event_index { rings.used } else { rings.available_event() }, rings }
     }
 
-    /// Whether a guest that arrives like this may lack pages that the back end wrote.
+    /// Judges a ring that has just arrived, before its guest runs. Returns whether the guest may lack
+    /// pages that the back end wrote.
     pub fn shows_loss(self, memory: &Memory) -> Result<bool, Fault> {
-        let is_tagged = |entry| memory.load(entry).is_ok_and(|head| head & IDLE_TAG != 0);
-        Ok(self.is_set(memory)? && !self.idle_at(memory).is_some_and(|(_, it)| is_tagged(it)))
+        let is_set = self.is_set(memory)?;
+        let idle = self.rings.idle_at(memory).filter(|_| self.rings.has_tag(memory, IDLE_TAG));
+        let Some((_, address)) = idle else { return Ok(is_set) };
+        match is_set {
+            true => memory.field(address)?.fetch_or(HOLD_TAG.to_le(), Ordering::SeqCst),
+            // It may have the tag from an earlier migration.
+            false => memory.field(address)?.fetch_and(!HOLD_TAG.to_le(), Ordering::SeqCst),
+        };
+        Ok(false)
     }
 
     fn is_set(self, memory: &Memory) -> Result<bool, Fault> {
@@ -54,20 +65,13 @@ impl Marker {
         memory.write(&if set { MARK } else { 0 }.to_le_bytes(), self.address)
     }
 
-    /// The available index and the entry before it, if every request has finished.
-    fn idle_at(self, memory: &Memory) -> Option<(u16, GuestAddress)> {
-        let index = self.rings.available_index(memory).ok()?;
-        (self.rings.size.is_power_of_two() && self.rings.used_index(memory).ok()? == index)
-            .then(|| (index, self.rings.available_entry(index.wrapping_sub(1))))
-    }
-
     /// This is not logged. All pages have yet to be sent, or else the VMM will stop the ring.
     fn tag_if_idle(self, memory: &Memory) -> Result<(), Fault> {
-        let Some(idle @ (_, address)) = self.idle_at(memory) else { return Ok(()) };
+        let Some(idle @ (_, address)) = self.rings.idle_at(memory) else { return Ok(()) };
         // The guest may be running, and may use the entry again at any moment. Its head survives.
         let entry = memory.field(address)?;
         entry.fetch_or(IDLE_TAG.to_le(), Ordering::SeqCst);
-        if self.idle_at(memory) != Some(idle) {
+        if self.rings.idle_at(memory) != Some(idle) {
             entry.fetch_and(!IDLE_TAG.to_le(), Ordering::SeqCst);
         }
         Ok(())

@@ -20,7 +20,7 @@ use crate::connection::SECTOR_BYTES;
 use crate::vhost_user::block::{self, FEATURES, MAX_QUEUE_SIZE, MAX_QUEUES};
 use crate::vhost_user::memory::{MAX_REGIONS, Memory};
 use crate::vhost_user::messages::PROTOCOL_FEATURES;
-use crate::vhost_user::outstanding::Rings;
+use crate::vhost_user::outstanding::{HOLD_TAG, Rings};
 
 /// The relay offers these features itself, and the daemon never hears of them. The channel for the
 /// back end's requests tells the VMM that the disk has grown. The other two serve the
@@ -126,7 +126,11 @@ impl<'a> VmmState<'a> {
             SET_CONFIG => self.note_capacity(message),
             SET_STATUS => self.status = message.field(0)?,
             GET_INFLIGHT_FD => self.is_first_start = true,
-            SET_VRING_ENABLE => self.is_first_start = false,
+            // A ring that has passed as idle says nothing of those that the VMM has yet to name.
+            SET_VRING_ENABLE => {
+                let has_passed = self.rings().any(|it| it.has_tag(&self.memory, HOLD_TAG));
+                self.is_first_start &= has_passed;
+            }
             SET_LOG_BASE => {
                 let log: VhostUserLog = message.field(0)?;
                 self.memory.set_log(message.file()?, log.mmap_offset, log.mmap_size)?;
@@ -161,8 +165,8 @@ impl<'a> VmmState<'a> {
                 let addresses = self.memory.translate(available).zip(self.memory.translate(used));
                 let size = self.queue(index).size;
                 let rings = addresses.map(|(available, used)| Rings { available, used, size });
-                self.queue(index).rings = rings;
-                rings.map_or(Ok(()), |rings| self.inspect_marker(rings))?;
+                let is_new = std::mem::replace(&mut self.queue(index).rings, rings).is_none();
+                rings.map_or(Ok(()), |rings| self.inspect_marker(rings, is_new))?;
             }
             RESET_OWNER => (0..MAX_QUEUES.into()).try_for_each(|index| self.stop(index))?,
             _ => {}
@@ -222,10 +226,12 @@ impl<'a> VmmState<'a> {
         self.has_stale_memory
     }
 
-    fn inspect_marker(&mut self, rings: Rings) -> io::Result<()> {
+    /// A ring that runs is named again as a migration begins, and is marked by then.
+    fn inspect_marker(&mut self, rings: Rings, is_new: bool) -> io::Result<()> {
         let marker = self.marker(rings);
-        self.has_stale_memory |=
-            self.is_first_start && marker.shows_loss(&self.memory).map_err(io::Error::other)?;
+        self.has_stale_memory |= self.is_first_start
+            && is_new
+            && marker.shows_loss(&self.memory).map_err(io::Error::other)?;
         if !self.has_stale_memory && !self.memory.logging {
             // The ring was idle, or this is a source whose migration ended while it had no relay.
             marker.put(&self.memory, false).map_err(io::Error::other)?;
