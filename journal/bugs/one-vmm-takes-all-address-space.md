@@ -20,7 +20,7 @@ The space is now in three bands, and one process gets at most three quarters of 
 
 So one VMM, with any number of disks, leaves room for a guest of the largest size. The first band had no limit before, so over 250 disks could have left the daemon no addresses for itself.
 
-The process is the one that connected. When an earlier relay hands a connection over, the memory is counted against the VMM from then on. A hand-over by another user changes nothing, or a VMM could name its neighbour.
+The process is the one that connected. When an earlier relay hands a connection over, the memory is counted against the VMM from then on. A hand-over by another user is refused, or a VMM could name its neighbour.
 
 Mapping memory that several disks share only once would not have helped, because a hostile VMM can offer a new file each time. Hanging up on the largest holder would let a hostile VMM stop a guest that runs.
 

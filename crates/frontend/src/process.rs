@@ -157,10 +157,23 @@ fn pidfd_behind(socket: &impl AsFd) -> io::Result<OwnedFd> {
 }
 
 /// The pid of the process that connected `socket`, if it is in our PID namespace, and whether that
-/// process had our user.
+/// process had our user or was root.
 pub fn credentials(socket: &impl AsFd) -> io::Result<(Option<i32>, bool)> {
     let [pid, uid, _gid] = socket_option(socket, libc::SO_PEERCRED)?;
-    Ok(((pid != 0).then_some(pid), uid.cast_unsigned() == rustix::process::geteuid().as_raw()))
+    let is_trusted = [0, rustix::process::geteuid().as_raw()].contains(&uid.cast_unsigned());
+    Ok(((pid != 0).then_some(pid), is_trusted))
+}
+
+/// A descriptor that becomes readable when the process that connected `socket` exits. Before Linux
+/// 6.5 there is none for a process in another PID namespace.
+pub fn watch_behind(socket: &impl AsFd) -> io::Result<Option<OwnedFd>> {
+    match pidfd_behind(socket) {
+        Err(error) if error.raw_os_error() == Some(libc::ENOPROTOOPT) => {
+            let pid = credentials(socket)?.0.and_then(Pid::from_raw);
+            Ok(pid.map(|it| pidfd_open(it, PidfdFlags::empty())).transpose()?)
+        }
+        pidfd => pidfd.map(Some),
+    }
 }
 
 /// Whether the process that connected has exited. Before Linux 6.5 the only sign is that its end

@@ -1,13 +1,19 @@
 //! Whatever a VMM sends or withholds costs only its own connection.
 
+use std::fs::{self, Permissions};
 use std::io::{Read, Write};
 use std::net::Shutdown;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rustix::net::sockopt::set_socket_send_buffer_size;
-use rustix::net::{RecvFlags, recv};
+use rustix::net::{
+    AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType, connect, recv, socket_with,
+};
 use tempfile::tempdir;
 use vhost::vhost_user::message::FrontendReq;
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
@@ -94,4 +100,60 @@ fn a_vmm_that_takes_all_the_address_space_that_it_can_leaves_some_for_large_gues
     let hoard: Vec<_> = names.iter().filter_map(|name| share(name, 4 << 40)).collect();
     assert_eq!(hoard.len(), 8);
     assert!(share("a", 1 << 40).is_some());
+}
+
+/// A connection that a process of another user has made, and that process, which waits for its input.
+#[allow(unsafe_code)]
+fn connect_as_a_tenant(host: &MemoryHost) -> (UnixStream, Child) {
+    let path = host.addresses("a").vhost_user;
+    for it in path.ancestors().take(2) {
+        fs::set_permissions(it, Permissions::from_mode(0o777)).unwrap();
+    }
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None);
+    let vmm = UnixStream::from(socket.unwrap());
+    let copy = vmm.try_clone().unwrap();
+    let address = SocketAddrUnix::new(path.file_name().unwrap()).unwrap();
+    let as_nobody = move || {
+        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534))?;
+        Ok(connect(&copy, &address)?)
+    };
+    let mut command = Command::new("cat");
+    command.current_dir(path.parent().unwrap()).stdin(Stdio::piped());
+    // SAFETY: it makes two system calls, and allocates nothing.
+    let tenant = unsafe { command.pre_exec(as_nobody) }.spawn().expect("this test needs root");
+    vmm.set_read_timeout(Some(TIMEOUT)).unwrap();
+    (vmm, tenant)
+}
+
+/// A VMM can send its own socket to where nobody reads it. Here the test keeps the socket instead.
+#[test]
+fn a_tenants_connection_ends_with_its_process_although_its_socket_stays_open() {
+    for request in [FrontendReq::GET_FEATURES, FrontendReq::GET_INFLIGHT_FD] {
+        let dir = tempdir().unwrap();
+        let host = MemoryHost::start(dir.path());
+        let count = || host.with(|it| it.frontends.next_client_count().map(|it| it.count));
+        let (mut vmm, mut tenant) = connect_as_a_tenant(&host);
+        let words = if request == FrontendReq::GET_FEATURES { 0 } else { 6 };
+        let message = [request.into(), 1, 4 * words, 0, 0, 0, 0, 0, 0].map(u32::to_ne_bytes);
+        vmm.write_all(message[..3 + words as usize].as_flattened()).unwrap();
+        recv(&vmm, &mut [0], RecvFlags::PEEK).unwrap();
+        wait_until("it has been counted", || count() == Some(1));
+        tenant.wait().unwrap();
+        wait_until("the connection has ended", || count() == Some(0));
+    }
+}
+
+#[test]
+fn a_tenant_cannot_hand_its_connection_over_to_another_process() {
+    const HAND_OVER: u32 = 0x7a9e_0001;
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (vmm, mut tenant) = connect_as_a_tenant(&host);
+    let (mut ours, theirs) = UnixStream::pair().unwrap();
+    let message = [HAND_OVER, 1, 0].map(u32::to_ne_bytes);
+    Socket(vmm.as_raw_fd()).send_with_fd(message.as_flattened(), theirs.as_raw_fd()).unwrap();
+    drop(theirs);
+    ours.set_read_timeout(Some(TIMEOUT)).unwrap();
+    assert_eq!(ours.read(&mut [0]).unwrap(), 0);
+    tenant.wait().unwrap();
 }

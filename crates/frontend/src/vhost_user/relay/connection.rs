@@ -3,6 +3,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
+use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::sync::Arc;
@@ -57,7 +58,8 @@ impl Sockets {
 
     /// If the VMM has hung up, lets the daemon know now.
     pub fn pass_on_hangup(&self) {
-        if wait([(&self.vmm(), PollFlags::RDHUP)], Some(Duration::ZERO)).is_ok_and(|[it]| it) {
+        if wait([(&self.vmm(), PollFlags::RDHUP)], None, Some(Duration::ZERO)).is_ok_and(|[it]| it)
+        {
             let _ = self.daemon.shutdown(Shutdown::Both);
         }
     }
@@ -70,22 +72,53 @@ pub fn run(
     complaints: &Mutex<Complaints>,
 ) {
     let (disk, state) = (attachment.export.name.as_str(), VmmState::new(attachment, share));
-    let mut connection = Connection { disk, sockets, complaints, state, may_change_peer: true };
+    let mut connection = Connection { disk, sockets, complaints, state, peer: Peer::default() };
     let outcome = set_timeouts(&sockets.vmm())
         // The least buffer holds a few messages. So few descriptors wait for a daemon that is busy.
         .and_then(|()| Ok(set_socket_send_buffer_size(&sockets.daemon, 0)?))
-        .and_then(|()| connection.charge_peer())
+        .and_then(|()| connection.identify_peer())
         .and_then(|()| connection.forward())
         .and_then(|()| attachment.address.as_ref().map_or(Ok(()), |it| connection.stand_in(it)));
-    if connection.state.has_stale_memory() {
-        drop(connection);
-        return hold(disk, sockets, complaints);
+    let Connection { state, peer, .. } = connection;
+    let has_stale_memory = state.has_stale_memory();
+    drop(state);
+    if has_stale_memory {
+        return hold(disk, sockets, &peer, complaints);
     }
     if let Err(error) = outcome
         && !is_hangup(&error)
         && complaints.lock().worth_logging()
     {
         tracing::warn!(disk, reason = %error, "the relay closed a vhost-user connection");
+    }
+    if peer.owes_a_read {
+        let _ = sockets.daemon.shutdown(Shutdown::Both);
+        while message::has_unread(&sockets.vmm()) {
+            std::thread::sleep(LONGEST_PAUSE);
+        }
+    }
+}
+
+/// The process at the other end of the VMM's socket.
+#[derive(Default)]
+struct Peer {
+    /// It is root, or has the relay's user, as an earlier relay does.
+    is_trusted: bool,
+    /// Any other's connection ends with it. Its socket need not close then, because it may have sent
+    /// that very socket to the relay or the daemon.
+    exit: Option<OwnedFd>,
+    /// It has been sent a descriptor, and has not taken it.
+    owes_a_read: bool,
+}
+
+impl Peer {
+    /// Like [`wait`], but fails once the process has exited.
+    fn wait<const N: usize>(
+        &self,
+        sockets: [(&UnixStream, PollFlags); N],
+        timeout: Option<Duration>,
+    ) -> io::Result<[bool; N]> {
+        wait(sockets, self.exit.as_ref(), timeout)
     }
 }
 
@@ -95,18 +128,18 @@ struct Connection<'a> {
     /// Shared by the attachment's connections, so that they cannot fill the log.
     complaints: &'a Mutex<Complaints>,
     state: VmmState<'a>,
-    may_change_peer: bool,
+    peer: Peer,
 }
 
 impl Connection<'_> {
-    /// Counts the guest's memory against the process at the other end of the socket.
-    fn charge_peer(&mut self) -> io::Result<()> {
-        let (pid, is_our_user) = process::credentials(&*self.sockets.vmm())?;
-        // An earlier relay hands over its VMM's socket. A VMM could hand over anybody's.
-        if std::mem::take(&mut self.may_change_peer) {
-            self.state.share.charge_to(pid);
-            self.may_change_peer = is_our_user;
-        }
+    /// Counts the guest's memory against the process at the other end of the socket, and watches it.
+    fn identify_peer(&mut self) -> io::Result<()> {
+        let vmm = self.sockets.vmm();
+        let (pid, is_trusted) = process::credentials(&*vmm)?;
+        self.state.share.charge_to(pid);
+        // A manager may connect for a VMM, and then exit.
+        let exit = if is_trusted { None } else { process::watch_behind(&*vmm)? };
+        self.peer = Peer { is_trusted, exit, owes_a_read: false };
         Ok(())
     }
 
@@ -120,7 +153,8 @@ impl Connection<'_> {
             let wanted = if unanswered.is_some() { PollFlags::RDHUP } else { PollFlags::IN };
             let vmm = self.sockets.vmm();
             let quiet = (unanswered.is_none() && self.state.owes_new_size()).then_some(QUIET);
-            let [from_vmm, from_daemon] = wait([(&vmm, wanted), (daemon, PollFlags::IN)], quiet)?;
+            let [from_vmm, from_daemon] =
+                self.peer.wait([(&vmm, wanted), (daemon, PollFlags::IN)], quiet)?;
             if from_daemon {
                 match Received::read(daemon) {
                     Ok(Received::Message(mut reply)) => {
@@ -169,8 +203,12 @@ impl Connection<'_> {
             }
             // Under systemd the call waits in a backlog for as long as the daemon is away.
             let [from_vmm, has_answered] = match &successor {
-                Some(it) => wait([(&vmm, PollFlags::IN), (it.socket(), PollFlags::IN)], None)?,
-                None => [wait([(&vmm, PollFlags::IN)], Some(CONNECT_INTERVAL))?[0], false],
+                Some(it) => {
+                    self.peer.wait([(&vmm, PollFlags::IN), (it.socket(), PollFlags::IN)], None)?
+                }
+                None => {
+                    [self.peer.wait([(&vmm, PollFlags::IN)], Some(CONNECT_INTERVAL))?[0], false]
+                }
             };
             if from_vmm {
                 self.accept_message()?.map_or(Ok(()), |message| self.answer(&message))?;
@@ -198,11 +236,14 @@ impl Connection<'_> {
                 }
                 Ok(Some(message))
             }
-            // Anyone may send this. It gains nothing, because the attachment stays the same.
+            // A VMM could hand over a socket of its neighbour's process, or of one that never exits.
+            Received::HandOver(_) if !self.peer.is_trusted => {
+                Err(malformed("a hand-over from a user other than the daemon's"))
+            }
             Received::HandOver(socket) => {
                 set_timeouts(&socket)?;
                 let former = std::mem::replace(&mut *self.sockets.vmm.lock(), Arc::new(socket));
-                self.charge_peer()?;
+                self.identify_peer()?;
                 former.shutdown(Shutdown::Both).map(|()| None)
             }
             Received::Dismissal | Received::NewSize(_) => Err(malformed("an unknown message")),
@@ -222,7 +263,7 @@ impl Connection<'_> {
         let vmm = self.sockets.vmm();
         reply.write(&vmm)?;
         if reply.has_files() {
-            self.wait_until_read(&vmm);
+            self.wait_until_read(&vmm)?;
         }
         Ok(())
     }
@@ -230,10 +271,11 @@ impl Connection<'_> {
     /// The kernel counts an unread descriptor against the sender's user, even after it has hung up,
     /// and lets a user with too many send none. So this connection keeps its place among its
     /// attachment's few until the VMM has read the reply or closed its socket.
-    fn wait_until_read(&self, vmm: &UnixStream) {
+    fn wait_until_read(&mut self, vmm: &UnixStream) -> io::Result<()> {
+        self.peer.owes_a_read = true;
         let (mut pause, mut warn_at) = (FIRST_PAUSE, Some(Instant::now() + MESSAGE_TIMEOUT));
         while message::has_unread(vmm) {
-            std::thread::sleep(pause);
+            self.peer.wait([], Some(pause))?;
             pause = LONGEST_PAUSE.min(2 * pause);
             self.sockets.pass_on_hangup();
             if warn_at.take_if(|at| Instant::now() >= *at).is_some()
@@ -242,12 +284,14 @@ impl Connection<'_> {
                 tracing::warn!(disk = self.disk, "a VMM does not read the relay's reply");
             }
         }
+        self.peer.owes_a_read = false;
+        Ok(())
     }
 }
 
 /// Leaves the VMM waiting for a reply, before it has run the guest. Hanging up would let it go on.
 /// The daemon has not seen the rings start, so the disk stays with the source.
-fn hold(disk: &str, sockets: &Sockets, complaints: &Mutex<Complaints>) {
+fn hold(disk: &str, sockets: &Sockets, peer: &Peer, complaints: &Mutex<Complaints>) {
     if complaints.lock().worth_logging() {
         tracing::error!(
             disk,
@@ -256,7 +300,7 @@ fn hold(disk: &str, sockets: &Sockets, complaints: &Mutex<Complaints>) {
         );
     }
     let _ = sockets.daemon.shutdown(Shutdown::Both);
-    let _ = wait([(&sockets.vmm(), PollFlags::RDHUP)], None);
+    let _ = peer.wait([(&sockets.vmm(), PollFlags::RDHUP)], None);
 }
 
 fn set_timeouts(vmm: &UnixStream) -> io::Result<()> {
@@ -265,15 +309,21 @@ fn set_timeouts(vmm: &UnixStream) -> io::Result<()> {
     vmm.set_write_timeout(Some(MESSAGE_TIMEOUT))
 }
 
-/// Which of the sockets have the given events, or have been hung up on.
+/// Which of the sockets have the given events, or have been hung up on. It fails if `exit` is readable.
 fn wait<const N: usize>(
     sockets: [(&UnixStream, PollFlags); N],
+    exit: Option<&OwnedFd>,
     timeout: Option<Duration>,
 ) -> io::Result<[bool; N]> {
     let timeout = timeout.map(|it| Timespec::try_from(it).expect("timeouts are short"));
-    let mut sockets = sockets.map(|(socket, events)| PollFd::new(socket, events));
-    retry_on_intr(|| poll(&mut sockets, timeout.as_ref()))?;
-    Ok(sockets.map(|socket| !socket.revents().is_empty()))
+    let mut files = Vec::from(sockets.map(|(socket, events)| PollFd::new(socket, events)));
+    files.extend(exit.map(|it| PollFd::new(it, PollFlags::IN)));
+    retry_on_intr(|| poll(&mut files, timeout.as_ref()))?;
+    let is_ready = |at: usize| files.get(at).is_some_and(|it| !it.revents().is_empty());
+    if is_ready(N) {
+        return Err(ErrorKind::UnexpectedEof.into());
+    }
+    Ok(std::array::from_fn(is_ready))
 }
 
 pub fn is_hangup(error: &io::Error) -> bool {
