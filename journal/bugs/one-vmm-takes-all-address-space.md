@@ -35,3 +35,8 @@ A guest of 4 TiB may have 8 vhost-user disks, where it could have 17. One of 2 T
 
 A tenant that can connect from several processes, or from outside the daemon's PID namespace, is held only by the bands. It needs 43 disks on one host to keep out a guest of between 256 GiB and 1 TiB, and 11 to keep out a
 larger one. Both took 18 before. QEMU's `-sandbox on,spawn=deny`, which libvirt sets, keeps a VMM to one process.
+
+## Attack
+
+A VMM that kept hanging up [got past its limit](unmapped-memory-escapes-the-account.md), which is mended. A tenant with several processes is still open: `lab/known-issues/tenant_takes_address_space.py`.
+A limit for each user would not tell tenants apart, since libvirt runs every QEMU as one user, and would give all of a host's guests together only three quarters.

@@ -44,6 +44,8 @@ pub struct Control {
     /// holds a blank device, and the real one only while a message is handled.
     handled: Arc<Mutex<Device>>,
     front: Front,
+    /// The memory that the front message asks to have mapped.
+    offered_bytes: u64,
     closed: bool,
     registry: Rc<Registry>,
     reaper: Reaper,
@@ -63,6 +65,7 @@ impl Control {
             handler,
             handled,
             front: Front::Unknown,
+            offered_bytes: 0,
             closed: false,
             registry,
             reaper,
@@ -117,7 +120,11 @@ impl Control {
         if self.files.is_empty() {
             self.copy_files()?;
         }
-        if !self.files.is_empty() && !self.reaper.has_room_for_files() {
+        let has_room = || {
+            self.reaper.has_room_for_files()
+                && Reaper::has_room_to_map(device.memory.mapped_bytes(), self.offered_bytes)
+        };
+        if !self.files.is_empty() && !has_room() {
             return Ok(false);
         }
         let mut room = [PollFd::new(&self.socket, PollFlags::OUT)];
@@ -155,7 +162,7 @@ impl Control {
         Ok(())
     }
 
-    fn peek(&self) -> Result<Front, Hangup> {
+    fn peek(&mut self) -> Result<Front, Hangup> {
         let mut buffer = [0; HEADER_BYTES + MAX_MSG_SIZE];
         let len = match recv(&self.socket, &mut buffer, RecvFlags::PEEK) {
             Err(Errno::AGAIN) => 0,
@@ -166,6 +173,7 @@ impl Control {
         };
         let (code, _flags) = (header.get_u32_ne(), header.get_u32_ne());
         let body_bytes = header.get_u32_ne() as usize;
+        self.offered_bytes = offered_bytes(code, &body[..body_bytes.min(body.len())]);
         match FrontendReq::try_from(code) {
             _ if body_bytes > MAX_MSG_SIZE => Err(Violation::from(Error::OversizedMsg).into()),
             _ if body_bytes > body.len() => Ok(Front::Incomplete),
@@ -174,6 +182,16 @@ impl Control {
             _ => Ok(Front::Message),
         }
     }
+}
+
+/// The sum of the sizes of the regions that a message adds.
+fn offered_bytes(code: u32, body: &[u8]) -> u64 {
+    let Ok(FrontendReq::ADD_MEM_REG | FrontendReq::SET_MEM_TABLE) = code.try_into() else {
+        return 0;
+    };
+    // A count or padding comes first. Each region has four numbers, of which the second is its size.
+    let regions = body.get(8..).unwrap_or_default().chunks_exact(32);
+    regions.map(|it| (&it[8..]).get_u64_ne()).fold(0, u64::saturating_add)
 }
 
 impl Drop for Control {

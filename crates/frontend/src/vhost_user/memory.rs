@@ -21,6 +21,8 @@ use super::reaper::{Reaped, Reaper};
 
 pub const MAX_REGIONS: usize = 32;
 pub const MAX_MEMORY_BYTES: u64 = 4 << 40;
+/// What an attachment's connections may map together, whatever other attachments do.
+pub const RESERVE_BYTES: u64 = 256 << 30;
 const LOG_PAGE_BYTES: u64 = 4096;
 /// Twice what a bit for every page needs, because guest addresses have holes.
 const MAX_LOG_BYTES: u64 = 2 * MAX_MEMORY_BYTES / LOG_PAGE_BYTES / 8;

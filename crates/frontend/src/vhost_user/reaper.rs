@@ -7,12 +7,15 @@
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use vm_memory::MmapRegion;
+
+use super::memory::{MAX_MEMORY_BYTES, RESERVE_BYTES};
 
 /// With more than this still to unmap, a message that brings a file waits. A VMM can map faster than
 /// any thread unmaps, and would use up the address space.
@@ -21,8 +24,15 @@ const BYTES_TO_STOP_MAPPING: usize = 256 << 30;
 const BACKLOG_TO_STOP_MAPPING: usize = 256;
 /// With this many, new connections are refused. One VMM that keeps its connection never gets so far.
 const BACKLOG_TO_REFUSE: usize = 1024;
+/// The relay takes a VMM's share of the address space back before its memory is unmapped here. So a
+/// connection that wants more than its disk is sure of waits while the process would have more than
+/// this. The rest of the 128 TiB is for smaller guests, and for the daemon itself.
+const BYTES_TO_STOP_LARGE_GUESTS: u64 = 100 << 40;
 /// How often it looks whether the copies that have a region have run.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Of all guests, whether in use or still to be unmapped.
+static PROCESS_MAPPED_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Frees what one attachment's VMMs have shared, on a thread that runs only while there is some. So
 /// a large guest's end delays no other disk's.
@@ -60,6 +70,7 @@ impl Reaper {
 
     /// The reaper waits for the region's other references to go, on whichever thread they are.
     pub fn guard_region(&self, region: &Arc<MmapRegion>) -> Reaped {
+        PROCESS_MAPPED_BYTES.fetch_add(region.size() as u64, Ordering::Relaxed);
         Reaped { remains: Some(Remains::Region(Arc::clone(region))), reaper: self.clone() }
     }
 
@@ -72,6 +83,16 @@ impl Reaper {
         let backlog = self.backlog.lock();
         backlog.mapped_bytes <= BYTES_TO_STOP_MAPPING
             && backlog.queue.len() < BACKLOG_TO_STOP_MAPPING
+    }
+
+    /// Whether a connection that has `held_bytes` may map `more_bytes` now.
+    pub fn has_room_to_map(held_bytes: u64, more_bytes: u64) -> bool {
+        // More than any guest may have will be refused, and must not wait for ever.
+        let more_bytes = more_bytes.min(MAX_MEMORY_BYTES);
+        more_bytes == 0
+            || held_bytes + more_bytes <= RESERVE_BYTES
+            || PROCESS_MAPPED_BYTES.load(Ordering::Relaxed) + more_bytes
+                <= BYTES_TO_STOP_LARGE_GUESTS
     }
 
     pub fn has_room_for_a_connection(&self) -> bool {
@@ -120,6 +141,7 @@ impl Reaper {
         let (bytes, file) = (region.size(), region.file_offset().cloned());
         tandem_mapping::unmap_gently(region);
         self.backlog.lock().mapped_bytes -= bytes;
+        PROCESS_MAPPED_BYTES.fetch_sub(bytes as u64, Ordering::Relaxed);
         drop(file);
     }
 }

@@ -239,3 +239,37 @@ fn a_vmm_that_maps_faster_than_its_memory_is_freed_waits_alone() {
     wait_until("the memory is accepted", || sharing.is_finished());
     assert!(sharing.join().unwrap());
 }
+
+/// The relay has given their shares back, and each disk has its own reaper.
+#[test]
+fn memory_that_many_disks_have_yet_to_unmap_leaves_room_for_a_small_guest() {
+    const LARGE_BYTES: u64 = (4 << 40) - MEMORY_BYTES;
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut jobs = Vec::new();
+    for name in ('A'..='Y').map(String::from) {
+        host.export(&name, 1);
+        let (guest, mut vmm) = Guest::boot(&host, &name);
+        vmm.add_mem_region(&region_of(&shared_file(LARGE_BYTES), 1 << 40)).unwrap();
+        // Until this copy has run, none of the guest's memory can be unmapped.
+        jobs.extend(host.with(move |state| {
+            guest.submit(0, 0, VIRTIO_BLK_T_OUT, 0, &[(DATA, 64 << 10, 0)]);
+            state.frontends.poll(&mut state.waiting);
+            while state.frontends.next_client_count().is_some() {}
+            state.frontends.take_jobs().collect::<Vec<_>>()
+        }));
+        drop(vmm);
+        wait_for_clients(&host, 0);
+    }
+    let share = |name: &str, bytes| {
+        host.export(name, 1);
+        let (mut vmm, file) = (negotiate(&host, name), shared_file(bytes));
+        thread::spawn(move || vmm.add_mem_region(&region_of(&file, 0)).is_ok())
+    };
+    let large = share("y", LARGE_BYTES);
+    assert!(share("z", 256 << 30).join().unwrap());
+    thread::sleep(Duration::from_millis(100));
+    assert!(!large.is_finished());
+    jobs.into_iter().for_each(CopyJob::run);
+    assert!(large.join().unwrap());
+}

@@ -10,10 +10,8 @@ use std::ops::Range;
 use parking_lot::Mutex;
 
 use super::AttachmentId;
-use crate::vhost_user::memory::MAX_MEMORY_BYTES;
+use crate::vhost_user::memory::{MAX_MEMORY_BYTES, RESERVE_BYTES};
 
-/// What an attachment's connections may map together, whatever other attachments do.
-const RESERVE_BYTES: u64 = 256 << 30;
 /// What all attachments share beyond their reserves. The other half has room for 250 reserves.
 const POOL_BYTES: u64 = 64 << 40;
 
