@@ -14,7 +14,7 @@ It ends when its caller has gone: at each wait for the array, etcd or a drain, b
 goes away in the middle of one, the next change waits for the array too.
 
 The first version also called off a resize that had timed out. But a command that times out is promised to have only stopped waiting, and one with a short `--timeout` would never have finished. So the command tells the host when it will
-time out, and from 1.5 s before that the resize no longer depends on the connection. A change of copies or policy that times out is called off, since it could otherwise undo a later one.
+time out, and from 1.5 s before that the resize no longer depends on the connection. A change of copies or policy is [never called off](timed-out-set-is-called-off.md).
 
 ## Test
 

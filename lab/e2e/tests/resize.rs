@@ -579,3 +579,22 @@ fn a_resize_goes_on_after_a_timeout_but_not_after_an_interrupt() -> Result<()> {
     }
     cluster.wait_for_disk("vm", "the new size", |view| view.size == 16 * MIB).map(drop)
 }
+
+#[test]
+fn a_set_that_finds_nothing_to_do_waits_for_an_owner_that_may_be_making_another() -> Result<()> {
+    let cluster = builder().hosts(2).up()?;
+    cluster.create_disk("vm", "8M")?;
+    cluster.attach("vm", "h1")?;
+    // Otherwise h2 would claim the disk, after which h1 can change nothing.
+    cluster.kill("h2")?;
+    cluster.pause("h1")?;
+    wait_until("h1 to count as down", || {
+        cluster.status().is_ok_and(|status| {
+            let mut problems = status["problems"].as_array().into_iter().flatten();
+            problems.any(|it| it["code"] == "host-down" && it["hosts"].to_string().contains("h1"))
+        })
+    })?;
+    cluster.refusal(&["disk", "set", "vm", "--copies", "2", "--timeout", "3s"])?;
+    cluster.resume("h1")?;
+    cluster.run(&["disk", "set", "vm", "--copies", "2"]).map(drop)
+}

@@ -367,7 +367,7 @@ async fn change(
     let change: Change = serde_json::from_slice(&body).map_err(bad)?;
     let disk = daemon.entry_of(&name).await?.spec.id;
     tracing::info!(disk = name, ?change, "an operator changes a disk");
-    // Any other change could undo a later one, if it outlived its caller.
+    // Any other change goes on by itself, for as long as its claim lasts. After that it could undo a later one.
     let go_on_after = go_on_after_ms.filter(|_| matches!(change, Change::Growth(_)));
     let command = Command::Change(disk, change.into());
     let mut work = Box::pin(async move { daemon.carry_out(command, &name, disk).await });
@@ -382,7 +382,7 @@ async fn change(
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Patience {
-    /// Closing the connection calls a change off. A resize goes on if that is after so many milliseconds.
+    /// Closing the connection calls a resize off, unless that is after so many milliseconds.
     go_on_after_ms: Option<u64>,
 }
 

@@ -169,6 +169,10 @@ impl Operator {
             match claimant {
                 // Its answer says that the disk is served again, or else closed again.
                 Some(host) if self.is_live(host).await? => Ok(Step::Ask(host)),
+                // An owner that is out of touch may be making an earlier command's change.
+                _ if entry.owner.is_some_and(|it| it.epoch == entry.epoch) && is_complete => {
+                    Ok(ask_the_owner(entry))
+                }
                 _ if is_complete => Ok(Step::Done),
                 _ if !entry.is_at_rest() && entry.taker.is_some() => Ok(ask_the_owner(entry)),
                 _ => {
