@@ -27,3 +27,10 @@ The second half of the first script no longer reached the last steps within its 
 ## Cost
 
 Two more writes to etcd for each change. The guest's pause is longer by one round trip to etcd or the array, whichever is slower. Its reads now go on until the switch.
+
+## Attack
+
+Resizes were struck while they held writes, by a paused array, a paused etcd or an interrupt. The guest then wrote through the journal, its owner was killed, and another host read the whole disk back.
+On real processes 26 of 27 resizes were given up and their guests went on, and nothing was lost. Nor was anything in 26 rounds on tgt, where every resize had switched before its fault.
+The simulator did the same with twelve faults, also on Ceph and in write-through, for about 12,000 runs from seed 455000000, in which about half of the changes were given up. No write was lost or left waiting.
+Three runs had a read fail while the array was made to fail commands at random. Going on had [one flaw](called-off-resize-covers-fence.md).

@@ -21,3 +21,7 @@ which free what those threads are still using. A daemon that stopped with an ima
 ## Cost
 
 A profiler that writes its results at exit does not get to.
+
+## Attack
+
+The code was read for work that is left to `exit`. The log's writer and temporary files are dropped before `_exit`, standard output is flushed, and Ceph's client is given no admin socket to remove. Nothing was found.

@@ -19,3 +19,7 @@ The command marks the entry as stopped, raises the fence, and then writes the to
 ## Cost
 
 One more write to etcd. The disk is `stopped` for up to 5 s, or until an interrupted command is repeated. As before, an array that does not answer within 5 s is taken to be gone, and is not fenced.
+
+## Attack
+
+The command was killed after 5 to 400 ms, with the owner running or paused, and repeated. Twice it had left the disk stopped. Each time the volume ended fenced, the guest got errors, etcd was not halted, and the host's other disk went on.

@@ -25,3 +25,7 @@ This covers what is on its way to etcd. A request that is still on its way to a 
 ## Cost
 
 One more write to etcd for each of these commands, and up to three for `disk set`. So they need an etcd that takes writes, even when they change nothing: one that is over its quota will not do.
+
+## Attack
+
+The script still holds a swap up, and no late one landed. A change that an owner with an expired registration was still making [could follow the command that took it back](timed-out-set-is-called-off.md).

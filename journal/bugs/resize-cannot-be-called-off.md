@@ -24,3 +24,7 @@ time out, and from 1.5 s before that the resize no longer depends on the connect
 ## Cost
 
 A resize that is interrupted and repeated zeroes from the start again. One that has timed out cannot be called off. The admin API has a new parameter, `go_on_after_ms`. An RBD image, or a file of the test array, keeps what it has grown by.
+
+## Attack
+
+Interrupts in the last steps lost nothing: see [the account of the hold](change-stops-guest-for-outage.md). Calling off a change of copies at its timeout [broke a promise](timed-out-set-is-called-off.md).
