@@ -30,3 +30,13 @@ In `lab/e2e/tests/keys.rs`, `no_bundle_undoes_a_revocation_on_a_machine_that_run
 A machine that runs only etcd needs one more command after each bundle, and etcd admits nobody before the first. A list has two entries for each revocation, and a machine keeps one small file for each list that a bundle has brought. A bundle takes up to 3 s longer while etcd is down.
 
 A bundle from before a rotation still brings the old `ca.crt` back, because a daemon must take up whichever authority root gives it. `certs check` finds that.
+
+## Attack
+
+These ran on the packages' containers, with the daemons as their own user and two guests writing:
+
+- An old bundle was unpacked on a member of etcd after a revocation. `certs check` passed.
+- A copy of `certs` from before `rotate switch` revoked a host after it, and then the other copy did. That second revocation named the host's own member of etcd, whose daemon had stopped. After new bundles the rotation finished, and the check passed.
+- With `keys.crl` emptied, the daemon does not start, and a bundle no longer mends that. The error says to copy the file, which does.
+
+A forged wrapping of the list [got through](rewrapped-list-shuts-etcd.md), and is now refused.

@@ -49,6 +49,10 @@ struct Part {
 
 impl Part {
     fn is_signed_by(&self, authorities: &[Certificate]) -> bool {
+        // The signature does not cover its own wrapping, and etcd admits nobody unless that is strict DER.
+        if webpki::BorrowedCertRevocationList::from_der(&self.der).is_err() {
+            return false;
+        }
         let Ok((_, list)) = CertificateRevocationList::from_der(&self.der) else { return false };
         let mut parsed = authorities.iter().flat_map(|it| X509Certificate::from_der(&it.der));
         parsed.any(|(_, authority)| list.verify_signature(authority.public_key()).is_ok())

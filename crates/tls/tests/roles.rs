@@ -197,6 +197,25 @@ fn an_older_list_undoes_no_revocation_and_is_replaced() {
     assert_eq!(fs::read(RevocationList::path(dir.path())).unwrap(), newer.pem());
 }
 
+#[test]
+fn a_signed_list_is_not_believed_in_a_wrapping_that_etcd_cannot_read() {
+    let dir = tempdir().unwrap();
+    let server = credentials(dir.path(), Role::Array);
+    let copy = copy_of(dir.path());
+    let list = revoke(copy.path(), "h1");
+    let der = pem::parse(list.pem()).unwrap().into_contents();
+    let (digits, body) = der[2..].split_at(usize::from(der[1] & 0x7f));
+    let with_tail = [&der[..], b"x"].concat();
+    let with_padded_length = [&[der[0], der[1] + 1, 0], digits, body].concat();
+    for forged in [with_tail, with_padded_length] {
+        let forged = pem::encode(&pem::Pem::new("X509 CRL", forged));
+        server.learn(RevocationList::parse(forged.as_bytes()).unwrap_or_default());
+    }
+    server.learn(list.clone());
+    server.reload().unwrap();
+    assert!(fs::read(RevocationList::path(dir.path())).unwrap() == list.pem());
+}
+
 /// Another copy of an authority's folder, from before any revocation.
 fn copy_of(dir: &Path) -> tempfile::TempDir {
     let copy = tempdir().unwrap();
