@@ -22,4 +22,12 @@ This detects one trick. What a thief wrote to etcd stays, and `docs/security.md`
 
 ## Cost
 
-The config must list every member, by the name that its peer URL has, and each peer port must be the one after the client port. Otherwise these commands fail, although the key is revoked.
+A member whose peer URL is not the one of `etcd.env` must be listed in `etcd.peers`. Otherwise these commands fail, although the key is revoked.
+
+## Attack
+
+The first fix refused honest clusters. With another peer port, or a network of its own for etcd's members, `host retire` and `certs revoke` could never succeed, and their only advice was to remove the member. Accepting any port on etcd's machines would not cover the second, and would admit a thief there. So the config can now own to such a member, in `etcd.peers`.
+
+A learner that was in the config was said not to answer, because etcd 3.4 refuses to list members there. That failed `certs check`, and so held up a rotation. Its refusal now counts as an answer. `a_member_that_the_config_owns_to_is_no_stranger_at_any_port_or_as_a_learner` tests both, on a real learner.
+
+Without a quorum, `certs check` fails within 4 s. It calls the surviving member silent too.

@@ -46,6 +46,10 @@ pub struct Config {
 pub struct EtcdSection {
     /// Each member's client address. A leading `http://` or `https://` is ignored: `tls` decides.
     pub endpoints: Vec<String>,
+    /// The `HOST:PORT` at which the other members reach a member, for each where that is not the port
+    /// after one of `endpoints`. Only the check for strange members reads this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<String>,
     /// What this cluster's keys start with.
     #[serde(default = "default_prefix")]
     pub prefix: String,
@@ -232,6 +236,11 @@ impl Config {
     fn check(&self) -> Result<(), String> {
         if self.etcd.endpoints.is_empty() {
             return Err("etcd.endpoints is empty: list each member's address".into());
+        }
+        if let Some(peer) =
+            self.etcd.peers.iter().find(|it| it.contains('/') || port_of(it).is_none())
+        {
+            return Err(format!("etcd.peers has {peer:?}: write it as HOST:PORT"));
         }
         let mut addresses: Vec<_> = self.etcd.addresses().map(|it| ("etcd".into(), it)).collect();
         addresses.extend(self.array.iter().map(|it| ("array.address".into(), &*it.address)));

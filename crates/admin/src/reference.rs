@@ -8,7 +8,7 @@ use tandem_protocol::Tuning;
 
 use crate::Config;
 use crate::config::{ArraySection, EtcdSection, HostSection};
-use crate::settings::{flatten, is_reloadable};
+use crate::settings::{COMMANDS_ONLY, flatten, is_reloadable};
 use crate::units::format_size;
 
 /// Every setting that has no default, and no other.
@@ -84,7 +84,11 @@ fn section<T: Documented + DocumentedFields>(prefix: &str, example: &impl Serial
             Some(value) => format!("`{value}`{}", as_a_size(field, value).unwrap_or_default()),
             None => "unset".into(),
         };
-        let takes = if is_reloadable(&name) { "reload" } else { "restart" };
+        let takes = match name.as_str() {
+            COMMANDS_ONLY => "-",
+            name if is_reloadable(name) => "reload",
+            _ => "restart",
+        };
         Some(format!("| `{field}` | {default} | {takes} | {} |\n", meaning.replace('\n', " ")))
     });
     let title = if prefix.is_empty() { "At the top".into() } else { format!("`[{prefix}]`") };

@@ -18,6 +18,8 @@ use crate::config::ConfigError;
 pub type Settings = BTreeMap<String, String>;
 
 const OWN_SECTION: &str = "hosts.NAME";
+/// No daemon reads this setting.
+pub(crate) const COMMANDS_ONLY: &str = "etcd.peers";
 
 /// Whether hosts are meant to agree on a setting.
 pub fn is_shared(name: &str) -> bool {
@@ -40,6 +42,7 @@ impl Config {
     pub fn settings_of(&self, host: HostId) -> Result<Settings, ConfigError> {
         let mut settings = flatten(OWN_SECTION, self.host(host)?);
         settings.extend(flatten("etcd", &self.etcd));
+        settings.remove(COMMANDS_ONLY);
         settings.extend(flatten("tuning", &self.tuning));
         settings.insert("tls".into(), self.tls.to_string());
         Ok(settings)

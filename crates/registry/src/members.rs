@@ -152,10 +152,16 @@ impl Registry {
     }
 
     /// The id and the peer URLs of every member that the one at `address` knows of, learners too.
+    /// A learner itself will not say, and names none: its list is the leader's.
     pub async fn members_known_at(&self, address: &str) -> Result<Vec<(u64, Vec<String>)>> {
         let asking = async { Ok::<_, Error>(self.connect(address).await?.member_list().await?) };
-        let list =
-            timeout(3 * TIMEOUT, Box::pin(asking)).await.map_err(|_| Error::timed_out())??;
+        let answer =
+            timeout(3 * TIMEOUT, Box::pin(asking)).await.map_err(|_| Error::timed_out())?;
+        if matches!(&answer, Err(Error::Unavailable(why)) if why.contains("not supported for learner"))
+        {
+            return Ok(Vec::new());
+        }
+        let list = answer?;
         Ok(list.members().iter().map(|it| (it.id(), it.peer_urls().to_vec())).collect())
     }
 

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use rustls::{ClientConnection, StreamOwned};
 use serde_json::Value;
 use tandem_admin::Config;
+use tandem_cluster::etcd::{Ensemble, Member};
 use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until};
 use tandem_guest::Client;
 use tandem_log::{FlashId, HostId};
@@ -344,6 +345,47 @@ fn a_member_that_a_thief_gave_etcd_fails_the_revocation_and_the_check() -> Resul
     let admin = PemPaths::new(&thief.config.certs, Role::Admin);
     etcdctl(admin, &["member", "remove", id])?;
     cluster.run(&["host", "retire", "h3"]).map(drop)
+}
+
+#[test]
+fn a_member_that_the_config_owns_to_is_no_stranger_at_any_port_or_as_a_learner() -> Result<()> {
+    let cluster = cluster()?;
+    let config = Config::load(&cluster.config_path())?;
+    let first = config.etcd.addresses().next().context("an endpoint")?;
+    let (machine, port) = first.rsplit_once(':').context("a port")?;
+    let member = |name: &str, client: u16, peer: u16| Member {
+        name: name.into(),
+        client_address: format!("{machine}:{client}"),
+        peer_address: format!("{machine}:{peer}"),
+        data_dir: cluster.dir().join(name),
+    };
+    // The machine's address is this cluster's alone.
+    let port = port.parse()?;
+    let learner = member("learner", port + 10, port + 20);
+    // A member's calls come from this address, and the others hold its certificate to that.
+    config.authority()?.issue(Role::Etcd, &[machine.into(), "127.0.0.1".into()])?;
+    let PemPaths { ca, cert, key } = PemPaths::new(&config.certs, Role::Admin);
+    let etcdctl = |at: &str, words: &[&str]| {
+        let mut command = Command::new("etcdctl");
+        command.arg(format!("--endpoints=https://{at}")).arg("--cacert").arg(&ca);
+        run_tool(command.arg("--cert").arg(&cert).arg("--key").arg(&key).args(words))
+    };
+    let url = format!("https://{}", learner.peer_address);
+    etcdctl(first, &["member", "add", "x", "--learner", "--peer-urls", &url])?;
+    let members = vec![member("local", port, port + 1), learner.clone()];
+    let mut etcd = Ensemble { members, certs: Some(config.certs.clone()) }.command(1);
+    let _etcd = KillOnDrop(etcd.arg("--initial-cluster-state=existing").spawn()?);
+    wait_for("the learner", || etcdctl(&learner.client_address, &["endpoint", "status"]))?;
+    let refusal = cluster.refusal(&["certs", "revoke", "h3"])?;
+    assert!(refusal.contains("etcd.peers"), "{refusal}");
+
+    cluster.edit_config(|it| {
+        let etcd = it["etcd"].as_table_mut().expect("it is a section");
+        etcd.insert("endpoints".into(), vec![first, &learner.client_address].into());
+        etcd.insert("peers".into(), vec![learner.peer_address.as_str()].into());
+    })?;
+    cluster.run(&["certs", "revoke", "h3"])?;
+    cluster.run(&["certs", "check"]).map(drop)
 }
 
 #[test]

@@ -70,7 +70,8 @@ impl fmt::Display for Finding {
                 return write!(
                     f,
                     "{role} at {address} is not in the config, and can read and write etcd without \
-                     a key. If it is not yours, remove it with `etcdctl member remove`, and see \
+                     a key. If it is yours, it must use https, with its HOST:PORT in the config's \
+                     etcd.peers. If not, remove it with `etcdctl member remove`, and see \
                      \"What a stolen host key can do\" in security.md"
                 );
             }
@@ -163,7 +164,8 @@ impl Operator {
     /// Adds each member of etcd that is not where the config puts one. Any key can add a member or
     /// move one, and etcd then calls that address itself, whatever has been revoked.
     async fn check_members(&self, mut findings: Vec<Finding>) -> Vec<Finding> {
-        let expected: Vec<_> = self.config.etcd.addresses().filter_map(peer_url).collect();
+        let mut expected: Vec<_> = self.config.etcd.addresses().filter_map(peer_url).collect();
+        expected.extend(self.config.etcd.peers.iter().map(|it| format!("https://{it}")));
         // A member answers from its own copy of the list, so each is asked.
         let is_shut = |address: &str| {
             let mut flaws = findings.iter().filter(|it| it.address == address);
