@@ -4,11 +4,14 @@
 //! once. So a hook that gives up leaves a process behind, which waits on and then asks for another
 //! start. That start runs the hook like any other, so it cannot start a guest twice.
 
+use std::fs;
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use anyhow::Result;
+use tandem_admin::Error;
 use tandem_log::HostId;
 
 use super::note::DEFINITIONS;
@@ -16,9 +19,37 @@ use super::note::DEFINITIONS;
 /// The hook's operation in that process. libvirt has none of this name.
 pub const OPERATION: &str = "start-when-ready";
 
-/// Whether `virsh autostart` has marked the guest.
+/// Where `virsh autostart` leaves its marks.
+fn marks() -> PathBuf {
+    Path::new(DEFINITIONS).join("autostart")
+}
+
+/// Whether the guest has a mark.
 pub fn is_wanted(guest: &str) -> bool {
-    Path::new(&format!("{DEFINITIONS}/autostart/{guest}.xml")).exists()
+    is_marked(&marks(), guest)
+}
+
+fn is_marked(marks: &Path, guest: &str) -> bool {
+    marks.join(format!("{guest}.xml")).exists()
+}
+
+/// Whether a hook has given up waiting, and was not refused.
+pub fn has_timed_out(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::TimedOut { .. }))
+}
+
+/// Repeats `attach` while it times out, once for each guest that is marked, and says whether to start.
+///
+/// That is as long as the last of them would have, if each waited in its turn inside libvirt.
+fn wait(marks: &Path, guest: &str, mut attach: impl FnMut() -> Result<()>) -> Result<bool> {
+    for _ in 0..fs::read_dir(marks)?.count() {
+        match is_marked(marks, guest).then(&mut attach) {
+            Some(Err(error)) if has_timed_out(&error) => {}
+            Some(outcome) => return outcome.map(|()| is_marked(marks, guest)),
+            None => break,
+        }
+    }
+    Ok(false)
 }
 
 /// Starts that process. libvirt waits for the end of a hook's output, so it shares none.
@@ -30,12 +61,53 @@ pub fn leave_waiter(config: &Path, host: HostId, guest: &str, xml: &str) -> io::
     command.spawn()?.stdin.take().expect("it is piped").write_all(xml.as_bytes())
 }
 
-/// Asks libvirt to start the guest, unless the mark has been taken off meanwhile.
-pub fn start(guest: &str) -> io::Result<()> {
-    if !is_wanted(guest) {
+/// Asks libvirt to start the guest once `attach` succeeds, unless the mark has been taken off meanwhile.
+pub fn start_when_ready(guest: &str, attach: impl FnMut() -> Result<()>) -> Result<()> {
+    if !wait(&marks(), guest, attach)? {
         return Ok(());
     }
     Err(Command::new("virsh")
         .args(["--connect", "qemu:///system", "start", "--domain", guest])
-        .exec())
+        .exec()
+        .into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn three_marks() -> tempfile::TempDir {
+        let marks = tempfile::tempdir().unwrap();
+        for name in ["a.xml", "b.xml", "c.xml"] {
+            fs::write(marks.path().join(name), "").unwrap();
+        }
+        marks
+    }
+
+    fn timeout() -> Result<()> {
+        Err(Error::TimedOut { after: Duration::ZERO, waiting: String::new() }.into())
+    }
+
+    #[test]
+    fn the_first_guest_waits_as_long_as_all_would_in_turn() {
+        for (timeouts, starts) in [(2, true), (3, false)] {
+            let mut outcomes = (0..timeouts).map(|_| timeout());
+            let attach = || outcomes.next().unwrap_or(Ok(()));
+            assert_eq!(wait(three_marks().path(), "a", attach).unwrap(), starts);
+        }
+    }
+
+    #[test]
+    fn a_refusal_or_the_loss_of_its_mark_ends_the_wait() {
+        let marks = three_marks();
+        let mut outcomes = [Err(anyhow::anyhow!("another host has it")), Ok(())].into_iter();
+        assert!(wait(marks.path(), "a", || outcomes.next().unwrap()).is_err());
+        let unmark = || {
+            fs::remove_file(marks.path().join("a.xml")).expect("it is tried only once");
+            timeout()
+        };
+        assert!(!wait(marks.path(), "a", unmark).unwrap());
+    }
 }

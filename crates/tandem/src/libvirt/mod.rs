@@ -59,8 +59,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
 
     let follow = |moment| follow_all(global, guest, &disks, host, moment);
     if args.operation == autostart::OPERATION {
-        follow(Moment::BeforeBooting)?;
-        return Ok(autostart::start(guest)?);
+        return autostart::start_when_ready(guest, || follow(Moment::BeforeBooting));
     }
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
@@ -70,13 +69,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         }
         ("prepare", _) => follow(Moment::Booting).map_err(|error| {
             Note::Refused.leave(socket_dir, guest).ok();
-            let will_start = matches!(error.downcast_ref(), Some(Error::TimedOut { .. }))
+            let will_start = autostart::has_timed_out(&error)
                 && autostart::is_wanted(guest)
                 && autostart::leave_waiter(&global.config, host, guest, &xml).is_ok();
             match will_start {
                 true => error.context(format!(
-                    "{guest} will be started if its disks are ready within five minutes, unless \
-                     you run `virsh autostart --disable`"
+                    "{guest} will be started if its disks are ready within five minutes for each \
+                     of this host's autostart guests, unless you run `virsh autostart --disable`"
                 )),
                 false => error,
             }
