@@ -21,3 +21,7 @@ Newer releases of etcd have `--tls-min-version`, but their source refuses it tog
 ## Cost
 
 A member that is already set up needs the new line in its `/etc/default/etcd`, and a restart.
+
+## Attack
+
+With the packages' `etcd.env`, both of etcd's ports refused each of about 200 handshakes in TLS 1.2 that had the admin's key and offered every suite.

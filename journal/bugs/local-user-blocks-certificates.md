@@ -21,3 +21,7 @@ Each wait has a limit, and ends in an error that names the file. A daemon takes 
 ## Cost
 
 None.
+
+## Attack
+
+On the packages' containers, `nobody` locked every file and folder of Tandem's and etcd's that it could open, on each machine. A revocation, a new bundle, `certs accept`, the daemon's restart and a rotation all worked, with the daemon as its own user.

@@ -1,0 +1,25 @@
+# Callers with no key can fill etcd's client port
+
+This is open.
+
+## How it showed
+
+On the packages' containers, a local user opened 22,000 connections to one member's client port, and finished no handshake. etcd held 19,878 descriptors and 650 MB, and answered no new caller until they were closed. It did not crash, and the guests and the other members went on.
+
+The same did nothing at etcd's peer port. All five ports were also flooded for 45 s with garbage, half handshakes, TLS 1.2, and missing, foreign, revoked and monitor's keys. Only the monitor was answered, at the admin port. No process restarted, commands worked, and the daemon stayed under 450 descriptors.
+
+## Cause
+
+etcd 3.4 sets no time limit on a handshake at its client port, and has no setting for one.
+
+## Fix
+
+None. Tandem would have to stand between etcd and all of its clients, or manage the machine's firewall. `docs/security.md` says what the firewall must do.
+
+## Test
+
+`lab/known-issues/silent_callers_fill_etcds_port.py`, which is expected to fail.
+
+## Cost
+
+While every member is filled, commands fail, and a daemon that restarts cannot join.
