@@ -34,5 +34,5 @@ The fix also made a trim with a ragged end wait on a full pool, where trims used
 runs, and unmaps it if it is all zeros. Unlike skipping the end, that is a command that makes the zeros durable. The first try still fails, since its error may be another write's
 (`a_trim_with_ragged_ends_needs_no_space_in_a_full_pool`).
 
-This is not done after other errors. LIO reports a full pool as it does a bad sector, and there the read-back after an unmap that was ignored would show the cached zeros again. So on LIO such an end stays dirty,
-as an unwritable block does, until the pool has room. So does one in a granule that has data, if the array needs space to overwrite it.
+This is not done after other errors. LIO reports a full pool as it does a bad sector, and there the read-back after an unmap that was ignored would show the cached zeros again. [A later fix](full-pool-holds-a-trim-on-lio.md) tells most
+such cases apart. An end in a granule that has data stays dirty until the pool has room, if the array needs space to overwrite it.

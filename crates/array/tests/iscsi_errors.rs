@@ -19,6 +19,7 @@ const READ: u8 = 0x88;
 const WRITE: u8 = 0x8a;
 const WRITE_SAME: u8 = 0x93;
 const SYNCHRONIZE_CACHE: u8 = 0x35;
+const MODE_SENSE: u8 = 0x1a;
 /// What a script sees as the opcode of LOGICAL UNIT RESET, which has no CDB.
 const RESET: u8 = 0xff;
 /// FUA in a write, and UNMAP in WRITE SAME.
@@ -431,6 +432,56 @@ fn a_trim_with_ragged_ends_needs_no_space_in_a_full_pool() {
         .unwrap();
     scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG] && touches(cdb, 0)).then_some(NOT_READY));
     scene.host.run(token, trim).unwrap();
+}
+
+/// Whether a command would allocate the first granule or the fourth.
+fn allocates(cdb: &[u8]) -> bool {
+    (cdb[0] == WRITE || cdb[..2] == [WRITE_SAME, 0]) && (touches(cdb, 3584) || touches(cdb, 12288))
+}
+
+const RAGGED_TRIM: ArrayOp = ArrayOp::Zero { offset: 512, len: 12288, unmap: true, durable: true };
+
+#[test]
+fn a_trim_needs_no_space_on_a_target_that_cannot_say_that_its_pool_is_full() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    scene.host.run(token, write(4096, 1, 8192)).unwrap();
+    scene.play(|cdb| allocates(cdb).then_some(NOT_READY));
+    assert!(matches!(scene.host.run(token, RAGGED_TRIM), Err(ArrayError::Rejected(_))));
+    scene.host.run(token, RAGGED_TRIM).unwrap();
+    assert!(scene.host.read(token, 0, 16384).iter().all(|byte| *byte == 0));
+}
+
+/// Such a target may also be one that keeps a write in its page cache after its drive has failed it.
+#[test]
+fn still_open_a_trim_waits_in_a_full_pool_on_a_target_that_reports_no_write_cache() {
+    let mut scene = Scene::new();
+    scene.play(|cdb| match cdb[0] {
+        MODE_SENSE => Some(Answer::Sense(0x70, 5, 0x2000)),
+        _ => allocates(cdb).then_some(NOT_READY),
+    });
+    for _ in 0..2 {
+        assert_eq!(scene.host.run(token(1, 0), RAGGED_TRIM), Err(ArrayError::Medium));
+    }
+}
+
+#[test]
+fn no_unmap_stands_in_for_zeros_that_a_target_may_show_from_its_cache() {
+    let mut scene = Scene::new();
+    // It refuses the zeros once. Then it takes them into its cache, and cannot flush them.
+    scene.host.fence(token(2, 0));
+    scene.host.run(token(2, 0), write(512, 1, 512)).unwrap();
+    let (mut has_refused, mut is_owed) = (false, false);
+    scene.play(move |cdb| {
+        let is_end = cdb[..2] == [WRITE_SAME, 0];
+        let refuses = is_end && !std::mem::replace(&mut has_refused, true);
+        is_owed |= is_end && !refuses;
+        let fails = cdb[0] == SYNCHRONIZE_CACHE && std::mem::take(&mut is_owed);
+        (refuses || fails).then_some(NOT_READY)
+    });
+    let trim = ArrayOp::Zero { offset: 512, len: 512, unmap: true, durable: true };
+    for _ in 0..3 {
+        assert_eq!(scene.host.run(token(2, 0), trim.clone()), Err(ArrayError::Medium));
+    }
 }
 
 #[test]

@@ -215,6 +215,11 @@ impl Command {
         Self { cdb: vec![0x12, 1, 0xb0, 0, 64, 0], transfer: Transfer::In(64) }
     }
 
+    /// MODE SENSE for the Caching page.
+    pub(super) fn caching() -> Self {
+        Self { cdb: vec![0x1a, 0x08, 0x08, 0, 64, 0], transfer: Transfer::In(64) }
+    }
+
     /// INQUIRY for the Device Identification page.
     pub(super) fn device_identification() -> Self {
         Self { cdb: vec![0x12, 1, 0x83, 0x10, 0, 0], transfer: Transfer::In(0x1000) }

@@ -28,6 +28,8 @@ const MAX_WRITE_SAME_BYTES: u64 = 16 << 20;
 /// How much is read back at each end of a range that has been unmapped.
 const UNMAP_CHECK_BYTES: u64 = 64 << 10;
 const IGNORES_UNMAP: &str = "sectors that it had unmapped did not read as zeros";
+/// The bit of the Caching page that says that the LUN has a write cache (WCE).
+const WRITE_CACHE_ENABLED: u64 = 0x04;
 /// The family of events that say that the LUN was reset, and may have lost its cache.
 const RESET_EVENTS: u16 = 0x29;
 /// The family that says that the target's LUNs, or their identities, have changed.
@@ -54,7 +56,7 @@ pub(crate) struct Tenure {
     has_write_same: Cell<bool>,
     /// `None` unless the LUN is thin, and its unmapped sectors can be trusted to read as zeros.
     granules: Cell<Option<Granules>>,
-    /// Where the granules start in which a full pool has refused the ragged end of a trim.
+    /// Where the granules start whose last ragged end of a trim was refused, as a full pool would.
     refused_granules: RefCell<HashSet<u64>>,
     /// Held alone by a trim that unmaps more than its range.
     writing: RwLock<()>,
@@ -332,6 +334,7 @@ impl Tenure {
             let granule = granules.around(edge.start)?;
             (!edge.is_empty() && granule.end <= self.limits.size_bytes).then_some(granule)
         };
+        let mut result = Ok(());
         for edge in &edges {
             if let Some(granule) = around(edge)
                 && self.unmap_if_refused_and_empty(granule).await?
@@ -340,14 +343,35 @@ impl Tenure {
             }
             let zeroed =
                 self.beside_other_writes(self.zero(edge.start, edge.end - edge.start)).await;
-            // The error may be another write's, so it is the next try that does without space.
-            if zeroed == Err(Fault::NoSpace) {
-                let refused = edges.iter().filter_map(around).map(|granule| granule.start);
-                self.refused_granules.borrow_mut().extend(refused);
+            let granule = around(edge).map(|granule| granule.start);
+            match zeroed {
+                // These zeros may now be only in the target's cache.
+                Ok(()) => drop(granule.map(|it| self.refused_granules.borrow_mut().remove(&it))),
+                // The error may be another write's, so it is the next try that does without space.
+                Err(fault) if self.may_be_full_pool(&fault).await? => {
+                    self.refused_granules.borrow_mut().extend(granule);
+                    result = Err(fault);
+                }
+                Err(fault) => return Err(fault),
             }
-            zeroed?;
         }
-        Ok(())
+        result
+    }
+
+    /// Whether an unmap may be tried in place of a write that has failed in this way. LIO says no more of a
+    /// full pool than of a bad sector, whose zeros it may go on showing from its page cache. But with a
+    /// write cache, a page cache takes every write, and only the flush fails. Without, both look the same.
+    async fn may_be_full_pool(&self, fault: &Fault) -> Result<bool, Fault> {
+        if !fault.is_vague() {
+            return Ok(*fault == Fault::NoSpace);
+        }
+        let page = match self.run(&Command::caching()).await {
+            Err(Fault::Unsupported(_)) => return Ok(false),
+            page => page?,
+        };
+        // The page follows a header, which ends with the length of what lies between them.
+        let flags = field(&page, 3, 1).and_then(|gap| field(&page, 4 + gap as usize + 2, 1));
+        Ok(flags.is_ok_and(|flags| flags & WRITE_CACHE_ENABLED != 0))
     }
 
     /// Zeroes the ragged end of a trim without allocating, if the rest of its granule is zeros too.
