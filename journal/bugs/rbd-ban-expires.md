@@ -38,4 +38,4 @@ No sound way was found to make that heal by itself.
 
 - Another machine cannot tell a dead taker from a paused one, and librados sends an unanswered command again when it wakes. So not even a removal that has been seen to land is known to be the last.
 - The mark cannot go as soon as the removal has been answered. A taker that saw the long entry just before that removal would then find no mark, and go ahead while there is no entry.
-- The taker's own machine can see that it has ended, but would have to wait out what it had sent, which is an hour for the other entries. That is no help to a host that has died.
+- The taker's own machine can see that it has ended, but would have to wait out what it had sent, which is an hour for the other entries. That is no help to a host that stays down. [It has been built since](dead-taker-leaves-its-mark.md).

@@ -259,6 +259,47 @@ fn no_fence_relies_on_a_short_ban_that_another_program_has_made() {
     assert!(ceph.blocklist().unwrap()[&second] > year + 5);
 }
 
+/// A client's mark is played by hand, and its note on its machine's list is real.
+#[test]
+fn a_machine_removes_its_clients_mark_an_hour_after_that_client_has_ended() {
+    let ceph = Ceph::start().unwrap();
+    let image = Added::new(&ceph, "vm");
+    let lines = |command: &str, with: &str| -> Vec<String> {
+        let output = ceph.run(&format!("rados -p rbd {command}")).unwrap();
+        output.lines().filter(|it| it.contains(with)).map(str::to_owned).collect()
+    };
+    let mut hosts = [image.host(), image.host(), image.host()];
+    hosts[0].fence(token(1, 0));
+    let fence = lines("ls", "fence").remove(0);
+    let holder = || {
+        let record = lines(&format!("getxattr {fence} tandem.fence"), "").remove(0);
+        record.split(' ').nth(3).unwrap().to_owned()
+    };
+    ceph.run(&format!("ceph osd blocklist add {} 3600", holder())).unwrap();
+    hosts[1].fence(token(2, 0));
+    let (maker, list) = (holder(), lines("ls", "bans").remove(0));
+    let notes = || lines(&format!("listxattr {list}"), &format!("{maker}+"));
+    let note = notes().pop().expect("the taker has noted its mark");
+
+    hosts[2].fence(token(3, 0));
+    let mark = format!("tandem.prolonging,{},h,{maker}", holder());
+    lines(&format!("setxattr {fence} {mark} x"), "");
+    let ([taker, maker_host, _], mut connection) = (&mut hosts, 0);
+    let mut take = || {
+        connection += 1;
+        taker.run(token(4, connection), ArrayOp::Fence).is_ok()
+    };
+    assert!(!take() && notes() == [note.clone()], "the mark's maker is alive");
+
+    maker_host.release(token(2, 0));
+    wait_until("its end to be noted", || !take() && notes() != [note.clone()]).unwrap();
+    assert!(!take(), "what it has sent may still land");
+    let mut backdate = Command::new("rados");
+    backdate.arg("-c").arg(ceph.conf()).args(["-p", "rbd", "setxattr", &list]);
+    run_tool(backdate.args([&format!("{note} 1"), "x"])).unwrap();
+    wait_until("the mark to go", take).unwrap();
+}
+
 /// A placement group serves a request only once it has the map that the request was sent with.
 #[test]
 fn a_fence_brings_its_ban_to_every_placement_group_that_can_hold_the_image() {

@@ -8,6 +8,7 @@
 //! Other programs ban for an hour, and an entry can be prolonged only by removing it and adding it again.
 //! That is harmless until a new owner has used the image. But a taker may be paused just before the removal,
 //! for any time. So it marks the fence's object first, and no taker goes on while there is a mark.
+//! It notes the mark for its machine too, which removes it in the same way if the taker ends first.
 
 use std::ffi::{CStr, CString};
 use std::io;
@@ -26,6 +27,12 @@ const MARK_PATIENCE: Duration = Duration::from_secs(2);
 const MARK_INTERVAL: Duration = Duration::from_millis(100);
 /// What a client sent before it ended may be in the network, or queued at an OSD, for minutes.
 const LINGER_SECONDS: u64 = 3600;
+
+const MARK_PREFIX: &str = "tandem.prolonging,";
+/// An OSD refuses an attribute with a longer name (`osd_max_attr_name_len`).
+const MAX_NAME_BYTES: usize = 100;
+/// What is left of a name after the prefix and the longest address. It has room for a client's nonce.
+const SIGNATURE_BYTES: usize = 26;
 
 /// The sign that a client has not ended: a socket's name, which the kernel frees if its process dies.
 pub(super) struct Presence {
@@ -57,10 +64,25 @@ fn list_of(machine: &str) -> CString {
     c_string(&format!("tandem_bans.{machine}"))
 }
 
+/// How each of a client's marks ends.
+fn signature(address: &str) -> String {
+    let whole = format!(",{address}");
+    whole[whole.ceil_char_boundary(whole.len().saturating_sub(SIGNATURE_BYTES))..].to_owned()
+}
+
+/// The name of `own`'s mark. It has as much of its machine's name as fits, for the operator.
+fn mark_of(own: &ClientId, banned: &str) -> String {
+    let (mut mark, end) =
+        (format!("{MARK_PREFIX}{banned},{}", own.machine), signature(&own.address));
+    mark.truncate(mark.floor_char_boundary(MAX_NAME_BYTES - end.len()));
+    mark + &end
+}
+
 /// Returns when a client has an entry that lasts for years, and that no other taker will remove. `fence` is
 /// the object that names it.
 pub(super) fn ban(client: &Client, fence: &CStr, banned: &ClientId) -> Result<(), Fault> {
-    let (address, marks) = (&banned.address, format!("tandem.prolonging,{},", banned.address));
+    let (address, marks) = (&banned.address, format!("{MARK_PREFIX}{},", banned.address));
+    let own = ClientId { address: client.address()?, machine: machine() };
     client.blocklist(address, BAN_SECONDS)?;
     // Without the note the entry only stays longer, and a full pool must not stop a fence.
     if let Err(fault) = client.set_flag(&list_of(&banned.machine), &banned.address, true) {
@@ -69,17 +91,17 @@ pub(super) fn ban(client: &Client, fence: &CStr, banned: &ClientId) -> Result<()
     let began = Instant::now();
     loop {
         if !lasts_for_years(client, address)? {
-            prolong(
-                client,
-                fence,
-                address,
-                &format!("{marks}{},{}", machine(), client.address()?),
-            )?;
+            let note = format!("{}+{}", own.address, fence.to_string_lossy());
+            // Without it, only the operator can remove a mark that stays.
+            client.set_flag(&list_of(&own.machine), &note, true).ok();
+            prolong(client, fence, address, &mark_of(&own, address))?;
         }
         // In this order, a taker whose mark is not there yet will find the long entry, and leave it.
         let names = client.attribute_names(fence)?;
         let Some(mark) = names.iter().find(|name| name.starts_with(&marks)) else { return Ok(()) };
         if began.elapsed() > MARK_PATIENCE {
+            // The mark may be this machine's, and the next try then finds it gone.
+            collect(client, &own).ok();
             let (other, fence) = (&mark[marks.len()..], fence.to_string_lossy());
             return Err(Fault::Unusable(format!(
                 "the client {other} has not finished prolonging the last owner's ban. If its process has \
@@ -120,20 +142,46 @@ fn prolong(client: &Client, fence: &CStr, address: &str, mark: &str) -> Result<(
 
 /// Notes which of this machine's banned clients have ended, and removes the entries of those that had
 /// long ago. A note is an address, followed by the time at which it was first found ended. `own` is `client`'s.
+/// An address with `+` and a fence's object stands for that client's marks there, and not for an entry.
 pub(super) fn collect(client: &Client, own: &ClientId) -> Result<(), Fault> {
     let (list, now) = (list_of(&own.machine), UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
     // A client with another IP address may be in another network namespace, with its own sockets.
     let is_here = |note: &&String| note.split('/').next() == own.address.split('/').next();
     for note in client.attribute_names(&list)?.iter().filter(is_here) {
-        let (address, ended) = note.split_once(' ').unwrap_or((note, ""));
+        let (subject, ended) = note.split_once(' ').unwrap_or((note, ""));
+        let (address, fence) = subject.split_once('+').unwrap_or((subject, ""));
         // Holding the name also keeps this machine's other clients from doing the same.
         let Ok(_name) = bind(address) else { continue };
         match ended.parse::<u64>() {
             Ok(ended) if now.saturating_sub(ended) < LINGER_SECONDS => continue,
-            Ok(_) => client.remove_from_blocklist(address)?,
-            Err(_) => client.set_flag(&list, &format!("{address} {now}"), true)?,
+            Ok(_) if fence.is_empty() => client.remove_from_blocklist(address)?,
+            Ok(_) => remove_marks(client, &c_string(fence), address)?,
+            Err(_) => client.set_flag(&list, &format!("{subject} {now}"), true)?,
         }
         client.set_flag(&list, note, false)?;
     }
     Ok(())
+}
+
+fn remove_marks(client: &Client, fence: &CStr, maker: &str) -> Result<(), Fault> {
+    let (names, end) = (client.attribute_names(fence)?, signature(maker));
+    let mut marks = names.iter().filter(|it| it.starts_with(MARK_PREFIX) && it.ends_with(&end));
+    marks.try_for_each(|mark| client.set_flag(fence, mark, false))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_marks_name_fits_whatever_the_machines_name_and_addresses() {
+        let longest = "[2001:1db8:1111:2222:3333:4444:5555:6666]:0/4294967295";
+        for address in ["10.0.0.1:0/9", "192.168.100.200:0/4294967295", longest] {
+            let own = ClientId { address: address.into(), machine: "h".repeat(64) };
+            let mark = mark_of(&own, address);
+            assert!(mark.len() <= 100, "{mark}");
+            assert!(mark.starts_with(&format!("{MARK_PREFIX}{address},")), "{mark}");
+            assert!(mark.ends_with(&address[address.find('/').unwrap()..]), "{mark}");
+        }
+    }
 }

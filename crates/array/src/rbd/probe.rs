@@ -120,9 +120,18 @@ pub(super) fn peek(
     Ok((token_of(&connection)?, bytes))
 }
 
+/// The client may leave a mark, so its machine must be able to tell that it has not ended.
+fn take_for_nobody(uri: &RbdImage, token: Token) -> Result<(), Fault> {
+    let connection = Connection::open(uri, true)?;
+    let presence = Presence::of(&connection.objects.client)?;
+    let result = connection.take(&Record { token, holder: None });
+    drop((connection, presence));
+    result
+}
+
 /// Raises the fence to `token`, unless it is there or higher already. No client holds it then.
 pub(super) fn fence(uri: &RbdImage, token: Token) -> Result<(), Fault> {
-    match Connection::open(uri, true)?.take(&Record { token, holder: None }) {
+    match take_for_nobody(uri, token) {
         Err(Fault::Fenced | Fault::TokenUsed) => Ok(()),
         result => result,
     }
@@ -130,9 +139,7 @@ pub(super) fn fence(uri: &RbdImage, token: Token) -> Result<(), Fault> {
 
 /// The fence binds only Tandem's own clients, so this only shuts those out for good.
 pub(super) fn give_back(uri: &RbdImage, epoch: Epoch) -> Result<(), Fault> {
-    match Connection::open(uri, true)?
-        .take(&Record { token: Token::giving_back(epoch), holder: None })
-    {
+    match take_for_nobody(uri, Token::giving_back(epoch)) {
         Err(Fault::TokenUsed) => Ok(()),
         Err(Fault::Fenced) => {
             Err(Fault::Unusable("a later Tandem disk or attachment has fenced it".into()))
