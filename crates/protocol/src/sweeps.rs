@@ -5,10 +5,14 @@
 //!
 //! A drain is one sweep of everything, which may take hours and frees nothing until it ends. So while
 //! space is short, it takes turns with short sweeps, and goes on each time from where it stopped.
+//!
+//! A drain's pass that fails is repeated. The drain then waits only for what no pass has yet written, or a
+//! guest's newer writes could keep it waiting for as long as the array fails now and then.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use tandem_log::{SECTOR_BYTES, Sector, Seq};
+use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
 
 use crate::Time;
 use crate::drain_rate::DrainRate;
@@ -43,6 +47,8 @@ pub struct Sweeps {
     drains_done: u64,
     /// The drain that has stopped to let a short sweep have a turn.
     paused_drain: Option<Drain>,
+    /// The oldest drain whose pass has failed, and the sectors that it still waits for.
+    failed_drain: Option<(Drain, Vec<Range<Sector>>)>,
     /// The last sweep was a drain's turn.
     drain_had_turn: bool,
     /// How long the last short sweep took.
@@ -78,6 +84,50 @@ pub struct Drain {
     checkpoint: Option<Seq>,
     /// It has passed all sectors before this one.
     pub reached: Sector,
+}
+
+/// Which of the sectors that a drain waits for a pass has not made durable.
+pub struct Arrears {
+    /// In order, and apart.
+    owed: Vec<Range<Sector>>,
+    /// They cover all those sectors, and may cover more.
+    missed: Vec<Range<Sector>>,
+}
+
+impl Default for Arrears {
+    fn default() -> Self {
+        Self { owed: vec![Sector(0)..Self::END], missed: Vec::new() }
+    }
+}
+
+impl Arrears {
+    const END: Sector = Sector(u64::MAX);
+    /// Any more are taken for one, with all that lies between them.
+    const MAX_RANGES: usize = 1024;
+
+    pub fn miss(&mut self, range: &Range<Sector>) {
+        let later = &self.owed[self.owed.partition_point(|it| it.end <= range.start)..];
+        self.missed.extend(later.iter().map_while(|it| it.overlap(range)));
+        if self.missed.len() > Self::MAX_RANGES {
+            let all = self.missed.drain(..).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+            self.missed.extend(all);
+        }
+    }
+
+    pub fn miss_all_from(&mut self, start: Sector) {
+        self.miss(&(start..Self::END));
+    }
+
+    /// What the next pass owes.
+    fn into_owed(mut self) -> Vec<Range<Sector>> {
+        self.missed.sort_by_key(|it| it.start);
+        self.missed.dedup_by(|next, last| {
+            let is_joined = next.start <= last.end;
+            last.end = if is_joined { last.end.max(next.end) } else { last.end };
+            is_joined
+        });
+        self.missed
+    }
 }
 
 /// What decides a sweep's start and size.
@@ -165,6 +215,7 @@ impl Sweeps {
             let serves = DrainRequest(self.drains_asked);
             let new = Drain { serves, limit, checkpoint, reached: Sector(0) };
             let paused = self.paused_drain.take().filter(|it| it.checkpoint == checkpoint);
+            self.failed_drain.take_if(|(it, _)| it.checkpoint != checkpoint);
             Sweep::Drain(paused.unwrap_or(new))
         } else if conditions.space_is_short() {
             Sweep::Short
@@ -202,6 +253,21 @@ impl Sweeps {
         self.paused_drain = Some(Drain { reached, ..drain });
     }
 
+    /// What a drain's pass starts with.
+    pub fn arrears(&self) -> Arrears {
+        let of_failed =
+            |(_, owed): &(_, Vec<_>)| Arrears { owed: owed.clone(), missed: Vec::new() };
+        self.failed_drain.as_ref().map(of_failed).unwrap_or_default()
+    }
+
+    /// A drain's pass has failed. Returns an earlier drain, if that now has nothing left to wait for.
+    pub fn fail_drain(&mut self, drain: Drain, arrears: Arrears) -> Option<Drain> {
+        let oldest = self.failed_drain.take().map_or(drain, |(it, _)| it);
+        let owed = arrears.into_owed();
+        self.failed_drain = (!owed.is_empty()).then_some((oldest, owed));
+        self.failed_drain.is_none().then_some(oldest)
+    }
+
     /// The array has flushed all that is live before `position`, which frees this much log.
     pub fn advance(&mut self, position: Seq, freed_bytes: u64) {
         assert!(position >= self.swept, "a sweep never goes back");
@@ -220,7 +286,7 @@ impl Sweeps {
     }
 
     pub fn complete_drain(&mut self, drain: Drain) {
-        self.drains_done = drain.serves.0;
+        (self.drains_done, self.failed_drain) = (drain.serves.0, None);
     }
 
     pub fn is_drained(&self, request: DrainRequest) -> bool {
@@ -309,6 +375,26 @@ mod tests {
         assert_eq!(drain.reached, Sector(0));
         sweeps.complete_drain(drain);
         assert!(sweeps.is_drained(second));
+    }
+
+    #[test]
+    fn a_failed_drain_waits_for_what_every_pass_has_missed_and_serves_no_later_request() {
+        let (mut sweeps, idle) = (resting(), conditions(0, 0));
+        let fail = |sweeps: &mut Sweeps, missed: &[u64]| {
+            let (drain, mut arrears) = (start_drain(sweeps, &idle).unwrap(), sweeps.arrears());
+            missed.iter().for_each(|at| arrears.miss(&(Sector(*at)..Sector(at + 8))));
+            sweeps.fail_drain(drain, arrears)
+        };
+        let first = sweeps.request_drain();
+        assert!(fail(&mut sweeps, &[64, 16]).is_none());
+        let second = sweeps.request_drain();
+        assert!(fail(&mut sweeps, &[0, 32, 64]).is_none());
+        let done = fail(&mut sweeps, &[16, 32, 72]).unwrap();
+        sweeps.complete_drain(done);
+        assert!(sweeps.is_drained(first) && !sweeps.is_drained(second));
+        let many: Vec<_> = (0..3000).rev().map(|it| it * 16).collect();
+        assert!(fail(&mut sweeps, &many).is_none());
+        assert!(fail(&mut sweeps, &[1500 * 16]).is_none());
     }
 
     #[test]

@@ -131,6 +131,29 @@ fn an_unwritable_block_stays_dirty_and_holds_nothing_else_back() -> Verdict {
     world.check_drain()
 }
 
+/// Every pass meets a bad sector, but no block is refused for long.
+#[test]
+fn a_drain_ends_although_a_bad_sector_keeps_moving_among_a_guests_newer_writes() -> Verdict {
+    let mut world = attached(|_| {})?;
+    let spoil_and_write = |world: &mut World, step: u64| {
+        let first = 1024 * (step % 5);
+        world.heal();
+        world.spoil_sector(DISK, first, UNWRITABLE);
+        world.write(OWNER, DISK, first..first + 8)
+    };
+    spoil_and_write(&mut world, 0)?;
+    let drain = world.command(OWNER, Command::Drain(DISK)).expect("it runs");
+    world.run_for(ms(2500))?;
+    assert!(world.result(drain).is_none());
+    for step in 1..10 {
+        spoil_and_write(&mut world, step)?;
+        world.run_for(ms(2500))?;
+    }
+    assert!(matches!(world.result(drain), Some(Ok(_))));
+    world.heal();
+    world.check_drain()
+}
+
 #[test]
 fn a_sector_that_fails_only_at_a_later_command_is_found_and_holds_nothing_else_back() -> Verdict {
     for seed in 0..16 {

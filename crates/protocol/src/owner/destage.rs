@@ -31,6 +31,7 @@ use super::locks::Mode;
 use super::payload::Payload;
 use super::{Image, Owner, OwnerIndex};
 use crate::rules::{Rule, holds};
+use crate::sweeps::Arrears;
 use crate::task::{Signal, Steps, unless, yield_now};
 use crate::{ArrayOp, Urgency};
 
@@ -67,6 +68,7 @@ struct Pass {
     failed: Cell<bool>,
     rejected: Cell<bool>,
     unwritable_blocks: Cell<u32>,
+    arrears: RefCell<Arrears>,
 }
 
 impl Pass {
@@ -101,22 +103,26 @@ enum Plan {
 }
 
 impl Owner {
-    /// Destages every dirty sector, starting at `from`, whose record is before `due`.
+    /// Destages every dirty sector, starting at `from`, whose record is before `due`. What it leaves
+    /// undone is added to `arrears`.
     pub(super) async fn destage(
         self: &Rc<Self>,
         image: Option<Rc<Image>>,
         mut from: Sector,
         due: Seq,
+        arrears: &mut Arrears,
         should_stop: impl Fn() -> bool,
     ) -> PassOutcome {
         let is_careful = self.array.has_failed_writes.get();
         let pass = Rc::new(Pass { image, is_careful, ..Pass::default() });
+        pass.arrears.replace(std::mem::take(arrears));
         let (mut stopped_at, mut flushed_at) = (None, self.node.now());
         while let Some(start) = self.next_due(&pass, from, due).await {
             // Overdue writes are outside the window, so nothing else limits their number.
             self.destage_turn.caught_up().await;
             if should_stop() {
                 stopped_at = Some(start);
+                pass.arrears.borrow_mut().miss_all_from(start);
                 break;
             }
             // A write-through that keeps failing may be waiting for the room that this pass frees. And
@@ -125,6 +131,7 @@ impl Owner {
             match self.locks.borrow().first_stuck(&reach) {
                 Some(stuck) if stuck.start == start => {
                     pass.rejected.set(true);
+                    pass.arrears.borrow_mut().miss(&(start..stuck.end));
                     from = stuck.end;
                     continue;
                 }
@@ -139,6 +146,7 @@ impl Owner {
             if pass.is_overtaken(self) {
                 // The checkpoint may be gone again before the writes that are under way have ended.
                 pass.failed.set(true);
+                pass.arrears.borrow_mut().miss_all_from(Sector(0));
                 break;
             }
             let Some((range, plan)) = self.plan(&pass, &reach, due) else { continue };
@@ -147,7 +155,12 @@ impl Owner {
             let before = pass.image.as_ref().map_or(self.committed(), |image| image.position);
             self.spawn_in(&pass, async move |owner, pass| {
                 let _lock = lock;
-                owner.on_permit(permit, owner.carry_out(range, plan, before, pass)).await
+                let work = owner.carry_out(range.clone(), plan, before, pass);
+                let done = owner.on_permit(permit, work).await;
+                if done.is_none() {
+                    pass.arrears.borrow_mut().miss(&range);
+                }
+                done
             });
             if self.node.now() - flushed_at >= FLUSH_INTERVAL {
                 flushed_at = self.node.now();
@@ -158,6 +171,10 @@ impl Owner {
         let is_flushed =
             self.flush(&pass).await.is_some() && !pass.failed.get() && !pass.is_overtaken(self);
         let (is_rejected, is_relogged) = (pass.rejected.get(), pass.unwritable_blocks.get() > 0);
+        *arrears = pass.arrears.take();
+        if pass.is_overtaken(self) {
+            arrears.miss_all_from(Sector(0));
+        }
         match (is_flushed, stopped_at) {
             (true, None) if is_rejected => PassOutcome::Pinned,
             (true, None) if is_relogged => PassOutcome::Relogged,
@@ -323,6 +340,7 @@ impl Owner {
     /// caller's lock keeps write-throughs out.
     async fn relog(&self, payload: Payload, before: Seq, pass: &Pass) -> Option<()> {
         let block = &payload.range;
+        pass.arrears.borrow_mut().miss(block);
         // A new record would lie past the checkpoint, and so be no part of the image.
         if pass.image.is_some() {
             pass.unwritable_blocks.set(pass.unwritable_blocks.get() + 1);
@@ -364,6 +382,9 @@ impl Owner {
         let is_durable = |it: &Written| pass.is_careful || Some(it.streak) == flushed;
         let is_all_durable = written.iter().all(is_durable);
         self.array.has_failed_writes.update(|it| it || !is_all_durable);
+        for lost in written.iter().filter(|it| !is_durable(it)) {
+            pass.arrears.borrow_mut().miss(&lost.range);
+        }
         flushed?;
         self.note_durable_write();
         let mut steps = Steps::default();

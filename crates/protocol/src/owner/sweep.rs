@@ -10,7 +10,7 @@ use super::Owner;
 use super::destage::PassOutcome;
 use crate::rules::{Rule, holds};
 use crate::share::Permit;
-use crate::sweeps::{Conditions, Sweep};
+use crate::sweeps::{Arrears, Conditions, Drain, Sweep};
 use crate::write::commit_queue::CommitQueue;
 use crate::{Breakage, Urgency};
 
@@ -48,7 +48,7 @@ impl Owner {
         self.break_checkpoint(Breakage::Space).await;
         loop {
             let dirty_sectors = self.loaded_index().dirty_sectors();
-            match self.destage(None, Sector(0), end, &give_up).await {
+            match self.destage(None, Sector(0), end, &mut Arrears::default(), &give_up).await {
                 PassOutcome::Complete => return true,
                 PassOutcome::Pinned | PassOutcome::Rejected => {
                     self.node.clock.sleep(RETRY_REJECTED).await
@@ -119,23 +119,24 @@ impl Owner {
             // version.
             let draining = matches!(sweep, Sweep::Drain(_));
             let due = if draining && holds(Rule::DrainSkipsNothing) { Seq::LIMIT } else { to };
-            let log_bytes = self
-                .entry()
-                .log_until(to)
-                .iter()
-                .map(|seqs| (seqs.start.max(from)..seqs.end).bytes())
-                .sum::<u64>();
+            let log_bytes = self.log_bytes_between(from, to);
             let should_stop = || {
                 let (now, conditions) = (self.node.now(), self.sweep_conditions());
                 sweeps.borrow().should_stop(now, sweep, log_bytes / SECTOR_BYTES, &conditions)
             };
-            let outcome = self.destage(image, start, due, should_stop).await;
+            let mut arrears = sweeps.borrow().arrears();
+            let outcome = self.destage(image, start, due, &mut arrears, should_stop).await;
             if let Sweep::Short = sweep {
                 sweeps.borrow_mut().end_short_sweep(self.node.now());
             }
             if let PassOutcome::Complete | PassOutcome::Relogged = outcome {
                 sweeps.borrow_mut().advance(to, log_bytes);
                 self.changed.notify();
+            }
+            if let Sweep::Drain(drain) = sweep
+                && !matches!(outcome, PassOutcome::Complete | PassOutcome::Stopped(_))
+            {
+                self.settle_arrears(drain, arrears);
             }
             match (outcome, sweep) {
                 (PassOutcome::Complete, Sweep::Drain(drain)) => {
@@ -164,6 +165,22 @@ impl Owner {
                 }
             }
         }
+    }
+
+    fn log_bytes_between(&self, from: Seq, to: Seq) -> u64 {
+        let log = self.entry().log_until(to);
+        log.iter().map(|seqs| (seqs.start.max(from)..seqs.end).bytes()).sum()
+    }
+
+    /// Ends a drain once each sector has been made durable by one of the passes since it began.
+    fn settle_arrears(&self, failed: Drain, arrears: Arrears) {
+        let Some(done) = self.sweeps.borrow_mut().fail_drain(failed, arrears) else { return };
+        if done.limit > self.swept() {
+            let log_bytes = self.log_bytes_between(self.swept(), done.limit);
+            self.sweeps.borrow_mut().advance(done.limit, log_bytes);
+        }
+        self.sweeps.borrow_mut().complete_drain(done);
+        self.changed.notify();
     }
 
     /// Waits until the next sweep is due.
