@@ -25,3 +25,19 @@ would then limit nothing. The second rule alone would leave a volume that is slo
 ## Cost
 
 One stalled write pauses its own disk's destage until it ends. A healthy disk that starts to drain beside slow ones first waits for about two writes of each.
+
+## Attack
+
+**Twenty slow volumes still starved a healthy one.** They do nearly all of the shard's work, so their pace became the usual one, and none of it was overdue or paid for. Now each write that succeeds lowers the usual
+time to four times its own, if that is less. The test is `nor_do_twenty_slow_volumes`. In the simulator, the drain of 1,000 scattered blocks takes 0.07 s alone, and beside twenty slow volumes:
+
+| their answers are late by | before | now |
+| --- | --- | --- |
+| 40 ms | 274 s | 70 s |
+| 500 ms | 167 s | 22 s |
+| 2 s | 520 s | 39 s |
+
+At 40 ms nothing is ever overdue, so the healthy disk gets only about its share of the time. Charging for all of the time beyond an unqueued write, and keeping one account for a disk's superblock, were tried too. Neither
+helped at 2 s.
+
+When all twenty volumes of a shard became a second late at once, about 50 writes a second were sent for the first two seconds, and one a second from then on. That is the same with this change.

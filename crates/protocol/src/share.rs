@@ -218,6 +218,8 @@ impl ArrayShare {
         let seconds = latency.as_secs_f64().max(1e-9);
         let speed = (unqueued.as_secs_f64() / seconds).min(JITTER);
         state.write_latency.add(latency);
+        // Slow volumes may do most of the work, but one quick write shows that they are not the array.
+        state.work_time.0.update(|usual| usual.min((latency + gathering) * OVERDUE_MULTIPLE));
 
         let window = state.window();
         // A request that is still gathering its data has a permit, but no place in the array's queue.

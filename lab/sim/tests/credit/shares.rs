@@ -76,6 +76,25 @@ fn slow_volumes_do_not_starve_the_destage_of_a_healthy_one() -> Verdict {
     Ok(())
 }
 
+/// They do nearly all of the shard's work, so an average of that takes their pace for the usual one.
+#[test]
+fn nor_do_twenty_slow_volumes() -> Verdict {
+    let (healthy, mut world) = (DiskId(1), world_of(21, 256)?);
+    scatter(&mut world, healthy, 1000)?;
+    time_drain(&mut world, healthy)?;
+    world.disks().into_iter().try_for_each(|disk| scatter(&mut world, disk, 1000))?;
+    for slow in world.disks().split_off(1) {
+        world.inject(Fault::VolumeIsSlow(slow, 2000));
+        world.command(OWNER, Command::Drain(slow));
+    }
+    world.run_for(secs(10))?;
+    // Its first write and the reading of its stamp may each wait for every other disk.
+    let drain = world.command(OWNER, Command::Drain(healthy)).expect("it runs");
+    assert!(world.run_until(secs(120), |world| Ok(world.result(drain).is_some()))?);
+    assert!(world.result(drain).is_some_and(Result::is_ok));
+    Ok(())
+}
+
 #[test]
 fn a_volume_that_is_full_or_slow_does_not_stop_its_neighbours_write_throughs() -> Verdict {
     let (healthy, sick) = (DiskId(1), DiskId(2));
