@@ -33,3 +33,8 @@ steps, in which the drive fails the write three seconds before the kill, the gue
 ## Cost
 
 After a medium error, a write on a `write-through` disk also needs the journal. If its host dies, that write stays dirty, and the disk cannot be drained until the sector can be written.
+
+## Attack
+
+On tgt, the script's first steps read the same data twice, and its present ones show what is left. The logged write made destage wait for its lock, which [stopped writes beside it](stuck-write-through-stops-destage.md).
+That is fixed.

@@ -26,3 +26,12 @@ Invalidating whole regions would need fewer records, and was not tried: one unre
 
 Overwrites begin to wait at three quarters of the room at which they used to. **The room is no larger.** About 1,000 records, on flash with 4K sectors, are spread over the destage of the whole log. If that takes
 hours, each overwrite waits for seconds, times the guest's queue depth, until a mirror is back.
+
+## Attack
+
+In the simulator, 600 overwrites at once on a disk with no mirror were all answered, with a checkpoint, 40 s without etcd and a resize, alone and together. The original script passes. A write-through to a bad sector
+could [stop destage for good](stuck-write-through-stops-destage.md), which is fixed.
+
+**One hang is open.** With a dozen unwritable sectors as well, and writes to those, a few of these writes were never answered. With 32 requests in flight all were, in 32 runs. Write-throughs that have begun are not
+counted against the room, so when some is given out, all that wait go at once. In a journal of 1 MiB, 600 records overshoot the room for blocks that are logged again, and the watermark cannot pass those. A real
+journal has 64 MiB. Counting each write-through from when it gets its lock should close this, and has not been tried. `still_open_a_deep_queue_over_bad_sectors_fills_a_lone_owners_journal_for_good` shows it.

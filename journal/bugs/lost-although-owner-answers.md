@@ -20,3 +20,8 @@ where the verdict would be `lost`, with no holder left to wait for. A holder tha
 ## Cost
 
 A new field in the answer to a seal, in wire version 5.
+
+## Attack
+
+The test's scene was played with 30 seeds in each of four ways. The disk said `lost` when the owner's last record had rotted, when its flash had failed before that write, and when it had restarted on older flash. It
+stopped when the heir had served a later epoch and etcd was then restored. It never opened with older data.
