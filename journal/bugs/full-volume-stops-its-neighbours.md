@@ -20,3 +20,8 @@ guest's deep queue does not fix its places in advance. Write-throughs that are o
 ## Cost
 
 A write-through that is tried again queues again. The full volume's log still takes its share of the flash, so its neighbours write through until it is mended.
+
+## Attack
+
+The original script passes. The audit's `full-volume` broke no promise in five rounds. But in two of them the throttle kept the flash from filling within the 20 s that the episode waited, so that they proved too
+little. It now waits for up to 60 s.

@@ -47,7 +47,7 @@ def volume_full(r, disk):
     r.strike()
     with r.rig.flawed(disk.name, "full", _all_data(disk)):
         disk.vary("surges and large")
-        end = time.time() + 20
+        end = time.time() + 60
         while time.time() < end and disk.show().get("state") != "write-through":
             r.rig.sleep(0.3)
         if time.time() < end:
