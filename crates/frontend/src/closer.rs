@@ -15,6 +15,7 @@ use std::ops::{Deref, DerefMut};
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Once};
+use std::time::Duration;
 use std::{mem, ptr, thread};
 
 use mio::net::UnixStream;
@@ -59,7 +60,7 @@ impl Closer {
     }
 
     fn run(&self) {
-        let _interruptions = Interruptions::start();
+        let _interruptions = Interruptions::start(Duration::from_millis(1));
         let next = || {
             let mut queue = self.0.queue.lock();
             queue.has_thread = !queue.files.is_empty();
@@ -85,14 +86,12 @@ impl Closer {
 }
 
 /// A timer that keeps signalling the thread that started it, with a signal that does nothing else.
-struct Interruptions(libc::timer_t);
+pub struct Interruptions(libc::timer_t);
 
 #[allow(unsafe_code)]
 impl Interruptions {
-    const INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 1_000_000 };
-
     /// Without a timer, a close may merely take longer.
-    fn start() -> Option<Self> {
+    pub fn start(interval: Duration) -> Option<Self> {
         static HANDLER: Once = Once::new();
         extern "C" fn ignore(_: libc::c_int) {}
         // SAFETY: all zeros is a valid `sigaction` and a valid `sigevent`, the handler does nothing,
@@ -110,7 +109,9 @@ impl Interruptions {
             if libc::timer_create(libc::CLOCK_MONOTONIC, &mut event, &mut timer) != 0 {
                 return None;
             }
-            let period = libc::itimerspec { it_interval: Self::INTERVAL, it_value: Self::INTERVAL };
+            let (tv_sec, tv_nsec) = (interval.as_secs() as _, interval.subsec_nanos().into());
+            let interval = libc::timespec { tv_sec, tv_nsec };
+            let period = libc::itimerspec { it_interval: interval, it_value: interval };
             libc::timer_settime(timer, 0, &period, ptr::null_mut());
             Some(Self(timer))
         }

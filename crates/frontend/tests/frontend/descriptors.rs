@@ -154,6 +154,22 @@ fn a_flood_of_connections_to_one_disk_gets_none_to_another_refused() {
     expect_an_answer(&mut vmm);
 }
 
+#[test]
+fn a_descriptor_that_the_relay_has_read_does_not_keep_its_connection_for_ever() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let address = host.addresses("a").vhost_user;
+    let (vmm, _lingers) = host.with(|_| {
+        let vmm = UnixStream::connect(address).unwrap();
+        let lingers = send_lingering(&vmm, SendFlags::empty());
+        (vmm, lingers)
+    });
+    let count = |state: &mut State| state.frontends.next_client_count().map(|it| it.count);
+    wait_until("it has been counted", || host.with(count) == Some(1));
+    drop(vmm);
+    wait_until("the connection has ended", || host.with(count) == Some(0));
+}
+
 fn expect_an_answer(vmm: &mut UnixStream) {
     let get_features = [FrontendReq::GET_FEATURES.into(), 1, 0].map(u32::to_ne_bytes);
     vmm.set_read_timeout(Some(TIMEOUT)).unwrap();

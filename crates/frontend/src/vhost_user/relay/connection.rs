@@ -25,6 +25,8 @@ use crate::process;
 
 /// How long a VMM may take to send the rest of a message, or to make room for a reply.
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often the thread is signalled. That starts a socket's timeout again, so it must be the longer.
+pub const INTERRUPT_INTERVAL: Duration = MESSAGE_TIMEOUT.saturating_add(Duration::from_secs(2));
 /// How often the attachment's address is tried while no daemon listens there.
 const CONNECT_INTERVAL: Duration = Duration::from_millis(20);
 /// The pause after a daemon has refused the device's set-up, which it may well do again.

@@ -41,6 +41,7 @@ use tandem_protocol::{Export, Generation};
 use self::address_space::AddressSpace;
 use self::connection::Sockets;
 pub(super) use self::message::{announce_size, dismiss};
+use crate::closer::Interruptions;
 use crate::connection::Complaints;
 
 /// Four times the daemon's own limit, which does not count those that wait to be closed.
@@ -155,6 +156,9 @@ impl Relay {
                 let sockets = Arc::new(sockets);
                 let watched = Arc::downgrade(&sockets);
                 let run = move || {
+                    // A VMM's socket that lingers must not keep this thread, and its guest's memory.
+                    let _interruptions = Interruptions::start(connection::INTERRUPT_INTERVAL);
+                    let sockets = sockets;
                     // A VMM that reconnects must not have its rings served twice, even for a moment.
                     siblings.iter().filter_map(Weak::upgrade).for_each(|it| it.pass_on_hangup());
                     let run =
