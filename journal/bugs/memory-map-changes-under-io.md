@@ -28,3 +28,8 @@ The other three stalls were not examined. It has not been run under KVM.
 ## Cost
 
 The same.
+
+## Attack
+
+A made-up VMM, with no emulator, changed its map 4,600 times under 226,000 requests, with event indexes and no polling. It also stopped and started its ring, and its daemon was killed twelve times.
+Every request completed once, with the right data, and no kick or interrupt was lost. The original case passed eleven runs of twelve on QEMU 10.0, on an overloaded machine. In the other, QEMU aborted in `iotlb_to_section` again.

@@ -72,7 +72,10 @@ impl Libvirtd {
         let progress = || progress_in(&fs::read_to_string(self.root.join("run/console"))?);
         let target = progress()?.unwrap_or(0) + 4;
         wait_for("the guest to work", || match progress() {
-            Ok(now) if now < Some(target) => anyhow::bail!("it is at {now:?}"),
+            Ok(now) if now < Some(target) => {
+                let console = fs::read_to_string(self.root.join("run/console"))?;
+                anyhow::bail!("it is at {now:?}, and its console has:\n{console}")
+            }
             settled => Ok(settled),
         })?
         .map(drop)
