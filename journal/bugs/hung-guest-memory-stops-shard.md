@@ -24,3 +24,7 @@ old check back. The refusal in the log names it, and `tandem doctor` names the g
 
 One new setting. A guest with such memory does not start without it. With the setting, the hole is as it was.
 A page of tmpfs that has been swapped out still makes the data thread wait for the host's own swap device.
+
+## Attack
+
+Every example and documented command line uses a memfd, and no guest runs through the upgrade from 0.2, so nothing documented is refused. The original case was run again, and passed.

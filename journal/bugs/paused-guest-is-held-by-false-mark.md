@@ -37,3 +37,4 @@ A guest is still held, perhaps needlessly, if it used the disk during the migrat
 ## Attack
 
 A guest with two disks, and a VMM that starts its rings one by one, [both broke it](idle-disk-leaves-a-held-guest.md), and are mended.
+An older hole, in the mark itself, [is still open](resumed-guest-loses-its-mark.md).
