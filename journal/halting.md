@@ -30,7 +30,7 @@ each member in a fleet of 240, and 120 during a halt. It was not measured at tha
 
 With six hosts, a stray member and a restart of the real one, no guest was waiting 30 s later.
 
-What is left: a host that has seen no change since the copy was made, and reaches only the stray member, believes it. That is the limit of any restore.
+What is left: a host that has seen no later revision since it started, has none in its ledger, and reaches only the stray member, believes it. That is the limit of any restore.
 
 ## Fields from other releases
 

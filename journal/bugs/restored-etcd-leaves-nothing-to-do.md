@@ -27,3 +27,13 @@ return halts etcd. [`failover_omits_disk_of_restored_etcd`](../../lab/known-issu
 
 The fail-over of a host without disks reads every ledger, which takes 5 s if a host is switched off, and exits non-zero while a host in another fault domain is off too.
 A repeated `disk remove` waits in that case. Both need the admin's key.
+
+## Attack
+
+The argument holds for that script, whose third host is off while the disk is made. It did not hold for the usual case. With two other hosts running all along, neither with a role in the new disk, the fail-over also
+exited 0 and left the disk out. Those hosts had read etcd's revision every 2 s, but judged it only by the entries that they had been told of.
+
+A host now also remembers the furthest revision at which it has found the member that it uses, and halts an etcd that is behind that. So a restore goes unnoticed only if no host that saw a later revision runs
+through it, or if etcd has climbed back to that revision before the host reaches it. The revision is kept only in memory. Test: `a_host_without_disks_halts_an_etcd_that_is_restored_under_it` in `lab/e2e/tests/recover.rs`.
+
+That has a cost. A restore that lost nothing but hosts' leases now needs `tandem recover` too. So does the real etcd, if a host that had started afresh has used a stray copy whose revision rose past it.

@@ -57,6 +57,15 @@ pub(crate) struct Binding {
     cluster: ClusterId,
     /// The newest change to any entry that the host has heard of.
     newest: (Era, Revision),
+    /// The furthest that this run has found the members which it has used, whatever had changed there.
+    furthest: (Era, Revision),
+}
+
+impl Binding {
+    /// An etcd that has not got this far has lost data.
+    fn known(self) -> (Era, Revision) {
+        self.newest.max(self.furthest)
+    }
 }
 
 impl Registry {
@@ -100,7 +109,7 @@ impl Registry {
             }
             sleep(RETRY_PAUSE).await;
         };
-        *self.binding() = Some(Binding { cluster, newest });
+        *self.binding() = Some(Binding { cluster, newest, furthest: newest });
         self.disconnect().await;
         self.link().await;
         Ok(cluster)
@@ -132,7 +141,7 @@ impl Registry {
         let admission = found.next().flatten().as_ref().map(decode).transpose()?;
         let has_id = found.next().flatten().is_some();
 
-        if let Some(Binding { cluster, newest }) = binding {
+        if let Some(Binding { cluster, newest, .. }) = binding {
             match (&admission, has_id) {
                 (Some(_), true) => {}
                 (Some(Admission::Open(_)), false) => {
@@ -148,7 +157,9 @@ impl Registry {
         Ok(match admission {
             None => Standing::Empty,
             Some(Admission::Halted(_)) => Standing::Halted(revision),
-            Some(Admission::Open(era)) if binding.is_some_and(|it| (era, revision) < it.newest) => {
+            Some(Admission::Open(era))
+                if binding.is_some_and(|it| (era, revision) < it.known()) =>
+            {
                 Standing::Behind(era, revision)
             }
             Some(Admission::Open(era)) => Standing::Open(era, revision),
@@ -162,10 +173,10 @@ impl Registry {
         era: Era,
         revision: Revision,
     ) -> Result<()> {
-        let newest = self.binding().map(|binding| binding.newest).unwrap_or_default();
+        let newest = self.binding().map(Binding::known).unwrap_or_default();
         let reason = format!(
             "etcd has gone back in time: it was found at revision {} of era {}, and a host had \
-             acted on revision {} of era {}",
+             seen revision {} of era {}",
             revision.0, era.0, newest.1.0, newest.0.0
         );
         tracing::error!("{}", Error::Halted(reason.clone()));
@@ -184,6 +195,13 @@ impl Registry {
     pub(crate) fn note_version(&self, era: Era, revision: Revision) {
         if let Some(binding) = &mut *self.binding() {
             binding.newest = binding.newest.max((era, revision));
+        }
+    }
+
+    /// Notes how far the member is that the host uses. So even one without disks notices a restore.
+    pub(crate) fn note_standing(&self, standing: Standing) {
+        if let (Some(binding), Standing::Open(era, revision)) = (&mut *self.binding(), standing) {
+            binding.furthest = binding.furthest.max((era, revision));
         }
     }
 

@@ -40,7 +40,7 @@ const CERTIFICATE_PERIOD: Duration = Duration::from_secs(10 * 60);
 pub(crate) enum Standing {
     /// No host has joined it.
     Empty,
-    /// It lacks a revision that this host has acted on.
+    /// It lacks a revision that this host has seen.
     Behind(Era, Revision),
     Halted(Revision),
     Open(Era, Revision),
@@ -87,6 +87,7 @@ impl Registry {
         };
         if best.standing.is_open() {
             *self.none_open_since() = None;
+            self.note_standing(best.standing);
             return Ok(best.client.clone());
         }
         for Answer { address, client, standing } in &answers {
@@ -205,6 +206,7 @@ impl Registry {
             if best > Some(own) {
                 return Err(Error::Unavailable("another member is ahead of this one".into()));
             }
+            self.note_standing(own);
             if !own.is_open() {
                 next_comparison = Instant::now();
             } else if best.is_some() {

@@ -247,6 +247,22 @@ fn a_restored_etcd_that_shows_nothing_to_do_is_not_believed() -> Result<()> {
 }
 
 #[test]
+fn a_host_without_disks_halts_an_etcd_that_is_restored_under_it() -> Result<()> {
+    let cluster = cluster(3)?;
+    cluster.kill("h3")?;
+    let old = cluster.snapshot_etcd()?;
+    // More changes than leases that end could make up for.
+    (0..8).try_for_each(|disk| cluster.create_disk(&format!("vm{disk}"), "8M").map(drop))?;
+    cluster.start("h3")?;
+    cluster.kill_together(&["h1", "h2"])?;
+    restart_etcd(&cluster, Some(&old))?;
+    wait_for_status(&cluster, "etcd has gone back in time")?;
+    let refusal = cluster.refusal(&["host", "failover", "h1"])?;
+    ensure!(refusal.contains("tandem recover"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn flash_that_was_away_during_a_recovery_is_named_and_halts_nothing() -> Result<()> {
     let cluster = cluster(3)?;
     cluster.run(&["disk", "create", "lone", "--size", "8M", "--policy", "write-through"])?;
