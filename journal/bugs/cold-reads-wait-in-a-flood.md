@@ -28,3 +28,7 @@ but a fleet's cold disks would then queue at the array, which is what the window
 ## Cost
 
 A shard whose link is flooded may keep four reads at a congested array, and not a half. A guest with 32 MiB in flight still waits for as long as its share of the link needs to carry that.
+
+## Attack
+
+Busy cores were [shown to close the window too](busy-host-closes-its-miss-window.md), and now do so only if they delay every read. The flood has not been run again with that change.

@@ -122,6 +122,24 @@ fn one_cold_disk_has_all_its_reads_at_an_array_that_has_room() -> Verdict {
 }
 
 #[test]
+fn a_host_whose_cores_are_busy_does_not_take_its_own_delays_for_a_queue_at_the_array() -> Verdict {
+    let (mut world, mut rng) = (attached(2, 150_000)?, Rng::with_seed(1));
+    start_cold_disks(&mut world)?;
+    let mut reads_in_a_busy_second = || {
+        let before = world.totals().array_read_ops;
+        for _ in 0..50 {
+            world.inject_for(Fault::Paused(OWNER), ms(rng.u64(4..=16)));
+            world.run_for(ms(20))?;
+        }
+        Ok(world.totals().array_read_ops - before)
+    };
+    let reads = (0..8).map(|_| reads_in_a_busy_second()).collect::<Verdict<Vec<_>>>()?;
+    // One at a time, with rests between them, there are about a hundred.
+    assert!(reads.iter().all(|it| *it > 200), "{reads:?}");
+    Ok(())
+}
+
+#[test]
 fn a_volume_that_is_offline_does_not_hold_up_its_neighbours_misses() -> Verdict {
     let mut world = attached(7, 1250)?;
     start_cold_disks(&mut world)?;

@@ -23,9 +23,12 @@ const SCHEDULING: Duration = Duration::from_micros(100);
 const FAIRNESS_STEP: f64 = 0.05;
 /// With three shards and 4 ms, this is over half of a host's share of the array.
 const LEAST_WINDOW: f64 = 0.5;
-/// While this host's writes flood its link, reads are slow however few they are. Their latency then says
-/// nothing of the array, and most of this window is on the link.
-const LEAST_WINDOW_IN_A_FLOOD: f64 = 4.0;
+/// While this host's writes flood its link, or its cores are busy, reads are slow however few they are.
+/// Their latency then says nothing of the array, and most of this window is not there.
+const LEAST_WINDOW_OF_A_BUSY_HOST: f64 = 4.0;
+/// A queue at the array delays every read, and a busy host only most of them. So one quick read among
+/// this many shows that there is no queue.
+const READS_AFTER_A_QUICK_ONE: u32 = 128;
 /// The baseline is the lowest that the mean and the standard deviation of this many reads have added up
 /// to. So an array that is uneven by nature, as one with a cache of its own is, does not seem to queue.
 const READS_IN_A_BATCH: u32 = 32;
@@ -40,6 +43,8 @@ pub struct MissShare {
     /// Below one, the one permit rests between reads.
     window: Cell<f64>,
     baseline: Baseline,
+    /// For how many more reads the array is taken to have no queue.
+    unqueued_reads: Cell<u32>,
 }
 
 /// One disk's use of it.
@@ -78,8 +83,8 @@ impl MissDemand {
 struct Baseline {
     /// Of the batch that is being collected: its number of reads, their seconds, and the squares of those.
     sums: Cell<(u32, f64, f64)>,
-    /// The lowest figure of this period, and of the one before.
-    lowest: Cell<[Option<Duration>; 2]>,
+    /// The lowest figure of this period, and of the one before, each with its mean less its deviation.
+    lowest: Cell<[Option<(Duration, Duration)>; 2]>,
     period_ends: Cell<Time>,
 }
 
@@ -92,7 +97,8 @@ impl Baseline {
         }
         let mean = sum / f64::from(count);
         let deviation = (squares / f64::from(count) - mean * mean).max(0.0).sqrt();
-        let (usual, [this, last]) = (Duration::from_secs_f64(mean + deviation), self.lowest.get());
+        let usual = [mean + deviation, (mean - deviation).max(0.0)].map(Duration::from_secs_f64);
+        let (usual, [this, last]) = (usual.into(), self.lowest.get());
         if now < self.period_ends.get() {
             self.lowest.set([this.map(|lowest| lowest.min(usual)), last]);
         } else {
@@ -102,13 +108,25 @@ impl Baseline {
     }
 
     fn get(&self) -> Option<Duration> {
-        self.lowest.get().into_iter().flatten().min()
+        Some(self.lowest.get().into_iter().flatten().min()?.0)
     }
+
+    /// Whether a read was as quick as the quicker ones are with no queue. One that was quicker by far
+    /// came from the array's cache, which answers at once however long the queue is.
+    fn is_quick(&self, latency: Duration) -> bool {
+        let best = self.lowest.get().into_iter().flatten().min();
+        best.is_some_and(|(slow, quick)| (slow / 2..tolerated(quick)).contains(&latency))
+    }
+}
+
+fn tolerated(latency: Duration) -> Duration {
+    latency.mul_f64(TOLERANCE) + SCHEDULING
 }
 
 impl Default for MissShare {
     fn default() -> Self {
-        Self { queue: ArrayShare::new(1), window: 1.0.into(), baseline: Baseline::default() }
+        let (baseline, unqueued_reads) = Default::default();
+        Self { queue: ArrayShare::new(1), window: 1.0.into(), baseline, unqueued_reads }
     }
 }
 
@@ -139,13 +157,28 @@ impl MissShare {
         self.baseline.add(now, latency);
         // The window stays at one until then, or the first batch would include its own queue.
         let Some(baseline) = self.baseline.get() else { return Duration::ZERO };
-        let (queue, target) = (&self.queue.0, baseline.mul_f64(TOLERANCE) + SCHEDULING);
+        let (queue, target) = (&self.queue.0, tolerated(baseline));
         let speed = (target.as_secs_f64() / latency.as_secs_f64().max(1e-9)).min(2.0);
         let window = self.window.get();
         let step = (speed - 1.0 + FAIRNESS_STEP / window) * window.min(1.0);
+        // A window that has not had to close is following the array well enough.
+        self.unqueued_reads.update(|left| {
+            match self.baseline.is_quick(latency) && (left > 0 || window <= LEAST_WINDOW) {
+                true => READS_AFTER_A_QUICK_ONE,
+                false => left.saturating_sub(1),
+            }
+        });
         // A window that is not being used has not been tested, and must not grow.
-        if step < 0.0 || window < 1.0 || !queue.waiting.borrow().is_empty() {
-            let least = if is_link_flooded { LEAST_WINDOW_IN_A_FLOOD } else { LEAST_WINDOW };
+        let is_used = !queue.waiting.borrow().is_empty();
+        if step < 0.0 || window < 1.0 || is_used {
+            let least = if is_link_flooded {
+                LEAST_WINDOW_OF_A_BUSY_HOST
+            } else if self.unqueued_reads.get() > 0 && is_used {
+                // It opens slowly, so that a queue of its own making shows in time.
+                (window + FAIRNESS_STEP).min(LEAST_WINDOW_OF_A_BUSY_HOST)
+            } else {
+                LEAST_WINDOW
+            };
             self.window.set((window + step).clamp(least, MAX_WINDOW));
             queue.extra_window.set((self.window.get() - 1.0).max(0.0));
             queue.grant();
@@ -170,6 +203,14 @@ mod tests {
         assert!((0..100).all(|miss| disk.is_light(at(1000 + 20 * miss), 1)));
         assert!(!disk.is_light(at(4000), 2));
         assert_eq!(light_ones(5000), LIGHT_BURST);
+    }
+
+    #[test]
+    fn neither_a_read_that_has_queued_nor_one_from_the_arrays_cache_is_quick() {
+        let baseline = Baseline::default();
+        (0..32).for_each(|read| baseline.add(at(0), Duration::from_micros(4000 + read % 2 * 200)));
+        let is_quick = |micros| baseline.is_quick(Duration::from_micros(micros));
+        assert_eq!([300, 4100, 4300].map(is_quick), [false, true, false]);
     }
 
     #[test]
