@@ -37,3 +37,12 @@ The test that formatting leaves nothing in the segments now allows the marks, an
 The superblock gains a flag, and flash without it is not checked. Formatting writes up to 8,192 more sectors, a start reads up to 1,024 more, and a running daemon reads 40 more a second.
 
 Flash whose clean segments were zeroed used to go on counting. Now its host must be restarted. If it is restarted before it has noticed, and another copy is lost too, a disk says `lost` even if all its records are there.
+
+## Attack
+
+Sound flash kept its id, and its only copy of a write, through a kill of both hosts: on a device of 3 TiB, on one with sectors of 4 KiB, after either had grown, in a file with holes, in a sparse copy, in a file that had grown,
+with 130 rotten first sectors, and on flash from before the marks. The device of 3 TiB was a sparse loop device. Its first start took 4.3 s, and later ones 3.5 s. Flash whose formatting had lost some or all of its marks was taken as new, and then kept its id.
+
+All 72 scenarios of `tandem-lab chaos` passed with `--flash device` and with `--flash file`, and so did one round of each of eight of the audit's scenarios that harm flash or cut its power.
+
+One bug was found: [a read that failed during formatting](failed-read-leaves-a-stretch-unmarked.md).

@@ -26,3 +26,8 @@ The map alone, with sequence numbers, was the first idea. It is not enough: a gu
 In a part of the disk that has zeros or partial blocks in its log, each whole block costs a search of the map while the summaries are read.
 
 A load still takes 9 bytes for each whole block in the log, even one that was written again, which `docs/sizing.md` now says. Invalidations stay in the map, although the index has no entry for them.
+
+## Attack
+
+A guest made 274,000 writes, trims and zeroings of all sizes and alignments, around the boundaries between regions, and its reads were compared with a table of every sector. Its disk went through 114 kills and fail-overs, 59 migrations
+and 41 clean restarts. The load of the index was slowed, and the guest went on during it. A checkpoint was compared after 86 of the moves. No read was wrong.

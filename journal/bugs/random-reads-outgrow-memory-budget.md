@@ -23,3 +23,8 @@ Counting the runs in `index_bytes` would have bounded the memory too, but would 
 ## Cost
 
 A migration or a clean restart skips up to three stretches, of the 2^31 that a lineage has. No format changes.
+
+## Attack
+
+The numbering was read for a position that is given twice across a migration or a clean restart, and for a saved cache whose pages lie in several stretches. Neither is harmed.
+[A run](index-load-outgrows-memory-budget.md#attack) with 59 migrations and 41 restored caches gave no wrong read.

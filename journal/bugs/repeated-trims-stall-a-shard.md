@@ -19,3 +19,7 @@ That of [the load's memory](index-load-outgrows-memory-budget.md). What is left 
 ## Cost
 
 No more than that fix has.
+
+## Attack
+
+See [the attack on the same change](index-load-outgrows-memory-budget.md#attack). No read was wrong.
