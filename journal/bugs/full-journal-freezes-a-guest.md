@@ -32,6 +32,6 @@ hours, each overwrite waits for seconds, times the guest's queue depth, until a 
 In the simulator, 600 overwrites at once on a disk with no mirror were all answered, with a checkpoint, 40 s without etcd and a resize, alone and together. The original script passes. A write-through to a bad sector
 could [stop destage for good](stuck-write-through-stops-destage.md), which is fixed.
 
-**One hang is open.** With a dozen unwritable sectors as well, and writes to those, a few of these writes were never answered. With 32 requests in flight all were, in 32 runs. Write-throughs that have begun are not
-counted against the room, so when some is given out, all that wait go at once. In a journal of 1 MiB, 600 records overshoot the room for blocks that are logged again, and the watermark cannot pass those. A real
-journal has 64 MiB. Counting each write-through from when it gets its lock should close this, and has not been tried. `still_open_a_deep_queue_over_bad_sectors_fills_a_lone_owners_journal_for_good` shows it.
+With a dozen unwritable sectors as well, and writes to those, a few of these writes were never answered. Write-throughs that had begun were not counted against the room, so when some was given out, all that waited
+went at once. In a journal of 1 MiB, 600 records overshot the room for blocks that are logged again, and the watermark could not pass those. Each write-through now counts as one record from when it asks for its
+lock. The test is `a_deep_queue_leaves_the_journal_room_for_unwritable_blocks` in `lab/sim/tests/scarcity.rs`. The data of writes that go on to fail is still not counted in advance.

@@ -32,6 +32,11 @@ impl Locks {
         self.exclusive.is_empty()
     }
 
+    /// How many write-throughs hold or want a lock.
+    pub fn writers(&self) -> u64 {
+        self.exclusive.len() as u64
+    }
+
     pub fn overlaps(&self, range: &Range<Sector>) -> bool {
         self.blocks(u64::MAX, range, Mode::Exclusive)
     }

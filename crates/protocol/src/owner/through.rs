@@ -180,7 +180,10 @@ impl Owner {
     async fn lock_for_write_through(self: &Rc<Self>, range: &Range<Sector>) -> Lock {
         loop {
             let lock = self.lock(range.clone(), Mode::Exclusive).await;
-            let has_room = self.journal.borrow().has_paced_room()
+            // Each of the others may need a record too, and all that wait are woken together.
+            let coming_bytes =
+                (self.locks.borrow().writers() - 1) * self.node.geometry.sector_bytes;
+            let has_room = self.journal.borrow().has_paced_room(coming_bytes)
                 || self.write_path().check_write_back().is_ok();
             let may_go = self.takes_writes() && (has_room || !self.is_logged(range));
             if may_go && (self.image().is_none() || !holds(Rule::BreakBeforeWritingPast)) {
