@@ -25,3 +25,8 @@ On real processes the copy ran at 6.19 MiB/s, against 6.25 through the disk's ow
 ## Cost
 
 Reads that a host had forwarded before it died are still carried out, once each.
+
+## Attack
+
+In the simulator, a backup read through another host from an array of four operations a second, for 25 s. The owner was then destroyed, paused or cut off and the disk attached elsewhere, or the checkpoint was released.
+Every read was answered within 2 s of that (`a_backup_from_a_slow_array_waits_for_no_owner…`). By reading, the reads of a client that has left go on until they are done or the checkpoint ends, as they did before.

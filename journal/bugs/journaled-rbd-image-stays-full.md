@@ -22,3 +22,8 @@ Replacing the client after a fixed time would have needed no question. But it wo
 ## Cost
 
 One login and one entry in the blocklist for each such image when its pool has room again. Only the image's own pool is looked at. While a separate pool for its data or for librbd's journal is full, there is a login every 10 s.
+
+## Attack
+
+On a real Ceph, a full pool refused writes to fourteen places in a journaled image. Once it had room, the client was replaced. The new one read every place at once, wrote over half of them, and read them all again
+after 20 s, as did a third client. No refused write ever showed. By reading, a client with a failed write never lets go of the fence, so the next one blocklists it first.

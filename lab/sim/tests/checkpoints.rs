@@ -306,3 +306,32 @@ fn a_backup_from_a_slow_array_reads_each_sector_once_at_the_owner_and_elsewhere(
     }
     Ok(())
 }
+
+/// Its reads have no deadline, and have by then taught their host to wait for a long time.
+#[test]
+fn a_backup_from_a_slow_array_waits_for_no_owner_or_checkpoint_that_has_gone() -> Verdict {
+    let (owner, heir) = (Node(3), Node(2));
+    let faults = [Fault::Destroyed(owner), Fault::Paused(owner), Fault::Isolated(owner)];
+    for fault in faults.map(Some).into_iter().chain([None]) {
+        let mut layout = Layout::plain(4);
+        (layout.disks[0].spec.size_bytes, layout.speeds.array_ops_per_second) = (16 << 20, 4);
+        let mut world = scene_of(layout)?;
+        world.require(owner, Command::PrepareMigration(DISK))?;
+        world.write(owner, DISK, 0..16)?;
+        let reads = world.start_backup(OWNER, DISK);
+        world.run_for(secs(25))?;
+        assert!(reads.iter().any(|it| world.answer(*it).is_none()));
+        world.speeds_mut().array_ops_per_second = 10_000;
+        match fault {
+            Some(fault) => {
+                world.inject(fault);
+                world.attach(heir, DISK)?;
+            }
+            None => world.require(owner, RELEASE)?,
+        }
+        world.run_for(secs(2))?;
+        let is_over = |it| world.answer(it).is_some_and(|it| it.0.is_ok() || fault.is_none());
+        assert!(reads.into_iter().all(is_over), "{fault:?}");
+    }
+    Ok(())
+}
