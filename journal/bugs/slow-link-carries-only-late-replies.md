@@ -35,13 +35,37 @@ On real processes, at 10 Mbit/s, the link carried 34 MiB in 30 s and repair gain
 ## Cost
 
 Until the first late reply has come, each asker may add a window or two that are wasted. For 10 s and more after a slow reply, a read waits longer for that holder before it tries another, unless the holder is found to be down.
-A draft that takes over a second is still of no use, so large writes then cross the link twice.
 
 A read of clean data still gives a peer only 20 ms, and then goes to the array. On a slow link those replies are wasted, though never more than a window of them is on its way.
 
+## Drafts that were wasted
+
+After that fix, a bulk connection still dropped once in 300 s of the flood at 100 Mbit/s with three shards. A count of what the owner sent showed why the link was so full. Drafts took 4 s to be confirmed, and of
+about 30 MiB of them in 10 s, under 3 MiB were used. The rest crossed again as whole records. Disks also changed mirrors 25 times a second, and hedged 12 times.
+
+| defect | fix | test |
+| --- | --- | --- |
+| A draft was given up a second after it was sent, although a mirror keeps it from when it arrives. | It is trusted for a second from its confirmation, and waited for during four of its disk's round trips. | `drafts_that_queue_for_over_a_second…` |
+| A draft gave up its room once any mirror had confirmed it, and a new mirror got drafts whatever was still queued for it. So nothing bounded the queue to a slow mirror. | A draft keeps its room at each mirror until that one confirms it. | a unit test in `write/staging.rs` |
+| Every mirror seems slow when the owner's own link is, so each disk tried another every 1.6 s, and sent again what it had in flight. | On a flooded link, a disk commits 32 times that much between two such changes. | `disks_do_not_keep_changing_mirrors…` |
+| Records were hedged by their own lane's delay, which is a tenth of the drafts'. | While drafts queue for 50 ms or more, records may take as long. | a unit test in `owner/send_window.rs` |
+
+In ten minutes of that flood no connection then dropped, and a peer was taken for down once. About nine tenths of the drafts were used, with three changes of mirror a second. The second defect is the likely cause of
+the drop, but a drop was too rare for that to be shown.
+
+The cost is that a draft which is really lost may now hold up its write for 4 s and not 1, but only where drafts have lately taken a second. On a flooded link a silent mirror is hedged later, though no later than it is found to be down.
+
 ## What is left
 
-In the flood at 100 Mbit/s with three shards, a run of 150 s logged no lost connection, but in one of 300 s a bulk connection dropped once as "too far behind". The cause is not known. One suspect is that a draft
-gives up its room once enough mirrors have it, although it may still be queued for a slower one. Peers were also taken for down after missed pings, but not near that drop.
+That flood still ends in an error. Every request is answered, but a disk with 32 MiB of writes in flight needed 246 s, and the benchmark waits only 180 s before it fails a disk over.
+Waste is no longer the cause. Small writes go first by design, and eight disks' take 4.5 MB/s of the link. 32 disks share the 5 MB/s that large writes get, and at 155 kB/s, 32 MiB take 215 s.
 
-That flood also ends in an error, as it did before. Every request is answered, but a disk with 32 MiB of writes in flight needed 271 s at its share of the link, and the benchmark waits only 180 s before it fails a disk over.
+One attempt failed. A disk whose oldest large write had waited for a minute got four reserves of drafts, out of one more window for its shard. That worked in the simulator, and changed nothing on real processes:
+a front end gives the host only 4 MiB of a disk's large writes at a time, so the host never sees the wait. A cure needs the front end to tell the host how long its queue has waited, or a pace for small writes.
+`still_open_a_deep_queue_of_writes…` in `lab/sim/tests/known_issues.rs` shows the wait.
+
+## Attack
+
+In the simulator, a holder first answered so slowly that the limits stretched. It was then destroyed, paused, cut off in either direction, or its flash hung. A guest's read had its data from the other holder
+within 2 s each time (`a_holder_that_was_slow…`), since a peer that is found to be down ends all calls to it, and every holder of a disk that is served here is pinged. By reading, seals, the handover and
+the steps of a shutdown keep their fixed limits. A holder that answers pings, and whose drive takes many seconds over one sector, does teach its callers to wait that long. That was not run.

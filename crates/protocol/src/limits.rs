@@ -113,7 +113,7 @@ pub const SHARD_STAGING_WINDOW_BYTES: u64 = STAGING_WINDOW_BYTES;
 pub const STAGING_RESERVE_BYTES: u64 = MAX_DRAFT_SECTORS * SECTOR_BYTES;
 /// A mirror keeps at most this much of one disk's drafts.
 pub const MAX_DRAFT_BYTES_KEPT: u64 = 4 << 20;
-/// An owner sends a draft's records whole if they are numbered later than this.
+/// An owner sends a draft's records whole if they are numbered this long after it was confirmed.
 pub const DRAFT_TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// A mirror drops a draft that has not been numbered after this long.
 pub const DRAFT_KEPT_FOR: Duration = Duration::from_secs(2);

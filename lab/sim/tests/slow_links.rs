@@ -1,8 +1,12 @@
 //! A link that is too slow for the usual time limits still carries what is wanted, and little else.
 
+use std::cell::Cell;
+use std::io::Write;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_protocol::GuestId;
 use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, Verdict, World, ms, secs};
 
 const MIB: u64 = (1 << 20) / SECTOR_BYTES;
@@ -113,5 +117,91 @@ fn cold_reads_do_not_take_the_queue_of_a_flooded_link_for_one_at_the_array() -> 
     // One at a time, their 128 slices take over 4 s.
     world.run_for(secs(2))?;
     assert!(reads.iter().all(|read| world.answer(*read).is_some_and(|(it, _)| it.is_ok())));
+    Ok(())
+}
+
+/// 40 disks write 4 MiB each, all at once. Returns how many drafts and whole records were sent.
+fn sent_in_a_flood(hosts: u16, write_sectors: u64) -> Verdict<[u64; 2]> {
+    let mut world = World::new(layout(hosts, 40, 5_000_000), 1);
+    let (sent, mut writes) = (Rc::new([0, 0].map(Cell::new)), Vec::new());
+    let counted = sent.clone();
+    world.tamper_with_messages(move |message| {
+        let mut start = [0; 16];
+        let _ = write!(&mut start[..], "{message:?}");
+        for (count, name) in counted.iter().zip(["Message(Stage ", "Message(Append "]) {
+            count.update(|count| count + u64::from(start.starts_with(name.as_bytes())));
+        }
+        message
+    });
+    (1..=40).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
+    world.run_for(secs(1))?;
+    for disk in 1..=40 {
+        let guest = world.connect(OWNER, DiskId(disk)).expect("the disk is attached");
+        let starts = (0..4 * MIB).step_by(write_sectors as usize);
+        writes.extend(starts.map(|at| world.ask(guest, Ask::Write(at..at + write_sectors))));
+    }
+    time_to_answer(&mut world, &writes)?;
+    Ok(sent.each_ref().map(Cell::get))
+}
+
+fn time_to_answer(world: &mut World, writes: &[GuestId]) -> Verdict<Duration> {
+    let start = world.now();
+    while !writes.iter().all(|write| world.answer(*write).is_some_and(|(it, _)| it.is_ok())) {
+        assert!(world.now() - start < secs(600));
+        world.run_for(secs(1))?;
+    }
+    Ok(world.now() - start)
+}
+
+#[test]
+fn drafts_that_queue_for_over_a_second_are_still_used() -> Verdict {
+    // They are 1,280 drafts or 5,120 records.
+    let [drafts, records] = sent_in_a_flood(2, MIB)?;
+    assert!(drafts > 1000 && records < 500, "{drafts}, {records}");
+    Ok(())
+}
+
+#[test]
+fn disks_do_not_keep_changing_mirrors_when_it_is_their_own_link_that_is_slow() -> Verdict {
+    // They are 10,240 records. With a change of mirror every 1.6 s, 15,000 were sent.
+    let [_, records] = sent_in_a_flood(4, 32)?;
+    assert!(records < 13_000, "{records}");
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_was_slow_and_then_fails_holds_up_a_read_no_longer_than_any_other() -> Verdict {
+    let (disk, heir) = (DiskId(1), Node(3));
+    let faults: [fn(Node) -> Fault; 5] = [
+        Fault::Destroyed,
+        Fault::Paused,
+        Fault::FlashHangs,
+        |holder| Fault::Cut(holder, Node(3)),
+        |holder| Fault::Cut(Node(3), holder),
+    ];
+    for fault in faults.map(|fault| fault(MIRROR)) {
+        let mut layout = layout(4, 1, 1 << 30);
+        layout.disks[0].spec.copies = 3;
+        let mut world = World::new(layout, 1);
+        world.inject(Fault::Down(heir));
+        world.run_for(secs(1))?;
+        world.attach(OWNER, disk)?;
+        (0..4).try_for_each(|at| world.write(OWNER, disk, at * MIB..(at + 1) * MIB))?;
+        world.lift(Fault::Down(heir));
+        world.run_for(secs(5))?;
+        world.speeds_mut().link_bytes_per_second = 100_000;
+        world.speeds_mut().array_ops_per_second = 8;
+        world.inject(Fault::Destroyed(OWNER));
+        world.attach(heir, disk)?;
+        let guest = world.connect(heir, disk).expect("the disk is attached");
+        let slow = world.ask(guest, Ask::Read(2 * MIB..3 * MIB));
+        assert!(time_to_answer(&mut world, &[slow])? > secs(5));
+
+        world.speeds_mut().link_bytes_per_second = 1 << 30;
+        world.inject(fault);
+        let read = world.ask(guest, Ask::Read(4 * MIB - 8..4 * MIB));
+        let took = time_to_answer(&mut world, &[read])?;
+        assert!(took <= secs(2), "{fault:?}: {took:?}");
+    }
     Ok(())
 }

@@ -82,7 +82,10 @@ impl SendWindow {
 
     /// How long something may just be waiting behind the rest that the shard has sent.
     pub fn queueing_time(&self) -> Duration {
-        (self.shared().delay.get() * 2).min(self.time_for_all(MOST_NANOSECONDS_PER_BYTE))
+        // A link that drafts have flooded also loses records' packets, however short their own queue.
+        let drafts = self.shard.unanswered[Traffic::Drafts as usize].delay.get();
+        let flood = if drafts >= LONGEST_QUEUE { drafts } else { Duration::ZERO };
+        (self.shared().delay.get().max(flood) * 2).min(self.time_for_all(MOST_NANOSECONDS_PER_BYTE))
     }
 
     /// How long a record waits, at the least, before it is sent again.
@@ -119,6 +122,18 @@ mod tests {
         assert!(window.has_room(SEND_RESERVE_BYTES - 1) && !window.has_room(SEND_RESERVE_BYTES));
         (0..25).for_each(|_| window.answered_after(Duration::from_micros(100)));
         assert!(window.has_room(SEND_RESERVE_BYTES));
+    }
+
+    #[test]
+    fn a_record_is_not_late_while_drafts_show_that_the_link_is_flooded() {
+        let shard = Rc::new(Shard::only());
+        let [records, mut drafts] =
+            [Traffic::Records, Traffic::Drafts].map(|it| SendWindow::new(shard.clone(), it));
+        drafts.set(4 << 20);
+        drafts.answered_after(LONGEST_QUEUE / 2);
+        assert_eq!(records.queueing_time(), Duration::ZERO);
+        drafts.answered_after(Duration::from_millis(400));
+        assert_eq!(records.queueing_time(), Duration::from_millis(800));
     }
 
     #[test]

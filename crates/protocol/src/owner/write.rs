@@ -111,7 +111,7 @@ impl Drop for WritePath<'_> {
     fn drop(&mut self) {
         let bytes = self.state.commits.uncommitted_bytes();
         self.state.send_window.set(bytes);
-        let bytes = self.state.staging.unconfirmed_bytes();
+        let bytes = self.state.staging.unconfirmed_bytes(self.state.replicas.active());
         self.state.draft_window.set(bytes);
     }
 }
@@ -418,17 +418,22 @@ impl WritePath<'_> {
         }
         let window_bytes = self.staging_window_bytes();
         let WriteState { admission, staging, replicas, draft_window, .. } = &mut *self.state;
-        while staging.bytes() < window_bytes
-            && draft_window.has_room(staging.unconfirmed_bytes())
-            && let Some((write, draft)) = admission.next_draft()
-        {
-            staging.push(write, draft, replicas.mirrors_needed(self.node), self.node.now());
-        }
-        for staged in staging.sendable() {
-            for (host, _) in replicas.recipients(&mut staged.sent) {
-                let (asked, draft) = (self.owner.asking(), staged.draft.clone());
-                self.node.send(host, Lane::Bulk, Body::Stage { asked, id: staged.id, draft });
+        let (active, now) = (replicas.active(), self.node.now());
+        loop {
+            for (host, member) in replicas.recipients(&mut MemberSet::default()) {
+                while draft_window.has_room(staging.unconfirmed_bytes(member))
+                    && let Some((id, draft)) = staging.send_next(member, now)
+                {
+                    let asked = self.owner.asking();
+                    self.node.send(host, Lane::Bulk, Body::Stage { asked, id, draft });
+                }
             }
+            let has_room = staging.bytes(active) < window_bytes
+                && draft_window.has_room(staging.unconfirmed_bytes(active));
+            let Some((write, draft)) = has_room.then(|| admission.next_draft()).flatten() else {
+                return;
+            };
+            staging.push(write, draft, replicas.mirrors_needed(self.node), now);
         }
     }
 
@@ -576,10 +581,19 @@ impl WritePath<'_> {
     }
 
     pub fn rotate_mirrors(&mut self) {
-        let (committed, bytes) =
-            (self.state.commits.committed(), self.node.tuning.get().rotate_bytes);
-        if self.state.replicas.rotate(self.node, committed, bytes, &mut self.node.rng.borrow_mut())
-        {
+        let WriteState { commits, replicas, staging, .. } = &mut *self.state;
+        let flooding_bytes = match self.node.shard.is_link_flooded() {
+            true => commits.uncommitted_bytes() + staging.bytes(replicas.active()),
+            false => 0,
+        };
+        let (bytes, rng) = (self.node.tuning.get().rotate_bytes, &self.node.rng);
+        if replicas.rotate(
+            self.node,
+            commits.committed(),
+            bytes,
+            flooding_bytes,
+            &mut rng.borrow_mut(),
+        ) {
             self.send_pending();
         }
     }

@@ -19,6 +19,9 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 const VERY_LATE: Duration = Duration::from_millis(100);
 /// A standby takes over from an active member that is this much fuller, in thousandths.
 const IMBALANCE: u16 = 40;
+/// On a flooded link, a disk commits this many times what an exchange of mirrors would send again,
+/// before it makes another.
+const COMMITTED_PER_RESENT: u64 = 32;
 /// How long before a disk that is being slowed looks for room at the same standby again.
 const SEEK_AGAIN: Duration = Duration::from_secs(5);
 
@@ -74,6 +77,7 @@ pub struct ReplicaSet {
     /// The smoothed time that an acknowledgement takes.
     round_trip: Duration,
     rotated_at: Option<Seq>,
+    exchanged_at: Option<Seq>,
 }
 
 struct Member {
@@ -106,6 +110,7 @@ impl ReplicaSet {
             own_flash_listed: false,
             round_trip: Duration::ZERO,
             rotated_at: None,
+            exchanged_at: None,
         }
     }
 
@@ -199,6 +204,11 @@ impl ReplicaSet {
     /// Whether enough active members are in a set for a record to commit with those alone.
     pub fn is_enough(&self, hosts: &impl Hosts, members: MemberSet) -> bool {
         MemberSet(self.active.0 & members.0).len() >= self.mirrors_needed(hosts)
+    }
+
+    /// The members that new records go to.
+    pub fn active(&self) -> MemberSet {
+        self.active
     }
 
     /// Whether new records go to this member.
@@ -314,12 +324,14 @@ impl ReplicaSet {
 
     /// Now and then exchanges the fullest active member for a standby, and returns whether it did.
     /// That evens out the use of flash, gets away from a member that has grown slow, and spreads
-    /// the disk's log over many hosts, which can all help to repair it.
+    /// the disk's log over many hosts, which can all help to repair it. It would add
+    /// `flooding_bytes` to a link that is flooded already, where every member seems slow.
     pub fn rotate(
         &mut self,
         hosts: &impl Hosts,
         committed: Seq,
         rotate_bytes: u64,
+        flooding_bytes: u64,
         rng: &mut fastrand::Rng,
     ) -> bool {
         let written_bytes = (*self.rotated_at.get_or_insert(committed)..committed).bytes();
@@ -330,12 +342,16 @@ impl ReplicaSet {
         let worth_a_try = fullest.0 > emptiest.0 + IMBALANCE || self.round_trip > SLOW_ROUND_TRIP;
         // The exchange is made at random, or every disk would rush to the same host.
         let one_in = if fullest >= Fullness::SHORT && emptiest < fullest { 2 } else { 8 };
-        let uneven = worth_a_try && rng.u8(..one_in) == 0;
+        let is_paid_for =
+            |at: Seq| (at..committed).bytes() >= flooding_bytes * COMMITTED_PER_RESENT;
+        let uneven =
+            worth_a_try && rng.u8(..one_in) == 0 && self.exchanged_at.is_none_or(is_paid_for);
         if spent {
             self.rotated_at = Some(committed);
             self.members.iter_mut().for_each(|member| member.spent = member.bit == out);
         }
         if spent || uneven {
+            self.exchanged_at = Some(committed);
             self.active = self.active.without(out).with(into);
         }
         spent || uneven
