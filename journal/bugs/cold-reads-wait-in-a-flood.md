@@ -32,3 +32,10 @@ A shard whose link is flooded may keep four reads at a congested array, and not 
 ## Attack
 
 Busy cores were [shown to close the window too](busy-host-closes-its-miss-window.md), and now do so only if they delay every read. The flood has not been run again with that change.
+
+Before that change, two more floods at 1 Gbit/s, of four and five minutes, had longest cold reads of 17 and 16 s. In the second, the host as a whole read at least 44 MB/s in every 10 s, and mostly all that its link carries.
+So the wait is not one of the whole host. In a third, each shard's figures were logged. The shards had learned different baselines, such as 9.8 and 12.2 ms, and saw much the same latency, since they share the link.
+The shard with the lowest baseline took the others' reads for a queue and gave way, and made a third or a half as many reads as another.
+
+This is not fixed. One baseline for the host would close every shard's window on the same noise, so a cure probably needs one window for the host.
+`still_open_cold_reads…` in `lab/sim/tests/known_issues.rs` shows a window that closes on a delay which its own reads do not cause.
