@@ -17,7 +17,15 @@ last four, and a recovery empties it.
 
 **The second history itself is not prevented.** The old mirror and the volume see exactly what they would if the owner had died while etcd was restarted, and a takeover must go on in that case. Only the owner could
 make the two differ, by acknowledging nothing with new members until the superblock has them. Then a mirror that fails while the array is away would stop its guests, against another promise. With a standby, the
-owner must have lost both members. One more thing could narrow it, and was not tried: a takeover could wait if, beside the owner, one of its partners fell silent while the members were without etcd.
+owner must have lost both members.
+
+**That was built, and undone.** An owner that kept none of its members counted the new ones only once the superblock had them. The script's owner then never took up its new mirror, as intended. But five stories failed, and in
+three of them a guest's write got no answer while the array stalled, although a healthy mirror was listed. In a cluster of two racks no disk has a standby, so that is every disk whose mirror dies in an outage of the array. A
+leaving member that still answers could stand in for the superblock, but a dead one cannot. So the fix breaks "running disks write until flash is full" after two faults, to close a case that takes four, and a restore that the runbook
+advises against.
+
+A takeover could instead wait if, beside the owner, some other host fell silent while the members were without etcd. That was not built, because it cannot be complete: the owner may recruit a host that came up after its members were cut off.
+Waiting for every silent host would be, and would let any second dead host of the fleet keep a disk closed.
 
 ## Test
 

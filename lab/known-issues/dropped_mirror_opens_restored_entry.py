@@ -4,7 +4,7 @@ the change. The old mirror has kept running. It takes the disk over without that
 Cause: Write-back does not wait for the superblock when the write set changes (crates/protocol/src/owner/superblock.rs), so only etcd and the two hosts that are down knew of the change. To
 the old mirror, all is as if its owner had died while etcd was restarted.
 
-Remedy: None is known that keeps the other promises. If the owner waited for the superblock, its guest would stop when a mirror fails while the array is away. If a takeover believed no member
+Remedy: None is known that keeps the other promises. With an owner that waited for the superblock, a guest stopped when a mirror fails while the array is away. If a takeover believed no member
 that has connected to etcd anew since it last heard the owner, a disk would wait for good for an owner that died together with a member of etcd. journal/bugs/second-history-goes-unreported.md has more."""
 from etcd_tools import *
 
