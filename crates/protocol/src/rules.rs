@@ -150,6 +150,9 @@ pub enum Rule {
     /// A later version of an epoch that was closed without its owner is another history, even after
     /// further epochs.
     RememberUnheardOwners,
+    /// After a recovery has given up one of two histories, its records count for nothing, and the log is
+    /// destaged before an epoch opens.
+    IgnoreOtherHistory,
     /// On a new connection to the registry, an owner changes its write set only once the present
     /// members or the array have given it a lease.
     LeaseBeforeListing,

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
+use tandem_log::index::Index;
 use tandem_log::record::{Record, RecordMeta};
 use tandem_log::{HostId, Seq};
 
@@ -30,7 +31,7 @@ pub use self::verdict::BlockedReason;
 use self::verdict::{Adoption, Evidence};
 use crate::disk::Disk;
 use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHUNK_SECTORS};
-use crate::owner::{JournalDamage, Owner};
+use crate::owner::{JournalDamage, Owner, discard_index};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless};
 use crate::{Breakage, Identity, Refusal, SavedCache, Urgency};
@@ -154,8 +155,10 @@ async fn attempt(
     // Step 5. The tail may never have been acknowledged, and so may have only one copy. Guests can
     // read it from now on, so it must have all its copies first.
     let write_set = recruit(owner).await;
-    let protected = protect_tail(owner, &adoption, &write_set).await?;
-    if !protected && !std::mem::replace(no_space, true) {
+    // Only the watermark can take another history's records from their holders.
+    let has_strays = owner.entry().strays.is_some();
+    let protected = !has_strays && protect_tail(owner, &adoption, &write_set).await?;
+    if !protected && !has_strays && !std::mem::replace(no_space, true) {
         return Err(BlockedReason::no_room_for_tail(node).into());
     }
     // A holder may find damage only when it reads a summary, and the operator's acceptance of a loss
@@ -168,10 +171,17 @@ async fn attempt(
         owner.load_index(&adoption.log, journaled).await.map_err(unreadable)?;
     }
     node.clock.sleep_until(leases_end).await;
-    if !protected && !destage_instead(owner, adoption.end).await {
+    if has_strays {
+        report(owner, BlockedReason::strays(node));
+        if !owner.destage_adopted(adoption.end, || false).await {
+            return Err(BlockedReason::strays(node).into());
+        }
+        // Holders keep destaged records as a cache, and the index must not lead a read to a stray one.
+        discard_index(node, owner.index.replace(Index::default().into()));
+    } else if !protected && !destage_instead(owner, adoption.end).await {
         return Err(BlockedReason::no_room_for_tail(node).into());
     }
-    if *no_space {
+    if *no_space || has_strays {
         // An earlier attempt may have destaged records that this one leaves out. Guests will read
         // whatever of them reached the volume, so a power loss must not take that back.
         owner.flush_all_that_landed().await;

@@ -57,6 +57,11 @@ impl BlockedReason {
         Self { what, waiting_for: if partners.is_empty() { vec![node.me.host] } else { partners } }
     }
 
+    pub fn strays(node: &Node) -> Self {
+        let what = "some hosts have records of a history that was given up, so the log goes to the array before the disk opens";
+        Self { what: what.into(), waiting_for: vec![node.me.host] }
+    }
+
     /// A holder said that it has the records from `seq` on, and then did not produce them.
     pub fn unreadable(owner: &Owner, what: &str, seq: Seq) -> Self {
         let mut waiting_for = owner.holders_of(seq);

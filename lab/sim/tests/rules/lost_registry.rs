@@ -398,3 +398,42 @@ pub fn a_dropped_mirror_takes_a_restored_entry(seed: u64) -> Verdict {
     world.attach(mirror, DISK)?;
     world.read_back(mirror, DISK)
 }
+
+/// The history that is given up has written past the void with which the other began. `seed` chooses
+/// who takes the disk afterwards.
+pub fn one_of_two_histories_is_given_up(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.size_bytes = 16 << 20;
+    layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
+    let (mut world, mirror) = scene_in(layout, seed)?;
+    let third = Node(3 - mirror.0);
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+    apart.into_iter().chain([Fault::ArrayCut(OWNER)]).for_each(|fault| world.inject(fault));
+    // With their headers, these leave the log at the position where that void ends.
+    let filler = (0..128).map(|it| 1024 + it * 64).map(|at| at..at + 63);
+    filler.chain([16..24, 24..32]).try_for_each(|sectors| world.write(OWNER, DISK, sectors))?;
+    for fault in [Fault::Down(OWNER), Fault::Down(third), Fault::RegistryRestored] {
+        world.inject(fault);
+    }
+    apart[1..].iter().for_each(|fault| world.lift(*fault));
+    world.attach(mirror, DISK)?;
+    world.write(mirror, DISK, 16..32)?;
+    world.write(mirror, DISK, 1024..1024 + 8192)?;
+    world.heal();
+    world.run_for(secs(5))?;
+    assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
+
+    let heir = [mirror, OWNER, third][seed as usize % 3];
+    for _ in 0..2 {
+        world.attach(heir, DISK)?;
+        world.read_back(heir, DISK)?;
+        world.inject_for(Fault::Down(heir), ms(1));
+        world.run_for(secs(5))?;
+    }
+    world.require(heir, Command::Drain(DISK))
+}
+
+#[test]
+fn whoever_takes_the_disk_after_that_serves_only_the_history_that_was_kept() -> Verdict {
+    (0..6).try_for_each(one_of_two_histories_is_given_up)
+}

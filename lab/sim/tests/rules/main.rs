@@ -147,6 +147,8 @@ needed! {
         CheckBeforeClosing, a_second_opening_is_shut_down_before_it_reaches_the_array => LatestRead;
     a_second_history_hides_behind_its_later_epochs:
         RememberUnheardOwners, a_dropped_mirror_takes_a_restored_entry => LatestRead;
+    the_records_of_two_histories_mix:
+        IgnoreOtherHistory, one_of_two_histories_is_given_up => LatestRead;
     a_replaced_owner_serves_with_a_new_mirror:
         LeaseBeforeListing, a_replaced_owner_meets_a_restored_registry => OneOwner;
     a_takeover_overwrites_a_version_that_it_has_not_seen:
