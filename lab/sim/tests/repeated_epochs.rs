@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tandem_log::{DiskId, Epoch};
-use tandem_protocol::Command;
+use tandem_protocol::{Command, DiskState};
 use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -53,8 +53,8 @@ fn repeat_recovery(seed: u64) -> Verdict<Option<(World, Epoch)>> {
 }
 
 /// The first claimant reaches the array `first` after it wakes, and the second claimant `second` after its
-/// claim. Whichever has had more logins fail has the higher token.
-fn race(seed: u64, [first, second]: [Duration; 2], hears_registry: bool) -> Verdict {
+/// claim. Whichever has had more logins fail has the higher token. Returns whether the disk stopped.
+fn race(seed: u64, [first, second]: [Duration; 2], hears_registry: bool) -> Verdict<bool> {
     let (mut world, epoch) = repeat_recovery(seed)?.expect("a seed always plays alike");
     let stale = world.connect(FIRST, DISK).expect("it offers the disk");
     let asked = [Ask::Read(0..8), Ask::Write(8..16)].map(|ask| world.ask(stale, ask));
@@ -71,6 +71,7 @@ fn race(seed: u64, [first, second]: [Duration; 2], hears_registry: bool) -> Verd
     }
     world.run_for(secs(20))?;
     assert!(asked.iter().all(|id| world.answer(*id).is_none_or(|(result, _)| result.is_err())));
+    let has_stopped = world.state(DISK)? == Some(DiskState::Stopped);
 
     // Its fence may have stopped the disk, and either claimant may have halted the registry.
     world.inject(Fault::Destroyed(FIRST));
@@ -78,16 +79,28 @@ fn race(seed: u64, [first, second]: [Duration; 2], hears_registry: bool) -> Verd
     world.inject(Fault::RegistryEmptied);
     assert_eq!(world.recover(false)?, []);
     world.attach(SECOND, DISK)?;
-    world.read_back(SECOND, DISK)
+    world.read_back(SECOND, DISK).map(|()| has_stopped)
 }
 
-#[test]
-fn the_first_claimant_serves_nobody_and_costs_no_write_whenever_it_reaches_the_array() -> Verdict {
+fn seed_that_repeats() -> Verdict<u64> {
     let mut seed = 0;
     while repeat_recovery(seed)?.is_none() {
         seed += 1;
         assert!(seed < 4000, "no recovery was repeated");
     }
+    Ok(seed)
+}
+
+/// A bug that the README lists. This fails once it is fixed.
+#[test]
+fn still_open_a_host_that_was_named_as_gone_can_fence_the_rightful_owner() -> Verdict {
+    assert!(race(seed_that_repeats()?, [ms(500), ms(0)], false)?, "the bug is fixed");
+    Ok(())
+}
+
+#[test]
+fn the_first_claimant_serves_nobody_and_costs_no_write_whenever_it_reaches_the_array() -> Verdict {
+    let seed = seed_that_repeats()?;
     for first in [0, 400, 500, 505, 510, 520, 600, 5000].map(ms) {
         for second in [0, 100, 3000].map(ms) {
             race(seed, [first, second], false)?;

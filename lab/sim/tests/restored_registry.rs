@@ -200,3 +200,22 @@ fn a_disk_that_has_never_grown_is_not_stopped_as_resized() -> Verdict {
     world.write(OWNER, DISK, 0..8)?;
     world.read_back(OWNER, DISK)
 }
+
+/// The restored entry names a dirty log on flash that has been replaced since, and no ledger knows better.
+#[test]
+fn a_restored_entry_of_replaced_flash_does_not_make_a_drained_disk_say_lost() -> Verdict {
+    let mut world = World::new(Layout::plain(2), 1);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.snapshot_registry();
+    world.require(OWNER, Command::Drain(DISK))?;
+    [OWNER, HEIR].into_iter().for_each(|node| world.inject(Fault::Wiped(node)));
+    world.inject(Fault::RegistryRestored);
+    world.allow_loss();
+    world.heal();
+    for _ in 0..20 {
+        world.run_for(secs(1))?;
+        assert_ne!(world.state(DISK)?, Some(tandem_protocol::DiskState::Lost));
+    }
+    Ok(())
+}
