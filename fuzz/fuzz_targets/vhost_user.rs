@@ -76,6 +76,17 @@ enum Step {
         logging: bool,
     },
     Stop,
+    /// A region comes or goes, in a message of the right shape.
+    Region {
+        is_added: bool,
+        guest_address: Word,
+        len: Word,
+        vmm_address: Word,
+        offset: Word,
+    },
+    /// The first region is removed, or is added again at any guest address.
+    Replug(Option<Word>),
+    RingAddresses([Word; 4]),
     Poke {
         file: Shared,
         address: u16,
@@ -275,10 +286,24 @@ impl Vmm<'_> {
         self.tell(SET_VRING_ENABLE, &[1 << 32], &[]);
     }
 
+    fn plug(&self, is_added: bool, region: [u64; 4]) {
+        let body = [&[0][..], &region].concat();
+        match is_added {
+            true => self.tell(ADD_MEM_REG, &body, &[Shared::Memory]),
+            false => self.tell(REM_MEM_REG, &body, &[]),
+        }
+    }
+
     fn take(&mut self, step: Step) {
         let is_for_the_socket = matches!(
             step,
-            Step::Message { .. } | Step::Negotiate | Step::Start { .. } | Step::Stop
+            Step::Message { .. }
+                | Step::Negotiate
+                | Step::Start { .. }
+                | Step::Stop
+                | Step::Region { .. }
+                | Step::Replug(_)
+                | Step::RingAddresses(_)
         );
         match step {
             Step::Message { code, needs_reply, body, files } => {
@@ -292,6 +317,15 @@ impl Vmm<'_> {
             }
             Step::Start { event_index, logging } => self.start(event_index, logging),
             Step::Stop => self.tell(GET_VRING_BASE, &[0], &[]),
+            Step::Region { is_added, guest_address, len, vmm_address, offset } => {
+                self.plug(is_added, [guest_address, len, vmm_address, offset].map(Word::get));
+            }
+            Step::Replug(to) => {
+                self.plug(to.is_some(), [to.map_or(0, Word::get), FILE_BYTES, 0, 0])
+            }
+            Step::RingAddresses(addresses) => {
+                self.tell(SET_VRING_ADDR, &[&[0][..], &addresses.map(Word::get)].concat(), &[]);
+            }
             Step::Poke { file, address, value } => {
                 self.file(file).write_all_at(&value.get().to_le_bytes(), address.into()).unwrap();
             }
