@@ -26,3 +26,8 @@ So a drain still needs several passes there. Repeating a write within its pass a
 ## Cost
 
 Up to 1,024 ranges are kept for a disk whose drain has met failures. A drain that is asked for meanwhile starts its count when the earlier one has ended.
+
+## Attack
+
+Every way out of a pass was read for dirty data that is neither settled nor counted as missed, also across a pause and a checkpoint. None was found. The skip of a write-through that keeps failing had no test:
+without its count, a drain ends while that write is only in the log. `a_drain_waits_for_a_write_that_waits_for_a_bad_sector` now shows that.

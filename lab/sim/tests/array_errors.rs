@@ -211,6 +211,20 @@ fn a_write_that_waits_for_a_bad_sector_stops_no_write_beside_it() -> Verdict {
     world.check_drain()
 }
 
+/// Destage passes that write by. The volume's sector is in doubt, and only the log has what belongs there.
+#[test]
+fn a_drain_waits_for_a_write_that_waits_for_a_bad_sector() -> Verdict {
+    let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
+    world.spoil_sector(DISK, 0, UNWRITABLE);
+    world.ask(world.connect(OWNER, DISK).expect("it is attached"), Ask::Write(0..8));
+    world.run_for(secs(5))?;
+    let drain = world.command(OWNER, Command::Drain(DISK)).expect("it runs");
+    world.run_for(secs(60))?;
+    assert!(world.result(drain).is_none());
+    world.heal();
+    world.check_drain()
+}
+
 #[test]
 fn bad_sectors_starve_no_frame_of_the_journal() -> Verdict {
     let mut world = attached(|layout| layout.speeds.array = ms(100))?;
