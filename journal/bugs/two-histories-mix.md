@@ -10,8 +10,9 @@ Both histories number their records from the same point, and a takeover skips on
 
 ## Fix
 
-`Rule::IgnoreOtherHistory`. The recovery notes in the entry which hosts followed the other history, and a position before which the two agree. That is where their voids first differ, or the start of the log if a watermark may have
-passed that void. The next takeover believes nothing that those hosts have from there on, its own flash included. It destages the whole log before it opens, and starts with an empty index. The epoch's watermark is then past the large skip that
+`Rule::IgnoreOtherHistory`. The recovery notes in the entry which hosts followed the other history. The next takeover believes nothing that those hosts have, its own flash included, and
+counts such a member of the write set as one that has lost its flash. A member whose ledger never reached the open epoch has acknowledged nothing in it, so the recovery takes it off the list.
+It destages the whole log before it opens, and starts with an empty index. The epoch's watermark is then past the large skip that
 follows every recovery, so each holder frees the stray records by itself.
 
 Keeping those hosts out of use while the disk served would have needed a check in repair, in migration and in every read. Giving each run of records an epoch would have changed the format of flash.
@@ -22,4 +23,17 @@ Keeping those hosts out of use while the disk served would have needed a check i
 
 ## Cost
 
-A new optional field in the entry. After that one kind of recovery a disk opens only once it has drained, which can take hours, and not while a dirty block's sector is unwritable. If the point of the fork is unknown, a record from before it that only a stray host has counts as lost.
+A new optional field in the entry. After that one kind of recovery a disk opens only once it has drained, which can take hours, and not while a dirty block's sector is unwritable. A record from before the histories parted that only a stray host has counts as lost.
+
+## Attack
+
+The fix first believed a stray host up to the position where the two entries' voids first differed. That position can be too late. A stray owner that had shut down cleanly has a void at the end of its own records, and
+that was taken for the fork in two cases: when the kept history's watermark had passed its own void, and when both histories had begun with the same void. Stray records were then destaged over acknowledged writes of the kept history.
+
+Voids cannot show the fork in general, since two epochs that open from a closed entry leave none. So the position is gone, and `strays` is only a list of hosts. The kept history read its log from hosts that followed it, so that
+costs a record only if their flash is lost too. Tests: the two `two_histories_do_not_mix_` stories.
+
+A stray host that took the disk could also wait for ever. If its own flash had a stray record for the same position and sectors, it refused that record and then asked no other holder.
+
+Also tried in the simulator, with each host as the next owner: a first recovery that accepts no loss, followed by a restart of every host; an emptied registry and a second recovery before the disk had opened; and a
+crash of the kept history's owner just after the recovery. Those found nothing. Not tried: a stray member that had acknowledged writes in the kept history's last epoch, and real processes.

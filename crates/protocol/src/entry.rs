@@ -223,16 +223,6 @@ pub struct SavedCache {
     pub pages: Range<Seq>,
 }
 
-/// Two histories of a disk use the same positions in the log, and a holder cannot tell them apart.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Strays {
-    /// The hosts that followed the history which was given up.
-    pub hosts: Vec<HostId>,
-    /// The two histories agree before this position.
-    pub from: Seq,
-}
-
 /// All that the registry knows of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -302,9 +292,10 @@ pub struct Entry {
     /// That owner has a later version of its epoch only if the registry had gone back in time.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub closed_unheard: Vec<LogVersion>,
-    /// Who has records of a history that a recovery has given up, until the next epoch opens.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub strays: Option<Strays>,
+    /// Who has records of a history that a recovery has given up, until the next epoch opens. Both histories
+    /// use the same positions, and their entries do not show where they parted, so none of those records count.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub strays: Vec<HostId>,
     /// The last checkpoint that was made.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<Checkpoint>,
@@ -368,7 +359,7 @@ impl Entry {
             old_journal: None,
             journal_has_moved: false,
             closed_unheard: Vec::new(),
-            strays: None,
+            strays: Vec::new(),
             checkpoint: None,
             log: LogVersion::default(),
             era: Era::default(),
@@ -388,12 +379,6 @@ impl Entry {
                 || self.held_checkpoint().is_some_and(|it| it.host == host)
                 || self.holders.iter().any(|holder| holder.host == host);
         has_role && !self.removed
-    }
-
-    /// The position from which a host's records may be another history's.
-    pub(crate) fn believes_until(&self, host: HostId) -> Seq {
-        let strays = self.strays.as_ref().filter(|it| it.hosts.contains(&host));
-        strays.map_or(Seq::LIMIT, |it| it.from)
     }
 
     /// The members of the write set that may have counted towards a commit since it was listed.
@@ -624,7 +609,7 @@ impl Entry {
             self.skip(SKIP_AFTER_LOSS_SECTORS);
         }
         self.saved_cache = None;
-        self.strays = None;
+        self.strays.clear();
         self.old_journal = None;
         self.owes_stamp = false;
         self.pass_on_checkpoint();

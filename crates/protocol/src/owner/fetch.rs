@@ -131,11 +131,8 @@ impl Owner {
     pub(super) async fn gather(&self, parts: &mut [Part], urgency: Urgency) {
         let lacking = parts.iter().filter(|part| part.data.is_none());
         let pieces: Vec<_> = lacking.filter_map(Part::piece).collect();
-        let limit = self.entry.borrow().believes_until(self.node.me.host);
-        let keep = |excerpt: Excerpt| {
-            let is_own_history = limit == Seq::LIMIT || excerpt.header().meta.seqs.end <= limit;
-            self.trusted_data(is_own_history.then_some(excerpt)?).map(unpinned)
-        };
+        let is_stray = self.entry.borrow().strays.contains(&self.node.me.host);
+        let keep = |excerpt| self.trusted_data(excerpt).map(unpinned);
         let mut here = self.disk.read_excerpts(&pieces, urgency, keep).await.into_iter();
         let mut elsewhere = Vec::new();
         for part in parts.iter_mut().filter(|part| part.data.is_none()) {
@@ -143,7 +140,7 @@ impl Owner {
                 part.data = part.version.map(|_| zeros(&part.range));
                 continue;
             };
-            match here.next().flatten() {
+            match here.next().flatten().filter(|_| !is_stray) {
                 Some(data) => part.data = data,
                 None => elsewhere.push((part, piece)),
             }

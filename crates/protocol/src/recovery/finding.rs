@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
+use tandem_log::{DiskId, Epoch, FlashId, HostId};
 
 use super::survey::Survey;
 use super::{JournalSuperblock, VolumeFacts};
@@ -10,7 +10,7 @@ use crate::limits::EPOCHS_SKIPPED_BY_GROWTH;
 use crate::rules::{Rule, holds};
 use crate::{
     Attachment, Breakage, DiskSpec, Doubt, Entry, Era, Floor, Generation, Holder, Identity,
-    LedgerRecord, Revision, Stamp, Strays, Token, Unproved,
+    LedgerRecord, Revision, Stamp, Token, Unproved,
 };
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
@@ -245,7 +245,15 @@ impl<'a> Survey<'a> {
         entry.log.opened_at = entry.log.changes;
         entry.closed_unheard.clear();
         if holds(Rule::IgnoreOtherHistory) {
-            entry.strays = self.strays(newest).or(entry.strays);
+            let records = self.records(entry.spec.id);
+            for (stray, record) in records.filter(|(_, it)| is_other_history(newest, &it.entry)) {
+                entry.strays.push(stray.host);
+                // A host acknowledges only in an epoch that its ledger has, so this one was listed in vain.
+                let is_owner = entry.owner.is_some_and(|it| it.host == stray.host);
+                if record.entry.log.opened < newest.log.opened && !is_owner {
+                    entry.write_set.retain(|it| (it.host, it.flash) != (stray.host, stray.flash));
+                }
+            }
         }
         (entry.taker, entry.rebuilt) = (None, true);
         // The change that ended it may be lost.
@@ -277,13 +285,6 @@ impl<'a> Survey<'a> {
             }
         }
         entry
-    }
-
-    fn strays(&self, kept: &Entry) -> Option<Strays> {
-        let records = self.records(kept.spec.id).map(|(it, record)| (it.host, &record.entry));
-        let others: Vec<_> = records.filter(|(_, it)| is_other_history(kept, it)).collect();
-        let from = others.iter().map(|(_, other)| fork(kept, other)).min()?;
-        Some(Strays { hosts: others.iter().map(|(host, _)| *host).collect(), from })
     }
 
     /// Acknowledged writes can be out of sight only if some host may have changed the log without
@@ -352,24 +353,4 @@ fn second_history(newest: &Entry, all: &[Entry]) -> Option<Unproved> {
 /// A history that an earlier recovery gave up is no news.
 fn is_other_history(newest: &Entry, entry: &Entry) -> bool {
     entry.era >= newest.era && !newest.rebuilt && !newest.has_history_of(entry)
-}
-
-/// A position before which two histories have the same records. They part where one closed an epoch
-/// and the other did not, which a void shows unless a watermark has passed it.
-fn fork(one: &Entry, other: &Entry) -> Seq {
-    let first_own_void = |entry: &Entry, rival: &Entry| {
-        let mut own = entry.voids.iter().filter(|it| it.end > rival.watermark);
-        own.find(|it| !rival.voids.contains(it)).map(|it| it.start)
-    };
-    let may_have_passed = |entry: &Entry, rival: &Entry| {
-        entry.log.opened >= rival.log.opened && entry.watermark > rival.committed
-    };
-    if may_have_passed(one, other) || may_have_passed(other, one) {
-        return Seq(0);
-    }
-    [first_own_void(one, other), first_own_void(other, one)]
-        .into_iter()
-        .flatten()
-        .min()
-        .unwrap_or(Seq(0))
 }

@@ -156,7 +156,7 @@ async fn attempt(
     // read it from now on, so it must have all its copies first.
     let write_set = recruit(owner).await;
     // Only the watermark can take another history's records from their holders.
-    let has_strays = owner.entry().strays.is_some();
+    let has_strays = !owner.entry().strays.is_empty();
     let protected = !has_strays && protect_tail(owner, &adoption, &write_set).await?;
     if !protected && !has_strays && !std::mem::replace(no_space, true) {
         return Err(BlockedReason::no_room_for_tail(node).into());

@@ -2,7 +2,7 @@
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Action, ArrayOp, Command, Unproved};
+use tandem_protocol::{Action, ArrayOp, Command, Tuning, Unproved};
 use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -436,4 +436,68 @@ pub fn one_of_two_histories_is_given_up(seed: u64) -> Verdict {
 #[test]
 fn whoever_takes_the_disk_after_that_serves_only_the_history_that_was_kept() -> Verdict {
     (0..6).try_for_each(one_of_two_histories_is_given_up)
+}
+
+/// The owner writes past the void that a takeover would leave, and closes its epoch. Then the mirror, which
+/// has heard nothing, takes the disk from the snapshot.
+fn two_histories(
+    seed: u64,
+    before: fn(&mut World) -> Verdict,
+    after: fn(&mut World, Node) -> Verdict,
+) -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.size_bytes = 16 << 20;
+    layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
+    let tuning = layout.hosts[0].tuning;
+    let (mut world, mirror) = scene_in(layout, seed)?;
+    let third = Node(3 - mirror.0);
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+    apart.into_iter().for_each(|fault| world.inject(fault));
+    before(&mut world)?;
+    (0..140).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
+    world.inject(Fault::ShutDown(OWNER));
+    assert!(world.run_until(TIMEOUT, |world| Ok(world.entry(DISK).owner.is_none()))?);
+    world.run_for(ms(100))?;
+    for fault in [Fault::Down(OWNER), Fault::Down(third), Fault::RegistryRestored] {
+        world.inject(fault);
+    }
+    apart[1..].iter().for_each(|fault| world.lift(*fault));
+    world.lift(Fault::UnwritableSectors(DISK));
+    world.retune(mirror, Tuning { hold: secs(3600), standbys: 1, ..tuning });
+    world.attach(mirror, DISK)?;
+    world.write(mirror, DISK, 1024..1087)?;
+    after(&mut world, mirror)?;
+    world.heal();
+    world.run_for(secs(5))?;
+    // It has often listed both strays by now, so no member is left that has run throughout.
+    world.inject_for(Fault::Down(mirror), ms(1));
+    world.run_for(secs(5))?;
+    assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
+    let heir = [mirror, OWNER, third][seed as usize % 3];
+    world.attach(heir, DISK)?;
+    world.read_back(heir, DISK)
+}
+
+#[test]
+fn two_histories_do_not_mix_once_a_watermark_has_passed_where_they_parted() -> Verdict {
+    (461000000..461000006).try_for_each(|seed| {
+        let cut = |world: &mut World| {
+            world.inject(Fault::ArrayCut(OWNER));
+            Ok(())
+        };
+        two_histories(seed, cut, |world, mirror| world.require(mirror, Command::Drain(DISK)))
+    })
+}
+
+#[test]
+fn two_histories_do_not_mix_if_both_began_with_the_same_void() -> Verdict {
+    (461000000..461000006).try_for_each(|seed| {
+        let restart = |world: &mut World| {
+            spoil_superblock(world, Fault::UnwritableSectors);
+            world.inject_for(Fault::ShutDown(OWNER), secs(3));
+            world.run_for(secs(5))?;
+            world.attach(OWNER, DISK)
+        };
+        two_histories(seed, restart, |_, _| Ok(()))
+    })
 }
