@@ -37,3 +37,5 @@ A host now also remembers the furthest revision at which it has found the member
 through it, or if etcd has climbed back to that revision before the host reaches it. The revision is kept only in memory. Test: `a_host_without_disks_halts_an_etcd_that_is_restored_under_it` in `lab/e2e/tests/recover.rs`.
 
 That has a cost. A restore that lost nothing but hosts' leases now needs `tandem recover` too. So does the real etcd, if a host that had started afresh has used a stray copy whose revision rose past it.
+
+It did not halt a healthy etcd 3.4 of three members, under three running hosts. Each member in turn was frozen, fell behind a compaction, and was then the only one awake. One was replaced, and all were killed together after a compaction and a defragmentation.
