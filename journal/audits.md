@@ -70,3 +70,39 @@ The runs at 5d42cd5f and b2df9d66 were of those ten only, on debug builds. While
 The first form of `slow-volume` only waited 90 s for the neighbour's drain, and passed at eb67427, where that took up to 77 s. It now allows ten times what the same drain took before, and 15 s.
 The first forms of `adopted-tail` and `failed-syncs` missed their planted bugs too, and were sharpened until they caught them. Six episodes have not been seen to fail on any build, though others of their scenarios have:
 `random_messages`, `scribbled_rings`, `volume_unwritable`, `volume_unreadable`, `flash_has_bad_sectors` and `owner_without_array`.
+
+## The long runs with guests, and the fuzzers
+
+These ran unchanged, with seed 1, on debug builds and 32 cores that other work shared. "The fix" is that of [a garbled inventory](bugs/garbled-inventory-stops-taker.md).
+
+| commit | run | QEMU | load average at its start and end | result |
+| --- | --- | --- | --- | --- |
+| c8d57e35 | `make migrations` | 7.2.22 | 112, 106 | Passed. |
+| c8d57e35 | `make migrations` | 10.0.2 | 112, 99 | Passed. |
+| c8d57e35 | `make restarts` | 7.2.22 | 112, 114 | Passed. The longest wait was 1.54 s. |
+| c8d57e35 | `make restarts` | 10.0.2 | 112, 109 | **Failed.** Seven of 50 migrations had a wait over 3 s, and the longest was 4.00 s. |
+| 6364ecd5 with the fix | `make restarts` | 10.0.2 | 57, 97 | Passed. The longest wait was 2.30 s. |
+| 6364ecd5 with the fix | `make restarts` | 7.2.22 | 92, 164 | Passed. The longest wait was 2.89 s. |
+| 6364ecd5 with the fix | `make migrations` | 7.2.22 | 92, 130 | Passed. |
+| 6364ecd5 with the fix | `make migrations` | 10.0.2 | 92, 107 | Passed. |
+
+Nothing was changed to mend the failure. The second run on QEMU 10 was made to watch its threads, and showed that [the wait is the emulator's own](relay-replay.md#the-wait-at-the-start-of-a-first-migration).
+The test can fail again on a machine as busy as that.
+
+Each fuzzer had 300 s, with the options of `fuzz/run`. They ran side by side, and not in turn as under `make fuzz`. The table gives the number of inputs.
+
+| target | c8d57e35 | 753d9fa1 with the fix and the wider targets |
+| --- | ---: | ---: |
+| `array_wire` | 260,922,986 | 184,531,930 |
+| `flash_file` | 1,625,384 | 1,144,754 |
+| `journal_frame` | 42,122,140 | 4,013,502 |
+| `nbd` | 81,263,636 | 110,070,330 |
+| `peer_message` | **crashed** after 6,986 | 78,867 in three runs |
+| `record` | 35,092,216 | 24,605,394 |
+| `revocation_list` | did not exist | 2,967,407 |
+| `segment` | 33,427,081 | 25,640,705 |
+| `vhost_user` | 67,863 | 29,504 |
+
+There was no other crash. The first figure for `flash_file` proves little, because that target still wrote a superblock of version 1, which is refused at once.
+It now writes version 2, with guards and marks. `journal_frame` has gained the slots of the journal's superblock, and `vhost_user` regions that come and go.
+`peer_message` and `vhost_user` get through few inputs in five minutes. No target reaches the screen that reads an iSCSI target's answers, or the ledger's pages.

@@ -56,7 +56,24 @@ prints each restart's length and every long wait, and keeps the logs.
 
 Those figures show two kinds of wait. A restart takes about 0.4 s, and after `SIGKILL` the takeover waits another 0.5 s for leases. Apart from that, an emulated guest
 stands still as its QEMU begins its first migration. With a plain file for a disk and no Tandem, that took 0.56 s on QEMU 10 and 0.30 s on 7.2, and a second
-migration had no such wait. The 4.15 s was in a first migration, with five runnable threads for each core, so that is the likely cause. It is not proven.
+migration had no such wait. The 4.15 s was in a first migration, with five runnable threads for each core, so that is the likely cause.
+
+### The wait at the start of a first migration
+
+At c8d57e35 the test failed again on QEMU 10, at a load average of 110. Seven migrations had waits of 3.15 to 4.00 s. Each was its QEMU's first migration, and in the twenty that were not, no wait was over 1.61 s.
+
+The same guest was then run with a plain file for a disk and no Tandem, at a load average of 68. QEMU's migration thread was timed by the kernel's `schedstat`, until the migration became active.
+
+| QEMU | memory | migration | runs | the thread ran, s | it waited for a core, s | the guest's longest wait, s |
+| --- | --- | --- | ---: | --- | --- | --- |
+| 10.0.2 | 256 MiB and 8 KiB | first | 6 | 0.50 to 0.61 | 0.17 to 0.99 | 0.76 to 1.62 |
+| 10.0.2 | 256 MiB and 8 KiB | second | 6 | 0.02 to 0.03 | 0.04 to 0.11 | under 0.18 |
+| 10.0.2 | 256 MiB | first | 2 | under 0.01 | 0.01 to 0.03 | under 0.1 |
+| 7.2.22 | 256 MiB and 8 KiB | first | 2 | 0.22 to 0.23 | 0.16 to 0.68 | 0.41 to 0.95 |
+
+So the guest stands still for as long as that thread takes to set the migration up, and a busy machine stretches that. The work comes from the odd size of memory, which the tests choose in order to
+avoid a fault in QEMU 7.2's emulator. In another run of `make restarts` itself, all 30 first migrations had such a thread. It took 0.51 to 2.26 s, and the guests' longest waits as those migrations began were 0.53 to 2.30 s.
+No thread was timed in the runs that failed. The test has not been changed. Giving QEMU 10 a round size would remove this wait, if that version is shown not to have the fault.
 
 ## Detach
 
