@@ -37,3 +37,12 @@ A stray host that took the disk could also wait for ever. If its own flash had a
 
 Also tried in the simulator, with each host as the next owner: a first recovery that accepts no loss, followed by a restart of every host; an emptied registry and a second recovery before the disk had opened; and a
 crash of the kept history's owner just after the recovery. Those found nothing. Not tried: a stray member that had acknowledged writes in the kept history's last epoch, and real processes.
+
+## What is left
+
+A stray is known by its ledger, and a mirror acknowledges records without having heard of every change in its epoch. With three copies, one mirror can be cut off from etcd while the owner replaces the other, and be down
+while that other opens the restored entry. Its ledger fits both histories, so its records are believed, and are destaged over the kept history's writes.
+`still_open_a_mirror_that_heard_nothing_from_etcd_mixes_two_histories` in `lab/sim/tests/known_issues.rs` shows it. The other 8 seeds that were tried did too.
+
+No fix has been built. Counting every member of the other history's write set as a stray might close this story. But a closed entry lists no members, and a host that both histories listed may have the kept one's only records.
+Such a mirror also comes back into the kept history before any recovery, with nothing to set its records apart. A full fix needs every opening to skip more than any flash holds, or holders to know the epoch of each run of records.
