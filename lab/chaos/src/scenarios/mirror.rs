@@ -77,7 +77,10 @@ pub fn second_death_after_repair(trial: &mut Trial) -> Result<()> {
 pub fn three_copies_two_deaths(trial: &mut Trial) -> Result<()> {
     let disk = trial.add_disk("h1", &["--copies", "3"])?;
     trial.dirty(disk)?;
+    // Otherwise the write could commit in the journal, or be destaged and freed before it is looked for.
+    trial.pause("array")?;
     let copies = trial.copies(disk)?;
+    trial.resume("array")?;
     ensure!(copies.len() >= 3, "an acknowledged write is only on {copies:?}");
     let mirror = trial.mirror(disk)?;
     trial.destroy(&["h1", &mirror])?;
