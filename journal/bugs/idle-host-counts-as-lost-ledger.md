@@ -1,6 +1,4 @@
-# A recovery counts an idle host's ledger as lost
-
-**Still open.** No fix has been tried yet.
+# A recovery counted an idle host's ledger as lost
 
 ## How it showed
 
@@ -8,16 +6,19 @@ Under load, etcd was emptied and an owner's flash was wiped. `tandem recover` sa
 
 ## Cause
 
-The wiped host founded a cluster in the empty etcd. A host that had never had a disk left the old cluster to join it. A recovery takes all flash of such a cluster for new, and so for a ledger that is lost.
+The wiped host founded a cluster in the empty etcd. A host that had never had a disk left the old cluster to join it. A recovery took all flash of such a cluster for new, and so for a ledger that is lost.
 
 ## Fix
 
-None yet. Hosts of the old cluster that are still running have the idle host's flash in their view of the fleet, which shows that it is not new. That evidence must not count once a recovery has admitted both clusters.
+A ledger now notes each cluster that it leaves, in the frame that names the next. It can leave one only while it has no record, so it still shows all that it had there. A recovery takes it for a ledger of that cluster,
+both when it counts the lost ones and when it asks to which cluster most hosts belong. It therefore believes what it would have believed had the host stayed, and no more.
+
+The first idea was to look for the idle host's flash in other hosts' views of the fleet. That is unsound: a ledger that was erased can be on flash that has kept its id. It would also fail once those hosts had restarted.
 
 ## Test
 
-[`idle_host_counts_as_lost_ledger`](../../lab/known-issues/idle_host_counts_as_lost_ledger.py), which is expected to fail.
+`only_its_own_ledger_shows_that_an_idle_hosts_flash_is_not_new` in `crates/protocol/src/recovery/tests.rs`, and `an_idle_host_that_joins_the_cluster_of_blank_flash_is_no_lost_ledger` in `lab/e2e/tests/recover.rs`.
 
 ## Cost
 
-The operator must accept a loss that has not happened.
+A new record in the ledger of such a host, and a new field in its answer to a recovery. Earlier builds pass over both.

@@ -535,6 +535,35 @@ fn a_host_that_never_had_a_disk_outlives_a_cluster_that_blank_flash_founds() -> 
     io(&cluster.attach("vm", "h2")?.nbd, "write -P 1 0 4K")
 }
 
+#[test]
+fn an_idle_host_that_joins_the_cluster_of_blank_flash_is_no_lost_ledger() -> Result<()> {
+    let cluster = cluster(3)?;
+    cluster.run(&["host", "evacuate", "h3"])?;
+    wait_for("h3's ledger to name the cluster", || {
+        ensure!(!cluster.find_in_flash("h3", b"TDL1")?.is_empty());
+        Ok(())
+    })?;
+    cluster.kill("h3")?;
+    cluster.create_disk("vm", "8M")?;
+    io(&cluster.attach("vm", "h1")?.nbd, "write -P 1 0 4K")?;
+    cluster.kill_together(&["h1", "h2"])?;
+    std::fs::remove_file(cluster.flash_path("h1")?)?;
+    restart_etcd(&cluster, None)?;
+    cluster.start("h1")?;
+    wait_for("h1 to found a cluster", || {
+        ensure!(cluster.log("h1")?.matches(" ready host=h1").count() == 2);
+        Ok(())
+    })?;
+    cluster.start("h3")?;
+    wait_for("h3 to join that", || {
+        ensure!(cluster.log("h3")?.matches(" ready host=h3").count() == 2);
+        Ok(())
+    })?;
+    cluster.start("h2")?;
+    cluster.run(&["recover", "--yes"])?;
+    io(&cluster.force_attach("vm", "h2")?.nbd, "read -P 1 0 4K")
+}
+
 /// The volume is deleted, so a recovery that still knew the disk would leave it stopped.
 #[test]
 fn a_removal_reaches_the_ledgers_before_the_command_returns() -> Result<()> {

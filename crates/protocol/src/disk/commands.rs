@@ -333,6 +333,7 @@ async fn read_ledger(node: &Rc<Node>, freeze: Era, doubts: &[(DiskId, Doubt)]) -
         identity: node.me,
         health,
         cluster: node.ledger.cluster(),
+        former_clusters: node.ledger.former_clusters(),
         records: records.map(Arc::unwrap_or_clone).collect(),
         frozen_until: node.ledger.frozen_until(),
     };

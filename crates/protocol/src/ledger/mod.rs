@@ -138,6 +138,11 @@ impl Ledger {
         self.look(Table::cluster)
     }
 
+    /// The clusters that the host has left without a record.
+    pub fn former_clusters(&self) -> Vec<ClusterId> {
+        self.look(|table| Some(table.former_clusters().to_vec())).unwrap_or_default()
+    }
+
     /// Waits until the ledger has been read, or has once failed to be.
     pub async fn first_read(&self) {
         self.changed.until(|| self.state().has_tried_to_read).await;

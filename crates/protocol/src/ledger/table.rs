@@ -19,6 +19,7 @@ pub struct Table {
     flash: FlashId,
     geometry: Geometry,
     cluster: Option<ClusterId>,
+    former_clusters: Vec<ClusterId>,
     frozen_until: Era,
     rows: BTreeMap<DiskId, Row>,
     used_bytes: u64,
@@ -58,6 +59,15 @@ struct Freeze {
     frozen_until: Era,
 }
 
+/// Follows them too, once the host has left a cluster in which it had no record.
+#[derive(Serialize, Deserialize)]
+struct Departures {
+    former_clusters: Vec<ClusterId>,
+}
+
+/// How many of those are kept. To forget one only makes a recovery more cautious.
+const MOST_FORMER_CLUSTERS: usize = 4;
+
 fn encode(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("every key in an entry is a string").into()
 }
@@ -73,6 +83,7 @@ impl Table {
             flash,
             geometry,
             cluster: None,
+            former_clusters: Vec::new(),
             frozen_until: Era(0),
             durable_serial: 0,
             rows: BTreeMap::new(),
@@ -94,6 +105,8 @@ impl Table {
                     newest.insert(record.entry.spec.id, (Arc::new(record), encoded, frame.serial));
                 } else if let Ok(Freeze { frozen_until }) = serde_json::from_slice(encoded) {
                     table.frozen_until = frozen_until;
+                } else if let Ok(Departures { former_clusters }) = serde_json::from_slice(encoded) {
+                    table.former_clusters = former_clusters;
                 }
             }
         }
@@ -125,10 +138,17 @@ impl Table {
         if before != Some(cluster) {
             self.tail = None;
         }
-        if before.is_some_and(|before| before != cluster) {
+        if let Some(left) = before.filter(|before| *before != cluster) {
             // Each cluster counts its own eras.
             self.frozen_until = Era(0);
+            self.former_clusters.retain(|it| *it != cluster);
+            self.former_clusters.insert(0, left);
+            self.former_clusters.truncate(MOST_FORMER_CLUSTERS);
         }
+    }
+
+    pub fn former_clusters(&self) -> &[ClusterId] {
+        &self.former_clusters
     }
 
     pub fn frozen_until(&self) -> Era {
@@ -290,8 +310,11 @@ impl Table {
     fn frame(&self, disks: &[DiskId], is_snapshot: bool) -> Bytes {
         let frozen_until = self.frozen_until;
         let freeze = (frozen_until > Era(0)).then(|| encode(&Freeze { frozen_until }));
-        let records =
-            disks.iter().map(|disk| self.rows[disk].encoded.clone()).chain(freeze).collect();
+        let former_clusters = self.former_clusters.clone();
+        let departures =
+            (!former_clusters.is_empty()).then(|| encode(&Departures { former_clusters }));
+        let records = disks.iter().map(|disk| self.rows[disk].encoded.clone());
+        let records = records.chain(departures).chain(freeze).collect();
         Frame { cluster: self.cluster, serial: self.serial, is_snapshot, records }
             .encode(self.flash, self.geometry.sector_bytes)
     }
@@ -433,6 +456,18 @@ mod tests {
             write_around(0, &mut table, &mut region)
         });
         assert_eq!(failures.sum::<u32>(), 1);
+    }
+
+    #[test]
+    fn a_ledger_remembers_the_clusters_that_it_has_left() {
+        let mut region = blank();
+        for (joined, left) in [(1, &[][..]), (2, &[1]), (2, &[1]), (3, &[2, 1]), (1, &[3, 2])] {
+            let mut table = Table::load(FLASH, GEOMETRY, &region);
+            table.set_cluster(ClusterId(joined));
+            write(&mut table, &mut region);
+            let table = Table::load(FLASH, GEOMETRY, &region);
+            assert_eq!(Vec::from_iter(table.former_clusters().iter().map(|it| it.0)), left);
+        }
     }
 
     #[test]

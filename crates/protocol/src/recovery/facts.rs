@@ -158,6 +158,9 @@ pub struct HostLedger {
     pub health: LedgerHealth,
     /// The cluster that its flash last joined, or `None` if that is new or cannot be read.
     pub cluster: Option<ClusterId>,
+    /// Those that it has left since it was blank. It can leave one only while it has no record.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_clusters: Vec<ClusterId>,
     /// The newest entry that it knows of each disk, in the order of their ids.
     pub records: Vec<LedgerRecord>,
     /// The era that the last recovery froze it for, whether or not that recovery finished.
@@ -202,6 +205,7 @@ impl HostLedger {
             identity,
             health: if region.is_empty() { LedgerHealth::Unreadable } else { LedgerHealth::Idle },
             cluster: table.cluster(),
+            former_clusters: table.former_clusters().to_vec(),
             records: table.records().map(|record| LedgerRecord::clone(record)).collect(),
             frozen_until: table.frozen_until(),
         }
@@ -210,6 +214,12 @@ impl HostLedger {
     /// The only cluster that this flash may join. A ledger without entries binds it to none.
     pub fn bound_to(&self) -> Option<ClusterId> {
         self.cluster.filter(|_| !self.records.is_empty())
+    }
+
+    /// Whether this ledger has been in one of `clusters`. If it has left since, it still shows all that it
+    /// recorded there, which is nothing.
+    pub(super) fn has_been_in(&self, clusters: &BTreeSet<ClusterId>) -> bool {
+        self.cluster.iter().chain(&self.former_clusters).any(|id| clusters.contains(id))
     }
 
     /// The cluster that the flash last joined, or `None` only if it is known to be new. Flash that

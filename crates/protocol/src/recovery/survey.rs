@@ -104,8 +104,9 @@ impl<'a> Survey<'a> {
     fn call_the_roll(&mut self, facts: &Facts, options: &Options) -> Result<(), Refused> {
         let bound: BTreeSet<_> = self.ledgers.iter().filter_map(|it| it.bound_to()).collect();
         // New flash has no past, even if it has founded a cluster of its own in an empty registry.
-        let is_new =
-            |it: &HostLedger| it.cluster.is_none_or(|id| !bound.is_empty() && !bound.contains(&id));
+        let is_new = |it: &HostLedger| {
+            it.cluster.is_none() || (!bound.is_empty() && !it.has_been_in(&bound))
+        };
         for (&host, answer) in &facts.hosts {
             let ledger = answer.as_ref().map(|answer| &answer.ledger);
             let retirement = self.retirement(host).filter(|_| ledger.is_err());
@@ -268,7 +269,7 @@ fn own_clusters(facts: &Facts, options: &Options) -> BTreeSet<ClusterId> {
     let is_in_use = !facts.registry.clusters.is_empty() && !facts.registry.entries.is_empty();
     let is_evident = !is_in_use
         && bound.is_subset(&candidate)
-        && 2 * members().filter(|id| candidate.contains(id)).count() > members().count();
+        && 2 * ledgers.iter().filter(|it| it.has_been_in(&candidate)).count() > members().count();
     if is_evident { &shown | &candidate } else { shown }
 }
 

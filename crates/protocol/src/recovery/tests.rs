@@ -95,7 +95,9 @@ impl Scene {
         if answer.is_err() {
             let (identity, health) = (identity(number), LedgerHealth::Working);
             let (cluster, records, frozen_until) = (Some(CLUSTER), Vec::new(), Era(0));
-            let ledger = HostLedger { identity, health, cluster, records, frozen_until };
+            let former_clusters = Vec::new();
+            let ledger =
+                HostLedger { identity, health, cluster, former_clusters, records, frozen_until };
             *answer = Ok(HostFacts { ledger, fleet: BTreeMap::new() });
         }
         answer.as_mut().unwrap()
@@ -465,6 +467,23 @@ mod doubts {
         let scene = owner_and_another_gone().recovered().replaced(&[1, 3]);
         let scene = scene.ledger(1, &other, 5).registry(&other, 5);
         assert_eq!(scene.verdict(), stopped(ledgers_lost(&[1, 3])));
+    }
+
+    #[test]
+    fn only_its_own_ledger_shows_that_an_idle_hosts_flash_is_not_new() {
+        let mut scene = Scene::new(&[(2, &attached_entry())]).replaced(&[1]);
+        scene.facts.registry.clusters = [OTHER_CLUSTER].into();
+        for number in [1, 3] {
+            scene.answer(number).ledger.cluster = Some(OTHER_CLUSTER);
+        }
+        // A ledger can be erased on flash that keeps its id.
+        let mut erased = scene.clone();
+        let seen = FlashHistory { flashes: [FlashId(3)].into(), ..FlashHistory::default() };
+        erased.answer(2).fleet.insert(host(3), seen);
+        assert_eq!(erased.verdict(), stopped(ledgers_lost(&[1, 3])));
+
+        scene.answer(3).ledger.former_clusters = vec![CLUSTER];
+        assert_eq!(scene.verdict(), PROVED);
     }
 
     #[test]

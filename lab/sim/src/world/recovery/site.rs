@@ -197,6 +197,7 @@ impl World {
             health: LedgerHealth::Idle,
             cluster: Some(FOREIGN_CLUSTER),
             records: vec![record],
+            former_clusters: Vec::new(),
             frozen_until: Era(9),
         };
         HostFacts { ledger, fleet: BTreeMap::new() }
