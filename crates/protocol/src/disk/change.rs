@@ -11,6 +11,7 @@ use crate::{Change, Refusal, takeover};
 pub async fn make(disk: &Rc<Disk>, change: Change) -> Result<(), Refusal> {
     disk.changers.set(disk.changers.get() + 1);
     let _leave = OnDrop(|| disk.changers.set(disk.changers.get() - 1));
+    let turn = disk.change_commands.take(1).await;
     // A change whose caller has gone may have sent its swap, and may yet undo what the entry has now.
     drop(disk.changes.take(1).await);
     while !change.is_complete_in(&*disk.usable_entry()?)? {
@@ -20,6 +21,7 @@ pub async fn make(disk: &Rc<Disk>, change: Change) -> Result<(), Refusal> {
             owner(disk).await?.change(change.clone()).await?;
         }
     }
+    drop(turn);
     if disk.attached().is_none() && disk.claim().is_none() {
         return Ok(());
     }

@@ -54,6 +54,8 @@ pub struct Disk {
     pub image: RefCell<Option<Rc<Image>>>,
     /// Lets one change of size, copies or policy go on at a time.
     pub changes: Window,
+    /// The commands that ask for them take turns too, since one can outlast a claim.
+    pub change_commands: Window,
     /// How many commands wait for a change. A caretaker does not step down under them.
     pub changers: Cell<u32>,
     pub claim_rate: RefCell<ClaimRate>,
@@ -120,6 +122,7 @@ impl Disk {
             claim: RefCell::default(),
             image: RefCell::default(),
             changes: Window::new(1),
+            change_commands: Window::new(1),
             changers: Cell::default(),
             claim_rate: RefCell::default(),
             last_commit: LastCommit::default(),

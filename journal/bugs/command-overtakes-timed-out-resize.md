@@ -1,0 +1,24 @@
+# A command with nothing to do overtook a resize that had timed out
+
+## How it showed
+
+By reading, and then in the simulator. A resize was waiting for its host to open the disk again. A later command asked for what the disk had already, and succeeded. The disk then grew.
+
+## Cause
+
+A resize that times out goes on, under each new claim of its host. The next command waited only for a change that an owner was making at that moment, and between two claims there is none.
+
+## Fix
+
+A host's commands for one disk's size, copies or policy take turns. So a `disk resize` to the old size now waits, and is then refused as a shrink.
+
+A command that finds nothing to do on a disk that is detached, and that no host has claimed, asks no host. It can still succeed before a resize whose host has not yet reached etcd to claim the disk.
+Its answer is true when it is given, and the resize has said that it goes on.
+
+## Test
+
+`a_command_with_nothing_to_do_waits_for_a_resize_that_is_between_two_claims` in `lab/sim/tests/changes.rs`.
+
+## Cost
+
+None was found. The later command had to wait for the disk to be served in any case.
