@@ -22,3 +22,9 @@ Growth by exactly 64 KiB puts the new superblock on the old copy. For that size 
 ## Cost
 
 One more read at the first login after a resize, and a new option in the stored URI.
+
+## Attack
+
+Growth by exactly 64 KiB that was given up after its superblock had been written lost the byte: the old URI stayed in force, and the next login found no copy. That was shown on tgt behind a relay, by
+`a_resize_that_covers_the_mark_and_is_given_up_forgets_no_ignored_unmap` in `crates/array/tests/iscsi_errors.rs`. A login that finds a superblock in that sector now unmaps no more, as when it cannot read the old copy.
+So after such a resize a sound LUN gets no space back from trims either, until its disk is removed and added again.

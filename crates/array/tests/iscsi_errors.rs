@@ -253,6 +253,28 @@ fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
 }
 
 #[test]
+fn a_resize_that_covers_the_mark_and_is_given_up_forgets_no_ignored_unmap() {
+    let mut scene = Scene::with_room(2 << 20);
+    let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };
+    scene.host.run(token(1, 0), write(0, 1, 4096)).unwrap();
+    scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
+    scene.host.run(token(1, 0), trim.clone()).unwrap();
+    let (offset, data) = (DISK_BYTES + JOURNAL_BYTES, b"TDE1".repeat(128).into());
+    scene.host.run(token(1, 0), ArrayOp::Write { offset, data, durable: true }).unwrap();
+
+    // The cache now shows zeros, so only an owner that remembers tries to write them.
+    scene.play(|cdb| match cdb[..2] {
+        [WRITE_SAME, FLAG] => Some(Answer::Good),
+        [WRITE_SAME, _] => Some(Answer::Sense(0x70, 3, 0x0c00)),
+        _ => None,
+    });
+    for epoch in [2, 3] {
+        scene.host.fence(token(epoch, 0));
+        assert_eq!(scene.host.run(token(epoch, 0), trim.clone()), Err(ArrayError::Medium));
+    }
+}
+
+#[test]
 fn a_target_failure_is_no_success() {
     let mut scene = Scene::new();
     let requests = [

@@ -13,6 +13,7 @@
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use tandem_log::SECTOR_BYTES;
+use tandem_protocol::recovery::JournalSuperblock;
 
 use super::reservation::Key;
 use super::scsi::{Command, Fault, field};
@@ -63,6 +64,11 @@ pub(super) async fn may_ignore_unmap(session: &Session, sector: u64) -> Result<b
         Err(Fault::Unusable(_) | Fault::Failed { .. }) => Ok(true),
         found => Ok(found?.is_some_and(|mark| mark.ignores_unmap)),
     }
+}
+
+/// Whether a resize that was given up has left its superblock on the mark, whatever that said.
+pub(super) async fn is_covered(session: &Session, offset: u64) -> Result<bool, Fault> {
+    Ok(JournalSuperblock::starts_slot(&session.retry(&Command::read(offset, SECTOR_BYTES)).await?))
 }
 
 /// Fails if the mark that was `found` rules `own` out.

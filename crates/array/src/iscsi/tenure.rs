@@ -157,6 +157,7 @@ impl Tenure {
         let found = self.watched(mark::read_whole(&self.session, offset)).await?;
         mark::check(found.map(|mark| mark.key), self.key)?;
         let ignores_unmap = match (found, old_sector) {
+            (None, _) if self.watched(mark::is_covered(&self.session, offset)).await? => true,
             (None, Some(old)) => self.watched(mark::may_ignore_unmap(&self.session, old)).await?,
             _ => found.is_some_and(|mark| mark.ignores_unmap),
         };
