@@ -278,6 +278,29 @@ fn a_disk_grows_by_a_little_and_is_brought_back_at_that_size() -> Result<()> {
 }
 
 #[test]
+fn a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fills_its_lun()
+-> Result<()> {
+    for (first_mib, tries) in [(16u64, &["16M", "100M"][..]), (500, &["16M"])] {
+        let (mut san, lost) = (San::tgt(600 << 20)?, cluster()?);
+        let (first, size) = (format!("{first_mib}M"), ((first_mib << 20) + (68 << 10)).to_string());
+        let uri = san.uri();
+        let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
+        lost.run(&at(&first))?;
+        lost.run(&["disk", "resize", "vm", "--size", &size])?;
+        Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
+        lost.kill_together(&["h1", "h2", "h3"])?;
+        san.restart()?;
+
+        let cluster = cluster()?;
+        for wrong in tries {
+            let refusal = cluster.refusal(&[&at(wrong)[..], &["--force"]].concat())?;
+            assert!(refusal.contains("no journal at this --size"), "{size} at {wrong}: {refusal}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence() -> Result<()> {
     let (san, cluster, size) = (San::tgt(LUN_BYTES)?, cluster()?, (16u64 << 20) + 512);
     let mut mark = [*b"TNDMFNC1", 0x5400_0007_0000_0001u64.to_be_bytes()].concat();

@@ -13,6 +13,7 @@
 
 use crc_fast::CrcAlgorithm::Crc32Iscsi;
 use tandem_log::SECTOR_BYTES;
+use tandem_protocol::Token;
 use tandem_protocol::recovery::JournalSuperblock;
 
 use super::reservation::Key;
@@ -53,9 +54,19 @@ pub(super) async fn read_whole(session: &Session, offset: u64) -> Result<Option<
         }
         sector => sector?,
     };
-    let key = Key(field(&sector, MAGIC.len(), 8)?);
-    let mark = Mark { key, ignores_unmap: field(&sector, IGNORES_UNMAP_AT, 1)? == 1 };
+    decode(&sector)
+}
+
+fn decode(sector: &[u8]) -> Result<Option<Mark>, Fault> {
+    let key = Key(field(sector, MAGIC.len(), 8)?);
+    let mark = Mark { key, ignores_unmap: field(sector, IGNORES_UNMAP_AT, 1)? == 1 };
     Ok((sector == encode(mark) && key.token().is_ok()).then_some(mark))
+}
+
+/// The fences of all the marks among whole sectors.
+pub(super) fn tokens_in(sectors: &[u8]) -> Vec<Token> {
+    let likely = sectors.chunks(SECTOR_BYTES as usize).filter(|it| it.starts_with(MAGIC));
+    likely.filter_map(|sector| decode(sector).ok()??.key.token().ok()).collect()
 }
 
 /// Whether the mark in `sector` says that the LUN ignores unmaps, or may.

@@ -33,6 +33,8 @@ const MOST_UNITS: u64 = 2048;
 /// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
 const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
 const READS_AT_ONCE: usize = 64;
+/// A small resize can leave a mark in any sector. All are read this near to where one is most likely.
+const NEAR_BYTES: u64 = 2 * JOURNAL_BYTES;
 
 const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it was fenced may \
     still land, on top of newer data, unless LOGICAL UNIT RESET waits for it, as it does on tgt";
@@ -116,23 +118,37 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
     .await
 }
 
-/// Reads each place where [`place_mark`] can have put a mark.
+/// Reads each place where [`place_mark`] can have put a mark, and all where a disk of about this one's
+/// size has it, or one that about fills the LUN.
 pub(super) async fn search_for_marks(lun: Lun) -> Result<Vec<Token>, AdminError> {
     on_own_thread(lun, async |lun| {
         let session = login(lun).await?;
-        let lun_bytes = Limits::read(&session).await?.size_bytes;
+        let Limits { size_bytes: lun_bytes, transfer_bytes, .. } = Limits::read(&session).await?;
         let strides = (0..lun_bytes.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1))
             .step_by(MARK_STRIDE_BYTES as usize)
             .skip(1);
         let places = round_places().chain(strides);
         let places: BTreeSet<_> = places.filter(|place| *place < lun_bytes).collect();
-        let read = async |place| match mark::read(&session, place).await {
+        let sectors = places.into_iter().map(|place| (place, SECTOR_BYTES));
+        let read = async |(offset, len)| match session.retry(&Command::read(offset, len)).await {
             // A bad sector among a guest's data must not keep its LUN out.
-            Err(Fault::Unusable(_) | Fault::Failed { .. }) => Ok(None),
-            found => found,
+            Err(Fault::Medium(_) | Fault::Unusable(_) | Fault::Failed { .. }) => Ok(Vec::new()),
+            bytes => Ok::<_, Fault>(mark::tokens_in(&bytes?)),
         };
-        let reads = stream::iter(places).map(read).buffer_unordered(READS_AT_ONCE);
-        reads.try_filter_map(async |key| Ok(key.and_then(|it| it.token().ok()))).try_collect().await
+        let reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
+        let mut tokens: Vec<Token> = reads.try_concat().await?;
+
+        // No mark is before the end of the shortest journal.
+        let before =
+            |place: u64| place.saturating_sub(NEAR_BYTES).max(JOURNAL_BYTES - MARK_ROOM_BYTES);
+        let near = before(mark_offset(lun))..lun_bytes.min(mark_offset(lun) + NEAR_BYTES);
+        let last = before(lun_bytes).max(near.end)..lun_bytes;
+        for Range { start, end } in [near, last] {
+            for offset in (start..end).step_by(transfer_bytes as usize) {
+                tokens.extend(read((offset, transfer_bytes.min(end - offset))).await?);
+            }
+        }
+        Ok(tokens)
     })
     .await
 }
