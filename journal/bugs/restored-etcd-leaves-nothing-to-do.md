@@ -39,3 +39,6 @@ through it, or if etcd has climbed back to that revision before the host reaches
 That has a cost. A restore that lost nothing but hosts' leases now needs `tandem recover` too. So does the real etcd, if a host that had started afresh has used a stray copy whose revision rose past it.
 
 It did not halt a healthy etcd 3.4 of three members, under three running hosts. Each member in turn was frozen, fell behind a compaction, and was then the only one awake. One was replaced, and all were killed together after a compaction and a defragmentation.
+
+In a large fleet some host of another fault domain is often off, so a fail-over of a host without disks often exits non-zero. That was weighed, and kept. No disk is left unmoved by it, and the error has its own code,
+`no-disks-unconfirmed`, and says what to do. Exit 0 would say that the host has no disk, which nothing has proved: running hosts read etcd's revision only every 2 s, and forget it when they restart.
