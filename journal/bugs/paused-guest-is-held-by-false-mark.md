@@ -37,4 +37,4 @@ A guest is still held, perhaps needlessly, if it used the disk during the migrat
 ## Attack
 
 A guest with two disks, and a VMM that starts its rings one by one, [both broke it](idle-disk-leaves-a-held-guest.md), and are mended.
-An older hole, in the mark itself, [is still open](resumed-guest-loses-its-mark.md).
+An older hole, in the mark itself, [is mended too](resumed-guest-loses-its-mark.md). So is the tag on [rings that a reset has replaced](reset-device-loses-its-mark.md).

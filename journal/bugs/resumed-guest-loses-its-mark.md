@@ -1,6 +1,4 @@
-# A guest that is resumed in mid-migration can arrive without its mark
-
-This is still open, and no fix has been tried. It is older than the idle tag.
+# A guest that was resumed in mid-migration could arrive without its mark
 
 ## How it showed
 
@@ -8,18 +6,22 @@ With a made-up VMM. A guest was paused in its migration, and its rings were sent
 
 ## Cause
 
-The mark that is set when a ring starts in mid-migration is recorded only in the dirty log, and so is lost with it. If the guest itself writes the mark's page, the mark is sent anyway.
-By the ring's layout that is so for a Linux guest with QEMU's default of 128 entries, where the whole ring is in one page.
+The mark that is set when a ring starts in mid-migration was recorded only in the dirty log, and so was lost with it.
+
+By its source, QEMU itself is not exposed. Whenever it stops a ring, and so also when it loses its back end, it counts the used ring as dirty, and the mark is sent. The vhost-user specification does not ask that of a VMM.
 
 ## Fix
 
-None yet. QEMU takes the ring's base from the source's used index when it loses its back end, and migrates that. So a base that is ahead of the used index at the destination shows that the ring's page is stale.
-But a device that has been stopped for a fault also reports such a base, and its guest must not be held. That has to change first.
+A VMM that loses its back end takes each ring's base from the source's used index, and migrates that. So the destination also holds a guest if a ring's base differs from its used index, which shows that the ring's page is stale.
+A ring whose used index equals its available index is exempt, because the guest writes the latter, and the VMM tracks that.
+
+A device that had been stopped for its guest's mistake reported a base past the bad request, and would have been held too. Now a ring always stops at its used index, which is where it starts again in any case.
 
 ## Test
 
-`lab/known-issues/resumed_guest_loses_its_mark.py`.
+`a_guest_that_was_resumed_in_its_migration_is_held_if_its_mark_was_lost_with_the_log`, in `crates/frontend/tests/frontend/vhost_relay.rs`, fails without the first part.
+`a_guest_whose_device_was_stopped_for_its_mistake_can_migrate` fails with the first part alone.
 
 ## Cost
 
-None.
+None for a migration that keeps its relay. The indexes have 16 bits, so under a VMM that does not send the used ring again, an exact multiple of 65,536 requests on every ring that was used would still pass.

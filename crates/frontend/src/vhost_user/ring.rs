@@ -77,11 +77,12 @@ impl Ring {
         })
     }
 
-    /// Returns the index of the first request that was never taken.
+    /// Returns the used index, where the ring will start again. A request that was a mistake is
+    /// unfinished, like any that was never taken. A migration's destination holds a guest otherwise.
     pub fn stop(mut self, memory: &Memory) -> u16 {
         // The next back end may not poll. If the ring is unreachable there is nobody to ask.
         let _ = self.arm(memory);
-        self.next_available
+        self.next_used
     }
 
     /// Whether its table and both of its rings are in the guest's memory.

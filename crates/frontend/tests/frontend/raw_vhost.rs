@@ -94,12 +94,15 @@ pub struct Guest {
     pub inflight: Option<(VhostUserInflight, File)>,
     /// Whether a migration is under way as the VMM connects.
     pub migrating: bool,
+    /// Where a migration's source has said that the rings stand, if that is not their used index.
+    pub bases: Option<[u16; QUEUES]>,
 }
 
 impl Guest {
     pub fn new() -> Self {
         let [kick, call] = [(); 2].map(|()| EventFd::new(EFD_NONBLOCK).unwrap());
-        Self { memory: shared_file(MEMORY_BYTES), kick, call, inflight: None, migrating: false }
+        let memory = shared_file(MEMORY_BYTES);
+        Self { memory, kick, call, inflight: None, migrating: false, bases: None }
     }
 
     /// Does all that QEMU does before it starts the rings.
@@ -148,7 +151,8 @@ impl Guest {
             ..Default::default()
         };
         vmm.set_vring_num(queue, QUEUE_SIZE).unwrap();
-        vmm.set_vring_base(queue, self.completed(queue)).unwrap();
+        vmm.set_vring_base(queue, self.bases.map_or(self.completed(queue), |it| it[queue]))
+            .unwrap();
         vmm.set_vring_addr(queue, &ring).unwrap();
         vmm.set_vring_kick(queue, &self.kick).unwrap();
     }

@@ -464,3 +464,72 @@ fn a_ring_that_was_used_holds_its_guest_although_an_idle_one_has_started() {
     assert!(!start.is_finished());
     assert_eq!(destination.with(|state| state.arrivals), 0);
 }
+
+/// Whether a destination lets a guest start that has this memory, and whose rings stand at `bases`.
+fn lets_start(memory: &[u8], bases: [u16; QUEUES]) -> bool {
+    let dir = tempdir().unwrap();
+    let destination = MemoryHost::start(dir.path());
+    let mut arrival = Guest::new();
+    arrival.poke(0, memory);
+    arrival.bases = Some(bases);
+    let mut vmm = arrival.connect(&destination, "a");
+    wait_for_client(&destination);
+    let start = thread::spawn(move || (arrival.start_rings(&mut vmm), vmm));
+    let count = || destination.with(|it| it.frontends.next_client_count().map(|it| it.count));
+    wait_until("the relay has decided", || start.is_finished() || count() == Some(0));
+    start.is_finished() && start.join().map(|_| true).unwrap()
+}
+
+fn stop_rings(vmm: &Frontend) -> [u16; QUEUES] {
+    [0, 1].map(|queue| vmm.get_vring_base(queue).unwrap() as u16)
+}
+
+#[test]
+fn a_guest_that_was_resumed_in_its_migration_is_held_if_its_mark_was_lost_with_the_log() {
+    let dir = tempdir().unwrap();
+    let source = MemoryHost::start(dir.path());
+    let (guest, mut vmm) = Guest::boot(&source, "a");
+    let _log = Guest::begin_migration(&vmm);
+    stop_rings(&vmm);
+    let sent_in_pause = guest.peek(used(0), 4096);
+    guest.start_rings(&mut vmm);
+    let _log = DirtyLog::share(&vmm);
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+
+    let mut memory = guest.peek(0, DATA as usize);
+    memory[used(0) as usize..][..4096].copy_from_slice(&sent_in_pause);
+    assert!(!lets_start(&memory, [1, 0]));
+    let bases = stop_rings(&vmm);
+    assert!(lets_start(&guest.peek(0, DATA as usize), bases));
+}
+
+#[test]
+fn a_guest_whose_device_was_stopped_for_its_mistake_can_migrate() {
+    let dir = tempdir().unwrap();
+    let source = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&source, "a");
+    let _log = Guest::begin_migration(&vmm);
+    guest.offer(0, 8, &[(DATA, 16, NEXT, 5000)]);
+    (0..4).for_each(|_| source.with(|_| ()));
+    let bases = stop_rings(&vmm);
+    assert!(lets_start(&guest.peek(0, DATA as usize), bases));
+}
+
+/// Its earlier rings may have had requests, whose pages were lost with an earlier relay.
+#[test]
+fn a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle() {
+    let dir = tempdir().unwrap();
+    let source = MemoryHost::start(dir.path());
+    let starts_after_reconnecting = |guest: &mut Guest| {
+        guest.poke(0, &[0; 0x8000]);
+        let vmm = guest.connect(&source, "a");
+        guest.name_rings(&vmm);
+        let _log = DirtyLog::share(&vmm);
+        lets_start(&guest.peek(0, DATA as usize), [0, 0])
+    };
+    let mut guest = Guest::new();
+    guest.migrating = true;
+    assert!(!starts_after_reconnecting(&mut guest));
+    // Now the VMM has its in-flight region, as it has if there was no reset.
+    assert!(starts_after_reconnecting(&mut guest));
+}

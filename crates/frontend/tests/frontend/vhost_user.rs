@@ -85,15 +85,15 @@ fn a_bad_descriptor_stops_that_device_alone() {
     ];
     for chain in bad_chains {
         let (guest, vmm) = Guest::boot(&host, "a");
+        assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
         guest.offer(0, 8, chain);
         guest.submit(0, 0, VIRTIO_BLK_T_FLUSH, 0, &[]);
         // Every ring gets a turn for each of these.
         for _ in 0..2 {
             assert_eq!(neighbour.ask(0, OUT, 0, &[(DATA, 512, 0)]), OK);
         }
-        // A request that is outside memory is left in its ring.
-        let taken = u32::from(chain[0].0 < MEMORY_BYTES);
-        assert_eq!((vmm.get_vring_base(0).unwrap(), guest.completed(0)), (taken, 0), "{chain:?}");
+        // The bad request is unfinished, so the ring stands before it.
+        assert_eq!((vmm.get_vring_base(0).unwrap(), guest.completed(0)), (1, 1), "{chain:?}");
     }
 }
 

@@ -12,6 +12,9 @@
 //!
 //! It proves nothing of the guest's other disks, which the VMM may start later. If one of those holds
 //! the guest, the source must still have this disk. So a second tag makes the disk wait for a request.
+//!
+//! A ring that starts in mid-migration may have been sent already, so its mark can be lost with the
+//! log. Its used index is then stale too, and differs from the base that the VMM has migrated.
 
 use std::sync::atomic::Ordering;
 
@@ -37,10 +40,14 @@ impl Marker {
     }
 
     /// Judges a ring that has just arrived, before its guest runs. Returns whether the guest may lack
-    /// pages that the back end wrote.
-    pub fn shows_loss(self, memory: &Memory) -> Result<bool, Fault> {
-        let is_set = self.is_set(memory)?;
-        let idle = self.rings.idle_at(memory).filter(|_| self.rings.has_tag(memory, IDLE_TAG));
+    /// pages that the back end wrote. `base` is the used index that the source's VMM last knew of.
+    pub fn shows_loss(self, memory: &Memory, base: u32) -> Result<bool, Fault> {
+        let (is_set, idle) = (self.is_set(memory)?, self.rings.idle_at(memory));
+        // The guest writes the available index, so a used index that equals it is not stale.
+        if idle.is_none() && u32::from(self.rings.used_index(memory)?) != base {
+            return Ok(true);
+        }
+        let idle = idle.filter(|_| self.rings.has_tag(memory, IDLE_TAG));
         let Some((_, address)) = idle else { return Ok(is_set) };
         match is_set {
             true => memory.field(address)?.fetch_or(HOLD_TAG.to_le(), Ordering::SeqCst),
@@ -62,6 +69,11 @@ impl Marker {
         if set {
             self.tag_if_idle(memory)?;
         }
+        self.write(memory, set)
+    }
+
+    /// Changes the mark alone, and gives no tag.
+    pub fn write(self, memory: &Memory, set: bool) -> Result<(), Fault> {
         memory.write(&if set { MARK } else { 0 }.to_le_bytes(), self.address)
     }
 

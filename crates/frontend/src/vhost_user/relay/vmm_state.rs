@@ -138,6 +138,10 @@ impl<'a> VmmState<'a> {
                 // connection. If the last one's relay died, the VMM has dropped part of the log.
                 if !std::mem::replace(&mut self.has_had_log, true) && self.memory.logging {
                     self.memory.mark_all_dirty().map_err(io::Error::other)?;
+                    // The guest may have reset its device since. New rings prove nothing of the old.
+                    for rings in self.rings().filter(|_| self.is_first_start) {
+                        self.marker(rings).write(&self.memory, true).map_err(io::Error::other)?;
+                    }
                 }
                 self.put_markers()?;
             }
@@ -163,10 +167,10 @@ impl<'a> VmmState<'a> {
             SET_VRING_ADDR => {
                 let VhostUserVringAddr { index, available, used, .. } = message.field(0)?;
                 let addresses = self.memory.translate(available).zip(self.memory.translate(used));
-                let size = self.queue(index).size;
+                let Queue { size, base, .. } = *self.queue(index);
                 let rings = addresses.map(|(available, used)| Rings { available, used, size });
                 let is_new = std::mem::replace(&mut self.queue(index).rings, rings).is_none();
-                rings.map_or(Ok(()), |rings| self.inspect_marker(rings, is_new))?;
+                rings.map_or(Ok(()), |rings| self.inspect_marker(rings, base, is_new))?;
             }
             RESET_OWNER => (0..MAX_QUEUES.into()).try_for_each(|index| self.stop(index))?,
             _ => {}
@@ -227,11 +231,11 @@ impl<'a> VmmState<'a> {
     }
 
     /// A ring that runs is named again as a migration begins, and is marked by then.
-    fn inspect_marker(&mut self, rings: Rings, is_new: bool) -> io::Result<()> {
+    fn inspect_marker(&mut self, rings: Rings, base: u32, is_new: bool) -> io::Result<()> {
         let marker = self.marker(rings);
         self.has_stale_memory |= self.is_first_start
             && is_new
-            && marker.shows_loss(&self.memory).map_err(io::Error::other)?;
+            && marker.shows_loss(&self.memory, base).map_err(io::Error::other)?;
         if !self.has_stale_memory && !self.memory.logging {
             // The ring was idle, or this is a source whose migration ended while it had no relay.
             marker.put(&self.memory, false).map_err(io::Error::other)?;
