@@ -1,0 +1,25 @@
+# A guest whose memory is a file can migrate to a host that refuses it
+
+This is still open, and no fix has been built.
+
+## How it showed
+
+On QEMU 7.2, a guest with its memory in a file migrated from a host with `guest_memory_in_files` to one without. The migration completed and the guest ran, but its write waited. The destination's log named the setting.
+When that was set and the daemon was restarted, the write completed. Nothing was lost.
+
+## Cause
+
+It came with [the refusal of such memory](hung-guest-memory-stops-shard.md). QEMU shares memory only as it starts the guest, after the switch-over, and runs the guest even if its back end hangs up.
+
+## Fix
+
+None yet. The relay could hold such a guest, as it holds one with incomplete memory. But it cannot tell an arrival from a boot without reading that memory, so it would also hang every QEMU that boots with it.
+`tandem disk migrate` could refuse, if the source reported what memory its guest has. Until then, hosts that share guests need the same setting.
+
+## Test
+
+`lab/known-issues/file_backed_guest_arrives_without_disk.py`.
+
+## Cost
+
+None.
