@@ -40,3 +40,7 @@ larger one. Both took 18 before. QEMU's `-sandbox on,spawn=deny`, which libvirt 
 
 A VMM that kept hanging up [got past its limit](unmapped-memory-escapes-the-account.md), which is mended. A tenant with several processes is still open: `lab/known-issues/tenant_takes_address_space.py`.
 A limit for each user would not tell tenants apart, since libvirt runs every QEMU as one user, and would give all of a host's guests together only three quarters.
+
+Such a tenant could also cut off a guest that was running. A made-up VMM removed its region of 2 TiB, as QEMU does to split one, the tenant took the space, and the VMM was hung up on when it added the region again.
+Now a connection keeps the most that it has had, so memory that is unplugged counts until the VMM reconnects. The test is `address_space_that_a_guest_lets_go_of_for_a_moment_cannot_be_taken_from_it` in `vhost_relay.rs`.
+By reading, the tenant can still race a running guest for the space when the daemon restarts, and make its change of map [wait](unmapped-memory-escapes-the-account.md).

@@ -533,3 +533,21 @@ fn a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idl
     // Now the VMM has its in-flight region, as it has if there was no reset.
     assert!(starts_after_reconnecting(&mut guest));
 }
+
+/// QEMU splits a region by removing it and adding its parts.
+#[test]
+fn address_space_that_a_guest_lets_go_of_for_a_moment_cannot_be_taken_from_it() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let file = shared_file(3 << 40);
+    let (memory_size, mmap_handle) = (3 << 40, file.as_raw_fd());
+    let region = VhostUserMemoryRegionInfo { memory_size, mmap_handle, ..Default::default() };
+    let [mut running, mut rival] = [(); 2].map(|()| negotiate(&host, "a"));
+    running.add_mem_region(&region).unwrap();
+    running.remove_mem_region(&region).unwrap();
+    running.add_mem_region(&VhostUserMemoryRegionInfo { memory_size: 4096, ..region }).unwrap();
+    assert!(rival.add_mem_region(&region).is_err());
+    let (guest_phys_addr, userspace_addr, memory_size) = (4096, 4096, memory_size - 4096);
+    let rest = VhostUserMemoryRegionInfo { guest_phys_addr, userspace_addr, memory_size, ..region };
+    running.add_mem_region(&rest).unwrap();
+}

@@ -54,8 +54,14 @@ impl Share<'_> {
         adjust(mapped, self.holder, 0, self.bytes);
     }
 
+    /// A connection keeps the most that it has had. QEMU splits a region by removing it and adding
+    /// its parts, and a neighbour must not take the space in between.
+    pub fn grow_to(&mut self, bytes: u64) -> io::Result<()> {
+        self.resize(bytes.max(self.bytes))
+    }
+
     /// Shrinking never fails.
-    pub fn resize(&mut self, bytes: u64) -> io::Result<()> {
+    fn resize(&mut self, bytes: u64) -> io::Result<()> {
         let mapped = &mut self.space.0.lock();
         if bytes > self.bytes {
             self.check_growth(mapped, bytes - self.bytes)?;

@@ -152,10 +152,7 @@ impl<'a> VmmState<'a> {
                 }
             }
             ADD_MEM_REG => self.map(&message.field(FIRST_REGION_AT)?, message.file()?)?,
-            REM_MEM_REG => {
-                self.memory.remove(&message.field(FIRST_REGION_AT)?)?;
-                self.share.resize(self.memory.mapped_bytes())?;
-            }
+            REM_MEM_REG => self.memory.remove(&message.field(FIRST_REGION_AT)?)?,
             SET_VRING_NUM => {
                 let VhostUserVringState { index, num } = message.field(0)?;
                 self.queue(index).size = num.clamp(1, MAX_QUEUE_SIZE.into()) as u16;
@@ -179,7 +176,7 @@ impl<'a> VmmState<'a> {
     }
 
     fn map(&mut self, region: &VhostUserMemoryRegion, file: File) -> io::Result<()> {
-        self.share.resize(self.memory.mapped_bytes().saturating_add(region.memory_size))?;
+        self.share.grow_to(self.memory.mapped_bytes().saturating_add(region.memory_size))?;
         self.memory.add(region, file)
     }
 
