@@ -30,3 +30,7 @@ One more descriptor and a timer for each connection. A process of any other user
 
 A connection that leaves a descriptor unread gives up its memory, but keeps one of its own attachment's 16 places in the relay, because that is what bounds such descriptors.
 Before Linux 6.5 the exit of a process outside the daemon's PID namespace cannot be seen, and its connection ends only with its socket.
+
+## Attack
+
+It was read for waits that the periodic signal could cut short, as in a hand-over, and for honest VMMs whose connecting process exits. Nothing was found. The cases of unread replies and of a lingering socket were run again, and passed.

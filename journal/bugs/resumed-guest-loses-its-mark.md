@@ -21,6 +21,7 @@ A device that had been stopped for its guest's mistake reported a base past the 
 
 `a_guest_that_was_resumed_in_its_migration_is_held_if_its_mark_was_lost_with_the_log`, in `crates/frontend/tests/frontend/vhost_relay.rs`, fails without the first part.
 `a_guest_whose_device_was_stopped_for_its_mistake_can_migrate` fails with the first part alone.
+A real guest with rings of 1,024 entries, which was paused three times in its migration while it read, still arrived on QEMU 7.2 and 10.0.
 
 ## Cost
 

@@ -19,3 +19,8 @@ The daemon counts all that it has mapped, in use or not. A connection that would
 ## Cost
 
 Under such an attack a large guest's start waits its turn, which took about 2 s. On a host whose guests really share over 100 TiB, it waits until one of them ends, and its data thread does not sleep meanwhile.
+
+## Attack
+
+By reading, the wait also meets a large guest that is running, when its memory map changes. The README's row on a tenant with several processes now says so.
+The relay's own account [could cut such a guest off](one-vmm-takes-all-address-space.md#attack), which is mended.
