@@ -38,11 +38,13 @@ A stray host that took the disk could also wait for ever. If its own flash had a
 Also tried in the simulator, with each host as the next owner: a first recovery that accepts no loss, followed by a restart of every host; an emptied registry and a second recovery before the disk had opened; and a
 crash of the kept history's owner just after the recovery. Those found nothing. Not tried: a stray member that had acknowledged writes in the kept history's last epoch, and real processes.
 
-## What is left
+## A mirror whose ledger fits both histories
 
 A stray is known by its ledger, and a mirror acknowledges records without having heard of every change in its epoch. With three copies, one mirror can be cut off from etcd while the owner replaces the other, and be down
-while that other opens the restored entry. Its ledger fits both histories, so its records are believed, and are destaged over the kept history's writes.
-`still_open_a_mirror_that_heard_nothing_from_etcd_mixes_two_histories` in `lab/sim/tests/known_issues.rs` shows it. The other 8 seeds that were tried did too.
+while that other opens the restored entry. Its ledger fits both histories, so its records were believed, and were destaged over the kept history's writes.
 
-No fix has been built. Counting every member of the other history's write set as a stray might close this story. But a closed entry lists no members, and a host that both histories listed may have the kept one's only records.
-Such a mirror also comes back into the kept history before any recovery, with nothing to set its records apart. A full fix needs every opening to skip more than any flash holds, or holders to know the epoch of each run of records.
+`Rule::SkipPastSilentMirror`: a takeover that has heard neither the owner nor one of its mirrors skips 32 TiB of positions, so whatever that mirror has lies in a void. A host that was listed after the snapshot has that
+change in its ledger, and is a stray. Counting the other history's members as strays would not have done: a closed entry lists none, and a host that both listed may have the kept one's only records.
+Test: `a_mirror_whose_ledger_fits_both_histories_mixes_them`.
+
+Only a disk with three copies or more is taken over in that way. A disk has room for about a thousand such skips. After those it goes without them, so that it never runs out of positions.

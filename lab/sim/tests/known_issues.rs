@@ -186,38 +186,3 @@ mod slow_links {
         Ok(())
     }
 }
-
-/// With three copies, a mirror takes the records of one history without hearing of its change of members.
-/// Its ledger then fits both histories, so the recovery does not count it among the strays.
-#[test]
-fn still_open_a_mirror_that_heard_nothing_from_etcd_mixes_two_histories() -> Verdict {
-    let mut layout = Layout::plain(4);
-    (layout.disks[0].spec.size_bytes, layout.disks[0].spec.copies) = (16 << 20, 3);
-    for host in &mut layout.hosts {
-        (host.tuning.hold, host.tuning.standbys, host.geometry.segments) = (secs(3600), 0, 256);
-    }
-    let mut world = World::new(layout, 461000000);
-    world.attach(OWNER, DISK)?;
-    world.run_for(secs(1))?;
-    world.write(OWNER, DISK, 0..8)?;
-    world.snapshot_registry();
-    let [dropped, deaf] = [1, 2].map(|at| Node::of(world.entry(DISK).write_set[at].host));
-    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(dropped));
-    let more = [Fault::ArrayCut(OWNER), Fault::WatchStalls(deaf), Fault::RegistryCut(deaf)];
-    apart.into_iter().chain(more).for_each(|fault| world.inject(fault));
-    (0..140).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
-    for node in [OWNER, deaf, Node(6 - dropped.0 - deaf.0)] {
-        world.inject(Fault::Down(node));
-    }
-    world.inject(Fault::RegistryRestored);
-    apart[1..].iter().for_each(|fault| world.lift(*fault));
-    world.attach(dropped, DISK)?;
-    world.write(dropped, DISK, 1024..1087)?;
-    world.heal();
-    world.run_for(secs(5))?;
-    assert_eq!(world.recover(true)?.len(), 1);
-    let read = world.attach(dropped, DISK).and_then(|()| world.read_back(dropped, DISK));
-    let violation = read.expect_err("the bug is fixed");
-    assert!(violation.detail.contains("in sector 1024"), "{violation:?}");
-    Ok(())
-}

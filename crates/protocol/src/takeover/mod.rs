@@ -196,7 +196,12 @@ async fn attempt(
             if evidence.is_owner_unheard(entry) {
                 entry.note_unheard_owner();
             }
+            let may_have_gone_on = evidence.may_have_gone_on(entry);
             entry.close_epoch(adoption.end);
+            // Half of all positions are kept for the skips that cannot be done without.
+            if may_have_gone_on && entry.committed.0 < Seq::FIRST_FILL.0 / 2 {
+                entry.skip(SKIP_AFTER_LOSS_SECTORS);
+            }
             if let Some(holes) = &adoption.lost {
                 holes.iter().for_each(|hole| entry.void(hole.clone()));
             }

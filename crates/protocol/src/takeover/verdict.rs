@@ -107,6 +107,16 @@ impl Evidence {
         entry.write_set.first().is_some_and(|owner| flash_of(owner.host) != Some(owner.flash))
     }
 
+    /// Whether a silent member may have any amount of log past the end that was found, if the registry has
+    /// gone back in time. Its ledger need not show that, since it may have heard of no later change.
+    pub fn may_have_gone_on(&self, entry: &Entry) -> bool {
+        let mut mirrors = entry.write_set.iter().skip(1);
+        self.last_commit.is_none()
+            && self.is_owner_unheard(entry)
+            && mirrors.any(|it| !self.answers.contains_key(&it.host))
+            && holds(Rule::SkipPastSilentMirror)
+    }
+
     /// Decides which log to adopt, or why the takeover must wait. `accept_loss` lets it skip
     /// missing records, but only when no host that might still have them can return.
     pub fn judge(

@@ -501,3 +501,30 @@ fn two_histories_do_not_mix_if_both_began_with_the_same_void() -> Verdict {
         two_histories(seed, restart, |_, _| Ok(()))
     })
 }
+
+/// With three copies, a mirror takes the records of one history without hearing of its change of members.
+/// Its ledger then fits both histories, so the recovery does not count it among the strays.
+pub fn a_mirror_hears_nothing_from_the_registry(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(4);
+    (layout.disks[0].spec.size_bytes, layout.disks[0].spec.copies) = (16 << 20, 3);
+    layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
+    let (mut world, _) = scene_in(layout, seed)?;
+    let [dropped, deaf] = [1, 2].map(|at| Node::of(world.entry(DISK).write_set[at].host));
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(dropped));
+    let more = [Fault::ArrayCut(OWNER), Fault::WatchStalls(deaf), Fault::RegistryCut(deaf)];
+    apart.into_iter().chain(more).for_each(|fault| world.inject(fault));
+    (0..140).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
+    for node in [OWNER, deaf, Node(6 - dropped.0 - deaf.0)] {
+        world.inject(Fault::Down(node));
+    }
+    world.inject(Fault::RegistryRestored);
+    apart[1..].iter().for_each(|fault| world.lift(*fault));
+    world.attach(dropped, DISK)?;
+    world.write(dropped, DISK, 1024..1087)?;
+    world.heal();
+    world.run_for(secs(5))?;
+    assert_eq!(world.recover(true)?.len(), 1);
+    let heir = [dropped, OWNER, deaf][seed as usize % 3];
+    world.attach(heir, DISK)?;
+    world.read_back(heir, DISK)
+}

@@ -149,6 +149,8 @@ needed! {
         RememberUnheardOwners, a_dropped_mirror_takes_a_restored_entry => LatestRead;
     the_records_of_two_histories_mix:
         IgnoreOtherHistory, one_of_two_histories_is_given_up => LatestRead;
+    a_mirror_whose_ledger_fits_both_histories_mixes_them:
+        SkipPastSilentMirror, a_mirror_hears_nothing_from_the_registry => OneOwner;
     a_replaced_owner_serves_with_a_new_mirror:
         LeaseBeforeListing, a_replaced_owner_meets_a_restored_registry => OneOwner;
     a_takeover_overwrites_a_version_that_it_has_not_seen:
