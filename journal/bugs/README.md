@@ -6,6 +6,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 ## Lost data and wrong answers
 
 - [accept-loss-drops-a-rebooting-hosts-data.md](accept-loss-drops-a-rebooting-hosts-data.md): Accepting a loss gave up what a rebooting host still had.
+- [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round. **It is still open after a small resize.**
 - [add-recover-recovers-nothing.md](add-recover-recovers-nothing.md): `disk add --recover` recovered nothing, and did not say so.
 - [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone. **It is still open for two jobs that give no names.**
 - [bad-sector-hides-ledger-from-recovery.md](bad-sector-hides-ledger-from-recovery.md): One bad sector hid a ledger's last change from a recovery.
@@ -13,20 +14,25 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [deferred-error-misses-flush.md](deferred-error-misses-flush.md): A deferred error did not stop the flush beside it.
 - [drain-believes-restored-etcd.md](drain-believes-restored-etcd.md): `drain`, `detach` and `remove` believed a restored entry.
 - [erased-segment-hides-new-write.md](erased-segment-hides-new-write.md): An erased segment hid the next write.
+- [erasure-in-the-middle-passes-for-intact.md](erasure-in-the-middle-passes-for-intact.md): Flash that was erased in its middle passed for intact. **It is still open for a small erasure.**
 - [evacuate-believes-halted-etcd.md](evacuate-believes-halted-etcd.md): `host evacuate` believed a halted etcd.
 - [failed-fua-write-hides-lost-destage.md](failed-fua-write-hides-lost-destage.md): A failed FUA write hid the loss of a destaged one.
+- [failover-forgets-moves-with-etcd.md](failover-forgets-moves-with-etcd.md): A repeated `host failover` forgot its moves with etcd.
 - [failover-takes-a-live-host.md](failover-takes-a-live-host.md): `host failover` took the disks of a host that was alive.
 - [fence-token-used-twice.md](fence-token-used-twice.md): An epoch and a fence token were used twice.
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
+- [given-up-resize-misleads-add.md](given-up-resize-misleads-add.md): `disk add --recover` believed a resize that had been given up.
 - [guest-forges-record-and-kills-hosts.md](guest-forges-record-and-kills-hosts.md): A guest's data was taken for a record.
 - [guest-forges-superblock-for-add.md](guest-forges-superblock-for-add.md): `disk add` believed a superblock that a guest had written.
 - [guest-forges-superblock-kills-fleet.md](guest-forges-superblock-kills-fleet.md): One sector of a guest's data aborted every daemon.
 - [hook-starts-guest-twice.md](hook-starts-guest-twice.md): The intent of a crashed destination let a guest start twice.
+- [interrupted-discard-leaves-no-fence.md](interrupted-discard-leaves-no-fence.md): A repeated `disk remove --discard` did not fence the volume.
 - [last-writes-never-stamped.md](last-writes-never-stamped.md): The last writes of a claim never got a stamp.
 - [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md): A migration that moved nothing let a guest start twice.
 - [lost-superblock-still-counts.md](lost-superblock-still-counts.md): Flash that no start would accept still counted as a copy.
 - [migrate-back-kills-guest.md](migrate-back-kills-guest.md): A guest that was migrated there and back lost its disk.
+- [migration-trusts-last-frame.md](migration-trusts-last-frame.md): A migration's destination trusted a frame that its source doubted.
 - [neighbour-takes-writes-error.md](neighbour-takes-writes-error.md): Another write took a bad sector's error.
 - [poison-entry-kills-every-host.md](poison-entry-kills-every-host.md): One impossible entry aborted every daemon that met it.
 - [rbd-ban-expires.md](rbd-ban-expires.md): A ban that another program had made expired under a new owner.
@@ -36,9 +42,12 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
 - [remove-believes-empty-etcd.md](remove-believes-empty-etcd.md): `disk remove` believed an empty etcd.
 - [repeated-trim-trusts-cached-zeros.md](repeated-trim-trusts-cached-zeros.md): A repeated trim trusted zeros in the target's cache.
+- [resize-forgets-ignored-unmaps.md](resize-forgets-ignored-unmaps.md): A resize forgot that its LUN ignores unmaps.
 - [resize-zeroes-only-copy-in-journal.md](resize-zeroes-only-copy-in-journal.md): A resize zeroed the only copy of a write.
 - [restart-forgets-unreadable-record.md](restart-forgets-unreadable-record.md): A restart forgot a record that could not be read.
+- [restored-etcd-leaves-nothing-to-do.md](restored-etcd-leaves-nothing-to-do.md): A restored etcd showed `failover` and `remove` nothing to do. **It is still open while every host that knows the disk is off.**
 - [restored-etcd-revives-stale-owner.md](restored-etcd-revives-stale-owner.md): A restored etcd revived a stale owner.
+- [resumed-guest-loses-its-mark.md](resumed-guest-loses-its-mark.md): A guest that is resumed in mid-migration can arrive without its mark. **It is open.**
 - [retire-takes-a-running-host.md](retire-takes-a-running-host.md): `host retire` gave up the flash of a host that was running.
 - [rolled-back-volume-opens-again.md](rolled-back-volume-opens-again.md): A disk that had stopped for a rolled-back volume opened again.
 - [rotted-newest-record-is-silent.md](rotted-newest-record-is-silent.md): Rot in the last copy of the newest record went unnoticed.
@@ -50,60 +59,126 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [start-right-after-offline-migration.md](start-right-after-offline-migration.md): A start that followed an offline migration at once took the disk.
 - [stranger-freezes-control-thread.md](stranger-freezes-control-thread.md): A caller with no key cut a host off from etcd and its peers.
 - [target-failure-counts-as-success.md](target-failure-counts-as-success.md): iSCSI's "Target Failure" counted as success.
+- [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's.
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
 
 ## Hangs, crashes and guests that lose their disks
 
 - [attach-succeeds-without-sockets.md](attach-succeeds-without-sockets.md): `attach` printed sockets that did not exist.
+- [busy-host-closes-its-miss-window.md](busy-host-closes-its-miss-window.md): A busy host read from an idle array one request at a time. **A host that delays every read still does.**
+- [change-stops-guest-for-outage.md](change-stops-guest-for-outage.md): A change that was given up stopped its guest for a whole outage.
+- [checkpoint-export-never-finishes.md](checkpoint-export-never-finishes.md): A backup from a slow array never ended.
 - [clean-index-ends-write-back.md](clean-index-ends-write-back.md): Clean index entries kept a host writing through.
+- [cold-reads-wait-in-a-flood.md](cold-reads-wait-in-a-flood.md): Cold reads waited for half a minute while writes flooded the link. **It is open.**
+- [command-crashes-leaving-ceph.md](command-crashes-leaving-ceph.md): A command that gave up while it used Ceph crashed on its way out.
 - [concurrent-adds-misjudge-target.md](concurrent-adds-misjudge-target.md): Two `disk add` commands at once misjudged a target.
 - [dead-superblock-sector-costs-device.md](dead-superblock-sector-costs-device.md): One dead sector under a superblock cost the whole device.
+- [dead-taker-leaves-its-mark.md](dead-taker-leaves-its-mark.md): On Ceph, a taker that died as it replaced a short ban left its mark for good. **It is still open for a host that stays down.**
 - [deleted-volume-pins-its-disk.md](deleted-volume-pins-its-disk.md): A disk whose volume was gone could never be removed.
 - [destination-reads-ask-again-and-again.md](destination-reads-ask-again-and-again.md): A destination's reads asked again every 20 ms.
+- [detach-misses-guest-in-other-namespace.md](detach-misses-guest-in-other-namespace.md): `detach` took the disk of an idle guest in another PID namespace.
 - [detach-under-restarting-host.md](detach-under-restarting-host.md): `disk detach` took a guest's disk while its daemon restarted.
+- [drained-disk-needs-accept-loss.md](drained-disk-needs-accept-loss.md): A drained disk waits for `--accept-loss`. **It is open.**
+- [etcd-certificate-ends-unannounced.md](etcd-certificate-ends-unannounced.md): Nothing warned that etcd's certificate was about to end.
 - [failed-unmap-stops-destage.md](failed-unmap-stops-destage.md): A trim that the target could not unmap stopped destage.
 - [finish-denies-move-after-recovery.md](finish-denies-move-after-recovery.md): `disk migrate --finish` denied a move after a recovery, seen again.
 - [finish-fails-after-recover.md](finish-fails-after-recover.md): `disk migrate --finish` denied a move after a recovery.
+- [flash-without-guards-loses-its-id.md](flash-without-guards-loses-its-id.md): Flash from before the guards loses its id with one superblock. **It cannot be fixed.**
+- [full-journal-freezes-a-guest.md](full-journal-freezes-a-guest.md): With no mirror, overwrites stopped until the whole log was destaged.
+- [full-partner-ledger-drops-disk.md](full-partner-ledger-drops-disk.md): A partner dropped the second record of a disk.
+- [full-pool-holds-a-trim-on-lio.md](full-pool-holds-a-trim-on-lio.md): On LIO, a trim with a ragged end waited while the pool was full. **It is still open for two kinds of LUN.**
+- [full-volume-stops-its-neighbours.md](full-volume-stops-its-neighbours.md): One full volume stopped every disk on its shard.
+- [going-back-halts-cluster.md](going-back-halts-cluster.md): A host that went back from the next release halted the cluster.
+- [guest-exit-stalls-shard.md](guest-exit-stalls-shard.md): A large guest's end stopped its shard.
 - [halted-etcd-raises-no-alert.md](halted-etcd-raises-no-alert.md): No metric said that etcd was halted.
 - [hook-error-kills-running-guests.md](hook-error-kills-running-guests.md): A comment in Tandem's settings made libvirt kill every guest.
+- [idle-host-counts-as-lost-ledger.md](idle-host-counts-as-lost-ledger.md): A recovery counts an idle host's ledger as lost. **It is open.**
+- [index-load-outgrows-memory-budget.md](index-load-outgrows-memory-budget.md): Loading a tiny index took memory in proportion to the log.
+- [journaled-rbd-image-stays-full.md](journaled-rbd-image-stays-full.md): A journaled RBD image took no writes once its pool had been full.
+- [killed-relay-fails-migration.md](killed-relay-fails-migration.md): A migration completes without its relay, and the destination refuses the guest. **It is still open for a guest that uses its disk.**
 - [late-flash-is-never-opened.md](late-flash-is-never-opened.md): Flash that appeared after its daemon had started was never used.
+- [late-swap-undoes-next-command.md](late-swap-undoes-next-command.md): An interrupted command took effect after the one that took it back.
 - [lio-bad-sector-hangs-disk.md](lio-bad-sector-hangs-disk.md): On LIO, a bad sector hung its disk.
 - [lio-without-write-cache-is-unusable.md](lio-without-write-cache-is-unusable.md): No host could log in to a LUN of LIO without a write cache.
+- [lost-although-nothing-is.md](lost-although-nothing-is.md): A disk says `lost` although nothing is. **It is open.**
+- [lost-although-owner-answers.md](lost-although-owner-answers.md): A disk said `lost` although its old owner answered with every write.
+- [lost-ping-waits-for-a-heartbeat.md](lost-ping-waits-for-a-heartbeat.md): After a link broke, one lost ping cost a whole heartbeat.
 - [lost-summary-makes-reads-wait.md](lost-summary-makes-reads-wait.md): Reads waited for a summary although every record was there.
+- [many-changes-stall-guest.md](many-changes-stall-guest.md): After 16 changes in a row, each stopped the guest for 10 s.
+- [memory-map-change-hangs-disk.md](memory-map-change-hangs-disk.md): A change of a guest's memory map hung its disk.
+- [memory-map-changes-under-io.md](memory-map-changes-under-io.md): Changes of the memory map under I/O hung a guest's disk.
 - [mirror-without-etcd-still-counts.md](mirror-without-etcd-still-counts.md): A mirror without etcd counted as a copy, and blocked every takeover.
+- [moving-bad-sector-starves-drain.md](moving-bad-sector-starves-drain.md): No drain ended while the array kept failing a write here or there.
 - [new-portal-waits-for-a-hung-login.md](new-portal-waits-for-a-hung-login.md): A new portal was ignored while a login hung.
+- [new-san-password-strands-disks.md](new-san-password-strands-disks.md): A new password on the SAN stranded its disks.
+- [old-relay-is-left-a-zombie.md](old-relay-is-left-a-zombie.md): A daemon that started afresh left its old relay as a zombie.
+- [one-vmm-takes-all-address-space.md](one-vmm-takes-all-address-space.md): One VMM with 18 disks kept large guests from starting. **It is still open for a tenant with several processes.**
+- [paused-guest-is-held-by-false-mark.md](paused-guest-is-held-by-false-mark.md): A paused guest that was migrated whole could never be resumed.
+- [paused-guest-misses-resize.md](paused-guest-misses-resize.md): A paused guest was never told that its disk had grown.
+- [random-reads-outgrow-memory-budget.md](random-reads-outgrow-memory-budget.md): Random reads took memory outside the budget.
+- [recover-brings-disk-back-detached.md](recover-brings-disk-back-detached.md): A recovery took a disk from its guest.
 - [recover-omits-disks-of-full-ledger.md](recover-omits-disks-of-full-ledger.md): A recovery left out disks that were in use.
 - [recover-trips-over-its-own-fence.md](recover-trips-over-its-own-fence.md): `recover` could not repeat its own fence.
+- [recover-undoes-disk-set.md](recover-undoes-disk-set.md): A recovery undid `disk set`.
 - [reinstall-leaves-daemon-disabled.md](reinstall-leaves-daemon-disabled.md): The daemon no longer started at boot after `apt remove` and `apt install`.
+- [repeated-trims-stall-a-shard.md](repeated-trims-stall-a-shard.md): Repeated trims stalled whoever loaded the index.
+- [resize-cannot-be-called-off.md](resize-cannot-be-called-off.md): An interrupted resize went on.
 - [resize-dies-on-bad-sector.md](resize-dies-on-bad-sector.md): After a resize over a harmless bad sector, the disk never opened again.
 - [restarted-standby-strands-dirty-data.md](restarted-standby-strands-dirty-data.md): A clean restart beside a dead owner stranded dirty data.
+- [restored-ca-key-is-overwritten.md](restored-ca-key-is-overwritten.md): A restored `ca.key` was overwritten.
 - [second-preempt-locks-up-lio.md](second-preempt-locks-up-lio.md): A second PREEMPT AND ABORT locked up LIO.
+- [slow-bad-page-in-ledger-delays-start.md](slow-bad-page-in-ledger-delays-start.md): A bad page in the ledger delayed its host's start by minutes.
 - [slow-bad-sector-blocks-start.md](slow-bad-sector-blocks-start.md): A sector that was slow to fail kept a host from reading its flash.
 - [slow-bad-sector-flaps-device.md](slow-bad-sector-flaps-device.md): A sector that was slow to fail took the device out of service at every read.
+- [slow-link-carries-only-late-replies.md](slow-link-carries-only-late-replies.md): A slow link filled with replies that nobody waited for. **A deep queue of writes still waits for minutes.**
+- [slow-volume-starves-destage.md](slow-volume-starves-destage.md): One slow volume all but stopped the destage of the others.
+- [stale-client-blocks-fixed-address.md](stale-client-blocks-fixed-address.md): A stale client kept the rightful guest from the fixed address.
+- [stopped-guest-follows-dead-migration.md](stopped-guest-follows-dead-migration.md): A guest that stops after its destination has crashed cannot start on its own host. **It is open.**
 - [stuck-caretaker-is-never-relieved.md](stuck-caretaker-is-never-relieved.md): A caretaker without a path to the volume kept all others away.
 - [stuck-write-keeps-daemon-down.md](stuck-write-keeps-daemon-down.md): One hung write kept every later daemon from starting.
+- [two-torn-slots-keep-disk-stopped.md](two-torn-slots-keep-disk-stopped.md): Two torn slots kept a disk stopped after its volume was put right.
+- [virsh-list-hangs-behind-a-boot.md](virsh-list-hangs-behind-a-boot.md): `virsh list` hung while a guest's boot waited for etcd.
 - [virsh-list-hangs-behind-hook.md](virsh-list-hangs-behind-hook.md): `virsh list` hung while the hook waited.
+- [waiting-handover-repairs-nothing.md](waiting-handover-repairs-nothing.md): A destination that waited for the array replaced no dead copy.
 
 ## Security
 
+- [connection-outlives-its-vmm.md](connection-outlives-its-vmm.md): A dead VMM's connection kept its guest's memory for good.
+- [core-dump-holds-guests-memory.md](core-dump-holds-guests-memory.md): The daemon's core dump had every guest's memory.
+- [etcd-accepts-tls-1-2.md](etcd-accepts-tls-1-2.md): etcd accepted TLS 1.2.
+- [hung-guest-memory-stops-shard.md](hung-guest-memory-stops-shard.md): A guest's memory in a file that hung stopped its neighbours' disks.
+- [lingering-socket-stops-relay.md](lingering-socket-stops-relay.md): One VMM stopped the relay from taking any guest's connection.
+- [local-user-blocks-certificates.md](local-user-blocks-certificates.md): Any local user could stop revocations and renewals.
 - [monitor-key-stops-hosts.md](monitor-key-stops-hosts.md): The monitor's key shut the admin out, and cut a host off from etcd.
 - [password-with-question-mark.md](password-with-question-mark.md): A password reached etcd's keys and the logs.
+- [revocation-is-undone.md](revocation-is-undone.md): An old bundle, or an older copy of the certificates, undid a revocation.
+- [revoked-key-keeps-etcd.md](revoked-key-keeps-etcd.md): A thief kept etcd after a revocation that was checked. **The check now finds the thief, whom the operator must remove.**
+- [rewrapped-list-shuts-etcd.md](rewrapped-list-shuts-etcd.md): A thief could rewrap the revocation list, and shut everyone out of etcd for good.
+- [silent-callers-fill-etcds-port.md](silent-callers-fill-etcds-port.md): Callers with no key can fill etcd's client port. **It is open.**
+- [unread-replies-stop-all-guests.md](unread-replies-stop-all-guests.md): A VMM that read no replies took vhost-user away from its host.
 - [unscraped-host-raises-no-alert.md](unscraped-host-raises-no-alert.md): No alert fired for a host that could not be scraped, or that died while it was evacuated.
+- [vmm-kills-relay.md](vmm-kills-relay.md): Three messages from one VMM aborted the relay of every guest.
 
 ## Found while fixing
 
 - [cached-frame-hides-later-frames.md](cached-frame-hides-later-frames.md): A frame that was only in the array's cache hid later frames.
+- [called-off-resize-covers-fence.md](called-off-resize-covers-fence.md): A resize that was called off could leave a LUN without the copy of its fence.
 - [destination-without-a-path-is-ready.md](destination-without-a-path-is-ready.md): A destination without a path to the array said that it was ready.
 - [empty-host-exits-to-rejoin.md](empty-host-exits-to-rejoin.md): A host with no data exited when etcd held another cluster.
 - [erasure-cut-short-passes-for-intact.md](erasure-cut-short-passes-for-intact.md): Flash whose erasure was cut short passed for intact.
+- [failed-read-leaves-a-stretch-unmarked.md](failed-read-leaves-a-stretch-unmarked.md): A read that failed during formatting made sound flash pass for erased.
 - [failed-write-is-read-and-then-gone.md](failed-write-is-read-and-then-gone.md): A failed write is read by the next owner, and later is gone. **It is open.**
+- [idle-disk-leaves-a-held-guest.md](idle-disk-leaves-a-held-guest.md): A guest that was held at its destination lost its idle disk at the source.
 - [lio-drops-a-fua-writes-error.md](lio-drops-a-fua-writes-error.md): LIO dropped the error of a write with the FUA bit.
 - [old-data-completes-torn-record.md](old-data-completes-torn-record.md): Old data with the right checksum completed a torn record.
 - [rbd-late-write-after-fence.md](rbd-late-write-after-fence.md): A dead owner's write changed a checkpoint that was on Ceph.
 - [refused-writes-tear-both-slots.md](refused-writes-tear-both-slots.md): Refused writes tore both slots of the superblock.
 - [second-history-goes-unreported.md](second-history-goes-unreported.md): A second history went unreported after one more epoch. **That history is now reported, but can still begin.**
 - [status-calls-a-running-host-down.md](status-calls-a-running-host-down.md): `status` called a running host down.
+- [stuck-write-through-stops-destage.md](stuck-write-through-stops-destage.md): A write-through to a bad sector stopped its disk's destage.
+- [timed-out-set-is-called-off.md](timed-out-set-is-called-off.md): A change of copies that timed out was called off, or came after the command that took it back.
 - [unhalted-etcd-is-believed.md](unhalted-etcd-is-believed.md): `evacuate` and `remove --keep-fence` believed a restored etcd that nobody had halted.
+- [unmapped-memory-escapes-the-account.md](unmapped-memory-escapes-the-account.md): Memory that was still to be unmapped used up the daemon's addresses.
 
 ## The scripts, run again
 
