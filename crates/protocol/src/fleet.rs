@@ -145,6 +145,14 @@ impl Fleet {
         self.is_live(host) && self.in_service(host)
     }
 
+    /// The hosts that take duty, in an order that depends only on `anchor` and has no regard to racks.
+    pub fn on_duty_around(&self, anchor: HostId) -> Vec<HostId> {
+        let mut hosts: Vec<_> =
+            self.hosts.keys().copied().filter(|it| self.takes_duty(*it)).collect();
+        hosts.sort_by_cached_key(|host| affinity(anchor, *host));
+        hosts
+    }
+
     pub fn is_retired(&self, host: HostId, flash: FlashId) -> bool {
         self.hosts.get(&host).is_some_and(|info| info.retired.contains(&flash))
     }

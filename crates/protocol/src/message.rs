@@ -155,7 +155,7 @@ pub(crate) enum Body {
         pinged: Option<Ping>,
         health: Health,
     },
-    /// The disk's entry names the receiver as its taker, which it may not know.
+    /// The disk's entry names the receiver as its taker, or the disk needs a caretaker. It may not know.
     Remind(DiskId),
     /// From an owner to a member of its write set: make this record durable.
     Append {

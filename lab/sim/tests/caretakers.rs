@@ -1,5 +1,7 @@
 //! Who takes care of a dead host's disk, when some of the hosts that could are out of service or out of reach.
 
+use std::collections::BTreeSet;
+
 use tandem_log::DiskId;
 use tandem_protocol::{Command, Policy, TAKEOVER_GRACE};
 use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
@@ -95,6 +97,28 @@ fn caretakers_that_cannot_reach_the_volume_give_way_to_one_that_can() -> Verdict
     let (mut world, members) = dirty_disk(4, 1)?;
     members[1..].iter().for_each(|node| world.inject(Fault::ArrayCut(*node)));
     world.inject(Fault::Down(SOURCE));
+    world.check_drain()
+}
+
+/// Only a disk's holders, and the two hosts that follow the dead one by name, find it by themselves.
+#[test]
+fn a_caretaker_that_gives_way_tells_a_host_that_has_not_heard_of_the_disk() -> Verdict {
+    let (mut world, members) = dirty_disk(8, 1)?;
+    let pathless: BTreeSet<_> = members[1..].iter().copied().chain([Node(1), Node(2)]).collect();
+    pathless.into_iter().for_each(|node| world.inject(Fault::ArrayCut(node)));
+    world.inject(Fault::Down(SOURCE));
+    world.check_drain()
+}
+
+#[test]
+fn a_fleet_does_not_take_turns_as_caretaker_while_the_array_is_away_for_all() -> Verdict {
+    let (mut world, _) = dirty_disk(24, 1)?;
+    let epoch = world.entry(DISK).epoch;
+    world.inject(Fault::ArrayDown);
+    world.inject(Fault::Down(SOURCE));
+    world.run_for(secs(600))?;
+    assert!(world.entry(DISK).epoch.0 <= epoch.0 + 30, "{}", world.entry(DISK).epoch);
+    world.lift(Fault::ArrayDown);
     world.check_drain()
 }
 

@@ -75,6 +75,8 @@ impl Disk {
             }
             self.node.clock.tick(TURN).await;
         }
+        // This task ends with the claim.
+        self.tell_outsiders(1 + times as usize);
         let withdrawn = self.update(|entry| {
             if entry.epoch != owner.epoch || !is_stuck() {
                 return Err(Refusal::NotOwner);
@@ -84,6 +86,19 @@ impl Disk {
             Ok(())
         });
         let _ = withdrawn.await;
+    }
+
+    /// Only its holders and its host's monitors find an orphan by themselves, and they may all lack a
+    /// path to the volume. Every caretaker tells the same hosts first, or a whole fleet would take turns
+    /// while the array is away for all.
+    fn tell_outsiders(&self, count: usize) {
+        let Some(entry) = self.entry() else { return };
+        let anchor = entry.owner.map_or(self.node.me.host, |tenure| tenure.host);
+        let hosts = self.node.fleet.borrow().on_duty_around(anchor);
+        let is_outsider = |host: &HostId| *host != self.node.me.host && !entry.concerns(*host);
+        for host in hosts.into_iter().filter(is_outsider).take(count) {
+            self.node.send(host, Lane::Bulk, Body::Remind(self.id));
+        }
     }
 
     /// This host's turn to become caretaker, from zero. Holders come first, since they have the
