@@ -6,6 +6,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 ## Lost data and wrong answers
 
 - [accept-loss-drops-a-rebooting-hosts-data.md](accept-loss-drops-a-rebooting-hosts-data.md): Accepting a loss gave up what a rebooting host still had.
+- [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` misses a forgotten disk that had last grown by a little. **It is narrowed, and still open.**
 - [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round. **It is still open after a small resize.**
 - [add-recover-recovers-nothing.md](add-recover-recovers-nothing.md): `disk add --recover` recovered nothing, and did not say so.
 - [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone. **It is still open for two jobs that give no names.**
@@ -71,6 +72,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [clean-index-ends-write-back.md](clean-index-ends-write-back.md): Clean index entries kept a host writing through.
 - [cold-reads-wait-in-a-flood.md](cold-reads-wait-in-a-flood.md): Cold reads waited for half a minute while writes flooded the link. **It is open.**
 - [command-crashes-leaving-ceph.md](command-crashes-leaving-ceph.md): A command that gave up while it used Ceph crashed on its way out.
+- [command-overtakes-timed-out-resize.md](command-overtakes-timed-out-resize.md): A command with nothing to do overtook a resize that had timed out.
 - [concurrent-adds-misjudge-target.md](concurrent-adds-misjudge-target.md): Two `disk add` commands at once misjudged a target.
 - [dead-superblock-sector-costs-device.md](dead-superblock-sector-costs-device.md): One dead sector under a superblock cost the whole device.
 - [dead-taker-leaves-its-mark.md](dead-taker-leaves-its-mark.md): On Ceph, a taker that died as it replaced a short ban left its mark for good. **It is still open for a host that stays down.**
@@ -88,11 +90,12 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [full-partner-ledger-drops-disk.md](full-partner-ledger-drops-disk.md): A partner dropped the second record of a disk.
 - [full-pool-holds-a-trim-on-lio.md](full-pool-holds-a-trim-on-lio.md): On LIO, a trim with a ragged end waited while the pool was full. **It is still open for two kinds of LUN.**
 - [full-volume-stops-its-neighbours.md](full-volume-stops-its-neighbours.md): One full volume stopped every disk on its shard.
+- [garbled-inventory-stops-taker.md](garbled-inventory-stops-taker.md): A garbled inventory stops the host that takes over.
 - [going-back-halts-cluster.md](going-back-halts-cluster.md): A host that went back from the next release halted the cluster.
 - [guest-exit-stalls-shard.md](guest-exit-stalls-shard.md): A large guest's end stopped its shard.
 - [halted-etcd-raises-no-alert.md](halted-etcd-raises-no-alert.md): No metric said that etcd was halted.
 - [hook-error-kills-running-guests.md](hook-error-kills-running-guests.md): A comment in Tandem's settings made libvirt kill every guest.
-- [idle-host-counts-as-lost-ledger.md](idle-host-counts-as-lost-ledger.md): A recovery counts an idle host's ledger as lost. **It is open.**
+- [idle-host-counts-as-lost-ledger.md](idle-host-counts-as-lost-ledger.md): A recovery counts an idle host's ledger as lost.
 - [index-load-outgrows-memory-budget.md](index-load-outgrows-memory-budget.md): Loading a tiny index took memory in proportion to the log.
 - [journaled-rbd-image-stays-full.md](journaled-rbd-image-stays-full.md): A journaled RBD image took no writes once its pool had been full.
 - [killed-relay-fails-migration.md](killed-relay-fails-migration.md): A migration completes without its relay, and the destination refuses the guest. **It is still open for a guest that uses its disk.**
@@ -113,6 +116,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [new-san-password-strands-disks.md](new-san-password-strands-disks.md): A new password on the SAN stranded its disks.
 - [old-relay-is-left-a-zombie.md](old-relay-is-left-a-zombie.md): A daemon that started afresh left its old relay as a zombie.
 - [one-vmm-takes-all-address-space.md](one-vmm-takes-all-address-space.md): One VMM with 18 disks kept large guests from starting. **It is still open for a tenant with several processes.**
+- [pathless-caretakers-tell-nobody.md](pathless-caretakers-tell-nobody.md): Two caretakers without a path gave way only to each other.
 - [paused-guest-is-held-by-false-mark.md](paused-guest-is-held-by-false-mark.md): A paused guest that was migrated whole could never be resumed.
 - [paused-guest-misses-resize.md](paused-guest-misses-resize.md): A paused guest was never told that its disk had grown.
 - [random-reads-outgrow-memory-budget.md](random-reads-outgrow-memory-budget.md): Random reads took memory outside the budget.
@@ -136,6 +140,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stopped-guest-follows-dead-migration.md](stopped-guest-follows-dead-migration.md): A guest that stops after its destination has crashed cannot start on its own host. **It is open.**
 - [stuck-caretaker-is-never-relieved.md](stuck-caretaker-is-never-relieved.md): A caretaker without a path to the volume kept all others away.
 - [stuck-write-keeps-daemon-down.md](stuck-write-keeps-daemon-down.md): One hung write kept every later daemon from starting.
+- [three-copies-test-looks-too-late.md](three-copies-test-looks-too-late.md): A test of three copies failed on a busy machine.
 - [two-torn-slots-keep-disk-stopped.md](two-torn-slots-keep-disk-stopped.md): Two torn slots kept a disk stopped after its volume was put right.
 - [virsh-list-hangs-behind-a-boot.md](virsh-list-hangs-behind-a-boot.md): `virsh list` hung while a guest's boot waited for etcd.
 - [virsh-list-hangs-behind-hook.md](virsh-list-hangs-behind-hook.md): `virsh list` hung while the hook waited.
@@ -167,7 +172,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [empty-host-exits-to-rejoin.md](empty-host-exits-to-rejoin.md): A host with no data exited when etcd held another cluster.
 - [erasure-cut-short-passes-for-intact.md](erasure-cut-short-passes-for-intact.md): Flash whose erasure was cut short passed for intact.
 - [failed-read-leaves-a-stretch-unmarked.md](failed-read-leaves-a-stretch-unmarked.md): A read that failed during formatting made sound flash pass for erased.
-- [failed-write-is-read-and-then-gone.md](failed-write-is-read-and-then-gone.md): A failed write is read by the next owner, and later is gone. **It is open.**
+- [failed-write-is-read-and-then-gone.md](failed-write-is-read-and-then-gone.md): A failed write is read by the next owner, and later is gone. **It is still open for a host that dies before it hears of the failure.**
 - [idle-disk-leaves-a-held-guest.md](idle-disk-leaves-a-held-guest.md): A guest that was held at its destination lost its idle disk at the source.
 - [lio-drops-a-fua-writes-error.md](lio-drops-a-fua-writes-error.md): LIO dropped the error of a write with the FUA bit.
 - [old-data-completes-torn-record.md](old-data-completes-torn-record.md): Old data with the right checksum completed a torn record.
@@ -262,3 +267,62 @@ and those of the other bugs that had a file here at 82d1a02c. They are not kept 
 | [`halted_etcd_raises_no_alert`](halted-etcd-raises-no-alert.md) | fixed | fixed | Every host reports `tandem_host_etcd_halted`. |
 | [`monitor_key_stops_hosts`](monitor-key-stops-hosts.md) | fixed | fixed | The admin's command succeeds, and the lease stays current. |
 | [`password_with_question_mark`](password-with-question-mark.md) | fixed | fixed | The second LUN is added, and no log has the password. |
+
+### The hangs, crashes and security holes that were open at 7dcb682d
+
+These were run in the same way, once each, on a release build of 988c4a26, with QEMU 7.2 and at load averages of 50 to 200 on 32 cores. The first table has the scripts that showed the bugs at eb67427.
+
+| script | at 988c4a26 | what happened |
+| --- | --- | --- |
+| [`full_volume_stops_its_neighbours`](full-volume-stops-its-neighbours.md) | fixed | The healthy disk is written and drained. It writes through, since the full volume's disk has filled the flash. |
+| [`slow_volume_starves_destage`](slow-volume-starves-destage.md) | fixed | The drain beside the slow volume takes 9.6 s, and the control 4.0 s. |
+| [`slow_link_carries_only_late_replies`](slow-link-carries-only-late-replies.md) | fixed | At 10 Mbit/s repair gains all 34 MiB that the link carries. With six owners at 100 Mbit/s it gains 83 of 346 MiB while guests read, and the oldest read is 15 s old. No connection is dropped. |
+| [`memory_map_change_hangs_disk`](memory-map-change-hangs-disk.md) | fixed | The disk works. |
+| [`memory_map_changes_under_io`](memory-map-changes-under-io.md) | fixed | The disk works, and gives no wrong data. |
+| [`going_back_halts_cluster`](going-back-halts-cluster.md) | fixed | Nothing halts. The script wrote the next release's record itself. |
+| [`journaled_rbd_image_stays_full`](journaled-rbd-image-stays-full.md) | fixed | Both drains fail while the pool is full, and succeed once it has room. |
+| [`new_san_password_strands_disks`](new-san-password-strands-disks.md) | fixed | A repeated `disk add` stores the password, and the fail-over succeeds. |
+| [`restored_ca_key_is_overwritten`](restored-ca-key-is-overwritten.md) | fixed | The bundle is refused, and the key is kept. |
+| [`late_swap_undoes_next_command`](late-swap-undoes-next-command.md) | fixed | In all three cases the disk stays where the later command put it. |
+| [`full_journal_freezes_a_guest`](full-journal-freezes-a-guest.md) | fixed | The longest pause in 3,440 writes is 0.5 s. |
+| [`change_stops_guest_for_outage`](change-stops-guest-for-outage.md) | fixed, and half not set up | The guest works while etcd is away. In the second half the resize times out before it holds the guest's writes. In a copy that allows 120 s, the resize is given up and the guest works. |
+| [`index_load_outgrows_memory_budget`](index-load-outgrows-memory-budget.md) | fixed | The takeover after 2,150,000 trims takes 3 MiB. |
+| [`repeated_trims_stall_a_shard`](repeated-trims-stall-a-shard.md) | fixed | The first read takes 0.5 s, after one trim or 30,000. |
+| [`random_reads_outgrow_memory_budget`](random-reads-outgrow-memory-budget.md) | fixed | A block takes 18 bytes, and `index_bytes` counts 30. |
+| [`guest_exit_stalls_shard`](guest-exit-stalls-shard.md) | fixed | The neighbour waits 12 ms as a guest of 6 GiB ends, and 13 ms in the control. |
+| [`checkpoint_export_never_finishes`](checkpoint-export-never-finishes.md) | fixed | The export makes 6.19 MiB/s, and the disk's own socket 6.24. |
+| [`recover_undoes_disk_set`](recover-undoes-disk-set.md) | fixed | The limit, the weight and the portal survive. |
+| [`paused_guest_is_held_by_false_mark`](paused-guest-is-held-by-false-mark.md) | fixed | The guest works. |
+| [`paused_guest_misses_resize`](paused-guest-misses-resize.md) | fixed | The guest sees the new size. |
+| [`resize_cannot_be_called_off`](resize-cannot-be-called-off.md) | fixed | The size stays, and the next change succeeds at once. |
+| [`many_changes_stall_guest`](many-changes-stall-guest.md) | fixed | Each of 18 resizes holds the guest for 0.1 s. |
+| [`etcd_certificate_ends_unannounced`](etcd-certificate-ends-unannounced.md) | fixed | `status --check`, `certs check` and the metric all warn. |
+| [`vmm_kills_relay`](vmm-kills-relay.md) | fixed | The relay lives, and the neighbour's disk works. |
+| [`unread_replies_stop_all_guests`](unread-replies-stop-all-guests.md) | fixed | A new guest is served, and a resumed one works. |
+| [`lingering_socket_stops_relay`](lingering-socket-stops-relay.md) | fixed | After 1,696 attempts by the hostile VMM, a new guest is served. |
+| [`hung_guest_memory_stops_shard`](hung-guest-memory-stops-shard.md) | refused | The file, as guest memory. The neighbour's write is answered. |
+| [`core_dump_holds_guests_memory`](core-dump-holds-guests-memory.md) | fixed | The dump lacks the guest's memory, and the daemon dies in 0.4 s. |
+| [`revoked_key_keeps_etcd`](revoked-key-keeps-etcd.md) | **only detected** | `host retire` and `certs check` fail, and name the thief's member. The thief still reads and writes etcd, until the operator removes it. |
+| [`revocation_is_undone`](revocation-is-undone.md) | fixed | The key stays refused in both cases. |
+| [`local_user_blocks_certificates`](local-user-blocks-certificates.md) | fixed | The host stores the revocation, and takes up the certificate. |
+| [`fast_volume_slows_destage_for_good`](../../lab/known-issues/fast_volume_slows_destage_for_good.py) | **still shows** | The drain is 13 times as slow. It is only slow, and no fix was tried. |
+
+The other bugs had their first scripts in `lab/known-issues`, and those were run as they were at 7dcb682d.
+
+| script | at 988c4a26 | what happened |
+| --- | --- | --- |
+| [`add_misses_journal_of_odd_size`](add-misses-journal-of-odd-size.md) | fixed | Both adds fail. [A narrower case](add-misses-journal-after-small-resize.md) is open. |
+| [`detach_misses_guest_in_other_namespace`](detach-misses-guest-in-other-namespace.md) | fixed | The detach fails, before the restart and after it. |
+| [`drained_disk_needs_accept_loss`](drained-disk-needs-accept-loss.md) | **still shows** | The disk waits for `--accept-loss`. |
+| [`dropped_mirror_opens_restored_entry`](second-history-goes-unreported.md) | **still shows** | The guest reads old data, and `recover` then reports two histories. |
+| [`etcd_accepts_tls_1_2`](etcd-accepts-tls-1-2.md) | fixed | etcd refuses TLS 1.2, and accepts 1.3. |
+| [`failed_write_is_read_and_then_gone`](failed-write-is-read-and-then-gone.md) | fixed | Both reads give the same data. The script's present form, which kills the host sooner, **still shows** the bug. |
+| [`failover_forgets_moves_with_etcd`](failover-forgets-moves-with-etcd.md) | fixed | The moved disk is listed again. |
+| [`full_partner_ledger_drops_disk`](full-partner-ledger-drops-disk.md) | fixed | None of 133 disks is missing. |
+| [`killed_relay_fails_migration`](killed-relay-fails-migration.md) | **still shows** | The source says `completed`, and the destination refuses the guest. |
+| [`one_vmm_takes_all_address_space`](one-vmm-takes-all-address-space.md) | fixed | With 18 of the VMM's connections held, a large guest starts. |
+| [`recover_brings_disk_back_detached`](recover-brings-disk-back-detached.md) | fixed | The disk comes back attached, and the guest's read succeeds. |
+| [`restored_etcd_leaves_nothing_to_do`](restored-etcd-leaves-nothing-to-do.md) | fixed | Both commands fail, and say why. |
+| [`stale_client_blocks_fixed_address`](stale-client-blocks-fixed-address.md) | fixed | The rightful guest is served. |
+| [`unnamed_jobs_share_a_checkpoint`](backup-outlives-its-checkpoint.md) | **still shows** | The second unnamed job's release exits with 0. A named job's fails. |
+| [`virsh_list_hangs_behind_a_boot`](virsh-list-hangs-behind-a-boot.md) | fixed | `virsh list` answers once the hook has given up, after about 20 s, and the start fails. A first try lacked the packaged files, and could not start libvirt. |

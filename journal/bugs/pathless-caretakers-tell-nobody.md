@@ -1,0 +1,26 @@
+# Two caretakers without a path gave way only to each other
+
+## How it showed
+
+The audit's `half-connected`, seed 513006206, at 988c4a26. h2 died, and its disk's other holders, h3 and h4, could not reach the array. They took turns as its caretaker for the 90 s that the audit waits.
+h1 and h5 had a path, and never tried. Nothing was lost, but the dirty data was neither drained nor given another copy.
+
+## Cause
+
+A caretaker [gives way](stuck-caretaker-is-never-relieved.md) to whoever is next in line, but only hosts that watch the disk's entry stand in it. Those are its holders, and the two hosts that follow the dead one by name, which scan etcd for its disks.
+Here those two were the holders. The earlier story had four hosts, and a monitor with a path.
+
+## Fix
+
+A caretaker that gives way sends `Remind` to a host that has no role for the disk, and to one more each further time. That host watches the entry, and takes its place in line. The order is by a hash, so it soon leaves a rack that has lost its path.
+It is the same for all caretakers, so a fleet whose array is away for all does not join in host after host. No message has changed, and any host could already become a caretaker.
+
+The first version told them after its swap. That ends the claim and the task with it, so nobody was told, and the story still failed.
+
+## Test
+
+`a_caretaker_that_gives_way_tells_a_host_that_has_not_heard_of_the_disk` in `lab/sim/tests/caretakers.rs` fails without the fix. `a_fleet_does_not_take_turns_as_caretaker_while_the_array_is_away_for_all` bounds the cost.
+
+## Cost
+
+While the array is away for all of 24 hosts, an orphan used 18 epochs in the first ten minutes, where it had used 12. If nearly all hosts lack a path, it takes long to find one that has it, since patience doubles.
