@@ -83,6 +83,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [drained-disk-needs-accept-loss.md](drained-disk-needs-accept-loss.md): A drained disk waits for `--accept-loss`. **It is open.**
 - [etcd-certificate-ends-unannounced.md](etcd-certificate-ends-unannounced.md): Nothing warned that etcd's certificate was about to end.
 - [failed-unmap-stops-destage.md](failed-unmap-stops-destage.md): A trim that the target could not unmap stopped destage.
+- [file-backed-guest-arrives-without-disk.md](file-backed-guest-arrives-without-disk.md): A guest whose memory is a file can migrate to a host that refuses it.
 - [finish-denies-move-after-recovery.md](finish-denies-move-after-recovery.md): `disk migrate --finish` denied a move after a recovery, seen again.
 - [finish-fails-after-recover.md](finish-fails-after-recover.md): `disk migrate --finish` denied a move after a recovery.
 - [flash-without-guards-loses-its-id.md](flash-without-guards-loses-its-id.md): Flash from before the guards loses its id with one superblock. **It cannot be fixed.**
@@ -126,6 +127,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recover-undoes-disk-set.md](recover-undoes-disk-set.md): A recovery undid `disk set`.
 - [reinstall-leaves-daemon-disabled.md](reinstall-leaves-daemon-disabled.md): The daemon no longer started at boot after `apt remove` and `apt install`.
 - [repeated-trims-stall-a-shard.md](repeated-trims-stall-a-shard.md): Repeated trims stalled whoever loaded the index.
+- [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark.
 - [resize-cannot-be-called-off.md](resize-cannot-be-called-off.md): An interrupted resize went on.
 - [resize-dies-on-bad-sector.md](resize-dies-on-bad-sector.md): After a resize over a harmless bad sector, the disk never opened again.
 - [restarted-standby-strands-dirty-data.md](restarted-standby-strands-dirty-data.md): A clean restart beside a dead owner stranded dirty data.

@@ -21,6 +21,9 @@ The first version told them after its swap. That ends the claim and the task wit
 
 `a_caretaker_that_gives_way_tells_a_host_that_has_not_heard_of_the_disk` in `lab/sim/tests/caretakers.rs` fails without the fix. `a_fleet_does_not_take_turns_as_caretaker_while_the_array_is_away_for_all` bounds the cost.
 
+A copy of the audit's episode, on six hosts, took the array from the holders and both monitors. It failed three rounds of three at 988c4a26, and passed the same three with the fix, where the disk drained after 32, 32 and 59 s.
+Its first form, which let mirrors rotate, passed without the fix too, and so proves nothing of its one round before and three after. `half-connected` passed with the fix and the same seed, but a seed does not choose the holders.
+
 ## Cost
 
 While the array is away for all of 24 hosts, an orphan used 18 epochs in the first ten minutes, where it had used 12. If nearly all hosts lack a path, it takes long to find one that has it, since patience doubles.
