@@ -43,12 +43,13 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
 - [remove-believes-empty-etcd.md](remove-believes-empty-etcd.md): `disk remove` believed an empty etcd.
 - [repeated-trim-trusts-cached-zeros.md](repeated-trim-trusts-cached-zeros.md): A repeated trim trusted zeros in the target's cache.
+- [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark. **It is open.**
 - [resize-forgets-ignored-unmaps.md](resize-forgets-ignored-unmaps.md): A resize forgot that its LUN ignores unmaps.
 - [resize-zeroes-only-copy-in-journal.md](resize-zeroes-only-copy-in-journal.md): A resize zeroed the only copy of a write.
 - [restart-forgets-unreadable-record.md](restart-forgets-unreadable-record.md): A restart forgot a record that could not be read.
 - [restored-etcd-leaves-nothing-to-do.md](restored-etcd-leaves-nothing-to-do.md): A restored etcd showed `failover` and `remove` nothing to do. **It is still open while every host that knows the disk is off.**
 - [restored-etcd-revives-stale-owner.md](restored-etcd-revives-stale-owner.md): A restored etcd revived a stale owner.
-- [resumed-guest-loses-its-mark.md](resumed-guest-loses-its-mark.md): A guest that is resumed in mid-migration can arrive without its mark. **It is open.**
+- [resumed-guest-loses-its-mark.md](resumed-guest-loses-its-mark.md): A guest that is resumed in mid-migration can arrive without its mark.
 - [retire-takes-a-running-host.md](retire-takes-a-running-host.md): `host retire` gave up the flash of a host that was running.
 - [rolled-back-volume-opens-again.md](rolled-back-volume-opens-again.md): A disk that had stopped for a rolled-back volume opened again.
 - [rotted-newest-record-is-silent.md](rotted-newest-record-is-silent.md): Rot in the last copy of the newest record went unnoticed.
@@ -83,7 +84,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [drained-disk-needs-accept-loss.md](drained-disk-needs-accept-loss.md): A drained disk waits for `--accept-loss`. **It is open.**
 - [etcd-certificate-ends-unannounced.md](etcd-certificate-ends-unannounced.md): Nothing warned that etcd's certificate was about to end.
 - [failed-unmap-stops-destage.md](failed-unmap-stops-destage.md): A trim that the target could not unmap stopped destage.
-- [file-backed-guest-arrives-without-disk.md](file-backed-guest-arrives-without-disk.md): A guest whose memory is a file can migrate to a host that refuses it.
+- [file-backed-guest-arrives-without-disk.md](file-backed-guest-arrives-without-disk.md): A guest whose memory is a file can migrate to a host that refuses it. **It is open.**
 - [finish-denies-move-after-recovery.md](finish-denies-move-after-recovery.md): `disk migrate --finish` denied a move after a recovery, seen again.
 - [finish-fails-after-recover.md](finish-fails-after-recover.md): `disk migrate --finish` denied a move after a recovery.
 - [flash-without-guards-loses-its-id.md](flash-without-guards-loses-its-id.md): Flash from before the guards loses its id with one superblock. **It cannot be fixed.**
@@ -127,7 +128,6 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recover-undoes-disk-set.md](recover-undoes-disk-set.md): A recovery undid `disk set`.
 - [reinstall-leaves-daemon-disabled.md](reinstall-leaves-daemon-disabled.md): The daemon no longer started at boot after `apt remove` and `apt install`.
 - [repeated-trims-stall-a-shard.md](repeated-trims-stall-a-shard.md): Repeated trims stalled whoever loaded the index.
-- [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark.
 - [resize-cannot-be-called-off.md](resize-cannot-be-called-off.md): An interrupted resize went on.
 - [resize-dies-on-bad-sector.md](resize-dies-on-bad-sector.md): After a resize over a harmless bad sector, the disk never opened again.
 - [restarted-standby-strands-dirty-data.md](restarted-standby-strands-dirty-data.md): A clean restart beside a dead owner stranded dirty data.
