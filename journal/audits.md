@@ -15,6 +15,9 @@ A round that fails once has found a bug, even if it then passes.
 | 7dcb682d | 513005000 | 35 | 35 | 0 | 14,789,486 | 886 | 719 | 55 | none |
 | 5d42cd5f | 514013000 | 5 | 6 | 2 | 1,803,023 | 100 | 25 | 36 | S1, V5 |
 | b2df9d66 | 514014000 | 6 | 8 | 2 | 1,237,435 | 226 | 8 | 18 | A6, A9, B5, D2 |
+| 988c4a26 | 513006000 | 35 | 35 | 0 | 14,075,583 | 862 | 792 | 55 | none, but one round was vacuous |
+| 988c4a26 | 513006100 | 3 | 30 | 0 | 8,328,466 | 552 | 1,867 | 26 | none |
+| 988c4a26 | 513006200 | 10 | 10 | 1 | 2,056,294 | 299 | 29 | 38 | B5, F1 |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -24,6 +27,8 @@ A round that fails once has found a bug, even if it then passes.
 | 72b03987 | 440,000,000 to 440,029,999 | 26,515,389 | 962,994 | none |
 | b78756fa | 440,100,000 to 440,139,999 | 35,059,739 | 1,287,928 | none |
 | 7dcb682d | 440,140,000 to 440,154,999 | 13,294,970 | 483,404 | none |
+| 988c4a26 | 440,300,000 to 440,339,999 | 35,240,235 | 1,280,078 | none |
+| c5df4b97 with the fix of 647778aa | 440,400,000 to 440,401,999 | 1,785,748 | 65,282 | none |
 
 ## What broke at eb67427
 
@@ -106,3 +111,48 @@ Each fuzzer had 300 s, with the options of `fuzz/run`. They ran side by side, an
 There was no other crash. The first figure for `flash_file` proves little, because that target still wrote a superblock of version 1, which is refused at once.
 It now writes version 2, with guards and marks. `journal_frame` has gained the slots of the journal's superblock, and `vhost_user` regions that come and go.
 `peer_message` and `vhost_user` get through few inputs in five minutes. No target reaches the screen that reads an iSCSI target's answers, or the ledger's pages.
+
+## What broke at 988c4a26
+
+These runs were on a release build, at load averages of 25 to 200 on 32 cores. The first was of the audit as it had been at eb67427, unchanged. The second gave ten rounds each to `stranded`, `untimely` and `storm-without-etcd`,
+which had failed there. The third gave one to each of the ten newer scenarios, and `full-volume` and `slow-volume` now passed. No run found a lost write or a wrong read.
+[The bugs' scripts](bugs/README.md#the-hangs-crashes-and-security-holes-that-were-open-at-7dcb682d) were run on the same build.
+
+**`half-connected-513006206` broke B5 and F1.** A dead host's disk did not drain, because the only hosts that had heard of it had no path to the array. [That bug](bugs/pathless-caretakers-tell-nobody.md) was new, and is fixed in 647778aa.
+
+**The first run exited with 2, since `two-hosts-513006019` took no census.** That scenario has seven episodes, of which a round that has used up its minute need play only six, and only one of them takes a census. No promise went untried.
+A further round with that seed and 110 s played all seven, took six censuses, and passed.
+
+## Runs made while fixing, from 7dcb682d on
+
+These were made by whoever was fixing or attacking something, mostly on builds that no commit matches. They are given as they were reported, without their totals.
+
+| build | rounds of the audit | failed |
+| --- | --- | --- |
+| with the marks on flash and the fixes of the index, debug | one each of `failing-flash`, `bad-flash`, `lost-flash`, `loop-devices` and `storm-with-rot`, and three of `zeroed-flash` | **`zeroed-flash-455352000`: F7.** Its two repeats passed, as did two at 7dcb682d, which proved nothing. [The cause](bugs/busy-host-closes-its-miss-window.md) was found later. |
+| 36ca4927 | one each of eleven scenarios, most of them of flash and power | none |
+| with dcc93214 | that seed of `zeroed-flash`, and one of `slow-array` | none |
+| c4780aac | one of `slow-volume`, and five of `full-volume` | None, but two were vacuous, since the flash had not filled in 20 s. The episode now waits for 60 s. |
+| with the fixes of stuck write-throughs and of many slow volumes | one each of `full-volume`, `slow-volume` and `bad-lun` | none |
+| with the fixes of recovery | eight of `etcd-lost`, `restored-etcd` and `storm-without-etcd`, and two of `san` | **Both of `san`: C6.** [A fix](bugs/add-misses-journal-of-odd-size.md) refused small resizes, and that part was undone. |
+| with that undone, and three more fixes | nine, two of them of `san` | none |
+| with hosts that remember etcd's revision | four | **`etcd-lost-314000000`: F6,** by [a bug](bugs/idle-host-counts-as-lost-ledger.md) that was fixed after 988c4a26. **`storm-without-etcd-314000002`: D2, F6 and M4.** See below. |
+
+`storm-without-etcd-314000002` waited 90 s for a read of a whole disk, on a build without dcc93214. Its histories have every sign of [the window for misses that closed](bugs/busy-host-closes-its-miss-window.md). The owner had one shard, and two cold disks under surges.
+For 80 s some 460 reads waited on one of them, for up to 15 s each, while the shard finished about 125 slow reads a second from an array that could make 5,000. That array's quickest answers took 4.2 ms, and its mean was 7 ms.
+The window itself was not logged, so this is a match and no proof. The scenario passed all of its eleven rounds at 988c4a26.
+
+| the simulator's seeds | on a build with the fixes of | result |
+| --- | --- | --- |
+| 450,000,000 to 450,003,999 | changes and late swaps | none failed |
+| 451,002,000 to 451,005,599 | recovery | None failed. The 2,000 before them were stopped without a result. |
+| 452,000,000 to 452,003,999 | the index and the marks on flash | none failed |
+| 453,000,000 to 453,002,999 | slow links | none failed |
+| 454,000,000 to 454,006,999 | drains over a moving bad sector | None failed. The first 4,000 had an earlier form of that fix. |
+| 455,000,000 to 455,001,999 | changes that time out | none failed |
+| 456,000,000 to 456,003,599 | recovery, before and after the attack on them | None failed. A batch up to 456,006,000 timed out without a result. |
+| 457,001,500 to 457,001,899 | the window for misses | None failed. The verdict on the 1,500 before them was not kept, and a further 1,000 timed out. |
+| 458,000,000 to 458,000,999 | drafts on slow links | none failed |
+| 459,000,000 to 459,001,499, and 459,004,000 to 459,004,999 | destage and the journal's room | none failed |
+| 460,000,000 to 460,000,399 | an idle host's ledger | none failed |
+| 461,000,000 to 461,000,999, and the odd ones of the next 1,500 | two histories | none failed |
