@@ -19,3 +19,26 @@ round trips to the array, which [its epoch now needs](bugs/unfenced-handover-for
 
 These runs use the test array. The costs on iSCSI and Ceph were not measured: a durable write takes one more round trip on iSCSI and waits for the commands beside it, and a takeover on Ceph visits every placement group.
 Nor were large writes measured alone, whose records now carry a digest.
+
+## With the fixes of the hangs and the security holes
+
+The same, for b3485a80 against eb67427. No request failed.
+
+| `tandem-lab bench` | figure | eb67427 | with the fixes |
+| --- | --- | --- | --- |
+| `latency --workload peak` | small writes' p99 on the worst host, µs | 201, 204, 1,470 | 227, 295, 217 |
+| `latency --workload mixed` | the same | 401, 357, 325 | 681, 542, 405 |
+| `migration` | the same, while disks move | 1,960, 803, 1,236 | 3,795, 1,898, 4,815 |
+| the same | the longest wait of any request, ms | 107, 38, 40 | 44, 40, 46 |
+| `failover --dirty 500M` | until a forced attach serves, s | 0.58, 0.59, 0.57 | 0.58, 0.58, 0.57 |
+| the same | until a restarted host serves, s | 0.69, 0.78, 0.72 | 0.75, 0.74, 0.72 |
+| `host-failover --dirty 500M --duration 8s` | until all of a dead host's disks are served, s | 0.80, 0.90, 0.84 | 3.84, 3.83, 4.16 |
+
+**With mixed traffic, every run's p99 was worse than every one at eb67427,** by half at the median. While disks move, the median p99 is three times as high. At peak it is a tenth higher, and the worst run was eb67427's.
+Which fixes cost that was not looked into.
+
+Three of the storms on 240 simulated hosts ran at c4780aac, before the last changes to destage, and met every goal. The debt storm's figures are within a few percent of [those recorded](../docs/storms/debt.txt), but for its longest write of a
+disk within its share, 0.78 ms against 0.63. In the storm of a host's death, **etcd took up to 7,250 writes a second, against the 256 that are recorded.** A storm overstates such rates, but the cause of the rise is not known.
+
+**The maintenance storm failed,** with a migration that was refused for a full ledger. Its hosts have 30 MB of flash, and so a ledger for some 120 entries, where a real host's holds 4,000. 7dcb682d fails in the same way on 48 hosts. eb67427 had not failed
+after running several times as long, so entries have probably grown, or are kept for longer. That is open. The other runs of `make storms` were not made.
