@@ -18,6 +18,7 @@ A round that fails once has found a bug, even if it then passes.
 | 988c4a26 | 513006000 | 35 | 35 | 0 | 14,075,583 | 862 | 792 | 55 | none, but one round was vacuous |
 | 988c4a26 | 513006100 | 3 | 30 | 0 | 8,328,466 | 552 | 1,867 | 26 | none |
 | 988c4a26 | 513006200 | 10 | 10 | 1 | 2,056,294 | 299 | 29 | 38 | B5, F1 |
+| 04596983 | 513007000 | 35 | 35 | 0 | 14,061,203 | 991 | 929 | 55 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -29,6 +30,7 @@ A round that fails once has found a bug, even if it then passes.
 | 7dcb682d | 440,140,000 to 440,154,999 | 13,294,970 | 483,404 | none |
 | 988c4a26 | 440,300,000 to 440,339,999 | 35,240,235 | 1,280,078 | none |
 | c5df4b97 with the fix of 647778aa | 440,400,000 to 440,401,999 | 1,785,748 | 65,282 | none |
+| 04596983 | 440,410,000 to 440,441,999 | 28,081,260 | 1,028,090 | none |
 
 ## What broke at eb67427
 
@@ -122,6 +124,8 @@ which had failed there. The third gave one to each of the ten newer scenarios, a
 
 **The first run exited with 2, since `two-hosts-513006019` took no census.** That scenario has seven episodes, of which a round that has used up its minute need play only six, and only one of them takes a census. No promise went untried.
 A further round with that seed and 110 s played all seven, took six censuses, and passed.
+
+More fixes followed, so the unchanged audit was run once more at 04596983, where it exited with 0. The ten newer scenarios and the scripts were not run there.
 
 ## Runs made while fixing, from 7dcb682d on
 
