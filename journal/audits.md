@@ -160,3 +160,15 @@ The window itself was not logged, so this is a match and no proof. The scenario 
 | 459,000,000 to 459,001,499, and 459,004,000 to 459,004,999 | destage and the journal's room | none failed |
 | 460,000,000 to 460,000,399 | an idle host's ledger | none failed |
 | 461,000,000 to 461,000,999, and the odd ones of the next 1,500 | two histories | none failed |
+
+## At 09b8bd3b
+
+Its code is that of 04596983. Nothing failed in any of these.
+
+| run | extent |
+| --- | --- |
+| the ten scenarios that lab/audit has gained | one round each, seeds from 513007000 |
+| the simulator | seeds 440,500,000 to 440,511,999: 10,667,682 requests and 383,636 faults |
+| `make packages` | all of it |
+| the tests with real guests, libvirt's included | on QEMU 7.2 in `make test`, and all 36 again with `QEMU=backports` |
+| the nine fuzzers | 300 s each, side by side. `peer_message` made only 18,476 runs in that time, and `vhost_user` 79,909. |
