@@ -20,4 +20,10 @@ A write whose second try succeeds is still reported as failed, since the first e
 
 ## Cost
 
-Such a failure takes up to three more commands. A target that reads the fence's sector from its page cache while its device is away makes other reads look like bad sectors, as tgt always does.
+Such a failure takes up to three more commands. A read's takes four more for the attack's fix below. tgt itself calls a device that is away a bad sector.
+
+## Attack
+
+**A guest's read failed while the drive was only away,** on LIO with `fileio`. Before the fix it had waited. The page cache still had the copy of the fence, so only the guest's read failed. Now a read's trial also writes and
+flushes that copy, before and after. That flush can take another write's error, and a read cannot pass one on, so after such a failure the session's next sync ends the session
+(`a_device_that_is_away_behind_a_page_cache_has_no_bad_sectors` and `no_flush_succeeds_after_a_read_has_taken_a_flushs_error`). While a LUN of LIO takes no durable write, a read of its bad sector therefore waits.

@@ -333,6 +333,38 @@ fn a_device_that_is_away_has_no_bad_sectors() {
     }
 }
 
+/// Its page cache takes every write, and has the sector of the mark, which the login wrote.
+#[test]
+fn a_device_that_is_away_behind_a_page_cache_has_no_bad_sectors() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    let read = ArrayOp::Read { offset: 8192, len: 4096 };
+    // It is away throughout, or comes back for just one flush.
+    for answered in [0, 1, 2] {
+        let mut count = 0;
+        scene.play(move |cdb| {
+            let is_flush = cdb[0] == SYNCHRONIZE_CACHE;
+            count += u32::from(is_flush);
+            (touches(cdb, 8192) || (is_flush && count != answered)).then_some(NOT_READY)
+        });
+        assert!(matches!(scene.host.run(token, read.clone()), Err(ArrayError::Rejected(_))));
+    }
+    scene.play(|_| None);
+    scene.host.run(token, read).unwrap();
+}
+
+#[test]
+fn no_flush_succeeds_after_a_read_has_taken_a_flushs_error() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    scene.host.run(token, write(0, 1, 4096)).unwrap();
+    let mut is_owed = true;
+    scene.play(move |cdb| {
+        let takes_it = cdb[0] == SYNCHRONIZE_CACHE && std::mem::take(&mut is_owed);
+        (takes_it || touches(cdb, 8192)).then_some(NOT_READY)
+    });
+    assert!(scene.host.run(token, ArrayOp::Read { offset: 8192, len: 4096 }).is_err());
+    assert!(scene.host.run(token, ArrayOp::Flush).is_err());
+}
+
 /// The error may be that of another write, which the target has lost from its cache.
 #[test]
 fn a_write_that_has_failed_is_not_reported_as_done_because_a_second_try_works() {

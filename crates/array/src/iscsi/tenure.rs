@@ -53,6 +53,8 @@ pub(crate) struct Tenure {
     /// The commands since the login that the target may have run. Until there is one, a reset loses nothing.
     commands: Cell<u64>,
     was_reset: Cell<bool>,
+    /// A write of the mark has failed on behalf of a read, so the owner has not heard of it.
+    has_taken_an_error: Cell<bool>,
     has_write_same: Cell<bool>,
     /// `None` unless the LUN is thin, and its unmapped sectors can be trusted to read as zeros.
     granules: Cell<Option<Granules>>,
@@ -132,6 +134,7 @@ impl Tenure {
             idle_check: Mutex::default(),
             commands: Cell::default(),
             was_reset: Cell::default(),
+            has_taken_an_error: Cell::default(),
             has_write_same,
             granules: limits.granules.filter(|_| lun.unmap).into(),
             refused_granules: RefCell::default(),
@@ -230,7 +233,7 @@ impl Tenure {
             return Err(first);
         };
         let control = async || match is_read {
-            true => self.run(&Command::read(offset, SECTOR_BYTES)).await.map(drop),
+            true => self.check_that_reads_work(offset).await,
             false => self.rewrite_mark(None).await,
         };
         control().await?;
@@ -243,6 +246,14 @@ impl Tenure {
             Ok(_) if !is_read => Err(first),
             result => result,
         }
+    }
+
+    /// A page cache may have the mark while its device is away, so that is written durably too.
+    async fn check_that_reads_work(&self, offset: u64) -> Result<(), Fault> {
+        self.run(&Command::read(offset, SECTOR_BYTES)).await?;
+        let says = self.ignores_unmap.lock().await;
+        let commands = mark::write(offset, Mark { key: self.key, ignores_unmap: *says });
+        self.run_all(&commands).await.inspect_err(|_| self.has_taken_an_error.set(true))
     }
 
     async fn carry_out(&self, op: ArrayOp) -> Result<Bytes, Fault> {
@@ -286,7 +297,13 @@ impl Tenure {
     /// Any command beside it may have taken a deferred error, however slow its answer is.
     async fn sync(&self) -> Result<(), Fault> {
         self.run(&Command::synchronize_cache()).await?;
-        self.watched(self.session.hear_out()).await
+        self.watched(self.session.hear_out()).await?;
+        // So may a write of the mark, whose failure has been noted once this is free.
+        drop(self.ignores_unmap.lock().await);
+        match self.has_taken_an_error.get() {
+            true => Err(self.session.end(Fault::Lost("it may have lost a cached write".into()))),
+            false => Ok(()),
+        }
     }
 
     async fn read(&self, offset: u64, len: u64) -> Result<Bytes, Fault> {
