@@ -27,3 +27,6 @@ Such a failure takes up to three more commands. A read's takes four more for the
 **A guest's read failed while the drive was only away,** on LIO with `fileio`. Before the fix it had waited. The page cache still had the copy of the fence, so only the guest's read failed. Now a read's trial also writes and
 flushes that copy, before and after. That flush can take another write's error, and a read cannot pass one on, so after such a failure the session's next sync ends the session
 (`a_device_that_is_away_behind_a_page_cache_has_no_bad_sectors` and `no_flush_succeeds_after_a_read_has_taken_a_flushs_error`). While a LUN of LIO takes no durable write, a read of its bad sector therefore waits.
+
+**A trim stayed dirty for good beside a sector that could not be read,** although it could be written. A trim reads back what it has unmapped, and reads a granule whose ragged end was refused. Both fell back to writing zeros only
+after MEDIUM ERROR. Those reads now get the same trial as any other (`a_trim_heals_a_sector_that_it_cannot_read_back_whatever_the_target_says`, and the test after it). This was shown on tgt behind a relay that answers as LIO does.

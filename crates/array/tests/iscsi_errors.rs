@@ -374,6 +374,34 @@ fn a_write_that_has_failed_is_not_reported_as_done_because_a_second_try_works() 
 }
 
 #[test]
+fn a_trim_heals_a_sector_that_it_cannot_read_back_whatever_the_target_says() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    let mut is_bad = true;
+    scene.play(move |cdb| {
+        is_bad &= !(cdb[..2] == [WRITE_SAME, 0] && touches(cdb, 512));
+        (is_bad && cdb[0] == READ && touches(cdb, 512)).then_some(NOT_READY)
+    });
+    scene
+        .host
+        .run(token, ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true })
+        .unwrap();
+    assert!(scene.host.read(token, 0, 4096) == [0; 4096][..]);
+}
+
+#[test]
+fn a_ragged_end_that_was_refused_once_is_written_beside_a_sector_that_cannot_be_read() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    let mut has_refused = false;
+    scene.play(move |cdb| {
+        let refuses = cdb[0] == WRITE_SAME && !std::mem::replace(&mut has_refused, true);
+        (refuses || (cdb[0] == READ && touches(cdb, 2048))).then_some(NOT_READY)
+    });
+    let trim = ArrayOp::Zero { offset: 512, len: 512, unmap: true, durable: true };
+    assert!(scene.host.run(token, trim.clone()).is_err());
+    scene.host.run(token, trim).unwrap();
+}
+
+#[test]
 fn a_trim_writes_zeros_on_a_thin_lun_whose_store_cannot_unmap() {
     let (mut scene, token) = (Scene::new(), token(1, 0));
     scene.host.run(token, write(0, 1, 1 << 20)).unwrap();

@@ -216,9 +216,13 @@ impl Tenure {
             ArrayOp::Write { durable: true, .. } | ArrayOp::Zero { durable: true, .. }
         );
         let work = async {
-            match self.carry_out(op.clone()).await {
-                Err(fault) if fault.is_vague() => self.look_for_bad_sector(op, fault).await,
-                result => result,
+            let attempt = async || self.carry_out(op.clone()).await;
+            match op {
+                ArrayOp::Read { .. } => self.finding_bad_sectors(true, attempt).await,
+                ArrayOp::Write { .. } | ArrayOp::Zero { .. } => {
+                    self.finding_bad_sectors(false, attempt).await
+                }
+                _ => attempt().await,
             }
         };
         if is_durable { self.session.taking_blame(work).await } else { work.await }
@@ -226,18 +230,21 @@ impl Tenure {
 
     /// An operation has met a bad sector if it fails again, between two of its kind that succeed on the
     /// sector of the mark. A device that is away fails those too, and guests must then wait.
-    async fn look_for_bad_sector(&self, op: ArrayOp, first: Fault) -> Result<Bytes, Fault> {
-        let is_read = matches!(op, ArrayOp::Read { .. });
-        let is_write = matches!(op, ArrayOp::Write { .. } | ArrayOp::Zero { .. });
-        let Some(offset) = self.mark_offset.filter(|_| is_read || is_write) else {
-            return Err(first);
+    async fn finding_bad_sectors(
+        &self,
+        is_read: bool,
+        attempt: impl AsyncFn() -> Result<Bytes, Fault>,
+    ) -> Result<Bytes, Fault> {
+        let (first, offset) = match (attempt().await, self.mark_offset) {
+            (Err(fault), Some(offset)) if fault.is_vague() => (fault, offset),
+            (result, _) => return result,
         };
         let control = async || match is_read {
             true => self.check_that_reads_work(offset).await,
             false => self.rewrite_mark(None).await,
         };
         control().await?;
-        match self.carry_out(op).await {
+        match attempt().await {
             Err(again @ Fault::Failed { code, .. }) if again == first => {
                 control().await?;
                 Err(Fault::Medium(code))
@@ -463,7 +470,8 @@ impl Tenure {
     async fn reads_as_zeros(&self, ranges: &[Range<u64>]) -> Result<bool, Fault> {
         for range in ranges {
             for (at, step) in pieces(range.end - range.start, self.limits.transfer_bytes) {
-                if !is_zeros(&self.read(range.start + at, step).await?) {
+                let read = async || self.read(range.start + at, step).await;
+                if !is_zeros(&self.finding_bad_sectors(true, read).await?) {
                     return Ok(false);
                 }
             }
