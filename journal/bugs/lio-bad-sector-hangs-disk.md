@@ -30,3 +30,7 @@ flushes that copy, before and after. That flush can take another write's error, 
 
 **A trim stayed dirty for good beside a sector that could not be read,** although it could be written. A trim reads back what it has unmapped, and reads a granule whose ragged end was refused. Both fell back to writing zeros only
 after MEDIUM ERROR. Those reads now get the same trial as any other (`a_trim_heals_a_sector_that_it_cannot_read_back_whatever_the_target_says`, and the test after it). This was shown on tgt behind a relay that answers as LIO does.
+
+**The commands had been left out.** With one bad sector in the unused end of a slot on LIO, `tandem recover` left the disk stopped, and asked for `--accept-loss`. On tgt it rebuilt the entry. `disk resize` and `disk add` read the slots
+in the same way. A command now makes the same trial, with reads alone, since it holds no reservation (`a_command_does_without_a_slot_that_keeps_failing_whatever_the_target_says`). A page cache can mislead that,
+and the command then takes the slot for unreadable, as it would on tgt.

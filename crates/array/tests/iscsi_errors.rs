@@ -12,7 +12,7 @@ use std::thread;
 use common::{Host, block_on, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions};
 use tandem_cluster::harness::San;
-use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, JOURNAL_BYTES, Policy, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
 const READ: u8 = 0x88;
@@ -153,6 +153,20 @@ impl Scene {
 
     fn play(&self, script: impl FnMut(&[u8]) -> Option<Answer> + Send + 'static) {
         *self.script.lock().unwrap() = Box::new(script);
+    }
+
+    fn spec(&self) -> DiskSpec {
+        DiskSpec {
+            id: tandem_log::DiskId(1),
+            name: "vm".into(),
+            size_bytes: DISK_BYTES,
+            copies: 2,
+            policy: Policy::WriteBack,
+            volume: self.volume.clone(),
+            write_limit: None,
+            weight: 1,
+            unknown: Default::default(),
+        }
     }
 
     fn answer_once(&self, opcode: u8, answer: Answer) {
@@ -314,6 +328,21 @@ fn a_sector_that_keeps_failing_while_others_work_is_bad_whatever_the_target_says
     for request in requests_at(8192) {
         assert_eq!(scene.host.run(token, request), Err(ArrayError::Medium));
     }
+}
+
+#[test]
+fn a_command_does_without_a_slot_that_keeps_failing_whatever_the_target_says() {
+    let scene = Scene::new();
+    let (admin, spec) = (ArrayAdmin::new(ClientOptions::default()), scene.spec());
+    let last_sector = spec.journal_end() - 512;
+    scene.play(move |cdb| touches(cdb, last_sector).then_some(NOT_READY));
+    let facts = block_on(admin.read_facts(&spec)).unwrap();
+    assert!(facts.has_bad_sector && facts.fence == token(1, 0));
+
+    scene.answer_once(READ, NOT_READY);
+    assert!(!block_on(admin.read_facts(&spec)).is_ok_and(|facts| facts.has_bad_sector));
+    scene.play(|cdb| (cdb[0] == READ).then_some(NOT_READY));
+    assert!(block_on(admin.read_facts(&spec)).is_err());
 }
 
 #[test]

@@ -204,7 +204,8 @@ pub(super) async fn peek(
         let session = login(lun).await?;
         let mut bytes = [None, None];
         for (read, Range { start, end }) in bytes.iter_mut().zip(extents) {
-            *read = match session.retry(&Command::read(start, end - start)).await {
+            let command = Command::read(start, end - start);
+            *read = match read_finding_bad_sectors(&session, lun, &command).await {
                 Err(Fault::Medium(_)) => None,
                 result => Some(result?),
             };
@@ -217,6 +218,25 @@ pub(super) async fn peek(
         Ok((fence, bytes))
     })
     .await
+}
+
+/// LIO does not say that a sector is bad. One is, if it fails again between two reads of the mark that work.
+async fn read_finding_bad_sectors(
+    session: &Session,
+    lun: &Lun,
+    read: &Command,
+) -> Result<Bytes, Fault> {
+    let first = match session.retry(read).await {
+        Err(fault) if fault.is_vague() && lun.mark_sector.is_some() => fault,
+        result => return result,
+    };
+    mark::of(session, lun).await?;
+    match session.retry(read).await {
+        Err(again @ Fault::Failed { code, .. }) if again == first => {
+            mark::of(session, lun).await.and(Err(Fault::Medium(code)))
+        }
+        result => result,
+    }
 }
 
 /// Raises the fence to `token`, unless it is there or higher already. A key alone does not show that:
