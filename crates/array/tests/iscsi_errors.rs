@@ -562,6 +562,25 @@ fn a_trim_needs_no_space_on_a_target_that_cannot_say_that_its_pool_is_full() {
     assert!(scene.host.read(token, 0, 16384).iter().all(|byte| *byte == 0));
 }
 
+#[test]
+fn a_trim_needs_no_space_without_a_write_cache_once_an_unmap_has_been_seen_to_work() {
+    let (mut scene, token) = (Scene::new(), token(1, 0));
+    scene.play(|cdb| match cdb[0] {
+        MODE_SENSE => Some(Answer::Sense(0x70, 5, 0x2000)),
+        _ => allocates(cdb).then_some(NOT_READY),
+    });
+    // What was zeros before shows nothing.
+    let elsewhere = ArrayOp::Zero { offset: 1 << 20, len: 4096, unmap: true, durable: true };
+    scene.host.run(token, elsewhere.clone()).unwrap();
+    assert_eq!(scene.host.run(token, RAGGED_TRIM), Err(ArrayError::Medium));
+
+    scene.host.run(token, write(1 << 20, 1, 4096)).unwrap();
+    scene.host.run(token, elsewhere).unwrap();
+    assert!(matches!(scene.host.run(token, RAGGED_TRIM), Err(ArrayError::Rejected(_))));
+    scene.host.run(token, RAGGED_TRIM).unwrap();
+    assert!(scene.host.read(token, 0, 16384).iter().all(|byte| *byte == 0));
+}
+
 /// Such a target may also be one that keeps a write in its page cache after its drive has failed it.
 #[test]
 fn still_open_a_trim_waits_in_a_full_pool_on_a_target_that_reports_no_write_cache() {

@@ -58,6 +58,8 @@ pub(crate) struct Tenure {
     has_write_same: Cell<bool>,
     /// `None` unless the LUN is thin, and its unmapped sectors can be trusted to read as zeros.
     granules: Cell<Option<Granules>>,
+    /// An unmap has turned data into zeros, which one that the LUN ignores cannot do.
+    has_unmapped_data: Cell<bool>,
     /// Where the granules start whose last ragged end of a trim was refused, as a full pool would.
     refused_granules: RefCell<HashSet<u64>>,
     /// Held alone by a trim that unmaps more than its range.
@@ -137,6 +139,7 @@ impl Tenure {
             has_taken_an_error: Cell::default(),
             has_write_same,
             granules: limits.granules.filter(|_| lun.unmap).into(),
+            has_unmapped_data: Cell::default(),
             refused_granules: RefCell::default(),
             writing: RwLock::default(),
         };
@@ -385,10 +388,14 @@ impl Tenure {
 
     /// Whether an unmap may be tried in place of a write that has failed in this way. LIO says no more of a
     /// full pool than of a bad sector, whose zeros it may go on showing from its page cache. But with a
-    /// write cache, a page cache takes every write, and only the flush fails. Without, both look the same.
+    /// write cache, a page cache takes every write, and only the flush fails. Without, both look the same, so
+    /// the LUN must have shown that its unmaps work. Whatever the cache has, one then makes the zeros durable.
     async fn may_be_full_pool(&self, fault: &Fault) -> Result<bool, Fault> {
         if !fault.is_vague() {
             return Ok(*fault == Fault::NoSpace);
+        }
+        if self.has_unmapped_data.get() {
+            return Ok(true);
         }
         let page = match self.run(&Command::caching()).await {
             Err(Fault::Unsupported(_)) => return Ok(false),
@@ -434,7 +441,10 @@ impl Tenure {
             return Ok(false);
         }
         let (end, checked) = (offset + len, len.min(UNMAP_CHECK_BYTES));
-        let (head, tail) = (offset..offset + checked, (end - checked).max(offset + checked)..end);
+        let ends = [offset..offset + checked, (end - checked).max(offset + checked)..end];
+        // This also brings that data into any page cache, where it shows an unmap that leaves it there.
+        let had_data =
+            !self.has_unmapped_data.get() && self.reads_as_zeros(&ends).await == Ok(false);
         let unmap = Command::write_zeros(offset, len, true);
         let why = match self.run(&unmap).await {
             Err(Fault::Unsupported(_)) => "it rejects WRITE SAME with the UNMAP bit",
@@ -449,8 +459,11 @@ impl Tenure {
                 return Err(fault);
             }
             Err(fault) => return Err(fault),
-            Ok(_) => match self.reads_as_zeros(&[head, tail]).await {
-                Ok(true) => return Ok(true),
+            Ok(_) => match self.reads_as_zeros(&ends).await {
+                Ok(true) => {
+                    self.has_unmapped_data.update(|has| has || had_data);
+                    return Ok(true);
+                }
                 // Before any zeros are written in the unmap's place.
                 Ok(false) => self.rewrite_mark(Some(true)).await.map(|()| IGNORES_UNMAP)?,
                 Err(Fault::Medium(_)) => "sectors that it has unmapped cannot be read",
