@@ -22,3 +22,9 @@ portal, so a dead one can still be gone round. Those that answer must agree, as 
 
 A disk that has never been attached takes further portals only from `disk add`. If a target forgets its reservations and also loses every known portal, no new one can be
 added until one of those is back.
+
+## Attack
+
+**A controller that had kept an earlier disk's reservation was still accepted.** Two tgt servers had one file. A disk was used through the second, removed with `--keep-fence`, and added again through the first. With the first down,
+`disk set --portal` took the old key on the second for the new disk's, since its epoch was lower. Now the holder must also be no lower than the copy of the fence, which both controllers read from the one medium, and the disk must have opened once
+(`a_new_portal_is_refused_if_its_reservation_is_older_than_the_mark` in `crates/array/tests/iscsi_errors.rs`). So the command waits while the drive is stalled.

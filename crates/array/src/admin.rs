@@ -112,7 +112,9 @@ impl ArrayAdmin {
     /// that disk's fence. It changes nothing.
     pub async fn check_paths(&self, volume: &Volume, entry: &Entry) -> Result<(), AdminError> {
         let known = self.of(&entry.spec.volume)?;
-        self.of(volume)?.check_paths(known.portals(), entry.epoch).await
+        // Any fence on the volume of a disk that has never opened may be an earlier disk's.
+        let epoch = if entry.log.opened == Epoch(0) { Epoch(0) } else { entry.epoch };
+        self.of(volume)?.check_paths(known.portals(), epoch).await
     }
 
     /// Reads what a disk of `disk_bytes` on an adopted volume would overwrite, and returns what is

@@ -12,7 +12,7 @@ use std::thread;
 use common::{Host, block_on, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions};
 use tandem_cluster::harness::San;
-use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, JOURNAL_BYTES, Policy, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
 const READ: u8 = 0x88;
@@ -286,6 +286,29 @@ fn a_resize_that_covers_the_mark_and_is_given_up_forgets_no_ignored_unmap() {
         scene.host.fence(token(epoch, 0));
         assert_eq!(scene.host.run(token(epoch, 0), trim.clone()), Err(ArrayError::Medium));
     }
+}
+
+/// Two controllers have one medium, and reservations of their own. The second has kept an old owner's.
+#[test]
+fn a_new_portal_is_refused_if_its_reservation_is_older_than_the_mark() {
+    let [mut first, mut second] = [Scene::new(), Scene::new()];
+    let mut entry = Entry::new(second.spec());
+    entry.epoch = tandem_log::Epoch(5);
+    // The portal that the disk knows is down.
+    let (_, path) = second.volume.uri.trim_start_matches("iscsi://").split_once('/').unwrap();
+    entry.spec.volume.uri = format!("iscsi://127.0.0.1:1/{path}");
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    // Until a disk has opened, the mark too is its predecessor's.
+    block_on(admin.check_paths(&second.volume, &entry)).unwrap_err();
+    entry.log.opened = tandem_log::Epoch(1);
+    block_on(admin.check_paths(&second.volume, &entry)).unwrap();
+
+    let offset = entry.spec.journal_end();
+    first.host.fence(token(5, 0));
+    let data = first.host.read(token(5, 0), offset, 512);
+    second.host.run(token(1, 0), ArrayOp::Write { offset, data, durable: true }).unwrap();
+    let refusal = block_on(admin.check_paths(&second.volume, &entry)).unwrap_err();
+    assert!(refusal.to_string().contains("does not hold its reservation"), "{refusal}");
 }
 
 #[test]

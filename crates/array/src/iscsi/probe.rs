@@ -58,7 +58,8 @@ pub(super) async fn inspect(lun: Lun) -> Result<VolumeInfo, AdminError> {
 }
 
 /// That two portals show no reservation proves nothing. One that shows this disk's own is under its
-/// fence, even if no `known` portal answers.
+/// fence, even if no `known` portal answers. A key below the mark has lost the LUN, so a portal that
+/// shows one has reservations of its own.
 pub(super) async fn check_paths(
     lun: Lun,
     known: Vec<String>,
@@ -69,8 +70,14 @@ pub(super) async fn check_paths(
         if new.is_empty() {
             return Ok(());
         }
-        let holder = initiator::check_paths(lun, &known).await?;
-        match holder.filter(|key| key.is_an_owners()).map(Key::token).transpose()? {
+        let mut holder = initiator::check_paths(lun, &known).await?;
+        let mark = mark::of(&login(lun).await?, lun).await?;
+        // A login may have come in between.
+        if holder < mark {
+            holder = initiator::check_paths(lun, &known).await?;
+        }
+        let holder = holder.filter(|key| key.is_an_owners() && Some(*key) >= mark);
+        match holder.map(Key::token).transpose()? {
             Some(token) if token.epoch <= epoch => Ok(()),
             _ => Err(Fault::Unusable(format!(
                 "through {}, this disk does not hold its reservation, so nothing shows that a fence \
