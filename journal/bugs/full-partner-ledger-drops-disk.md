@@ -28,7 +28,7 @@ comes before the host's own ledger is full, which is what that story is about.
 
 ## Cost
 
-A partner has a watch in etcd for each such disk, and writes its ledger when the entry changes, as a mirror does. It may also become the disk's caretaker. Wire version 5 has a new reply.
+A partner has a watch in etcd for each such disk, and writes its ledger when the entry changes, as a mirror does. It may also become the disk's caretaker. Wire version 6 has a new reply.
 
 ## Attack
 

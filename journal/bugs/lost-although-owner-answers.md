@@ -19,7 +19,7 @@ where the verdict would be `lost`, with no holder left to wait for. A holder tha
 
 ## Cost
 
-A new field in the answer to a seal, in wire version 5.
+A new field in the answer to a seal, in wire version 6.
 
 ## Attack
 

@@ -39,7 +39,7 @@ A host that reaches no peer cannot open a disk while the array refuses that disk
 Stories that were aimed at the rule found two ways to bring back a guest that had been forced out, and a hang. In each the array refused the taker's superblock. They are in `lab/sim/tests/ledgers.rs`, and each failed before its fix.
 
 - **A peer vouched for an entry without the opening.** It recorded whatever etcd had, and etcd had been restored since the opening. The forced attach succeeded, its host's flash was lost, and the recovery gave the disk back
-  to the old guest. The request now names the epoch, and a peer says that it is done only if its ledger has that run's opening of it. Wire version 5 has a new request.
+  to the old guest. The request now names the epoch, and a peer says that it is done only if its ledger has that run's opening of it. Wire version 6 has a new request.
   Test: `a_peer_that_reads_a_restored_registry_does_not_vouch_for_an_opening`.
 - **Two lost ledgers were counted as none.** New flash joins a restored etcd under the cluster's own id, and then looked like flash that had never heard of the opening. A host now also counts as missing if it has had other flash,
   unless that was retired before the newest entry. So a fleet that has replaced two devices without `host retire` gets such a disk back detached, as it did before the rule.

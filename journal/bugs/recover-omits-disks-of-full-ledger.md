@@ -32,7 +32,7 @@ It now attaches that disk while the other hosts are down. Its checks are the sam
 
 ## Cost
 
-There is a new request between hosts, in wire version 5. A disk without mirrors costs a partner one read of etcd and one write of its ledger in each epoch, and takes room in that ledger until other disks need it.
+There is a new request between hosts, in wire version 6. A disk without mirrors costs a partner one read of etcd and one write of its ledger in each epoch, and takes room in that ledger until other disks need it.
 A host with no working flash and no peers cannot attach a new disk.
 
 ## Attack

@@ -48,7 +48,9 @@ pub struct LogVersion {
     pub opened: Epoch,
     /// Counts the compare-and-swaps that have changed the log's state, in all epochs.
     pub changes: u64,
-    /// What `changes` was once that epoch was open, or the entry was last rebuilt.
+    /// What `changes` was once that epoch was open, or the entry was last rebuilt. It is stored under
+    /// a new name, which keeps out the builds that would misread escaped records in the journal.
+    #[serde(rename = "when_open", alias = "opened_at")]
     pub opened_at: u64,
 }
 

@@ -9,7 +9,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// The wire versions that this release speaks.
-pub const WIRE_VERSIONS: Versions = Versions { oldest: 5, newest: 5 };
+pub const WIRE_VERSIONS: Versions = Versions { oldest: 6, newest: 6 };
 
 /// The formats that this release reads and writes.
 pub const FORMATS: Versions = Versions { oldest: 1, newest: 1 };

@@ -5,8 +5,8 @@
 //! 0                               64 KiB                               the last whole 4 KiB
 //! ```
 //!
-//! It never changes after formatting. There are two copies, so that one bad sector does not make
-//! a host lose all of its records.
+//! Only its version changes after formatting. There are two copies, so that one bad sector does not
+//! make a host lose all of its records.
 //!
 //! The *guards* have the same bytes. Whatever overwrites the flash from one end must pass a copy and
 //! its guard before it reaches a record. So flash that has lost both does not keep its id, under
@@ -31,7 +31,9 @@ pub const MIN_FLASH_BYTES: u64 = 4 << 20;
 pub(super) const COPY_BYTES: u64 = 4096;
 pub(super) const FIRST_GUARD_OFFSET: u64 = SEGMENTS_OFFSET - COPY_BYTES;
 const MAGIC: [u8; 8] = *b"TANDEMFL";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
+/// It has the same layout, but a build that knows no later one would misread escaped records.
+const EARLIER_VERSION: u32 = 2;
 
 /// One sector, so that it cannot be torn. Every version keeps `magic`, `version` and `checksum`
 /// where they are, so that a newer format is never mistaken for damage.
@@ -164,6 +166,22 @@ impl Superblock {
         Ok(())
     }
 
+    /// Keeps earlier builds away from what will be written here. They refuse the flash if either
+    /// copy has this version. A drive that takes no more writes must still give up its records.
+    pub(super) fn raise_version(&self, file: &File) -> io::Result<()> {
+        for offset in copy_offsets(file)? {
+            let mut raw = Raw::new_zeroed();
+            if file.read_exact_at(raw.as_mut_bytes(), offset).is_ok()
+                && raw.version == EARLIER_VERSION
+                && let Err(error) =
+                    file.write_all_at(&self.block(), offset).and_then(|()| file.sync_data())
+            {
+                tracing::warn!(%error, offset, "the version of a superblock cannot be raised");
+            }
+        }
+        Ok(())
+    }
+
     /// What is written for each copy.
     pub(super) fn block(&self) -> Vec<u8> {
         let mut block = self.encode().as_bytes().to_vec();
@@ -200,7 +218,7 @@ impl Superblock {
             return Ok(None);
         }
         match raw.version.get() {
-            VERSION => {}
+            VERSION | EARLIER_VERSION => {}
             1 => return Err(FlashError::WithoutLedger),
             other => return Err(FlashError::UnknownVersion(other)),
         }
@@ -259,9 +277,30 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_rather_than_taken_for_damage() {
-        let mut raw = Raw { version: 3.into(), ..sample().encode() };
+        let mut raw = Raw { version: 4.into(), ..sample().encode() };
         raw.checksum = raw.expected_checksum().into();
-        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(3))));
+        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(4))));
+    }
+
+    #[test]
+    fn flash_of_the_earlier_version_keeps_its_id_and_is_closed_to_the_builds_that_wrote_it() {
+        let scratch = crate::flash::tests::Scratch::new();
+        let superblock = scratch.open().unwrap().superblock;
+        let mut earlier = Raw { version: 2.into(), ..superblock.encode() };
+        earlier.checksum = earlier.expected_checksum().into();
+        let copies = [0, last_copy_offset(superblock.size_bytes)];
+        for offset in copies.into_iter().chain(superblock.guard_offsets()) {
+            scratch.overwrite(offset, earlier.as_bytes());
+        }
+        for _ in 0..2 {
+            let medium = scratch.open().unwrap();
+            assert_eq!(medium.superblock, superblock);
+            for offset in copies {
+                let mut raw = Raw::new_zeroed();
+                medium.file.read_exact_at(raw.as_mut_bytes(), offset).unwrap();
+                assert!(raw.version.get() > 2);
+            }
+        }
     }
 
     #[test]

@@ -366,6 +366,7 @@ fn a_caller_is_answered_only_if_it_shares_a_wire_version() {
     };
     let (oldest, newest) = (WIRE_VERSIONS.oldest, WIRE_VERSIONS.newest);
     assert!(!is_answered(0, oldest - 1) && !is_answered(newest + 1, newest + 2));
+    assert!(!is_answered(5, 5), "builds of wire version 5 may misread escaped records");
     assert!(is_answered(0, oldest) && is_answered(newest, newest + 2));
 }
 
