@@ -335,7 +335,9 @@ type OpenedFlash = (Superblock, LedgerImage, Drive, Option<Watch>);
 
 fn open_flash(settings: &Settings) -> Result<OpenedFlash, FlashError> {
     let (host, flash) = (settings.name, settings.flash.clone());
-    deadline::run(OPEN_STEP_LIMIT, move |progress| {
+    let path = flash.path.clone();
+    let probe = move || crate::flash::device::answers(&path);
+    deadline::run_with_probe(OPEN_STEP_LIMIT, probe, move |progress| {
         let medium = Medium::open(host, &flash, progress)?;
         let watch = Watch::new(&medium, &flash.path)?;
         let (superblock, drive) = (medium.superblock, Drive::new(medium)?);

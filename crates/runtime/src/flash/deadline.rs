@@ -4,12 +4,17 @@
 
 use std::io;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{Builder, JoinHandle};
 use std::time::Duration;
 
 use super::FlashError;
 
 /// The deadline is counted in these, so that a pause of the whole process uses up only one.
 const TICK: Duration = Duration::from_millis(100);
+
+/// A step may take this many times its limit while the device answers other reads. The page cache
+/// tries a bad sector twice for one read, and a drive may retry each time for many seconds.
+const MOST_LIMITS_FOR_A_STEP: u32 = 4;
 
 /// Lets slow work show that it is moving. Formatting may take minutes, but none of its steps does.
 pub struct Progress(Option<mpsc::SyncSender<()>>);
@@ -27,25 +32,42 @@ impl Progress {
     }
 }
 
-/// Runs `work` on a thread of its own, and abandons that thread if one step takes over `limit`.
+#[cfg(test)]
 pub fn run<T: Send + 'static>(
     limit: Duration,
     work: impl FnOnce(&Progress) -> Result<T, FlashError> + Send + 'static,
 ) -> Result<T, FlashError> {
+    run_with_probe(limit, || false, work)
+}
+
+/// Runs `work` on a thread of its own, and abandons that thread if one step takes over `limit`.
+/// A slow step gets more time if `probe` finds meanwhile that the device answers.
+pub fn run_with_probe<T: Send + 'static>(
+    limit: Duration,
+    probe: impl Fn() -> bool + Clone + Send + 'static,
+    work: impl FnOnce(&Progress) -> Result<T, FlashError> + Send + 'static,
+) -> Result<T, FlashError> {
     let (step, steps) = mpsc::sync_channel(1);
-    let worker = std::thread::Builder::new().name("open-flash".into());
+    let worker = Builder::new().name("open-flash".into());
     let worker = worker.spawn(move || work(&Progress(Some(step))))?;
-    let mut waited = Duration::ZERO;
-    while waited < limit {
+    let (mut waited, mut allowed, mut prober) = (Duration::ZERO, limit, None::<JoinHandle<bool>>);
+    while waited < allowed {
         match steps.recv_timeout(TICK) {
-            Ok(()) => waited = Duration::ZERO,
+            Ok(()) => (waited, allowed, prober) = (Duration::ZERO, limit, None),
             Err(RecvTimeoutError::Timeout) => waited += TICK,
             Err(RecvTimeoutError::Disconnected) => {
                 return worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
             }
         }
+        if let Some(prober) = prober.take_if(|it| it.is_finished()) {
+            if prober.join().unwrap_or(false) {
+                allowed = (allowed + limit).min(limit * MOST_LIMITS_FOR_A_STEP);
+            }
+        } else if prober.is_none() && allowed - waited.min(allowed) <= limit / 2 {
+            prober = Builder::new().name("probe-flash".into()).spawn(probe.clone()).ok();
+        }
     }
-    Err(FlashError::Hung(limit))
+    Err(FlashError::Hung(allowed))
 }
 
 #[cfg(test)]
@@ -63,6 +85,15 @@ mod tests {
         assert!(matches!(result, Err(FlashError::Hung(_))));
         wake.send(()).unwrap();
         assert!(!told.recv().unwrap());
+    }
+
+    #[test]
+    fn a_slow_step_gets_more_time_while_the_device_answers_but_not_for_ever() {
+        for (answers, limits) in [(false, 1), (true, MOST_LIMITS_FOR_A_STEP)] {
+            let ((_wake, woken), limit) = (mpsc::channel::<()>(), 30 * TICK);
+            let result = run_with_probe(limit, move || answers, move |_| Ok(woken.recv()));
+            assert!(matches!(result, Err(FlashError::Hung(waited)) if waited == limit * limits));
+        }
     }
 
     #[test]

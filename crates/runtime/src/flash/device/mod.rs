@@ -10,6 +10,8 @@ mod threads;
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,7 +26,7 @@ use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
 
 use self::buffer::{Buffer, DIRECT_ALIGN};
-use super::{Class, FlashError, Medium};
+use super::{Class, FlashError, Medium, SEGMENTS_OFFSET};
 use crate::bulk::HandOut;
 use crate::doorbell::Doorbell;
 
@@ -138,6 +140,13 @@ impl Drive {
         }?;
         Ok(buffer.into_bytes())
     }
+}
+
+/// Whether the device under `path` can be read now. It asks for a place that holds nothing.
+pub fn answers(path: &Path) -> bool {
+    let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
+    let mut buffer = Buffer::new(DIRECT_ALIGN, DIRECT_ALIGN);
+    file.is_ok_and(|file| buffer.read(&file, SEGMENTS_OFFSET / 2, DIRECT_ALIGN).is_ok())
 }
 
 /// Turns on direct I/O. Fails unless it works for single sectors.
