@@ -119,6 +119,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [old-relay-is-left-a-zombie.md](old-relay-is-left-a-zombie.md): A daemon that started afresh left its old relay as a zombie.
 - [one-vmm-takes-all-address-space.md](one-vmm-takes-all-address-space.md): One VMM with 18 disks kept large guests from starting. **It is still open for a tenant with several processes.**
 - [pathless-caretakers-tell-nobody.md](pathless-caretakers-tell-nobody.md): Two caretakers without a path gave way only to each other.
+- [portals-cannot-be-seen.md](portals-cannot-be-seen.md): No command showed the portals that a new password needs.
 - [paused-guest-is-held-by-false-mark.md](paused-guest-is-held-by-false-mark.md): A paused guest that was migrated whole could never be resumed.
 - [paused-guest-misses-resize.md](paused-guest-misses-resize.md): A paused guest was never told that its disk had grown.
 - [random-reads-outgrow-memory-budget.md](random-reads-outgrow-memory-budget.md): Random reads took memory outside the budget.

@@ -106,6 +106,8 @@ pub struct DiskView {
     pub policy: Option<Policy>,
     /// Without any password.
     pub volume: Option<String>,
+    /// A LUN's further portals, as `disk add` takes them.
+    pub portals: Option<Vec<String>>,
     pub write_limit: Option<u32>,
     pub weight: Option<u32>,
     /// What makes it slow, the weightiest first.
@@ -171,6 +173,7 @@ impl DiskView {
         for holder in &entry.holders {
             holders.extend(Some(holder.host).filter(|host| !holders.contains(host)));
         }
+        let uri = spec.volume.uri.parse::<VolumeUri>().ok();
         let view = Self {
             name: spec.name.clone(),
             size: spec.size_bytes,
@@ -181,7 +184,8 @@ impl DiskView {
             migrating_to: entry.migration.map(|right| right.host),
             copies: Some(spec.copies),
             policy: Some(spec.policy),
-            volume: spec.volume.uri.parse::<VolumeUri>().ok().map(|uri| uri.to_string()),
+            volume: uri.as_ref().map(ToString::to_string),
+            portals: uri.map(|uri| uri.portals().iter().skip(1).cloned().collect()),
             write_limit: spec.write_limit,
             weight: Some(spec.weight),
             checkpoint: CheckpointView::of(entry),

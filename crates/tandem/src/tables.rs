@@ -129,6 +129,7 @@ pub fn disk(disk: &DiskView) -> String {
         ("drains in", time(disk.seconds_to_drain)),
     ];
     let sometimes = [
+        ("portals", disk.portals.as_ref().filter(|it| !it.is_empty()).map(|it| it.join(", "))),
         ("write limit", disk.write_limit.map(|iops| format!("{iops} a second"))),
         ("checkpoint", disk.checkpoint.as_ref().map(ToString::to_string)),
         ("migrating to", disk.migrating_to.map(|host| host.to_string())),

@@ -111,6 +111,26 @@ fn a_portal_that_is_added_while_a_login_hangs_is_used_at_once() -> Result<()> {
     load.stop().map(drop)
 }
 
+/// A new password is given by repeating `disk add`, which must name the portals that the disk has now.
+#[test]
+fn a_disk_shows_the_portals_that_a_repeated_add_must_name() -> Result<()> {
+    let (san, cluster) = (San::tgt(100 << 20)?, crate::cluster().flash_size("64M").up()?);
+    let (uri, cable) = (san.uri(), Cable::new(san.portal())?);
+    let add =
+        ["disk", "add", "vm", "--size", "16M", "--allow-preempt-without-abort", "--volume", &uri];
+    cluster.run(&add)?;
+    cluster.attach("vm", "h1")?;
+    let portal = cable.address().to_string();
+    cluster.run(&["disk", "set", "vm", "--portal", &portal])?;
+    assert!(cluster.refusal(&add)?.contains("another set of portals"));
+
+    let shown: serde_json::Value = cluster.json(&["disk", "show", "vm"])?;
+    assert_eq!(shown["portals"], serde_json::json!([portal]));
+    let table = cluster.command(&["disk", "show", "vm"]).output()?.stdout;
+    assert!(String::from_utf8(table)?.contains(&portal));
+    cluster.run(&[&add[..], &["--portal", &portal]].concat()).map(drop)
+}
+
 #[test]
 fn a_portal_is_refused_unless_it_shows_the_disks_own_reservation() -> Result<()> {
     let [mut san, mut other] = [San::tgt(100 << 20)?, San::tgt(100 << 20)?];
