@@ -62,3 +62,14 @@ fn every_body_has_exactly_the_documented_fields() -> serde_json::Result<()> {
     assert_describes::<Sockets>("Sockets")?;
     assert_describes::<Problem>("Problem")
 }
+
+#[test]
+fn every_request_that_may_change_something_says_that_a_key_can_be_refused() -> serde_json::Result<()>
+{
+    let document: Value = serde_json::from_str(&tandem_admin::api::openapi())?;
+    for (path, methods) in document["paths"].as_object().into_iter().flatten() {
+        let post = methods.get("post");
+        assert!(post.is_none_or(|it| it["responses"]["403"].is_object()), "{path}");
+    }
+    Ok(())
+}

@@ -241,6 +241,7 @@ async fn ledger(
     params(("id" = u64, Path, description = "The disk's id.")),
     responses(
         (status = OK, description = "The host has looked the disk up, or does not know it.", body = Object),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
         (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
     ),
 )]
@@ -262,6 +263,7 @@ async fn note_removal(
     params(("id" = u64, Path, description = "The disk's id.")),
     responses(
         (status = OK, description = "The host's ledger has the entry.", body = Object),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
         (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
         (status = CONFLICT, description = "The disk is stopped, or the ledger does not take it.", body = Problem),
         (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
