@@ -417,6 +417,39 @@ async fn keys_deleted_under_a_live_connection_do_not_pass_for_a_missing_disk() {
     assert!(registry.connection_error().is_some_and(|it| it.contains("does not hold cluster")));
 }
 
+/// The protocol notices a possible restore only by this, and the simulator takes it for granted.
+#[tokio::test]
+async fn a_swap_is_not_sent_to_an_etcd_that_has_restarted_since_its_connection_was_made() {
+    let mut etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let disk = create(&registry, 1).await;
+    let (follower, (report, mut newest)) = (registry.clone(), watch::channel(None));
+    tokio::spawn(async move {
+        follower.follow_connections(|it| _ = report.send_replace(Some(it))).await;
+    });
+    let old = in_time("a connection", newest.wait_for(Option::is_some)).await.unwrap().unwrap();
+    let swap = |over| {
+        let entry = Box::new(disk.entry.clone());
+        registry.serve(RegistryOp::CompareAndSwap { expected: disk.revision, entry, over })
+    };
+    let revision = async || answered(async || registry.get(DiskId(1)).await).await.revision;
+
+    etcd.kill(0);
+    etcd.revive(0);
+    revision().await;
+    in_time("word of a new one", newest.wait_for(|it| *it > Some(old))).await.unwrap();
+    assert!(matches!(swap(old).await, RegistryReply::Unknown));
+    assert_eq!(revision().await, disk.revision);
+
+    let swapped = async {
+        while revision().await == disk.revision {
+            let over = newest.borrow().unwrap();
+            swap(over).await;
+        }
+    };
+    in_time("a swap over the new connection", swapped).await;
+}
+
 #[tokio::test]
 async fn a_host_that_is_ahead_of_etcd_halts_it_before_anything_else() {
     let etcd = Etcd::start(1);
