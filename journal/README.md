@@ -82,6 +82,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
 - [audits.md](audits.md): each run of the audit in `lab/audit`, and the promises that it broke.
 - [bugs/README.md](bugs/README.md): one file for each bug that was worked on, and what became of the scripts that showed them.
+- [exceptions.md](exceptions.md): what became of each exception to the promises, and which promises the fixes have narrowed.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): latency, migrations and fail-overs, before and after the fixes of the known bugs.
 - [separate-machines.md](separate-machines.md): power cuts, a slow network and 240 hosts, and the herd that they found.
 - [power-cuts.md](power-cuts.md): fault tests through io_uring on drives that lose unsynced writes, and the broken builds that they catch.

@@ -225,6 +225,13 @@ mod tests {
         assert_eq!(start_time(stat.as_bytes()), Some(Tick(5)));
     }
 
+    /// A known issue, which the README lists: without inodes, as before Linux 6.9, `detach` then misses a guest.
+    #[test]
+    fn still_open_one_unseen_client_passes_for_another() {
+        let [idle, other] = [7, 8].map(|pid| Process { pid, started: Tick(1), inode: 0 }.unseen());
+        assert!(idle.returns_as(other), "the bug is fixed");
+    }
+
     #[test]
     fn a_process_started_after_the_wait_is_younger_and_one_started_before_is_not() {
         let start = || {

@@ -1,0 +1,67 @@
+# The exceptions to the promises
+
+[The audit's list](../lab/audit/PROMISES.md#exceptions-that-the-documents-make) has the 25 exceptions that the documents made at eb67427. Each is now *fixed*, or has *no fix* for the reason given, or is *open*:
+one of the [known issues](../README.md#known-issues), with a script in `lab/known-issues` or a `still_open_` test.
+
+| | exception | now | test or reason |
+| --- | --- | --- | --- |
+| X1 | Every copy is lost, perhaps unnoticed. | no fix | No copy is left to serve. Rot in an idle disk's last record is now noticed: `a_rotted_last_record_is_not_missed`. The last seconds' loss [leaves no trace](bugs/erasure-in-the-middle-passes-for-intact.md#what-is-left-and-why): `small_erasure_hides_last_write`. |
+| X2 | A sync lies, or the array rots. | no fix | A false sync looks like a true one until the data is gone. Checksums could show rot, but not mend it. The volume is a plain image that others may write while it is detached, so Tandem keeps none. That is a choice, and no test shows it. |
+| X3, X4 | A volume goes back by little, or under its sessions. | open | `volume_goes_back_unnoticed`. The writes [just before a restart](bugs/last-writes-never-stamped.md) now get a stamp. The rest needs one for each sweep and each write-through, and a read of it after each miss. The first [missed the storms' goals](volume-rollback.md#what-it-costs), and the others were not tried. A superblock that cannot be read [is no evidence](bugs/rolled-back-volume-opens-again.md). |
+| X5 | A restored etcd is believed. | mostly fixed | `a_replaced_owner_serves_with_a_new_mirror`, `a_restored_entry_does_not_pass_for_at_rest_while_the_hosts_that_know_are_down`. Open: `dropped_mirror_opens_restored_entry`, whose fix [was undone](bugs/second-history-goes-unreported.md), and `failover_omits_disk_of_restored_etcd`. |
+| X6 | `disk add` misses a journal. | mostly fixed | `a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back`. [What is left](bugs/add-misses-journal-after-small-resize.md) follows a small resize. |
+| X7 | A fence token is used twice. | fixed | It [can do no harm to data](bugs/fence-token-used-twice.md): `a_displaced_daemon_does_not_take_its_twins_opening_for_its_own`. A stop is open: `still_open_a_host_that_was_named_as_gone…`. |
+| X8 | etcd and every ledger lose a resize. | open on a LUN | `recovery_misses_resized_journal`. A recovery could take the size from the volume's last superblock, as `disk add --recover` does. That was not tried. Fixed on Ceph: `a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grown`. |
+| X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. |
+| X10 | Old or foreign data lands on an RBD image. | fixed for expiry | `no_fence_relies_on_a_short_ban_that_another_program_has_made`. No client can keep another from writing, or an administrator from lifting a ban. |
+| X11 | An RBD image is rolled back. | open | `rbd_rollback_goes_unnoticed`. All of the image is the guest's, so it has no stamp. A digest of a destaged block could stand in for one. That was not tried. |
+| X12 | A LUN is swapped under a session. | no fix | [No write is conditional](volume-identity.md#a-lun) on a LUN's identity, so the window can only be bounded. |
+| X13 | A host's key can write etcd. | no fix | Any host must be able to take over any disk, and [etcd's permissions do not hold](keys.md#keeping-a-key-out-of-etcd). Only a trusted service in front of etcd and the array could limit that, which is another design. |
+| X14 | A slow clock lets a stale owner read. | open | `still_open_a_stale_owner_with_a_slow_clock…`. Every lease trusts clocks. Doing without would put a round trip to a mirror into each read, and was not tried. |
+| X15 | Erased flash still counts. | fixed | `an_erased_segment_hides_its_next_record`, and `erased_flash.rs`. |
+| X16 | A disk says `lost`, and nothing is. | no fix | Each case [looks like a real loss](bugs/lost-although-nothing-is.md): `drained_disk_needs_accept_loss`, and the two `still_open_…_makes_one_loss_look_like_two`. |
+| X17 | A write takes effect twice, or in part. | open | `unanswered_write_takes_effect_twice`. Records would have to name their requests, which was not tried. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |
+| X18 | A guest forges the old copy of the fence. | fixed | `a_copy_of_the_fence_admits_nobody_to_a_lun_that_has_forgotten_its_keys`. |
+| X19 | A disk waits for a host or an operator. | no fix | The silent host may have the last acknowledged write, and a restarted one [may have older flash](host-failover.md). Going on would break promise 2. A clean restart no longer causes it: `a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing`. |
+| X20 | Writes wait when nothing has room. | no fix | There is nowhere to put a second copy, and promise 4 forbids doing without. |
+| X21 | A flooded link drops, or a hung file stalls others. | mostly fixed | `lab/sim/tests/slow_links.rs`, `memory_in_a_file_that_could_hang_is_refused_unless_the_host_allows_it`. With `guest_memory_in_files` the file still can. [Long waits in a flood](bugs/slow-link-carries-only-late-replies.md#what-is-left) are left. |
+| X22 | A guest gets errors after `recover` or `detach`. | mostly fixed | `a_guest_keeps_its_disk_although_a_claim_that_never_served_is_lost_with_the_registry`, `only_force_ends_an_attachment_whose_host_is_away`. After a further loss [no recovery could keep the guest](bugs/recover-brings-disk-back-detached.md). Open before Linux 6.9: `still_open_one_unseen_client…`. |
+| X23 | A migration is refused after the relay is killed. | no fix | [QEMU has dropped its log of pages](bugs/killed-relay-fails-migration.md): `killed_relay_fails_migration`. |
+| X24 | Speed is a goal. | stands | It is no defect of safety, and [the fixes have cost some](cost-of-the-fixes.md). |
+| X25 | Four defects of changes. | fixed | `a_resize_goes_on_after_a_timeout_but_not_after_an_interrupt`, `a_resize_that_an_outage_stops_before_its_switch_lets_the_guest_go_on`, `a_recovery_keeps_the_settings_that_a_detached_disk_was_given`, `only_its_owner_grows_an_image…`. |
+
+One more gap was found only by reading, and has no test: after two restores of etcd [a recovery may not see that a disk has grown](resize.md#what-is-left).
+
+## Where the fixes have narrowed a promise
+
+The README and `docs/` at 8b2a2c8d were compared with those of eb67427, line by line. None of the five promises has a new exception. These others now wait or refuse where they did not, each as the cost of a fix.
+
+| promise | what is narrower | why |
+| --- | --- | --- |
+| F5 | A target that forgets its reservations while etcd is away keeps its disks waiting. | [a forged fence](bugs/forged-fence-lets-stale-owner-in.md) |
+| F8 | One read of flash may take 30 s, and not 3. | [slow bad sectors](bugs/slow-bad-sector-blocks-start.md) |
+| F9 | A stop can take 10 s longer. | [a stranded standby](bugs/restarted-standby-strands-dirty-data.md) |
+| F11 | A loss can be accepted only once every holder has been started or retired. | [a rebooting host](bugs/accept-loss-drops-a-rebooting-hosts-data.md) |
+| B6, M2 | A switch-over needs the array. If that refuses the superblock, a takeover needs a peer. | [a forked history](bugs/unfenced-handover-forks-history.md), [a lost claim](bugs/recover-brings-disk-back-detached.md) |
+| B6, A8 | On Ceph a takeover waits for every placement group, and for a dead taker's mark, which is a known issue. | [a late write](bugs/rbd-late-write-after-fence.md), [a short ban](bugs/rbd-ban-expires.md) |
+| M2, C3 | `--finish` fails if it cannot know that the disk has moved. `attach` cannot be repeated during a migration. | [a recovery](bugs/finish-fails-after-recover.md), [a guest that came back](bugs/forced-attach-spares-destination.md) |
+| M5 | `host failover` without `--force` takes 3 s longer. | [a live host](bugs/failover-takes-a-live-host.md) |
+| M8 | A boot under libvirt waits 30 s for its disks, and not 5 minutes. | [a hung `virsh list`](bugs/virsh-list-hangs-behind-a-boot.md) |
+| C1, C2, C13 | A disk at rest is drained, detached or removed only with the array. A host that is down needs `detach --force`. | [a restored entry](bugs/drain-believes-restored-etcd.md), [a restart](bugs/detach-under-restarting-host.md) |
+| C8 | Evacuating a host that is off waits while a second fault domain has a silent host. So do some removals, and the fail-over of a host without disks fails. | [a restored etcd](bugs/unhalted-etcd-is-believed.md) |
+| C11 | An expired checkpoint must be released before the next. | [a false release](bugs/backup-outlives-its-checkpoint.md) |
+| A4 | A new portal needs a disk that has been attached. | [an unfenced path](bugs/set-portal-accepts-unfenced-path.md) |
+| A7 | On some of LIO's LUNs a ragged trim can wait in a full pool. | [cached zeros](bugs/full-pool-holds-a-trim-on-lio.md) |
+| V4 | Guest memory in an ordinary file needs a setting, and the largest guests may have fewer disks. | [a hung file](bugs/hung-guest-memory-stops-shard.md), [address space](bugs/one-vmm-takes-all-address-space.md) |
+| U3 | A machine that runs only etcd needs `certs accept` after each bundle. | [an undone revocation](bugs/revocation-is-undone.md) |
+
+One change was no such cost, but broke D1: [an outage behind a target's cache failed reads](bugs/lio-bad-sector-hangs-disk.md#attack). That is fixed.
+Three passages admit what was always so: [a device's reset in a migration](bugs/reset-device-loses-its-mark.md), [silent callers at etcd's port](bugs/silent-callers-fill-etcds-port.md), and the memory that loading an index takes.
+
+## The promises that the audit does not check
+
+These were tried once by hand at 8b2a2c8d, from outside, on real processes and tgt: C11, C12, C14, C15, C17, C18, V3, V5, A2 to A5, A7 and S1 to S7. So were the runbook's steps for an impossible entry, a deleted volume,
+a disk that is left migrating or is missing after a recovery, flash that is moved or zeroed, the evacuation of a host that is off, a new password on the SAN, and certificates that end.
+No real guest was started and no alert was fired, so V4 and parts of C12 and C18 rest on `make test`.
+
+Two things were wrong, and are fixed. [No command showed a LUN's portals](bugs/portals-cannot-be-seen.md), and `openapi.json` left out that two routes refuse a key.
