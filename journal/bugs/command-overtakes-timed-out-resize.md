@@ -12,8 +12,7 @@ A resize that times out goes on, under each new claim of its host. The next comm
 
 A host's commands for one disk's size, copies or policy take turns. So a `disk resize` to the old size now waits, and is then refused as a shrink.
 
-A command that finds nothing to do on a disk that is detached, and that no host has claimed, asks no host. It can still succeed before a resize whose host has not yet reached etcd to claim the disk.
-Its answer is true when it is given, and the resize has said that it goes on.
+Turns order only the commands that reach one host. [A later fix](late-change-undoes-the-next.md) deals with the others.
 
 ## Test
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::SECTOR_BYTES;
 
 use crate::limits::JOURNAL_SUPERBLOCK_BYTES;
-use crate::{DiskSpec, Entry, Policy, Refusal, Volume};
+use crate::{DiskSpec, Entry, Policy, Refusal, Revision, Volume};
 
 /// What the operator wants of a disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,23 @@ impl Change {
             Err(Refusal::NotChanged("its new space would not end where its journal does".into()))
         } else {
             Ok(new)
+        }
+    }
+
+    /// Notes that a command for this begins, in a swap that replaces `revision`, which becomes its name.
+    /// An earlier one of its kind can still be waiting at a host that this one never hears from.
+    pub fn announce_in(&self, entry: &mut Entry, revision: Revision) {
+        match self {
+            Self::Protection { .. } => entry.last_set = Some(revision),
+            Self::Growth(_) => entry.last_resize = Some(revision),
+        }
+    }
+
+    /// Whether the command with this name is still the last of its kind to have begun.
+    pub fn is_last_in(&self, entry: &Entry, name: Revision) -> bool {
+        match self {
+            Self::Protection { .. } => entry.last_set == Some(name),
+            Self::Growth(_) => entry.last_resize == Some(name),
         }
     }
 

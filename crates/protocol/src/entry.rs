@@ -234,6 +234,12 @@ pub struct Entry {
     /// operator changes those without an epoch, so the log's version does not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settings_version: Option<(Era, Revision)>,
+    /// Names the last `disk resize` that began. See [`Change::announce_in`](crate::Change::announce_in).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_resize: Option<Revision>,
+    /// The same for a change of copies or policy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_set: Option<Revision>,
     /// The host that may serve the guest.
     pub attachment: Option<Attachment>,
     /// The attachment that a prepared migration will become.
@@ -339,6 +345,8 @@ impl Entry {
         Self {
             spec,
             settings_version: None,
+            last_resize: None,
+            last_set: None,
             attachment: None,
             migration: None,
             arrived: None,
@@ -478,7 +486,8 @@ impl Entry {
             Self { spec, attachment, migration, arrived, generation, epoch, taker, ..self.clone() };
         let (failed_over_from, settings_version) =
             (other.failed_over_from.clone(), other.settings_version);
-        let claimed = Self { failed_over_from, settings_version, ..claimed };
+        let Self { last_resize, last_set, .. } = *other;
+        let claimed = Self { failed_over_from, settings_version, last_resize, last_set, ..claimed };
         Self { log, era, rebuilt, stopped, doubt, removed, unknown, ..claimed } == *other
     }
 

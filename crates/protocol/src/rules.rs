@@ -85,6 +85,8 @@ pub enum Rule {
     /// A command that finds the entry as it wants it still has the revision move on, so that no swap of
     /// an interrupted command lands after it.
     OvertakeLateSwaps,
+    /// No owner begins a change for a command once a later one of its kind has begun.
+    LastCommandDecides,
     /// A migration's destination hears of every write, write-throughs included.
     FollowWriteThroughs,
     /// Holders free records only below the registry's watermark.

@@ -452,6 +452,53 @@ fn a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grow
 }
 
 #[test]
+fn a_resize_that_waits_at_a_silent_host_does_not_follow_one_that_found_nothing_to_do() -> Result<()>
+{
+    const DISKS: [&str; 2] = ["attached", "detached"];
+    let cluster = builder().netns().up()?;
+    DISKS.iter().try_for_each(|disk| cluster.create_disk(disk, "8M"))?;
+    cluster.attach("attached", "h1")?;
+    cluster.cut(&["h1"], &["array"])?;
+    for disk in DISKS {
+        cluster.refusal(&["disk", "resize", disk, "--size", "16M", "--timeout", "3s"])?;
+    }
+    cluster.pause("h1")?;
+    for disk in DISKS {
+        cluster.run(&["disk", "resize", disk, "--size", "8M"])?;
+    }
+    cluster.heal()?;
+    cluster.resume("h1")?;
+    cluster.wait_until_up("h1")?;
+    for disk in DISKS {
+        // This has its turn after any change that is left.
+        cluster.attach(disk, "h1")?;
+        cluster.run(&["disk", "set", disk, "--copies", "2"])?;
+        let shown: Value = cluster.json(&["disk", "show", disk])?;
+        assert_eq!(shown["size"], 8 * MIB, "{disk}");
+    }
+    Ok(())
+}
+
+#[test]
+fn changes_that_are_asked_for_at_once_are_all_made() -> Result<()> {
+    let cluster = builder().up()?;
+    cluster.create_disk("vm", "8M")?;
+    let commands = [
+        ["set", "vm", "--copies", "3"],
+        ["set", "vm", "--policy", "write-through"],
+        ["set", "vm", "--copies", "3"],
+        ["resize", "vm", "--size", "16M"],
+    ];
+    let start = |args| cluster.command(&["disk"]).args(args).stdout(Stdio::null()).spawn();
+    for command in commands.map(start) {
+        assert!(command?.wait()?.success());
+    }
+    let spec: Value = cluster.json(&["disk", "set", "vm", "--weight", "2"])?;
+    assert_eq!((&spec["copies"], &spec["policy"]), (&3.into(), &"write-through".into()));
+    Ok(())
+}
+
+#[test]
 fn a_change_that_timed_out_does_not_undo_a_later_one() -> Result<()> {
     let cluster = builder().up()?;
     cluster.run(&["disk", "create", "vm", "--size", "8M", "--copies", "3"])?;

@@ -26,7 +26,7 @@ fn scene() -> Verdict<World> {
 #[test]
 fn a_change_that_no_disk_can_bear_is_refused() -> Verdict {
     let mut world = scene()?;
-    let Command::Change(_, resize) = world.grow_volume(DISK, 1 << 20) else { unreachable!() };
+    let Command::Change(_, resize, _) = world.grow_volume(DISK, 1 << 20) else { unreachable!() };
     let Change::Growth(growth) = *resize else { unreachable!() };
     let mut changes = Vec::new();
     for number in [0, 1, u64::MAX] {
@@ -39,7 +39,7 @@ fn a_change_that_no_disk_can_bear_is_refused() -> Verdict {
     }
     let before = world.entry(DISK).clone();
     for change in changes {
-        let result = world.order(OWNER, Command::Change(DISK, change.clone().into()))?;
+        let result = world.order(OWNER, Command::Change(DISK, change.clone().into(), None))?;
         assert!(matches!(result, Err(Refusal::NotChanged(_))), "{change:?} gave {result:?}");
     }
     assert_eq!((&world.entry(DISK).spec, world.entry(DISK).epoch), (&before.spec, before.epoch));

@@ -10,7 +10,7 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Change, Doubt, Era, Witness};
+use tandem_protocol::{Change, Doubt, Era, Revision, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
@@ -100,10 +100,12 @@ impl HostClient {
         &self,
         disk: &str,
         change: &Change,
+        announced_as: Revision,
         go_on_after: Option<Duration>,
     ) -> Result<(), CallError> {
-        let query = go_on_after.map(|it| format!("?go_on_after_ms={}", it.as_millis()));
-        let path = format!("/v1/changes/{disk}{}", query.unwrap_or_default());
+        let query = go_on_after.map(|it| format!("&go_on_after_ms={}", it.as_millis()));
+        let (Revision(name), query) = (announced_as, query.unwrap_or_default());
+        let path = format!("/v1/changes/{disk}?announced_as={name}{query}");
         let body = serde_json::json!(change).to_string();
         self.send::<serde::de::IgnoredAny>(Method::POST, &path, body.into()).await.map(drop)
     }

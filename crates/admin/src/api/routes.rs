@@ -13,7 +13,9 @@ use serde::Serialize;
 use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Change, Command, Entry, Era, HostReport, Outcome, Refusal, Witness};
+use tandem_protocol::{
+    Change, Command, Entry, Era, HostReport, Outcome, Refusal, Revision, Witness,
+};
 use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{Handle, Stopped};
 use tandem_tls::{Credentials, Role};
@@ -361,7 +363,7 @@ async fn command(
 async fn change(
     State(daemon): State<Arc<Daemon>>,
     Path(name): Path<String>,
-    Query(Patience { go_on_after_ms }): Query<Patience>,
+    Query(Patience { go_on_after_ms, announced_as }): Query<Patience>,
     body: axum::body::Bytes,
 ) -> Answer<Response> {
     let bad =
@@ -371,7 +373,7 @@ async fn change(
     tracing::info!(disk = name, ?change, "an operator changes a disk");
     // Any other change goes on by itself, for as long as its claim lasts. After that it could undo a later one.
     let go_on_after = go_on_after_ms.filter(|_| matches!(change, Change::Growth(_)));
-    let command = Command::Change(disk, change.into());
+    let command = Command::Change(disk, change.into(), announced_as.map(Revision));
     let mut work = Box::pin(async move { daemon.carry_out(command, &name, disk).await });
     match timeout(go_on_after.map_or(Duration::MAX, Duration::from_millis), &mut work).await {
         Ok(answer) => answer,
@@ -386,6 +388,8 @@ async fn change(
 struct Patience {
     /// Closing the connection calls a resize off, unless that is after so many milliseconds.
     go_on_after_ms: Option<u64>,
+    /// What the command has put in the disk's entry. The change is not begun once another has replaced that.
+    announced_as: Option<u64>,
 }
 
 /// Whether this host hears another, and what it could do for that host's disks

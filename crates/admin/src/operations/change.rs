@@ -5,14 +5,14 @@ use std::time::Instant;
 
 use tandem_array::{AdminError, VolumeUri};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Change, DiskSpec, Entry, Policy, Refusal};
+use tandem_protocol::{Change, DiskSpec, Entry, Policy, Refusal, Revision};
 use tandem_registry::Disk;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::attachment::ask_the_owner;
 use super::catalog::{check_copies, check_size};
 use super::owner_routing::Step;
-use super::{Operator, TIMEOUT};
+use super::{Operator, POLL, TIMEOUT};
 use crate::Error;
 use crate::api::HostClient;
 use crate::error::Result;
@@ -162,7 +162,6 @@ impl Operator {
     }
 
     async fn change(&self, name: &str, change: Change) -> Result<DiskSpec> {
-        self.overtake_late_swaps(name).await?;
         let route = async |Disk { entry, .. }: &Disk| {
             let is_complete = change.is_complete_in(entry).map_err(Error::Unusable)?;
             let claimant = entry.attachment.map(|right| right.host).or(entry.taker);
@@ -184,9 +183,40 @@ impl Operator {
         // An interrupt calls a resize off, but one that times out has only stopped waiting.
         let go_on_after =
             || Some(self.deadline.get()?.saturating_duration_since(Instant::now() + TIMEOUT));
-        let call = async |client: &HostClient| client.change(name, &change, go_on_after()).await;
-        self.route(name, route, async |host| self.retry_call(host, name, true, &call).await)
-            .await?;
-        Ok(self.disk(name).await?.entry.spec)
+        loop {
+            let announced_as = self.announce(name, &change).await?;
+            let call = async |client: &HostClient| {
+                client.change(name, &change, announced_as, go_on_after()).await
+            };
+            let ask = async |host| self.retry_call(host, name, true, &call).await;
+            match self.route(name, &route, ask).await {
+                // Another command has begun while this one still runs, so either may come last.
+                Err(Error::Refused { problem, .. })
+                    if problem.reason.as_deref() == Some((&Refusal::ChangedMeanwhile).into()) =>
+                {
+                    sleep(POLL).await;
+                }
+                Err(error) => return Err(error),
+                Ok(_) => return Ok(self.disk(name).await?.entry.spec),
+            }
+        }
+    }
+
+    /// Ends every earlier command of this kind that no owner is carrying out, and returns this one's name.
+    /// No swap that such a command has sent can land afterwards.
+    async fn announce(&self, name: &str, change: &Change) -> Result<Revision> {
+        loop {
+            let Disk { mut entry, revision } = self.disk(name).await?;
+            // Routing refuses these.
+            if entry.why_stopped().is_some() || !entry.spec.has_journal() {
+                return Ok(revision);
+            }
+            change.applied_to(&entry.spec).map_err(Error::Unusable)?;
+            change.announce_in(&mut entry, revision);
+            let swap = self.with_retries(|| self.registry.compare_and_swap(revision, &entry));
+            if swap.await?.is_ok() {
+                return Ok(revision);
+            }
+        }
     }
 }

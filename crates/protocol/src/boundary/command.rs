@@ -42,8 +42,9 @@ pub enum Command {
     /// For the owner: let the checkpoint go. It is refused if that had broken, and is gone all the same.
     ReleaseCheckpoint(DiskId, Option<JobName>),
     /// For the owner or, if the disk needs none, any host. Done when the entry has the change and,
-    /// if the disk is attached here, it is served again.
-    Change(DiskId, Box<Change>),
+    /// if the disk is attached here, it is served again. If it has the name that it was
+    /// [announced](Change::announce_in) by, it gives way to a later command of its kind.
+    Change(DiskId, Box<Change>, Option<crate::Revision>),
     /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
     NoteRemoval(DiskId),
     /// For any host: done when its ledger has the disk's present entry.
@@ -81,7 +82,7 @@ impl Command {
             | Self::Record(disk)
             | Self::Checkpoint { disk, .. }
             | Self::ReleaseCheckpoint(disk, _)
-            | Self::Change(disk, _)
+            | Self::Change(disk, ..)
             | Self::Detach { disk, .. } => Some(*disk),
             Self::ProbeReplicas
             | Self::Witness(_)

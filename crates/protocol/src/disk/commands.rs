@@ -45,7 +45,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         | Command::Record(disk)
         | Command::Checkpoint { disk, .. }
         | Command::ReleaseCheckpoint(disk, _)
-        | Command::Change(disk, _)
+        | Command::Change(disk, ..)
         | Command::Detach { disk, .. } => disk,
     };
     node.reached(Stage::Running).await;
@@ -85,7 +85,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
                 .await
                 .map(Outcome::Exported);
         }
-        Command::Change(_, change) => change::make(&disk, *change).await,
+        Command::Change(_, change, name) => change::make(&disk, *change, name).await,
         Command::ReleaseCheckpoint(_, job) => checkpoints::release(&disk, job).await,
         Command::FinishMigration(_) => finish_migration(&disk).await,
         Command::AbortMigration(_) => {

@@ -20,7 +20,16 @@ impl World {
         }
         let (from, volume) = (spec.volume.clone(), spec.volume);
         let growth = Growth { size_bytes, from, volume, moves_journal_until };
-        Command::Change(disk, Change::Growth(growth).into())
+        Command::Change(disk, Change::Growth(growth).into(), None)
+    }
+
+    /// Does what the operator's command does before it asks a host, and returns what it would ask.
+    pub fn announce(&mut self, disk: DiskId, change: Change) -> Command {
+        let stored = self.registry.stored(disk);
+        let mut entry = stored.entry.expect("the registry has the disk");
+        change.announce_in(&mut entry, stored.revision);
+        self.registry.put(entry, &mut self.agenda);
+        Command::Change(disk, change.into(), Some(stored.revision))
     }
 
     /// Gives a disk another further portal, as the operator does: with no word to its owner.

@@ -458,7 +458,7 @@ pub fn a_write_reaches_ceph_after_a_checkpoint(seed: u64) -> Verdict {
     world.inject(Fault::Down(OWNER));
     world.attach(heir, DISK)?;
     let write_back = Change::Protection { copies: None, policy: Some(Policy::WriteBack) };
-    world.require(heir, Command::Change(DISK, write_back.into()))?;
+    world.require(heir, Command::Change(DISK, write_back.into(), None))?;
     world.run_for(secs(1))?;
     let make = Command::Checkpoint { disk: DISK, keep_for_seconds: 60, to_array: true, job: None };
     world.require(heir, make)?;
@@ -501,6 +501,25 @@ pub fn an_interrupted_attach_lands_late(seed: u64) -> Verdict {
     world.abandon(interrupted);
     world.require(OWNER, attach)?;
     world.run_for(secs(2))?;
+    world.write(OWNER, DISK, 0..8)
+}
+
+/// The command that takes it back finds nothing to do. Under the other policy, the last write would wait.
+pub fn a_change_waits_at_a_host_that_is_paused(seed: u64) -> Verdict {
+    let mut world = World::new(Layout::plain(3), seed);
+    let set = |policy| Change::Protection { copies: None, policy: Some(policy) };
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayDown);
+    let earlier = world.announce(DISK, set(Policy::WriteThrough));
+    world.command(OWNER, earlier).expect("it runs");
+    world.run_for(secs(1))?;
+    world.inject(Fault::Paused(OWNER));
+    world.announce(DISK, set(Policy::WriteBack));
+    world.heal();
+    world.run_for(secs(10))?;
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayDown);
     world.write(OWNER, DISK, 0..8)
 }
 
