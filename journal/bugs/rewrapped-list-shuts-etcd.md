@@ -19,3 +19,7 @@ A list counts as signed only if webpki, which takes nothing but strict DER, can 
 ## Cost
 
 None.
+
+## Attack
+
+About 100,000 variants of a signed list were offered. Each byte of its outer header, its algorithm and its signature took every other value, and bytes were inserted there, with and without the lengths being mended. None was believed.

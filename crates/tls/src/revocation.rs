@@ -20,7 +20,7 @@ use rustls::pki_types::pem::PemObject;
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::authority::{CA_CERT, summarize};
-use crate::files::{PUBLIC, lock_folder, read_certificates, replace_file};
+use crate::files::{PUBLIC, lock_folder, read, read_certificates, replace_file};
 use crate::{Certificate, Serial, TlsError};
 
 /// The issuer of the union that goes before several lists, because etcd reads only a file's first.
@@ -108,11 +108,20 @@ impl RevocationList {
 
     /// That list, and all that bundles have brought. One that is half unpacked is passed over.
     pub(crate) fn read(dir: &Path, trusted: &[Certificate]) -> Result<Self, TlsError> {
+        let lists = Self::read_bundled(dir).flatten();
+        Ok(lists.fold(Self::read_stored(dir)?, |all, list| all.merged(&list, trusted)))
+    }
+
+    fn read_bundled(dir: &Path) -> impl Iterator<Item = Result<Self, TlsError>> {
         let files =
             fs::read_dir(Self::path(dir).with_file_name("")).into_iter().flatten().flatten();
         let bundled = files.filter(|it| it.file_name().to_string_lossy().starts_with(BUNDLED));
-        let lists = bundled.filter_map(|it| Self::parse(&fs::read(it.path()).ok()?).ok());
-        Ok(lists.fold(Self::read_stored(dir)?, |all, list| all.merged(&list, trusted)))
+        bundled.map(|file| {
+            let path = file.path();
+            Self::parse(&read(&path)?).map_err(|reason| {
+                TlsError::file(&path, format!("{reason}; delete it, and unpack the bundle again"))
+            })
+        })
     }
 
     /// The signed list or lists, in a form that etcd can read.
@@ -185,13 +194,14 @@ impl RevocationList {
     }
 
     /// Merges the lists that bundles have brought to `dir` into the one that etcd reads, as a daemon
-    /// does by itself.
+    /// does by itself. If one cannot be read, it merges the others and then fails.
     pub fn accept_bundled(dir: &Path) -> Result<(), TlsError> {
         let trusted = read_certificates(&dir.join(CA_CERT))?;
         let list = Self::read(dir, &trusted)?;
         if list.parts.is_empty() {
             return Err(TlsError::file(&Self::path(dir), "no bundle has brought a list"));
         }
-        list.store(dir, &trusted)
+        list.store(dir, &trusted)?;
+        Self::read_bundled(dir).try_for_each(|it| it.map(drop))
     }
 }

@@ -216,6 +216,18 @@ fn a_signed_list_is_not_believed_in_a_wrapping_that_etcd_cannot_read() {
     assert!(fs::read(RevocationList::path(dir.path())).unwrap() == list.pem());
 }
 
+#[test]
+fn a_bundles_list_that_is_cut_short_is_not_said_to_be_accepted() {
+    let dir = tempdir().unwrap();
+    credentials(dir.path(), host("h1"));
+    let list = revoke(copy_of(dir.path()).path(), "h1");
+    fs::write(list.bundled_path(dir.path()), &list.pem()[..100]).unwrap();
+    assert!(RevocationList::accept_bundled(dir.path()).is_err());
+    fs::write(list.bundled_path(dir.path()), list.pem()).unwrap();
+    RevocationList::accept_bundled(dir.path()).unwrap();
+    assert!(fs::read(RevocationList::path(dir.path())).unwrap() == list.pem());
+}
+
 /// Another copy of an authority's folder, from before any revocation.
 fn copy_of(dir: &Path) -> tempfile::TempDir {
     let copy = tempdir().unwrap();
