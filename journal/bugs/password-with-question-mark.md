@@ -20,3 +20,8 @@ For iSCSI, the place is what follows the last `@`. The record leaves out all tha
 ## Cost
 
 None.
+
+## Attack
+
+`disk add` was given twelve URIs with a password, nearly all mistyped, and its output and the hosts' logs were searched. The output never had it. The logs had it if the URI lacked its `@`, or had it as an option after `iscsi:/`.
+The record now also ends each word at a `%` or a `?`. The test is `a_password_is_left_out_of_a_uri_that_lacks_its_at_sign`.

@@ -109,7 +109,12 @@ fn command_line(words: impl Iterator<Item = OsString>) -> String {
         let place = before_query.rsplit('@').next().filter(|_| !query.contains('@'));
         format!("{scheme}://{}", place.unwrap_or("..."))
     };
-    words.map(without_secrets).collect::<Vec<_>>().join(" ")
+    // A URI that is mistyped may lack the `@` after its password, or the `://` before its options.
+    let cut_short = |word: String| match word.split_once(['%', '?']) {
+        Some((start, _)) => format!("{start}..."),
+        None => word,
+    };
+    words.map(without_secrets).map(cut_short).collect::<Vec<_>>().join(" ")
 }
 
 /// Draws nothing unless stderr is a terminal, and clears its line when dropped.
@@ -151,6 +156,16 @@ mod tests {
             for password in ["s3cret", "s3cret?s3cret", "s3cret@s3cret", "s3cret://s3cret"] {
                 let word = format!("{start}vm%{password}@san/iqn.x/1");
                 let line = super::command_line([word.into()].into_iter());
+                assert!(!line.contains("s3cret"), "{line}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_password_is_left_out_of_a_uri_that_lacks_its_at_sign() {
+        for start in ["iscsi://", "iscsi:/", "--volume=iscsi:", ""] {
+            for rest in ["vm%s3cret", "vm%s3cretsan/iqn.x/1", "san/iqn.x/1?password=s3cret"] {
+                let line = super::command_line([format!("{start}{rest}").into()].into_iter());
                 assert!(!line.contains("s3cret"), "{line}");
             }
         }
