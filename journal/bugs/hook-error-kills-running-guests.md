@@ -19,3 +19,7 @@ The script exits at once for all but `migrate`, `prepare` and `release`. And it 
 ## Cost
 
 The hook does not understand systemd's escapes, or a value that is continued on another line.
+
+## Attack
+
+The script passed a guest's name on as it was, so one that begins with a hyphen was taken for a flag. With `-x` the program exited with 2 at `prepare`, even for a guest with no disk of Tandem's. The script now puts `--` first, and the test above expects that.

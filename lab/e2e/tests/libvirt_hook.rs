@@ -196,7 +196,7 @@ fn the_packaged_script_takes_its_settings_as_systemd_does() -> Result<()> {
     }
     fs::set_permissions(&program, fs::Permissions::from_mode(0o755))?;
     for (operation, expected) in
-        [("reconnect", ""), ("prepare", "h2 /a b/c=d.toml libvirt-hook guest prepare\n")]
+        [("reconnect", ""), ("prepare", "h2 /a b/c=d.toml libvirt-hook -- guest prepare\n")]
     {
         let mut hook = Command::new("/bin/sh");
         hook.args(["-c", &script, "hook", "guest", operation]).env("PATH", root.path().join("bin"));
