@@ -60,8 +60,8 @@ Three passages admit what was always so: [a device's reset in a migration](bugs/
 
 ## The promises that the audit does not check
 
-These were tried once by hand at 8b2a2c8d, from outside, on real processes and tgt: C11, C12, C14, C15, C17, C18, V3, V5, A2 to A5, A7 and S1 to S7. So were the runbook's steps for an impossible entry, a deleted volume,
+These were tried once by hand at 8b2a2c8d, from outside, on real processes and tgt: C11, C12, C14, C15, C17, C18, V3 to V5, A2 to A5, A7 and S1 to S7. So were the runbook's steps for an impossible entry, a deleted volume,
 a disk that is left migrating or is missing after a recovery, flash that is moved or zeroed, the evacuation of a host that is off, a new password on the SAN, and certificates that end.
-No real guest was started and no alert was fired, so V4 and parts of C12 and C18 rest on `make test`.
+Real guests ran on both QEMUs, over vhost-user only. No alert was fired, so that part of C18 rests on `make test`.
 
 Two things were wrong, and are fixed. [No command showed a LUN's portals](bugs/portals-cannot-be-seen.md), and `openapi.json` left out that two routes refuse a key.
