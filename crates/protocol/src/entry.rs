@@ -605,6 +605,16 @@ impl Entry {
         self.void(void);
     }
 
+    /// Skips what mirrors of another history may have. Half of all positions are kept for the skips that
+    /// cannot be done without, so after the first 500 these become shorter, by half with every 355.
+    pub(crate) fn skip_past_unknown_mirrors(&mut self) {
+        let left = (Seq::FIRST_FILL.0 / 2).saturating_sub(self.committed.0);
+        let sectors = SKIP_AFTER_LOSS_SECTORS.min(left / 512);
+        if sectors > 0 {
+            self.skip(sectors);
+        }
+    }
+
     /// Declares that the log has no records in a range.
     pub(crate) fn void(&mut self, seqs: Range<Seq>) {
         let mut voids: RangeSet<Seq> = self.voids.drain(..).collect();
@@ -717,4 +727,18 @@ fn later_settings_are_taken_but_never_the_uri_of_another_size() {
     grown.spec.size_bytes *= 2;
     grown.keep_latest_settings(&second);
     assert_eq!((grown.spec.weight, &*grown.spec.volume.uri), (3, "first"));
+}
+
+#[test]
+fn skips_past_unknown_mirrors_become_shorter_and_leave_half_of_all_positions() {
+    let mut entry = Entry::for_tests();
+    let skip = |_| {
+        let before = entry.committed;
+        entry.skip_past_unknown_mirrors();
+        (entry.committed - before) * tandem_log::SECTOR_BYTES
+    };
+    let bytes: Vec<_> = (0..20_000).map(skip).collect();
+    assert_eq!(bytes[500], 32 << 40);
+    assert!(bytes[1500] > 4 << 40 && bytes[5000] > 4 << 30);
+    assert!(entry.committed.0 <= Seq::FIRST_FILL.0 / 2 && entry.check().is_ok());
 }

@@ -155,7 +155,7 @@ pub enum Rule {
     /// After a recovery has given up one of two histories, its records count for nothing, and the log is
     /// destaged before an epoch opens.
     IgnoreOtherHistory,
-    /// A takeover that has heard neither the owner nor one of its mirrors skips more than any flash holds.
+    /// A takeover that has not heard the owner skips more than any flash holds.
     SkipPastSilentMirror,
     /// On a new connection to the registry, an owner changes its write set only once the present
     /// members or the array have given it a lease.

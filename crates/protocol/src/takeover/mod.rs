@@ -198,9 +198,8 @@ async fn attempt(
             }
             let may_have_gone_on = evidence.may_have_gone_on(entry);
             entry.close_epoch(adoption.end);
-            // Half of all positions are kept for the skips that cannot be done without.
-            if may_have_gone_on && entry.committed.0 < Seq::FIRST_FILL.0 / 2 {
-                entry.skip(SKIP_AFTER_LOSS_SECTORS);
+            if may_have_gone_on {
+                entry.skip_past_unknown_mirrors();
             }
             if let Some(holes) = &adoption.lost {
                 holes.iter().for_each(|hole| entry.void(hole.clone()));

@@ -107,13 +107,12 @@ impl Evidence {
         entry.write_set.first().is_some_and(|owner| flash_of(owner.host) != Some(owner.flash))
     }
 
-    /// Whether a silent member may have any amount of log past the end that was found, if the registry has
-    /// gone back in time. Its ledger need not show that, since it may have heard of no later change.
+    /// Whether some host may have any amount of log past the end that was found, if the registry has gone
+    /// back in time. Neither its ledger nor the entry need show that it was a mirror: once it has heard of
+    /// an epoch, it takes that owner's records without hearing that it was listed.
     pub fn may_have_gone_on(&self, entry: &Entry) -> bool {
-        let mut mirrors = entry.write_set.iter().skip(1);
         self.last_commit.is_none()
             && self.is_owner_unheard(entry)
-            && mirrors.any(|it| !self.answers.contains_key(&it.host))
             && holds(Rule::SkipPastSilentMirror)
     }
 

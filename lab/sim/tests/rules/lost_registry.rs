@@ -528,3 +528,38 @@ pub fn a_mirror_hears_nothing_from_the_registry(seed: u64) -> Verdict {
     world.attach(heir, DISK)?;
     world.read_back(heir, DISK)
 }
+
+/// With two copies, a host that the snapshot does not list is listed again, and does not hear of that.
+#[test]
+fn a_former_mirror_whose_ledger_fits_both_histories_does_not_mix_them() -> Verdict {
+    for seed in 463000000..463000003 {
+        let mut layout = Layout::plain(3);
+        layout.disks[0].spec.size_bytes = 16 << 20;
+        layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
+        let (mut world, former) = scene_in(layout, seed)?;
+        let mirror = Node(3 - former.0);
+        world.inject_for(Fault::Isolated(former), secs(2));
+        world.write(OWNER, DISK, 8..16)?;
+        world.run_for(secs(5))?;
+        assert_eq!(world.entry(DISK).write_set[1].host, mirror.id());
+        world.snapshot_registry();
+
+        let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+        let more = [Fault::ArrayCut(OWNER), Fault::WatchStalls(former)];
+        apart.into_iter().chain(more).for_each(|fault| world.inject(fault));
+        (0..140).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
+        for fault in [Fault::Down(OWNER), Fault::Down(former), Fault::RegistryRestored] {
+            world.inject(fault);
+        }
+        apart[1..].iter().for_each(|fault| world.lift(*fault));
+        world.attach(mirror, DISK)?;
+        world.write(mirror, DISK, 1024..1087)?;
+        world.heal();
+        world.run_for(secs(5))?;
+        assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
+        let heir = [mirror, OWNER, former][seed as usize % 3];
+        world.attach(heir, DISK)?;
+        world.read_back(heir, DISK)?;
+    }
+    Ok(())
+}
