@@ -296,10 +296,11 @@ pub struct Entry {
     /// volume's first. Its owners say so in their fences.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub journal_has_moved: bool,
-    /// The last few versions of the log that a takeover closed without hearing from their owner.
-    /// That owner has a later version of its epoch only if the registry had gone back in time.
+    /// The last few openings at which a restored registry may have let two histories part, the latest
+    /// first: those made without a word from the old owner, and those that the superblock has refused.
+    /// Each has its [`LogVersion::opened_at`], until a recovery has joined the histories.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub closed_unheard: Vec<LogVersion>,
+    pub possible_forks: Vec<(Epoch, Option<u64>)>,
     /// Who has records of a history that a recovery has given up, until the next epoch opens. Both histories
     /// use the same positions, and their entries do not show where they parted, so none of those records count.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -332,7 +333,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub(crate) const MOST_CLOSED_UNHEARD: usize = 4;
+    pub(crate) const MOST_POSSIBLE_FORKS: usize = 8;
     const MOST_FAILOVERS: usize = 4;
 
     /// The entry of a disk that is added on a volume whose fence is at `epoch`.
@@ -368,7 +369,7 @@ impl Entry {
             saved_cache: None,
             old_journal: None,
             journal_has_moved: false,
-            closed_unheard: Vec::new(),
+            possible_forks: Vec::new(),
             strays: Vec::new(),
             checkpoint: None,
             log: LogVersion::default(),
@@ -514,11 +515,27 @@ impl Entry {
         let is_second_opening = self.log.opened == earlier.log.opened
             && openers.is_some_and(|(one, other)| one != other)
             && !self.rebuilt;
-        let was_closed_too_soon = (self.closed_unheard.iter())
-            .any(|end| end.opened == earlier.log.opened && end.changes < earlier.log.changes);
         self.log.descends_from(earlier.log)
             && !(is_second_opening && holds(Rule::OneOpeningOfAnEpoch))
-            && !(was_closed_too_soon && holds(Rule::RememberUnheardOwners))
+            && !(self.has_parted_from(earlier) && holds(Rule::RememberUnheardOwners))
+    }
+
+    /// A second history outgrows the first in every count, so each is judged at its possible forks. Either
+    /// `earlier` had gone further than this one had at one of those, or it has one that this never had.
+    fn has_parted_from(&self, earlier: &Self) -> bool {
+        let (forks, log) = (&self.possible_forks, earlier.log);
+        let was_behind = |(epoch, at): &(Epoch, Option<u64>)| {
+            at.is_some_and(|at| match log.opened.cmp(epoch) {
+                Ordering::Less => log.changes >= at,
+                Ordering::Equal => log.opened_at > at,
+                Ordering::Greater => false,
+            })
+        };
+        let forgotten_below = forks.get(Self::MOST_POSSIBLE_FORKS - 1).map(|it| it.0);
+        let is_missing = |(epoch, _): &(Epoch, _)| {
+            Some(*epoch) > forgotten_below && forks.iter().all(|it| it.0 != *epoch)
+        };
+        forks.iter().any(was_behind) || earlier.possible_forks.iter().any(is_missing)
     }
 
     /// Whether compare-and-swaps can have led from `earlier` to this. Revisions cannot tell,
@@ -592,10 +609,12 @@ impl Entry {
         }
     }
 
-    /// Notes that the open epoch is about to be closed without a word from its owner.
-    pub(crate) fn note_unheard_owner(&mut self) {
-        self.closed_unheard.insert(0, self.log);
-        self.closed_unheard.truncate(Self::MOST_CLOSED_UNHEARD);
+    /// Adds to [`Self::possible_forks`], unless that has the epoch.
+    pub(crate) fn note_possible_fork(&mut self, epoch: Epoch, opened_at: Option<u64>) {
+        if let Err(place) = self.possible_forks.binary_search_by(|it| epoch.cmp(&it.0)) {
+            self.possible_forks.insert(place, (epoch, opened_at));
+            self.possible_forks.truncate(Self::MOST_POSSIBLE_FORKS);
+        }
     }
 
     /// Voids the next positions after `committed`.

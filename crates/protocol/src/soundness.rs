@@ -97,7 +97,8 @@ impl Entry {
     fn check_log(&self) -> Result<(), Unsound> {
         require(self.committed <= MAX_POSITION, "commit point")?;
         require(self.watermark <= self.committed, "watermark")?;
-        require(self.closed_unheard.len() <= Self::MOST_CLOSED_UNHEARD, "list of closed epochs")?;
+        let is_short = self.possible_forks.len() <= Self::MOST_POSSIBLE_FORKS;
+        require(is_short && self.has_history_of(self), "list of forks")?;
         require(self.voids.iter().all(|it| it.start < it.end && it.end <= self.committed), "void")?;
         require(is_in_sectors(self.journal_head, MAX_JOURNAL_POSITION), "journal head")
     }

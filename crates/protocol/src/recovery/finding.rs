@@ -243,7 +243,10 @@ impl<'a> Survey<'a> {
         // It follows from every history that was found, since the superblock may keep one that is given up.
         entry.log.changes = all.iter().map(|it| it.log.changes).fold(0, u64::max) + 1;
         entry.log.opened_at = entry.log.changes;
-        entry.closed_unheard.clear();
+        entry.possible_forks.clear();
+        for (epoch, _) in all.iter().flat_map(|it| &it.possible_forks) {
+            entry.note_possible_fork(*epoch, None);
+        }
         if holds(Rule::IgnoreOtherHistory) {
             let records = self.records(entry.spec.id);
             for (stray, record) in records.filter(|(_, it)| is_other_history(newest, &it.entry)) {

@@ -194,7 +194,7 @@ async fn attempt(
         }
         if entry.owner.is_none_or(|tenure| tenure.epoch != owner.epoch) {
             if evidence.is_owner_unheard(entry) {
-                entry.note_unheard_owner();
+                entry.note_possible_fork(owner.epoch, Some(entry.log.changes + 1));
             }
             let may_have_gone_on = evidence.may_have_gone_on(entry);
             entry.close_epoch(adoption.end);

@@ -401,7 +401,7 @@ pub fn a_dropped_mirror_takes_a_restored_entry(seed: u64) -> Verdict {
 
 /// The history that is given up has written past the void with which the other began. `seed` chooses
 /// who takes the disk afterwards.
-pub fn one_of_two_histories_is_given_up(seed: u64) -> Verdict {
+fn one_of_two_histories_is_given_up(seed: u64) -> Verdict {
     let mut layout = Layout::plain(3);
     layout.disks[0].spec.size_bytes = 16 << 20;
     layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
@@ -560,6 +560,93 @@ fn a_former_mirror_whose_ledger_fits_both_histories_does_not_mix_them() -> Verdi
         let heir = [mirror, OWNER, former][seed as usize % 3];
         world.attach(heir, DISK)?;
         world.read_back(heir, DISK)?;
+    }
+    Ok(())
+}
+
+/// The snapshot has the entry as a clean shutdown left it. The owner then starts again and writes, and
+/// neither the superblock nor the host that is `apart` shows that.
+fn reopen_without_the_superblock(world: &mut World, apart: Node) -> Verdict {
+    world.inject(Fault::ShutDown(OWNER));
+    world.run_for(secs(1))?;
+    world.snapshot_registry();
+    for fault in [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated] {
+        world.inject(fault(apart));
+    }
+    spoil_superblock(world, Fault::UnwritableSectors);
+    world.lift(Fault::ShutDown(OWNER));
+    world.write(OWNER, DISK, 8..16)
+}
+
+/// Both histories open a closed entry, so neither skips anything. The first one's owner takes the disk in the end.
+pub fn two_histories_begin_at_one_position(seed: u64) -> Verdict {
+    let (mut world, mirror) = scene(seed, 4)?;
+    let [first, second] = strangers(mirror);
+    world.inject(Fault::Down(second));
+    reopen_without_the_superblock(&mut world, mirror)?;
+    for fault in [Fault::Down(OWNER), Fault::Down(first), Fault::RegistryRestored] {
+        world.inject(fault);
+    }
+    let over = [Fault::RegistryCut(mirror), Fault::Isolated(mirror), Fault::Down(second)];
+    over.into_iter().chain([Fault::UnwritableSectors(DISK)]).for_each(|it| world.lift(it));
+    world.run_for(ms(500))?;
+    world.attach(mirror, DISK)?;
+    world.write(mirror, DISK, 8..16)?;
+    world.inject(Fault::ArrayCut(mirror));
+    [OWNER, first].into_iter().for_each(|node| world.lift(Fault::Down(node)));
+    world.run_for(secs(5))?;
+    assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
+}
+
+/// `heir` opens the restored entry, and moves it on until it is ahead of the first history in every count.
+fn outgrow_the_first_history(world: &mut World, heir: Node) -> Verdict {
+    world.inject(Fault::RegistryRestored);
+    [Fault::RegistryCut(heir), Fault::Isolated(heir)].into_iter().for_each(|it| world.lift(it));
+    for _ in 0..3 {
+        world.attach(heir, DISK)?;
+        world.inject_for(Fault::Down(heir), ms(1));
+        world.lift(Fault::WatchStalls(heir));
+        world.run_for(secs(2))?;
+    }
+    world.heal();
+    world.run_for(secs(5))?;
+    let doubts = world.recover(false)?;
+    assert!(matches!(doubts[..], [(DISK, Unproved::TwoHistories(..))]), "{doubts:?}");
+    Ok(())
+}
+
+/// No ledger of the first history is left in the epoch that the second one closed.
+#[test]
+fn a_second_history_is_reported_although_the_first_had_handed_the_disk_over() -> Verdict {
+    let (mut world, mirror) = scene(463000000, 3)?;
+    let third = Node(3 - mirror.0);
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+    apart.into_iter().chain([OWNER, third].map(Fault::ArrayCut)).for_each(|it| world.inject(it));
+    world.write(OWNER, DISK, 8..16)?;
+    world.require(third, Command::PrepareMigration(DISK))?;
+    world.command(third, Command::FinishMigration(DISK));
+    world.run_for(secs(5))?;
+    assert!(world.entry(DISK).owner.is_some_and(|owner| owner.host == third.id()));
+    [OWNER, third].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    outgrow_the_first_history(&mut world, mirror)
+}
+
+/// The snapshot has a closed entry, so the second history misses no owner.
+#[test]
+fn a_second_history_is_reported_if_the_superblock_had_refused_the_firsts_opening() -> Verdict {
+    for is_mended in [false, true] {
+        let (mut world, mirror) = scene(463000000, 4)?;
+        let [first, second] = strangers(mirror);
+        world.inject(Fault::Down(second));
+        reopen_without_the_superblock(&mut world, mirror)?;
+        [OWNER, first].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+        world.lift(Fault::Down(second));
+        if is_mended {
+            world.lift(Fault::UnwritableSectors(DISK));
+        }
+        outgrow_the_first_history(&mut world, mirror)?;
     }
     Ok(())
 }

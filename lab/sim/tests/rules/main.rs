@@ -150,7 +150,7 @@ needed! {
     a_second_history_hides_behind_its_later_epochs:
         RememberUnheardOwners, a_dropped_mirror_takes_a_restored_entry => LatestRead;
     the_records_of_two_histories_mix:
-        IgnoreOtherHistory, one_of_two_histories_is_given_up => LatestRead;
+        IgnoreOtherHistory, two_histories_begin_at_one_position => LatestRead;
     a_mirror_whose_ledger_fits_both_histories_mixes_them:
         SkipPastSilentMirror, a_mirror_hears_nothing_from_the_registry => OneOwner;
     a_replaced_owner_serves_with_a_new_mirror:
