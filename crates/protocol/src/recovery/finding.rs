@@ -253,7 +253,10 @@ impl<'a> Survey<'a> {
                 entry.strays.push(stray.host);
                 // A host acknowledges only in an epoch that its ledger has, so this one was listed in vain.
                 let is_owner = entry.owner.is_some_and(|it| it.host == stray.host);
-                if record.entry.log.opened < newest.log.opened && !is_owner {
+                let opener = |it: &Entry| it.owner.map(|owner| (owner.epoch, owner.host));
+                let openers = opener(&record.entry).zip(opener(newest));
+                let has_namesake = openers.is_some_and(|(its, own)| its.0 == own.0 && its != own);
+                if (record.entry.log.opened < newest.log.opened || has_namesake) && !is_owner {
                     entry.write_set.retain(|it| (it.host, it.flash) != (stray.host, stray.flash));
                 }
             }

@@ -650,3 +650,47 @@ fn a_second_history_is_reported_if_the_superblock_had_refused_the_firsts_opening
     }
     Ok(())
 }
+
+/// A handover and a caretaker each open the same epoch. The caretaker lists two hosts of the other history
+/// when they return, and restarts. They have acknowledged nothing to it, so nothing is lost with them.
+#[test]
+fn strays_that_had_opened_the_same_epoch_do_not_make_a_disk_say_lost() -> Verdict {
+    let (mut world, mirror) = scene(463000000, 4)?;
+    let strays = strangers(mirror);
+    // The mirror sees the owner's lease end, and then hears no more.
+    world.inject_for(Fault::RegistryCut(OWNER), secs(6));
+    world.run_for(secs(5))?;
+    let apart = [Fault::WatchStalls, Fault::RegistryCut].map(|it| it(mirror));
+    apart.into_iter().for_each(|fault| world.inject(fault));
+    world.inject_for(Fault::Paused(mirror), secs(10));
+    [OWNER, strays[0]].into_iter().for_each(|node| world.inject(Fault::ArrayCut(node)));
+    world.run_for(secs(3))?;
+    world.require(strays[0], Command::PrepareMigration(DISK))?;
+    world.command(strays[0], Command::FinishMigration(DISK));
+    world.run_for(secs(5))?;
+    let handed_over = world.entry(DISK).log.opened;
+    world.command(strays[1], Command::Record(DISK));
+    world.run_for(secs(1))?;
+    strays.into_iter().chain([OWNER]).for_each(|node| world.inject(Fault::Down(node)));
+    world.inject(Fault::RegistryRestored);
+
+    // This keeps the caretaker's epoch open.
+    world.spoil_sector(DISK, 0, Fault::UnwritableSectors(DISK));
+    world.lift(Fault::RegistryCut(mirror));
+    world.run_for(secs(20))?;
+    assert_eq!(world.entry(DISK).log.opened, handed_over);
+    world.retune(mirror, Tuning { hold: secs(3600), standbys: 1, ..Tuning::default() });
+    for node in strays {
+        world.inject(Fault::RegistryStalls(node));
+        world.lift(Fault::Down(node));
+    }
+    world.run_for(secs(2))?;
+    assert_eq!(world.entry(DISK).write_set.len(), 3);
+    world.inject(Fault::Down(mirror));
+    strays.into_iter().for_each(|node| world.lift(Fault::RegistryStalls(node)));
+    world.run_for(secs(5))?;
+    world.heal();
+    assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
