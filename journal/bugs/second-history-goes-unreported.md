@@ -34,3 +34,17 @@ Waiting for every silent host would be, and would let any second dead host of th
 ## Cost
 
 A new optional field in the entry, of up to about 200 bytes. A fork is still missed if four more owners are taken over unheard before any host of the first history returns.
+
+## Attack
+
+Random stories with two histories found two more that `tandem recover` passed over in silence, although the first had acknowledged writes:
+
+- The first history had handed the disk over, which needs no array. No ledger was left in the epoch that the second had closed, and only that epoch was compared.
+- The snapshot had a closed entry, and the superblock had refused the first history's opening. The second missed no owner, and so noted nothing.
+
+`possible_forks` has replaced `closed_unheard`. It has the *openings* that followed an unheard owner, and an entry of any earlier epoch is compared with those. An owner whose opening the superblock refuses adds
+that too, before it serves, and an entry that lacks it is from another history. A recovery keeps the epochs of every history, so that its entry follows from them all. The list has eight places, and takes less room than the old one.
+An entry whose list contradicts itself is unsound, because a recovery could find no entry that followed from it.
+
+Tests: the two `a_second_history_is_reported_` stories in `lab/sim/tests/rules`. The cost is one more swap for an epoch whose superblock is refused. A mirror that hears of such an opening, and not of that swap, cannot
+tell the histories apart by itself. The owner's ledger can.

@@ -47,4 +47,22 @@ while that other opens the restored entry. Its ledger fits both histories, so it
 change in its ledger, and is a stray. Counting the other history's members as strays would not have done: a closed entry lists none, and a host that both listed may have the kept one's only records.
 Test: `a_mirror_whose_ledger_fits_both_histories_mixes_them`.
 
-Only a disk with three copies or more is taken over in that way. A disk has room for about a thousand such skips. After those it goes without them, so that it never runs out of positions.
+## A second attack
+
+Random stories split a cluster in two, let each side have a history, and mixed in migrations, resizes, restarts and further losses of etcd. They found three faults here.
+
+**A mirror that the snapshot does not list.** It is not true that a host which was listed after the snapshot has that in its ledger. One that knows the epoch already, such as a former mirror, takes records without
+hearing of anything more. So two copies are enough. The kept history listed that host again, counted its stray records as copies, and served them. The rule now holds for every takeover that has not heard the owner.
+Test: `a_former_mirror_whose_ledger_fits_both_histories_does_not_mix_them`.
+
+That covered the old story of `Rule::IgnoreOtherHistory` too, which is now an ordinary test. The rule is still needed where both histories open a closed entry, as in `two_histories_begin_at_one_position`.
+
+**The skips stopped after about a thousand,** so that a disk would not run out of positions. Each now takes at most a 512th of what is left of the first half. That is 32 TiB for the first 500 deaths of a disk's owner,
+over 4 TiB after 1,500, and over 4 GiB after 5,000. A skip fails only if the other history has logged more than it, without the superblock's hearing of its members. No fixed size can do for ever, since positions have 47 bits.
+Test: `skips_past_unknown_mirrors_become_shorter_and_leave_half_of_all_positions`.
+
+**A false `lost`.** Two strays had opened the same epoch as the kept history, which then listed them. They counted as lost flash, and after their owner's restart the disk said `lost`. A host that has another host's opening
+of an epoch acknowledges nothing in it, so the recovery now takes it off the list. A stray with a later epoch stays, because it may have acknowledged writes before it strayed.
+Test: `strays_that_had_opened_the_same_epoch_do_not_make_a_disk_say_lost`.
+
+The cost is that each death of an owner now uses up to a 2,048th of its disk's positions, whatever its copies, and that all of them together can use half.
