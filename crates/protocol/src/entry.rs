@@ -629,7 +629,7 @@ impl Entry {
     pub(crate) fn skip_past_unknown_mirrors(&mut self) {
         let left = (Seq::FIRST_FILL.0 / 2).saturating_sub(self.committed.0);
         let sectors = SKIP_AFTER_LOSS_SECTORS.min(left / 512);
-        if sectors > 0 {
+        if sectors > 0 && holds(Rule::VoidPastEnd) {
             self.skip(sectors);
         }
     }
