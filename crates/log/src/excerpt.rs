@@ -139,6 +139,12 @@ mod tests {
     }
 
     #[test]
+    fn a_part_that_lies_beyond_any_disk_is_refused() {
+        let read = excerpt(&sample(10, 21).bytes(), &(Sector(1 << 60)..Sector(u64::MAX)));
+        assert_eq!(read.unwrap_err(), BadExcerpt::OtherSectors);
+    }
+
+    #[test]
     fn a_header_alone_says_which_bytes_to_read() {
         let read = excerpt(&sample(10, 21).bytes()[..512], &(Sector(12)..Sector(13)));
         assert_eq!(read.unwrap_err(), BadExcerpt::Missing(4608..8704));

@@ -106,9 +106,11 @@ impl RecordMeta {
     }
 
     fn data_at(&self, part: &Range<Sector>) -> Option<Range<u64>> {
-        let from = SECTOR_BYTES + (self.range.start..part.start).bytes();
-        (self.kind == Kind::Data && self.range.overlap(part).as_ref() == Some(part))
-            .then(|| from..from + part.bytes())
+        // A peer may have named `part`, so nothing is worked out from it until it is known to be here.
+        (self.kind == Kind::Data && self.range.overlap(part).as_ref() == Some(part)).then(|| {
+            let from = SECTOR_BYTES + (self.range.start..part.start).bytes();
+            from..from + part.bytes()
+        })
     }
 }
 

@@ -17,6 +17,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 const MAGIC: [u8; 4] = *b"TDL1";
 /// The checksum covers everything from here on.
 const CHECKED_FROM: usize = 8;
+/// No ledger counts this far. A frame that claims to is damage, and would leave no number for the next.
+const SERIAL_LIMIT: u64 = 1 << 63;
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -69,7 +71,7 @@ impl Frame {
     /// The frame that starts `bytes`, if it is whole and belongs to `flash`.
     pub fn decode(bytes: &[u8], flash: FlashId) -> Option<Self> {
         let (raw, rest) = RawHeader::ref_from_prefix(bytes).ok()?;
-        if raw.magic != MAGIC || raw.flash != flash.0 {
+        if raw.magic != MAGIC || raw.flash != flash.0 || raw.serial.get() >= SERIAL_LIMIT {
             return None;
         }
         let mut body = rest.get(..raw.body_bytes.get() as usize)?;

@@ -371,6 +371,17 @@ mod tests {
     }
 
     #[test]
+    fn a_frame_with_the_last_serial_number_stops_no_host() {
+        let frame = Frame { cluster: None, serial: u64::MAX, is_snapshot: true, records: vec![] };
+        let (mut region, bytes) = (blank(), frame.encode(FLASH, 512));
+        region[..bytes.len()].copy_from_slice(&bytes);
+        let mut table = Table::load(FLASH, GEOMETRY, &region);
+        table.put(record(1, 2), |_| true).unwrap();
+        write(&mut table, &mut region);
+        assert_eq!(revision_on_flash(&region, 1), Some(2));
+    }
+
+    #[test]
     fn no_torn_write_and_no_restart_loses_a_durable_record() {
         let (mut rng, mut region) = (fastrand::Rng::with_seed(1), blank());
         let mut table = Table::load(FLASH, GEOMETRY, &region);
