@@ -158,6 +158,53 @@ mod tests {
         pdu
     }
 
+    /// The same judgement, on a stream that is all there.
+    fn has_a_fault(mut stream: &[u8]) -> bool {
+        let (mut has_agreed, mut digest_bytes) = (false, 0);
+        while let Some(header) = stream.first_chunk::<HEADER_BYTES>() {
+            let opcode = header[0] & 0x3f;
+            if header[4] != 0 || (opcode == SCSI_RESPONSE && header[2] != 0) {
+                return true;
+            }
+            let data_bytes = u32::from_be_bytes([0, header[5], header[6], header[7]]) as usize;
+            let whole_bytes = HEADER_BYTES + digest_bytes + data_bytes.next_multiple_of(4);
+            let Some((pdu, rest)) = stream.split_at_checked(whole_bytes) else { break };
+            if opcode == LOGIN_RESPONSE {
+                let mut keys = pdu[HEADER_BYTES..].split(|byte| *byte == 0);
+                has_agreed |= keys.any(|key| key == b"HeaderDigest=CRC32C");
+                if has_agreed && header[1] & LOGGED_IN == LOGGED_IN {
+                    digest_bytes = DIGEST_BYTES;
+                }
+            }
+            stream = rest;
+        }
+        false
+    }
+
+    #[test]
+    fn a_garbled_stream_in_any_pieces_is_judged_as_the_whole_would_be() {
+        let truth = [
+            pdu([LOGIN_RESPONSE, 0x04, 0], 0, b"HeaderDigest=CRC32C\0"),
+            pdu([LOGIN_RESPONSE, 0x87, 0], 0, &[]),
+            pdu([DATA_IN, 0x80, 0], 4, &pdu([SCSI_RESPONSE, 0x80, 1], 4, &[1])),
+            pdu([SCSI_RESPONSE, 0x80, 0], 4, &[0; 3]),
+            pdu([SCSI_RESPONSE, 0x80, 0], 4, &[]),
+        ];
+        let (mut rng, mut faults) = (fastrand::Rng::with_seed(1), 0);
+        for _ in 0..100_000 {
+            let mut pdus = truth.clone();
+            for _ in 0..rng.usize(..4) {
+                let values = [0, 1, 4, SCSI_RESPONSE, LOGIN_RESPONSE, LOGGED_IN, rng.u8(..)];
+                pdus[rng.usize(..truth.len())][rng.usize(..8)] = rng.choice(values).unwrap();
+            }
+            let (stream, mut answers) = (pdus.concat(), Answers::default());
+            let verdict = stream.chunks(rng.usize(1..200)).try_for_each(|it| answers.check(it));
+            assert_eq!(verdict.is_err(), has_a_fault(&stream), "{stream:02x?}");
+            faults += usize::from(verdict.is_err());
+        }
+        assert!((10_000..90_000).contains(&faults), "{faults}");
+    }
+
     #[test]
     fn only_a_real_response_code_is_noticed_however_the_stream_is_cut() {
         for (text, digest) in [("A=B\0HeaderDigest=CRC32C\0", 4), ("HeaderDigest=None\0", 0)] {
