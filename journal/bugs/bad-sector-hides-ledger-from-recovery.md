@@ -24,3 +24,7 @@ passes disagree. If two bad sectors were enough for that, a recovery would wait 
 ## Cost
 
 None on sound flash. A start reads a ledger with a bad sector twice.
+
+## Attack
+
+The ledger's reader was fuzzed with frames that have the right checksums. [One serial number](excerpt-beyond-any-disk-stops-holder.md) stopped the host. A page of noise or of zeros over the newest frame of the only copy's ledger cost no write in a takeover. No recovery was run on such a ledger.

@@ -19,3 +19,8 @@ Each disk also walks its index once whenever memory has become short.
 ## Cost
 
 Those disks lose their read cache at each shortage, as disks that write always did.
+
+## Attack
+
+Fills go on during a shortage, so a reader might take the memory that a writer's destage frees, and keep it. A reader and a writer shared a budget of 1.2 MB for two minutes. The index reached 84% of it, the writer was throttled but never wrote through,
+and the index fell to 53% once the writer stopped, though the reader went on.

@@ -21,3 +21,8 @@ older superblock that a later start could believe.
 ## Cost
 
 None. Such a device has one superblock, and stops counting as a copy if it [loses that too](lost-superblock-still-counts.md).
+
+## Attack
+
+On a loop device, the sector under each superblock, each guard, a mark, a label, a summary and the ledger's newest frame was made unreadable, and then unwritable too. That flash had the only copy, and each time the disk opened with every block.
+A sector there that took 8 s to fail [still cost the device](slow-bad-superblock-costs-device.md).

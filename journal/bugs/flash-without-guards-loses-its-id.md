@@ -22,3 +22,7 @@ No release can have written such flash: 0.2 has another format, which is refused
 ## Cost
 
 The records stay. The flash does not count for takeovers of the epochs before that start, so beside a lost copy a disk needs `--accept-loss`, which finds them all.
+
+## Attack
+
+Flash of such a build, with dirty data, was started under this one after a kill of all hosts and in a rolling upgrade. Its disk opened without `--accept-loss`, with every block. Going back to that build [gave wrong data](earlier-build-misreads-escaped-records.md).

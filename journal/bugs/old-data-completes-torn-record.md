@@ -33,3 +33,7 @@ The digest took 219 ns for 4 KiB and 1.9 µs for 32 KiB, at best of 30 runs on a
 The keys need the position, so it is paid on the shard: a write of 128 KiB takes about 8 µs more there, where its four records took under 1 µs. The benchmark has not been run again.
 
 The keys are no secret. A guest would need the victim's disk id, and would have to foresee all four other numbers of the very record that will be torn, and its place on flash, before that segment is reused.
+
+## Attack
+
+By reading only: a segment that is read through and a journal frame both check the digest, and so do the scrub and a lost summary, which use the same scan. No way round it was found.

@@ -21,3 +21,8 @@ Only a later record, or a swap that was made for another reason, told a takeover
 
 At worst twice the swaps in etcd: a disk makes one for this reason no more often than its sweeps do, which is every 300 ms for each disk of its host. If both copies of a write are harmed
 before that swap, its loss can still go unnoticed. Only a swap before each acknowledgement could end that, which would put etcd on the path of every write.
+
+## Attack
+
+With the owner's flash gone, a page at the end of a segment of the last copy was zeroed or filled with noise. It took part of an older record with it, and the attach said that 4,608 bytes were lost. Damage to the label, the ledger or unused space raised no alarm.
+Nothing was found.

@@ -25,3 +25,7 @@ On real processes, the first read after such a start was answered within 19 s.
 ## Cost
 
 A drive that takes failing reads in turn still makes the start wait for 18 of them. A sector that fails in both of the daemon's passes, and would have been read a moment later, now counts as bad.
+
+## Attack
+
+The sector with the ledger's newest frame took 8 s to fail each read, on a loop device. The start took 33 s, which is four failures, and the disk opened with every block.
