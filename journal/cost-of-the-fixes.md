@@ -38,7 +38,9 @@ The same, for b3485a80 against eb67427. No request failed.
 Which fixes cost that was not looked into.
 
 Three of the storms on 240 simulated hosts ran at c4780aac, before the last changes to destage, and met every goal. The debt storm's figures are within a few percent of [those recorded](../docs/storms/debt.txt), but for its longest write of a
-disk within its share, 0.78 ms against 0.63. In the storm of a host's death, **etcd took up to 7,250 writes a second, against the 256 that are recorded.** A storm overstates such rates, but the cause of the rise is not known.
+disk within its share, 0.78 ms against 0.63. In the storm of a host's death, **etcd took up to 7,250 writes a second, against the 256 that are recorded.** The cause is [the commit points of idle disks](bugs/rotted-newest-record-is-silent.md).
+On 48 hosts, 141 of the owners' 146 swaps in the busiest fifth of a second were those, made when the quieter disks had all stood still since the end of the burst. Such a wave has one swap for each disk, and a host's next ones
+come at 3.3 a second. Spreading the first wave too would add up to 6 s to the time in which a disk's last write has no witness, so it was left.
 
 **The maintenance storm failed,** with a migration that was refused for a full ledger. Its hosts have 30 MB of flash, and so a ledger for some 120 entries, where a real host's holds 4,000. 7dcb682d fails in the same way on 48 hosts. eb67427 had not failed
 after running several times as long, so entries have probably grown, or are kept for longer. That is open. The other runs of `make storms` were not made.
