@@ -6,7 +6,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 ## Lost data and wrong answers
 
 - [accept-loss-drops-a-rebooting-hosts-data.md](accept-loss-drops-a-rebooting-hosts-data.md): Accepting a loss gave up what a rebooting host still had.
-- [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` misses a forgotten disk that had last grown by a little. **It is narrowed, and still open.**
+- [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` missed a forgotten disk that had last grown by a little. **It is still open for odd sizes from 0.2.0.**
 - [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round. **It is still open after a small resize.**
 - [add-recover-recovers-nothing.md](add-recover-recovers-nothing.md): `disk add --recover` recovered nothing, and did not say so.
 - [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone. **It is still open for two jobs that give no names.**

@@ -1,6 +1,4 @@
-# `disk add` misses a forgotten disk that had last grown by a little
-
-**Narrowed, and still open.**
+# `disk add` missed a forgotten disk that had last grown by a little
 
 ## How it showed
 
@@ -8,28 +6,33 @@ A disk of 16 MiB had grown by 68 KiB. etcd and every ledger had lost it, the tar
 
 ## Cause
 
-A resize must move the journal's end, and a small one [reaches no place that `disk add` searches](add-misses-journal-of-odd-size.md#attack). The copy of the fence can then be in any sector.
+A resize always moved the journal's end, and a small one [reached no place that `disk add` searches](add-misses-journal-of-odd-size.md#attack). The copy of the fence could then be in any sector.
 
 ## Fix
 
-`disk add` now also reads every sector within 128 MiB of the new journal's end, and in the LUN's last 128 MiB. That finds the disk if the operator gives the size from before the small resizes, or one near it, and at any size
-if the disk about fills its LUN. It also helps disks that 0.2.0 laid out. A piece of those ranges that has a bad sector is passed over.
+A resize that reaches no further such place moves only the ring's start. The superblock and the copy of the fence stay where they are, so a disk that has grown is laid out like one that was added at that size.
 
-It is still missed if the size is far off and the LUN has much room to spare. These ways to close that were weighed, and none was built:
+- There is no new space to zero, and no new superblock to write. The owner writes the one that it has before the switch, so that a superblock which cannot be written calls the resize off.
+- The takeover writes the new size there, zeroes the old ring, and opens. A recovery whose ledgers have only the old size finds the larger one in the superblock, and stops the disk as after any other lost resize.
+- `disk add` at the old size finds that superblock too, and names the size to give.
 
-| way | why not |
-| --- | --- |
-| Read the whole LUN. | Each `disk add` of 300 GiB would read all of that from the shared array, since nothing tells a LUN that needs it from one that does not. |
-| Leave a sign at a searched place in the ring. | The journal overwrites it, and the middle of a frame cannot be told from a guest's data. |
-| Leave a sign at a searched place past the journal. | That is not Tandem's to write, and the LUN may end before it. |
-| Move the journal's end by 64 KiB at a time, and search those places too. | Each further step costs as many reads as the whole search, and each such move covers the copy of the fence. |
-| End the ring at a searched place, with a sign there, or move only the journal's start. | Either would close it. Both change the entry, the takeover and recovery. |
+Two attempts came first. Refusing such resizes broke the promise that a disk in use can grow, and was undone. Reading every sector within 128 MiB of the new journal's end and of the LUN's end only narrowed the bug.
+That stays, for what follows.
+
+## What is left
+
+Version 0.2.0 ended a journal 64 MiB past its disk, whatever the size. Such a disk, if its size is not round, is found only near its own size or the LUN's end, until it grows to a round size or by 34 MiB.
+Nothing on such a LUN is in a known place, and nothing tells it from a LUN that holds a plain image. So only a read of every LUN that is added, from end to end, could find it. That is 300 GiB from the shared array for each disk.
+[`add_misses_journal_of_earlier_release`](../../lab/known-issues/add_misses_journal_of_earlier_release.py) shows it.
 
 ## Test
 
-`a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fills_its_lun` in `lab/e2e/tests/san.rs`.
-[`add_misses_journal_after_small_resize`](../../lab/known-issues/add_misses_journal_after_small_resize.py) shows what is left, now with `--size 400M` on a LUN of 600 MiB.
+`a_disk_that_grew_into_its_journal_is_noticed_at_any_size_and_comes_back_at_its_own` in `lab/e2e/tests/san.rs`. The two tests of growth into the journal in `lab/sim/tests/changes.rs` strike each of its steps.
+
+Two older tests needed a journal that moves by a little, which now takes a disk that 0.2.0 laid out. They set one up, and check what they did:
+`a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fills_its_lun`, and the last case of `a_resize_remembers_that_its_lun_has_ignored_an_unmap`.
 
 ## Cost
 
-`disk add` of a LUN reads up to 384 MiB more, unless it is given `--accept-loss`.
+Such a resize shortens the journal, to no less than a new disk of that size has. An entry's `old_journal` may now end where its journal does.
+`disk add` of a LUN reads up to 384 MiB more than at first, unless it is given `--accept-loss`.

@@ -35,9 +35,6 @@ Adding a LUN of 300 GiB reads about 13,000 sectors, 64 at a time, where it read 
 The first fix refused a resize that reached no searched place, which is most growth by less than 34 MiB. That broke the promise that a disk in use can grow: under load, both rounds of faults on a LUN
 ended at a refused resize of 68 KiB. The refusal is gone, and `a_disk_grows_by_a_little_and_is_brought_back_at_that_size` in `lab/e2e/tests/san.rs` holds that.
 
-**So the bug is still open for a disk whose last resize was of that kind.** Its journal ends where it did before the fix, and `disk add` finds it only [near its own size or the LUN's end](add-misses-journal-after-small-resize.md).
-[`add_misses_journal_after_small_resize`](../../lab/known-issues/add_misses_journal_after_small_resize.py) shows it. No placing can close that: a resize writes the new superblock past the old one while
-that is in use, and growth by 64 KiB at a time would need a searched place at every step. A resize that moved only the journal's start, and left its superblock and the fence's copy alone, would close it.
-That changes the switch, the takeover and recovery, and has not been tried.
+That left the bug open for a disk whose last resize was of that kind, until [such a resize came to move only the journal's start](add-misses-journal-after-small-resize.md).
 
 These held, on tgt: a journal of 32 MiB under writes without mirrors, one of them of 32 MiB, followed by a takeover; and a disk of an odd size that the earlier build had laid out, through six resizes, a removal and a new `disk add`.

@@ -233,24 +233,32 @@ fn no_later_owner_believes_an_unmap_on_a_lun_that_has_ignored_one() {
 
 #[test]
 fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
-    const MARK: u64 = DISK_BYTES + JOURNAL_BYTES;
-    // The least growth puts the new superblock on the old mark.
+    // The least growth of a disk whose size is odd, as 0.2.0 laid it out, puts the new superblock on the old mark.
     for (more, is_seen_first) in [(1 << 20, true), (1 << 20, false), (64 << 10, true)] {
         let mut scene = Scene::with_room(2 << 20);
+        let size_bytes = DISK_BYTES + if more == 64 << 10 { 512 } else { 0 };
+        let mark = size_bytes + JOURNAL_BYTES;
+        if size_bytes > DISK_BYTES {
+            let [from, to] = [mark / 512 - 1, mark / 512].map(|sector| format!("mark={sector}"));
+            scene.volume.uri = scene.volume.uri.replace(&from, &to);
+            scene.host = Host::on(scene.volume.clone(), ClientOptions::default());
+            scene.host.fence(token(2, 0));
+        }
+        let owner = token(1 + u64::from(size_bytes > DISK_BYTES), 0);
         let admin = ArrayAdmin::new(ClientOptions::default());
-        let grow = |volume| block_on(admin.grow(volume, DISK_BYTES + more)).unwrap();
+        let grow = |volume| block_on(admin.grow(volume, size_bytes + more)).unwrap();
         let volume = scene.volume.clone();
         let early = (!is_seen_first).then(|| grow(&volume));
         let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };
-        scene.host.run(token(1, 0), write(0, 1, 4096)).unwrap();
+        scene.host.run(owner, write(0, 1, 4096)).unwrap();
         scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
-        scene.host.run(token(1, 0), trim.clone()).unwrap();
+        scene.host.run(owner, trim.clone()).unwrap();
 
         let growth = early.unwrap_or_else(|| grow(&volume));
-        let len = growth.moves_journal_until.unwrap() - MARK;
-        let new_space = ArrayOp::Zero { offset: MARK, len, unmap: true, durable: true };
-        scene.host.run(token(1, 0), new_space).unwrap();
-        scene.host.run(token(1, 0), write(MARK + more - (64 << 10), 1, 512)).unwrap();
+        let len = growth.moves_journal_until.unwrap() - mark;
+        let new_space = ArrayOp::Zero { offset: mark, len, unmap: true, durable: true };
+        scene.host.run(owner, new_space).unwrap();
+        scene.host.run(owner, write(mark + more - (64 << 10), 1, 512)).unwrap();
 
         scene.play(|cdb| match cdb[..2] {
             [WRITE_SAME, FLAG] => Some(Answer::Good),
@@ -261,7 +269,7 @@ fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
         for epoch in [66, 67] {
             taker.fence(token(epoch, 0));
             assert_eq!(taker.run(token(epoch, 0), trim.clone()), Err(ArrayError::Medium));
-            taker.run(token(epoch, 0), write(MARK, 0, 512)).unwrap();
+            taker.run(token(epoch, 0), write(mark, 0, 512)).unwrap();
         }
     }
 }

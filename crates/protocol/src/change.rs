@@ -33,7 +33,7 @@ pub struct Growth {
     /// What takes its place.
     pub volume: Volume,
     /// Where all that Tandem will use of the volume ends, if the journal lies on it after the disk
-    /// and so must move. Such a volume has that room already. Any other is grown by its owner.
+    /// and so must move, or at least start later. Such a volume has that room already. Any other is grown by its owner.
     pub moves_journal_until: Option<u64>,
 }
 
@@ -60,6 +60,7 @@ impl Change {
         } else if from != old.volume {
             Err(Refusal::ChangedMeanwhile)
         } else if moves_journal_until.is_some()
+            && new.journal_end() != old.journal_end()
             && new.journal_end() < old.journal_end() + JOURNAL_SUPERBLOCK_BYTES
         {
             // The new superblock is written while the old one is still in use.

@@ -65,7 +65,8 @@ impl Entry {
             is_in_sectors(*start, self.spec.size_bytes)
                 && is_in_sectors(*end, self.spec.journal_end())
                 && start + JOURNAL_SUPERBLOCK_BYTES < *end
-                && end + JOURNAL_SUPERBLOCK_BYTES <= self.spec.journal_end()
+                && (*end == self.spec.journal_end()
+                    || end + JOURNAL_SUPERBLOCK_BYTES <= self.spec.journal_end())
         };
         require(self.old_journal.iter().all(is_old_place), "place for its old journal")?;
         let mut checkpoints = self.checkpoint.iter();

@@ -277,15 +277,25 @@ fn a_disk_grows_by_a_little_and_is_brought_back_at_that_size() -> Result<()> {
     Ok(())
 }
 
+/// As an owner in epoch 7 would.
+fn leave_a_copy_of_a_fence(san: &San, offset: u64) -> Result<()> {
+    let mut mark = [*b"TNDMFNC1", 0x5400_0007_0000_0001u64.to_be_bytes()].concat();
+    mark.extend(tandem_log::checksum(&mark).to_be_bytes());
+    Ok(OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&mark, offset)?)
+}
+
 #[test]
 fn a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fills_its_lun()
 -> Result<()> {
     for (first_mib, tries) in [(16u64, &["16M", "100M"][..]), (500, &["16M"])] {
         let (mut san, lost) = (San::tgt(600 << 20)?, cluster()?);
-        let (first, size) = (format!("{first_mib}M"), ((first_mib << 20) + (68 << 10)).to_string());
+        // Only a disk that 0.2.0 laid out moves its journal's end by so little.
+        let first = (first_mib << 20) + 512;
+        leave_a_copy_of_a_fence(&san, first + (64 << 20))?;
+        let (first, size) = (first.to_string(), (first + (68 << 10)).to_string());
         let uri = san.uri();
         let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
-        lost.run(&at(&first))?;
+        lost.run(&[&at(&first)[..], &["--accept-loss"]].concat())?;
         lost.run(&["disk", "resize", "vm", "--size", &size])?;
         Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
         lost.kill_together(&["h1", "h2", "h3"])?;
@@ -301,11 +311,39 @@ fn a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fil
 }
 
 #[test]
+fn a_disk_that_grew_into_its_journal_is_noticed_at_any_size_and_comes_back_at_its_own() -> Result<()>
+{
+    let first = 16u64 << 20;
+    let (mut san, lost) = (San::tgt(600 << 20)?, cluster()?);
+    let (uri, sizes) = (san.uri(), [68 << 10, 136 << 10].map(|more| first + more));
+    let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
+    let (first, last) = (first.to_string(), sizes[1].to_string());
+    lost.run(&at(&first))?;
+    let socket = lost.attach("vm", "h1")?.nbd;
+    for size in sizes {
+        lost.run(&["disk", "resize", "vm", "--size", &size.to_string()])?;
+        let mut guest = Client::connect(&socket, TIMEOUT)?;
+        assert_eq!(guest.read(size - (68 << 10), 68 << 10)?, [0; 68 << 10]);
+        guest.write(size - 4096, &[7; 4096])?;
+    }
+    lost.run(&["disk", "drain", "vm"])?;
+    lost.kill_together(&["h1", "h2", "h3"])?;
+    san.restart()?;
+
+    let cluster = cluster()?;
+    let refusal = cluster.refusal(&[&at("400M")[..], &["--force"]].concat())?;
+    assert!(refusal.contains("no journal at this --size"), "{refusal}");
+    let refusal = cluster.refusal(&[&at(&first)[..], &["--recover"]].concat())?;
+    assert!(refusal.contains(&format!("a disk of {last} bytes")), "{refusal}");
+    let added: serde_json::Value = cluster.json(&[&at(&last)[..], &["--recover"]].concat())?;
+    assert_eq!(added["size"].to_string(), last);
+    Ok(())
+}
+
+#[test]
 fn a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence() -> Result<()> {
     let (san, cluster, size) = (San::tgt(LUN_BYTES)?, cluster()?, (16u64 << 20) + 512);
-    let mut mark = [*b"TNDMFNC1", 0x5400_0007_0000_0001u64.to_be_bytes()].concat();
-    mark.extend(tandem_log::checksum(&mark).to_be_bytes());
-    OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&mark, size + (64 << 20))?;
+    leave_a_copy_of_a_fence(&san, size + (64 << 20))?;
     let (size, uri) = (size.to_string(), san.uri());
     let add = ["disk", "add", "vm", "--size", &size, "--volume", &uri, WITHOUT_ABORT];
     assert!(cluster.refusal(&add)?.contains("no journal at this --size"));

@@ -177,15 +177,20 @@ impl Operator {
             let adopt =
                 || array.adopt(&spec.volume, spec.size_bytes, accepted.preempt_without_abort);
             let adopted = self.ask_array(adopt).await?;
+            let spec = DiskSpec { volume: adopted.volume.clone(), ..spec };
+            let mut facts = self.ask_array(|| array.read_facts(&spec)).await?;
             let look = || array.find_foreign_data(&adopted.volume, spec.size_bytes);
             if !accepted.overwrite_data
                 && let Some(data) = self.ask_array(look).await?
             {
-                return Err(Error::JournalOverData(data));
+                // A disk that has grown into its journal has kept its superblock's place.
+                let last = facts.unfinished_entry().map(|it| &it.spec).filter(|last| {
+                    last.journal_end() == spec.journal_end() && last.size_bytes > spec.size_bytes
+                });
+                let larger = last.map(|it| Error::LargerDisk(it.size_bytes));
+                return Err(larger.unwrap_or(Error::JournalOverData(data)));
             }
             warnings.clone_from(&adopted.warnings);
-            let spec = DiskSpec { volume: adopted.volume.clone(), ..spec };
-            let mut facts = self.ask_array(|| array.read_facts(&spec)).await?;
             // A journal that is kept apart has never been within a guest's reach.
             if !uri.keeps_journal_apart()
                 && let forged @ [first, ..] = &facts.forget_forged_slots(&spec)[..]

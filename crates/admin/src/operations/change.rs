@@ -49,9 +49,10 @@ impl Operator {
     /// For an entry that was found on a volume. A resize writes its new superblock before the switch,
     /// and one that is given up leaves it there. A takeover from that would zero a journal that is in use,
     /// or a guest's data if a smaller resize has followed. The new space was zeroed first, so any superblock
-    /// in it is later.
+    /// in it is later. One that stays in its place is written only after the switch.
     pub(super) async fn check_resize_was_made(&self, found: &Entry, search: bool) -> Result<()> {
-        let Some(old) = found.old_journal.clone() else {
+        let Some(old) = found.old_journal.clone().filter(|it| it.end < found.spec.journal_end())
+        else {
             return Ok(());
         };
         let (array, mut before) = (self.array(), found.spec.clone());

@@ -33,7 +33,7 @@ const MOST_UNITS: u64 = 2048;
 /// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
 const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
 const READS_AT_ONCE: usize = 64;
-/// A small resize can leave a mark in any sector. All are read this near to where one is most likely.
+/// Version 0.2.0 could leave a mark in any sector. All are read this near to where one is most likely.
 const NEAR_BYTES: u64 = 2 * JOURNAL_BYTES;
 
 const NO_ABORT_RISK: &str = "a write that an old owner had already sent when it was fenced may \
@@ -308,9 +308,15 @@ pub(super) async fn grow(
             journal.end
         )));
     }
-    lun.old_mark_sector = lun.mark_sector;
     let (old_end, last) = (mark_offset(&lun), last_place(journal.end, lun_bytes));
-    // The journal must move, even if no place that is searched lets it. Its next move may reach one.
+    if places_for_mark(last).contains(&old_end) {
+        let volume = Volume { journal_bytes: old_end - size_bytes, ..from.clone() };
+        let moves_journal_until = Some(old_end + SECTOR_BYTES);
+        return Ok(Growth { size_bytes, from, volume, moves_journal_until });
+    }
+    lun.old_mark_sector = lun.mark_sector;
+    // Version 0.2.0 may have ended the journal in any sector, from which it must move even if it
+    // reaches no place that is searched. Its next move may reach one.
     if place_mark(&mut lun, &mut journal, lun_bytes)
         < old_end.saturating_add(JournalSuperblock::BYTES)
     {
@@ -344,18 +350,25 @@ fn last_place(end: u64, lun_bytes: u64) -> u64 {
     if end >= lun_bytes { end - MARK_ROOM_BYTES } else { end }
 }
 
+/// Where a journal that may reach `last` can end, in order: at the last place that [`search_for_marks`]
+/// reads, or at one so near before it that a resize could not move a superblock from there.
+fn places_for_mark(last: u64) -> Vec<u64> {
+    let stride = last - last % MARK_STRIDE_BYTES;
+    let places: BTreeSet<_> = round_places().chain([stride]).filter(|it| *it <= last).collect();
+    let best = places.last().copied().unwrap_or(stride);
+    places.range(best.saturating_sub(JournalSuperblock::BYTES)..).copied().collect()
+}
+
 /// Ends the journal at a place that [`search_for_marks`] reads, puts the mark there, and returns its
 /// offset. Once the target has lost its reservation, nothing else shows that the LUN was used.
 fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
-    let last = last_place(journal.end, lun_bytes);
-    let stride = last - last % MARK_STRIDE_BYTES;
-    journal.end = round_places().filter(|place| *place <= last).fold(stride, u64::max);
+    journal.end = places_for_mark(last_place(journal.end, lun_bytes)).into_iter().fold(0, u64::max);
     lun.mark_sector = Some(journal.end / SECTOR_BYTES);
     journal.end
 }
 
-/// The same, unless a disk of this size has left its mark at the last place, as after a small
-/// resize. Version 0.2.0 put every mark there.
+/// The same, unless a disk of this size has left its mark in another place that it can have. Version
+/// 0.2.0 put every mark at the last.
 async fn find_or_place_mark(
     session: &Session,
     lun: &mut Lun,
@@ -363,8 +376,12 @@ async fn find_or_place_mark(
 ) -> Result<u64, Fault> {
     let lun_bytes = Limits::read(session).await?.size_bytes;
     let last = last_place(journal.end, lun_bytes);
-    if place_mark(lun, journal, lun_bytes) != last && mark::read(session, last).await?.is_some() {
-        (journal.end, lun.mark_sector) = (last, Some(last / SECTOR_BYTES));
+    place_mark(lun, journal, lun_bytes);
+    for place in places_for_mark(last).into_iter().chain([last]).rev() {
+        if mark::read(session, place).await?.is_some() {
+            (journal.end, lun.mark_sector) = (place, Some(place / SECTOR_BYTES));
+            break;
+        }
     }
     Ok(journal.end)
 }

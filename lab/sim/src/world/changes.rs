@@ -32,6 +32,21 @@ impl World {
         Command::Change(disk, change.into(), Some(stored.revision))
     }
 
+    /// The same, for growth that takes its space from the start of the journal.
+    pub fn grow_into_journal(&mut self, disk: DiskId, more_bytes: u64) -> Command {
+        let spec = self.entry(disk).spec.clone();
+        let (size_bytes, end) = (spec.size_bytes + more_bytes, spec.journal_end());
+        let volume = self.array.volume(disk);
+        volume.grow((end + more_bytes) / SECTOR_BYTES);
+        volume
+            .shorter_journals
+            .insert(size_bytes / SECTOR_BYTES, (end - size_bytes) / SECTOR_BYTES);
+        let (from, mut volume) = (spec.volume.clone(), spec.volume);
+        volume.journal_bytes -= more_bytes;
+        let growth = Growth { size_bytes, from, volume, moves_journal_until: Some(end) };
+        Command::Change(disk, Change::Growth(growth).into(), None)
+    }
+
     /// Gives a disk another further portal, as the operator does: with no word to its owner.
     pub fn set_portal(&mut self, disk: DiskId, portal: u32) {
         info!("operator: d{} gets portal {portal}", disk.0);
@@ -54,6 +69,9 @@ impl World {
     pub(super) fn note_sizes(&mut self) {
         for (disk, volume) in &mut self.array.volumes {
             volume.disk_sectors = self.promises.history(*disk).sectors();
+            if let Some(sectors) = volume.shorter_journals.get(&volume.disk_sectors) {
+                volume.journal_sectors = *sectors;
+            }
         }
     }
 }
