@@ -480,6 +480,16 @@ fn a_resize_that_waits_at_a_silent_host_does_not_follow_one_that_found_nothing_t
 }
 
 #[test]
+fn a_detached_disk_grows_although_the_first_host_has_no_path_to_its_volume() -> Result<()> {
+    let cluster = builder().netns().up()?;
+    cluster.create_disk("vm", "8M")?;
+    cluster.cut(&["h1"], &["array"])?;
+    cluster.run(&["disk", "resize", "vm", "--size", "16M", "--timeout", "90s"])?;
+    assert_eq!(cluster.json::<Value>(&["disk", "show", "vm"])?["size"], 16 * MIB);
+    Ok(())
+}
+
+#[test]
 fn changes_that_are_asked_for_at_once_are_all_made() -> Result<()> {
     let cluster = builder().up()?;
     cluster.create_disk("vm", "8M")?;

@@ -1,5 +1,6 @@
 //! Changing a disk's size, copies, policy or portals, in use or not.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
@@ -14,7 +15,7 @@ use super::catalog::{check_copies, check_size};
 use super::owner_routing::Step;
 use super::{Operator, POLL, TIMEOUT};
 use crate::Error;
-use crate::api::HostClient;
+use crate::api::{CallError, HostClient, ProblemCode};
 use crate::error::Result;
 
 /// The journal's new superblock must be clear of its old one.
@@ -163,6 +164,8 @@ impl Operator {
     }
 
     async fn change(&self, name: &str, change: Change) -> Result<DiskSpec> {
+        // Hosts that have given the disk up, as one does that has no path to its volume.
+        let tried = RefCell::new(BTreeSet::new());
         let route = async |Disk { entry, .. }: &Disk| {
             let is_complete = change.is_complete_in(entry).map_err(Error::Unusable)?;
             let claimant = entry.attachment.map(|right| right.host).or(entry.taker);
@@ -176,7 +179,11 @@ impl Operator {
                 _ if is_complete => Ok(Step::Done),
                 _ if !entry.is_at_rest() && entry.taker.is_some() => Ok(ask_the_owner(entry)),
                 _ => {
-                    let host = self.any_live_host(entry, &BTreeSet::new()).await?;
+                    let passed_over = tried.borrow().clone();
+                    let host = self.any_live_host(entry, &passed_over).await?;
+                    if host.is_none() {
+                        tried.borrow_mut().clear();
+                    }
                     Ok(host.map_or(Step::Wait, Step::Ask))
                 }
             }
@@ -184,21 +191,33 @@ impl Operator {
         // An interrupt calls a resize off, but one that times out has only stopped waiting.
         let go_on_after =
             || Some(self.deadline.get()?.saturating_duration_since(Instant::now() + TIMEOUT));
+        let mut announced_as = self.announce(name, &change).await?;
         loop {
-            let announced_as = self.announce(name, &change).await?;
-            let call = async |client: &HostClient| {
-                client.change(name, &change, announced_as, go_on_after()).await
+            let call = async |client: &HostClient| match client
+                .change(name, &change, announced_as, go_on_after())
+                .await
+            {
+                Err(CallError::Answered(it)) if it.code == ProblemCode::NotOwner => {
+                    Ok(Some(client.host))
+                }
+                answer => answer.map(|()| None),
             };
             let ask = async |host| self.retry_call(host, name, true, &call).await;
-            match self.route(name, &route, ask).await {
+            let outcome = self.route(name, &route, ask).await.map(Option::flatten);
+            match outcome {
+                Ok(None) => return Ok(self.disk(name).await?.entry.spec),
+                Ok(Some(has_given_up)) => {
+                    tried.borrow_mut().insert(has_given_up);
+                    sleep(POLL).await;
+                }
                 // Another command has begun while this one still runs, so either may come last.
                 Err(Error::Refused { problem, .. })
                     if problem.reason.as_deref() == Some((&Refusal::ChangedMeanwhile).into()) =>
                 {
                     sleep(POLL).await;
+                    announced_as = self.announce(name, &change).await?;
                 }
                 Err(error) => return Err(error),
-                Ok(_) => return Ok(self.disk(name).await?.entry.spec),
             }
         }
     }
