@@ -19,6 +19,9 @@ use super::note::DEFINITIONS;
 /// The hook's operation in that process. libvirt has none of this name.
 pub const OPERATION: &str = "start-when-ready";
 
+/// Where `virsh managedsave` puts a guest's memory.
+const MANAGED_SAVES: &str = "/var/lib/libvirt/qemu/save";
+
 /// Where `virsh autostart` leaves its marks.
 fn marks() -> PathBuf {
     Path::new(DEFINITIONS).join("autostart")
@@ -27,6 +30,12 @@ fn marks() -> PathBuf {
 /// Whether the guest has a mark.
 pub fn is_wanted(guest: &str) -> bool {
     is_marked(&marks(), guest)
+}
+
+/// Whether `virsh start` would give the guest back its saved memory. A boot in place of `virsh restore`
+/// would change the disks under the saved guest, which would ruin them once it was restored after all.
+pub fn would_be_resumed(guest: &str) -> bool {
+    Path::new(MANAGED_SAVES).join(format!("{guest}.save")).exists()
 }
 
 fn is_marked(marks: &Path, guest: &str) -> bool {

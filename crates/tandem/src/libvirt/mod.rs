@@ -40,7 +40,8 @@ pub struct Args {
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let xml = std::io::read_to_string(std::io::stdin());
     // Above all `reconnect`, where a failure makes libvirt kill the guest.
-    if !["migrate", "prepare", "release", autostart::OPERATION].contains(&args.operation.as_str()) {
+    let operations = ["migrate", "restore", "prepare", "release", autostart::OPERATION];
+    if !operations.contains(&args.operation.as_str()) {
         return Ok(());
     }
     let xml = xml?;
@@ -64,13 +65,18 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
         ("migrate", _) => announce(&xml, guest, socket_dir),
+        ("restore", _) => {
+            Note::Restoring.leave(socket_dir, guest).ok();
+            Ok(())
+        }
         ("prepare", Some(note)) if note.announces(guest, domain.mark.as_deref()) => {
             follow(Moment::Arriving)
         }
-        ("prepare", _) => follow(Moment::Booting).map_err(|error| {
+        ("prepare", note) => follow(Moment::Booting).map_err(|error| {
             Note::Refused.leave(socket_dir, guest).ok();
             let will_start = autostart::has_timed_out(&error)
                 && autostart::is_wanted(guest)
+                && (note != Some(Note::Restoring) || autostart::would_be_resumed(guest))
                 && autostart::leave_waiter(&global.config, host, guest, &xml).is_ok();
             match will_start {
                 true => error.context(format!(

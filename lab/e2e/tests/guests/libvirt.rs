@@ -213,6 +213,22 @@ fn a_boot_soon_lets_go_of_libvirt_and_an_autostart_still_outlasts_etcds_absence(
 }
 
 #[test]
+fn a_restore_that_gives_up_is_not_followed_by_a_boot() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let h1 = Libvirtd::start(&cluster, "h1")?;
+    h1.virsh(&format!("define {domain}"))?;
+    for line in ["autostart example", "start example --paused", "save example /run/saved"] {
+        h1.virsh(line)?;
+    }
+    cluster.kill("etcd")?;
+    let refusal = h1.virsh("restore /run/saved").err().context("it needed no etcd")?.to_string();
+    assert!(refusal.contains("after 30s") && !refusal.contains("will be started"), "{refusal}");
+    cluster.start("etcd")?;
+    wait_for("the guest to be restored", || h1.virsh("restore /run/saved")).map(drop)
+}
+
+#[test]
 fn the_nbd_example_migrates_and_outlives_its_daemon() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
