@@ -21,3 +21,10 @@ since they outlast their listeners.
 ## Cost
 
 One more message to each shard for each such command, and for each status.
+
+## Attack
+
+With a file in the place of its socket folder, a migration's destination made `migrate --to` wait and say why, and served once the folder was back.
+
+But after a socket's file had been deleted, `attach` exited 0 and printed it. The command now also looks for the files that it prints, and says that a restart of the daemon makes them again.
+The test is `an_attach_prints_no_socket_that_has_been_deleted`. `status` does not look for them.

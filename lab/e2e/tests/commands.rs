@@ -159,6 +159,20 @@ fn an_attach_waits_for_the_disks_sockets_and_says_so() -> Result<()> {
 }
 
 #[test]
+fn an_attach_prints_no_socket_that_has_been_deleted() -> Result<()> {
+    let cluster = cluster().up()?;
+    cluster.create_disk("vm", "16M")?;
+    let uri = cluster.attach("vm", "h1")?.nbd;
+    std::fs::remove_file(uri.rsplit("socket=").next().unwrap_or_default())?;
+    wait_for("the attach to get that far", || {
+        assert_refused(&cluster, "disk attach vm --host h1 --timeout 3s", "have been deleted")
+    })?;
+    cluster.stop("h1")?;
+    cluster.start("h1")?;
+    Ok(Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &DATA)?)
+}
+
+#[test]
 fn a_disk_is_discarded_with_or_without_its_volume_and_frees_its_hosts() -> Result<()> {
     for is_deleted in [true, false] {
         let cluster = cluster().up()?;

@@ -460,9 +460,14 @@ impl Daemon {
         }
         // Whatever the caller starts next must count as younger than the offer, at the fixed addresses.
         sleep(until_next_tick()).await;
-        let Addresses { nbd_uri, vhost_user, .. } =
+        let Addresses { nbd_socket, nbd_uri, vhost_user } =
             Addresses::of_attachment(&self.socket_dir, name, disk, generation);
         let vhost_user = (!generation.is_checkpoint()).then_some(vhost_user);
+        if !vhost_user.iter().chain([&nbd_socket]).all(|socket| socket.exists()) {
+            let why =
+                "their files have been deleted, and only a restart of its daemon makes them again";
+            return Err(Problem::unavailable(self.no_sockets(why)));
+        }
         Ok(Json(Done::Sockets(Sockets { nbd: nbd_uri, vhost_user })).into_response())
     }
 
