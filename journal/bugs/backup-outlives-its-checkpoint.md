@@ -34,3 +34,13 @@ release while the disk is detached reports the breakage and cannot record that, 
 A checkpoint of 6 s was renewed across a restart of its owner, a pause of etcd and a fail-over, and stayed the same. After a stall past its end, after expiry
 and after a recovery of etcd, both the renewal and the release failed. So did another job's commands, and a late repeat of a release. Nothing new was found.
 `unnamed_jobs_share_a_checkpoint` in `lab/known-issues` shows the case that is left.
+
+A refusal was looked for once more, and each of these fails:
+
+| refuse | why not |
+| --- | --- |
+| a second `checkpoint` with no name | That is how one job renews its checkpoint, goes on to `--to-array`, or gets a URI after a migration. It is promised the same checkpoint. |
+| a second release | A job whose release was cut short must be able to repeat it, and would throw a good backup away. It would not close the case either. If A and B begin, A releases, and A's next run begins, then B's release is that checkpoint's first. One job that renews once and then runs again sends just those commands. |
+| a command from another user, machine or parent process | Two jobs of one scheduler can share all three, and one job's commands over `ssh` have different parents. It would refuse good jobs and still pass bad ones. |
+
+Only the callers know whether they are one job or two, and `--job` is how they say so.

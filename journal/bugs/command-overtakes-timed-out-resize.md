@@ -21,3 +21,7 @@ Turns order only the commands that reach one host. [A later fix](late-change-und
 ## Cost
 
 None was found. The later command had to wait for the disk to be served in any case.
+
+## Attack
+
+A resize that waited at a host which then fell silent [was still made](late-change-undoes-the-next.md) after a later one had kept the old size, also on an attached disk. And a change of a detached disk [waited for ever](change-waits-for-host-without-path.md) at a host that had no path to the volume. Both are fixed.

@@ -21,3 +21,7 @@ may be waiting while its flash is replaced. A dirty disk with no attachment stil
 ## Cost
 
 Detaching a dead host's disk takes `--force`.
+
+## Attack
+
+`disk detach` without `--force` was refused while the attached host was paused, while it was dead with a migration prepared, once a caretaker had had the disk, and after `host evacuate`. `disk remove` was refused too. The guest's address served again when its host was back.

@@ -29,3 +29,8 @@ Looking at the name in the switch itself would have been simpler. But repeating 
 ## Cost
 
 The entry has two new optional fields. A timed-out resize that is waiting for its host to open the disk is ended by the next resize, even if that is then interrupted.
+
+## Attack
+
+On real processes, an attached and a detached disk were each given a resize, a change of copies and one of policy, all at once, and a quarter of those commands were killed. Meanwhile their host was cut off from etcd or the array, or one of those was paused.
+The host was then paused or isolated, and further commands asked for the present size and the first settings. Before the fix, a disk grew afterwards in 4 of 24 rounds, and both kinds of disk did. After it, nothing changed in any of 37 rounds, no command hung, and every write was read back.

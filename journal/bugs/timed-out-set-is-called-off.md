@@ -26,3 +26,7 @@ While an epoch is open under the newest claim, a command asks its owner, registe
 ## Cost
 
 Interrupting a change of copies or policy does not call it off, as on eb67427. A resize or a change that finds nothing to do on a dead host's disk waits until a caretaker has claimed it.
+
+## Attack
+
+In [61 rounds of commands that were killed or timed out](late-change-undoes-the-next.md#attack) while a host, etcd or the array was away, no change of copies or policy came after the command that took it back.
