@@ -1,27 +1,60 @@
 # A guest that resets its device in a migration that has lost its relay has no mark
 
-This is still open if QEMU does not reconnect before the switch-over.
+This is still open if the device is stopped at the switch-over, or has had no request since its reset.
 
 ## How it showed
 
-By reading, and then with a made-up VMM. A guest read its disk in mid-migration, lost its relay, and reset the device. The destination let it run without the data that it had read.
-A reboot is harmless, since the guest then relies on nothing in its memory. Unloading the driver, or unplugging the disk, is not.
+A guest read its disk in mid-migration, lost its relay, and reset the device. The destination let it run without the data that it had read.
+It was found by reading. A Linux guest then showed it on QEMU 7.2 and 10.0, by unbinding the disk's driver, whether or not it bound it again.
+A reboot is harmless, since the guest then relies on nothing in its memory.
 
 ## Cause
 
 The mark is in the rings, and a reset replaces them. If QEMU reconnected, the new relay asked for all memory to be sent again, but tagged the new rings as idle. If that relay was killed too, they passed.
+If QEMU did not reconnect, the new rings had no mark at all.
 
 ## Fix
 
 A relay that joins a migration gives no tag to a device that is starting for the first time since a reset. So the case with two kills is held.
 
-With no reconnection, no process of Tandem's sees the new rings, and what arrives is exactly what an honest migration of a freshly reset device brings. If the driver stays unloaded, no ring starts at the destination at all.
-Only the source's QEMU knows that pages were lost, and [nothing makes it say so](killed-relay-fails-migration.md). The destination's daemon could ask the source's, but must then refuse every guest that flees a dead daemon. That was not built.
+A relay also signs each new ring, by setting the length in the used ring's first entry, which is not yet published. A request that completes leaves a length there too.
+So a ring that has a request and no length was made while there was no relay. Linux reads the partition table as soon as it has a disk, so a driver that is loaded again has such a ring.
+
+The destination holds such a guest, but only at the first start of a device that its QEMU has just created. QEMU reads the disk's size then, and not when it reconnects.
+A guest that starts that device itself has made no request yet, so this one has come from another QEMU. A legacy driver may make a request first, and is exempt.
+
+## What is left, and why
+
+Take two migrations in which the guest reads its disk, the source's daemon is killed, and the guest unloads its driver. In the first the relay lives. Its memory is whole, and the guest must run at the destination.
+In the second the relay is killed with the daemon, and the guest must not run. A fix has to act at one of the two hosts.
+
+- **At the source,** no process of Tandem's is left. QEMU drops the log when the socket closes, and [goes on](killed-relay-fails-migration.md).
+  A daemon that returns cannot mend that either, because QEMU gives a stopped device no log in which to ask for all memory again.
+- **At the destination,** QEMU sends its back end nothing between creating a stopped device and running the guest. So the last reply that could be withheld is given before the migration begins,
+  when the two cases are still the same.
+
+| also weighed | why not |
+| --- | --- |
+| The destination asks the source whether a relay was lost | The source is silent in both cases, and QEMU does not wait for the answer |
+| It asks when the driver is loaded again | The guest has run by then. And a guest that is started afresh there because its source has died looks the same, and must get its disk |
+| The destination stops its QEMU when the source falls silent, with half a message on the back end's channel | That also stops the first case, and is a race that the switch-over can win |
+| The relay leaves its own end of the socket unread in QEMU's, so that it never closes | No later daemon could take it back or close it. The disk would hang, and QEMU would abort if the migration was then cancelled |
+| A mark outside the rings | All other memory is the guest's. The device's configuration is migrated and survives a reset, but QEMU never shows it to the destination's back end |
+
+These follow from QEMU's source, and none was built. A third process, or systemd, could keep the socket open, and so make this need one more death. It would need the device's whole state, and would stop the guest at its switch-over until a daemon was back.
+
+New rings with no request are the same case, since the guest could as well have started them just after the switch-over. So is an unplugged disk, which the destination does not have at all.
 
 ## Test
 
-`a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle` in `crates/frontend/tests/frontend/vhost_relay.rs`. `lab/known-issues/reset_device_loses_its_mark.py` shows what is left.
+`a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idle` and `a_guest_that_arrives_with_a_request_on_rings_that_no_relay_has_seen_is_held`, in `crates/frontend/tests/frontend/vhost_relay.rs`.
+`a_guest_can_leave_a_dead_daemon_with_the_first_request_of_a_ring` shows what the signature is for.
+
+`lab/known-issues/reset_device_loses_its_mark.py` shows what is left, with a real guest. With the argument `reload` that guest is held on both QEMUs, and goes on at its source with the right data.
 
 ## Cost
 
 A device that first starts in mid-migration, and then loses its relay, holds its guest even if it was idle.
+
+A guest that reboots or loads its driver while its host has no relay, and is then migrated away, is held although it may have lost nothing. It can be started afresh at the destination.
+Release 0.2.0 signs no ring, so a guest that leaves it with the very first request of a queue unanswered is held too, and must be migrated again.

@@ -1,26 +1,35 @@
-"""A guest reads its disk in mid-migration, and its host's daemon and relay are killed. It then resets the device without rebooting, as it does when its driver is unloaded and loaded,
-and the migration completes before a daemon is back. The destination runs the guest, whose memory lacks what it has read.
-The VMM is made up, and copies the pages that QEMU would: this has not been tried on QEMU itself.
+"""A guest reads its disk in mid-migration, and its host's daemon and relay are killed. It then unbinds the disk's driver, and the migration completes.
+The destination runs the guest, whose memory lacks what it has read. With the argument `reload` the guest binds the driver again before the switch-over, and is held.
 
-Cause: The mark is in the rings, and the guest has thrown those away (crates/frontend/src/vhost_user/relay/marker.rs). No process of Tandem's was there to mark the new ones.
+Cause: The mark is in the rings, and the guest has thrown those away (crates/frontend/src/vhost_user/relay/marker.rs). The destination's QEMU runs a guest
+whose device is stopped without a word to its back end.
 Remedy: It lies in QEMU, which should give a migration up when it loses a part of the dirty log."""
-from vmm import *
-PAGE = 4 * K
+# needs: seconds=300
+from shell_guest import *
+from vmm import relays
+import hashlib
+DRIVER, RIGHT = "/sys/bus/virtio/drivers/virtio_blk", hashlib.md5(b"y\n" * 2 * M).hexdigest()
+def next_block(guest): return guest.sh("dd bs=4M count=1 iflag=fullblock <&3 2>/dev/null | md5sum")
 
 with Cluster(hosts=3, flash_size="64M") as c:
-    c.run("disk", "create", "d", "--size", "8M")
-    a, dirty = Vmm(c.run("disk", "attach", "d", "--host", "h1")["vhost_user"]), os.memfd_create("log"); os.ftruncate(dirty, PAGE)
-    a.m[DATA:DATA + PAGE] = b"x" * PAGE; assert a.request("write", 0, PAGE) == 0; a.m[DATA:DATA + PAGE] = bytes(PAGE)
-    destination = c.run("disk", "migrate", "d", "--to", "h2")["vhost_user"]
-    a.ask(SET_LOG_BASE, struct.pack("QQ", PAGE, 0), dirty); a.send(SET_FEATURES, struct.pack("Q", 1 << 32 | 1 << 30 | 1 << 26)); a.ask(GET_FEATURES)
-    sent = bytearray(a.m[:M]); assert a.request("read", 0, PAGE) == 0 and a.m[DATA] == ord("x")
-    [relay] = relays(c, "h1"); c.kill("h1"); os.kill(relay, signal.SIGKILL)
-    sent[:HEADERS] = bytes(HEADERS)                                             # the guest makes new rings, which are sent
-
-    b, memory = Socket(destination), os.memfd_create("guest"); os.ftruncate(memory, a.size); os.pwrite(memory, sent, 0)
-    b.ask(GET_FEATURES); b.send(SET_PROTOCOL_FEATURES, struct.pack("Q", 1 << 15 | 1 << 1)); b.ask(GET_INFLIGHT_FD, bytes(24))
-    b.send(SET_FEATURES, struct.pack("Q", 1 << 32 | 1 << 30)); b.send(ADD_MEM_REG, a.region(0, a.size), memory); b.send(SET_VRING_NUM, struct.pack("II", 0, SIZE))
-    b.send(SET_VRING_BASE, bytes(8)); b.send(SET_VRING_ADDR, struct.pack("II4Q", 0, 0, 0, USED, AVAIL, 0)); b.send(SET_VRING_KICK, bytes(8), a.kick); runs = False
-    with contextlib.suppress(TimeoutError): runs = bool(b.ask(GET_FEATURES))
-    assert os.pread(memory, 1, DATA) == b"\0"
-finish(runs, "the destination lets a guest run whose memory lacks what it has read")
+    c.run("disk", "create", "d", "--size", "64M")
+    with Guest(c, "a", vhost(c.run("disk", "attach", "d", "--host", "h1")["vhost_user"])) as a:
+        a.booted(); a.sh("mkdir /sys; mount -t sysfs sys /sys; mkfifo /pipe; yes | head -c 4194304 >/data", 90)
+        assert "1+0 records out" in a.sh("dd if=/data of=/dev/vda bs=4M seek=1 oflag=direct")
+        # dd reads its second block into the same buffer, once the first has been taken from the pipe. The loop keeps the migration from ending.
+        a.tty.sendall(b"dd if=/dev/vda of=/pipe bs=4M count=2 iflag=direct 2>/dev/null & exec 3</pipe; while :; do cp /data /busy; sleep 0.2; done &\n")
+        with Guest(c, "b", vhost(c.run("disk", "migrate", "d", "--to", "h2")["vhost_user"]) + " -incoming defer") as b:
+            uri, limit = f"unix:{b.dir}/m", lambda speed, ms: a.qmp("migrate-set-parameters", **{"max-bandwidth": speed, "downtime-limit": ms})
+            b.qmp("migrate-incoming", uri=uri); limit(16 * M, 1); a.qmp("migrate", uri=uri)
+            assert wait(90, lambda: a.qmp("query-migrate").get("ram", {}).get("dirty-sync-count", 0) > 2); limit(16 * K, 1); time.sleep(1)
+            assert next_block(a) and a.disk_works()
+            [relay] = relays(c, "h1"); c.kill("h1"); os.kill(relay, signal.SIGKILL)
+            assert a.sh(f"echo virtio0 >{DRIVER}/unbind; ls /sys/block") == ""
+            if "reload" in sys.argv: a.tty.sendall(f"echo virtio0 >{DRIVER}/bind &\n".encode()); time.sleep(3)
+            limit(1024 * M, 5000); assert wait(60, lambda: a.qmp("query-migrate")["status"] == "completed")
+            seen = next_block(b); say("the destination's guest has", seen, "for", RIGHT)
+            assert seen or "is incomplete" in log(c, "h2")
+        if not seen:
+            c.start("h1"); a.qmp("cont"); assert RIGHT in next_block(a)
+            assert wait(60, lambda: a.disk_works(disk="vdb")); say("it was held, and the source goes on")  # dd still has the old name
+finish(seen and RIGHT not in seen, "the destination runs a guest whose memory lacks what it has read")

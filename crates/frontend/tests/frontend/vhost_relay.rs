@@ -14,6 +14,7 @@ use vhost::vhost_user::message::{FrontendReq, VhostUserConfigFlags};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
+use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
@@ -467,12 +468,18 @@ fn a_ring_that_was_used_holds_its_guest_although_an_idle_one_has_started() {
 
 /// Whether a destination lets a guest start that has this memory, and whose rings stand at `bases`.
 fn lets_start(memory: &[u8], bases: [u16; QUEUES]) -> bool {
+    lets_start_after(memory, bases, |_| {})
+}
+
+/// The same, for a VMM that does `prepare` before it starts the rings.
+fn lets_start_after(memory: &[u8], bases: [u16; QUEUES], prepare: fn(&mut Frontend)) -> bool {
     let dir = tempdir().unwrap();
     let destination = MemoryHost::start(dir.path());
     let mut arrival = Guest::new();
     arrival.poke(0, memory);
     arrival.bases = Some(bases);
     let mut vmm = arrival.connect(&destination, "a");
+    prepare(&mut vmm);
     wait_for_client(&destination);
     let start = thread::spawn(move || (arrival.start_rings(&mut vmm), vmm));
     let count = || destination.with(|it| it.frontends.next_client_count().map(|it| it.count));
@@ -532,6 +539,42 @@ fn a_device_that_was_reset_while_its_migration_had_no_relay_does_not_pass_as_idl
     assert!(!starts_after_reconnecting(&mut guest));
     // Now the VMM has its in-flight region, as it has if there was no reset.
     assert!(starts_after_reconnecting(&mut guest));
+}
+
+/// QEMU does this as it creates a device, and not when it reconnects.
+fn read_capacity(vmm: &mut Frontend) {
+    vmm.get_config(0, 8, VhostUserConfigFlags::empty(), &[0; 8]).unwrap();
+}
+
+/// The guest has lost its relay, has reset its device, and waits for its first request.
+#[test]
+fn a_guest_that_arrives_with_a_request_on_rings_that_no_relay_has_seen_is_held() {
+    let guest = Guest::new();
+    assert!(lets_start_after(&guest.peek(0, DATA as usize), [0, 0], read_capacity));
+    guest.submit(0, 0, VIRTIO_BLK_T_FLUSH, 0, &[]);
+    let memory = guest.peek(0, DATA as usize);
+    assert!(!lets_start_after(&memory, [0, 0], read_capacity));
+
+    // It has not moved, and its VMM reconnects.
+    assert!(lets_start(&memory, [0, 0]));
+    // A legacy driver may make a request before it has started its device.
+    assert!(lets_start_after(&memory, [0, 0], |vmm| {
+        read_capacity(vmm);
+        let unwanted = 1 << VIRTIO_F_VERSION_1 | 1 << VIRTIO_RING_F_EVENT_IDX | LOG_ALL;
+        vmm.set_features(vmm.get_features().unwrap() & !unwanted).unwrap();
+    }));
+}
+
+/// Nothing stops the rings, as when the relay too has died before the migration.
+#[test]
+fn a_guest_can_leave_a_dead_daemon_with_the_first_request_of_a_ring() {
+    let dir = tempdir().unwrap();
+    let source = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&source, "a");
+    drop(source);
+    vmm.get_features().unwrap();
+    guest.submit(0, 0, VIRTIO_BLK_T_FLUSH, 0, &[]);
+    assert!(lets_start_after(&guest.peek(0, DATA as usize), [0, 0], read_capacity));
 }
 
 /// QEMU splits a region by removing it and adding its parts.

@@ -15,10 +15,14 @@
 //!
 //! A ring that starts in mid-migration may have been sent already, so its mark can be lost with the
 //! log. Its used index is then stale too, and differs from the base that the VMM has migrated.
+//!
+//! A guest that resets its device throws the mark away with its rings. So a relay also signs each ring
+//! that it is told of. One that arrives with a request and no signature was made while the source had
+//! no relay, and says nothing of the rings before it.
 
 use std::sync::atomic::Ordering;
 
-use vm_memory::{Bytes, GuestAddress};
+use vm_memory::{Address, Bytes, GuestAddress};
 
 use crate::vhost_user::Fault;
 use crate::vhost_user::memory::Memory;
@@ -57,6 +61,27 @@ impl Marker {
         Ok(false)
     }
 
+    /// Whether the guest has made a request on a ring that no relay or daemon has ever been told of.
+    pub fn was_used_unseen(self, memory: &Memory) -> Result<bool, Fault> {
+        Ok(self.rings.available_index(memory)? != 0 && self.is_unsigned(memory)?)
+    }
+
+    /// Only for a ring that no daemon serves yet. The driver ignores an entry until it is published.
+    pub fn sign(self, memory: &Memory) -> Result<(), Fault> {
+        if self.is_unsigned(memory)? { memory.store(self.signature(), 1) } else { Ok(()) }
+    }
+
+    fn is_unsigned(self, memory: &Memory) -> Result<bool, Fault> {
+        let length: u32 = memory.guest.load(self.signature(), Ordering::Acquire)?;
+        Ok(length == 0 && self.rings.used_index(memory)? == 0)
+    }
+
+    /// The length in the used ring's first entry. It counts the status byte, so a request that
+    /// completes leaves the ring signed.
+    fn signature(self) -> GuestAddress {
+        self.rings.used_entry(0).unchecked_add(4)
+    }
+
     fn is_set(self, memory: &Memory) -> Result<bool, Fault> {
         Ok(memory.guest.load::<u16>(self.address, Ordering::Acquire)? == MARK.to_le())
     }
@@ -74,6 +99,8 @@ impl Marker {
 
     /// Changes the mark alone, and gives no tag.
     pub fn write(self, memory: &Memory, set: bool) -> Result<(), Fault> {
+        // A ring that starts in mid-migration is signed before there is a log.
+        memory.mark_dirty(self.signature(), 4)?;
         memory.write(&if set { MARK } else { 0 }.to_le_bytes(), self.address)
     }
 

@@ -8,6 +8,7 @@ use std::rc::Rc;
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use vhost::vhost_user::message::FrontendReq::*;
 use vhost::vhost_user::message::*;
+use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
 use vm_memory::ByteValued;
 
@@ -17,6 +18,7 @@ use super::marker::Marker;
 use super::message::{FIRST_REGION_AT, Message, announce_new_config, malformed};
 use super::setup::Setup;
 use crate::connection::SECTOR_BYTES;
+use crate::vhost_user::Fault;
 use crate::vhost_user::block::{self, FEATURES, MAX_QUEUE_SIZE, MAX_QUEUES};
 use crate::vhost_user::memory::{MAX_REGIONS, Memory};
 use crate::vhost_user::messages::PROTOCOL_FEATURES;
@@ -66,6 +68,8 @@ pub struct VmmState<'a> {
     has_features: bool,
     protocol_features: u64,
     event_index: bool,
+    /// A driver from before virtio 1.0 may start its device by making a request.
+    is_legacy: bool,
     status: u64,
     memory: Memory,
     pub share: Share<'a>,
@@ -73,6 +77,7 @@ pub struct VmmState<'a> {
     has_had_log: bool,
     /// The VMM is starting the device with no in-flight region: after a migration, or a reset.
     is_first_start: bool,
+    has_enabled_a_ring: bool,
     has_stale_memory: bool,
     setup: Setup,
 }
@@ -88,12 +93,14 @@ impl<'a> VmmState<'a> {
             has_features: false,
             protocol_features: 0,
             event_index: false,
+            is_legacy: false,
             status: 0,
             memory: Memory::default(),
             share,
             queues: BTreeMap::new(),
             has_had_log: false,
             is_first_start: false,
+            has_enabled_a_ring: false,
             has_stale_memory: false,
             setup: Setup::default(),
         }
@@ -119,6 +126,7 @@ impl<'a> VmmState<'a> {
                 let features: u64 = message.field(0)?;
                 self.memory.logging = features & VhostUserVirtioFeatures::LOG_ALL.bits() != 0;
                 self.event_index = features & 1 << VIRTIO_RING_F_EVENT_IDX != 0;
+                self.is_legacy = features & 1 << VIRTIO_F_VERSION_1 == 0;
                 self.put_markers()?;
             }
             SET_BACKEND_REQ_FD => self.channel = Some(message.file()?),
@@ -130,6 +138,7 @@ impl<'a> VmmState<'a> {
             SET_VRING_ENABLE => {
                 let has_passed = self.rings().any(|it| it.has_tag(&self.memory, HOLD_TAG));
                 self.is_first_start &= has_passed;
+                self.has_enabled_a_ring = true;
             }
             SET_LOG_BASE => {
                 let log: VhostUserLog = message.field(0)?;
@@ -230,14 +239,26 @@ impl<'a> VmmState<'a> {
     /// A ring that runs is named again as a migration begins, and is marked by then.
     fn inspect_marker(&mut self, rings: Rings, base: u32, is_new: bool) -> io::Result<()> {
         let marker = self.marker(rings);
-        self.has_stale_memory |= self.is_first_start
-            && is_new
-            && marker.shows_loss(&self.memory, base).map_err(io::Error::other)?;
+        if is_new {
+            self.has_stale_memory |=
+                self.is_first_start && self.shows_loss(marker, base).map_err(io::Error::other)?;
+            if !self.has_stale_memory {
+                marker.sign(&self.memory).map_err(io::Error::other)?;
+            }
+        }
         if !self.has_stale_memory && !self.memory.logging {
             // The ring was idle, or this is a source whose migration ended while it had no relay.
             marker.put(&self.memory, false).map_err(io::Error::other)?;
         }
         Ok(())
+    }
+
+    fn shows_loss(&self, marker: Marker, base: u32) -> Result<bool, Fault> {
+        // QEMU reads the size as it creates a device, and not when it reconnects. A guest that starts
+        // such a device itself has made no request yet, so one that has comes from another VMM.
+        let is_new_device = self.told_bytes > 0 && !self.has_enabled_a_ring && !self.is_legacy;
+        Ok(is_new_device && marker.was_used_unseen(&self.memory)?
+            || marker.shows_loss(&self.memory, base)?)
     }
 
     fn marker(&self, rings: Rings) -> Marker {
