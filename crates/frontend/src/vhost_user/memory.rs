@@ -212,6 +212,15 @@ impl Memory {
         self.mark_dirty(address, 2)
     }
 
+    /// Like [`Self::store`], for the bits of `mask` alone. Another process may write the others.
+    pub fn store_bits(&self, address: GuestAddress, mask: u16, value: u16) -> Result<(), Fault> {
+        // No loop, which a guest could keep going.
+        let field = self.field(address)?;
+        field.fetch_and((value | !mask).to_le(), Ordering::SeqCst);
+        field.fetch_or((value & mask).to_le(), Ordering::SeqCst);
+        self.mark_dirty(address, 2)
+    }
+
     #[inline]
     pub fn field(&self, address: GuestAddress) -> Result<&AtomicU16, Fault> {
         match self.locate(address, 2).map(|field| field.cast::<u16>()) {

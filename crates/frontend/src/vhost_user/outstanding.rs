@@ -16,6 +16,7 @@
 
 use std::collections::VecDeque;
 
+use virtio_bindings::virtio_ring::VRING_USED_F_NO_NOTIFY;
 use virtio_queue::{Queue, QueueT};
 use vm_memory::{Address, GuestAddress};
 
@@ -26,6 +27,8 @@ use super::memory::Memory;
 const RING_HEADER_BYTES: u64 = 4;
 const AVAILABLE_ENTRY_BYTES: u64 = 2;
 const USED_ENTRY_BYTES: u64 = 8;
+/// The one flag of a used ring. The other bits may hold the relay's mark.
+pub const NO_KICK: u16 = VRING_USED_F_NO_NOTIFY as u16;
 /// A bit that no head has. The relay sets it in an idle available ring as a migration begins.
 pub const IDLE_TAG: u16 = 1 << 15;
 /// Another, which the relay adds where such a ring arrives and its guest may yet be held. The ring's

@@ -8,14 +8,14 @@ use std::sync::atomic::{Ordering, fence};
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use virtio_bindings::virtio_ring::{VRING_AVAIL_F_NO_INTERRUPT, VRING_USED_F_NO_NOTIFY};
+use virtio_bindings::virtio_ring::VRING_AVAIL_F_NO_INTERRUPT;
 use virtio_queue::{Queue, QueueT};
 use vm_memory::{Address, GuestAddress};
 
 use super::Fault;
 use super::chain::{Chain, Spares, Table};
 use super::memory::Memory;
-use super::outstanding::{HOLD_TAG, Outstanding, Rings};
+use super::outstanding::{HOLD_TAG, NO_KICK, Outstanding, Rings};
 
 /// Where kicks are reported. They only end the loop's sleep: every ring is polled anyway.
 #[derive(Clone, Debug)]
@@ -120,7 +120,7 @@ impl Ring {
         self.outstanding.taken(head)?;
         // An event index that has been passed asks for no more kicks by itself.
         if std::mem::take(&mut self.armed) && !self.has_event_index {
-            memory.store(self.rings.used, VRING_USED_F_NO_NOTIFY as u16)?;
+            memory.store_bits(self.rings.used, NO_KICK, NO_KICK)?;
         }
         Ok(Some((head, Chain::walk(memory, self.table, head, spares)?)))
     }
@@ -161,7 +161,7 @@ impl Ring {
         self.armed = true;
         match self.has_event_index {
             true => memory.store(self.rings.available_event(), self.next_available)?,
-            false => memory.store(self.rings.used, 0)?,
+            false => memory.store_bits(self.rings.used, NO_KICK, 0)?,
         }
         // The guest moves the available index and then looks at what we want.
         fence(Ordering::SeqCst);
@@ -171,6 +171,7 @@ impl Ring {
 
 #[cfg(test)]
 mod tests {
+    use virtio_bindings::virtio_ring::VRING_USED_F_NO_NOTIFY;
     use virtio_queue::QueueState;
 
     use super::*;

@@ -577,6 +577,23 @@ fn a_guest_can_leave_a_dead_daemon_with_the_first_request_of_a_ring() {
     assert!(lets_start_after(&guest.peek(0, DATA as usize), [0, 0], read_capacity));
 }
 
+/// SeaBIOS leaves no room for an event index, and keeps its largest ring's size there.
+#[test]
+fn a_migration_spares_what_a_driver_keeps_just_after_its_used_ring() {
+    let dir = tempdir().unwrap();
+    let source = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&source, "a");
+    guest.poke(marker(0), &QUEUE_SIZE.to_le_bytes());
+    let _log = Guest::begin_migration(&vmm);
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+    assert_eq!(guest.peek_u16(marker(0)), QUEUE_SIZE);
+    assert!(!lets_start(&guest.peek(0, DATA as usize), [1, 0]));
+
+    let bases = stop_rings(&vmm);
+    assert_eq!([marker(0), used(0)].map(|it| guest.peek_u16(it)), [QUEUE_SIZE, 0]);
+    assert!(lets_start(&guest.peek(0, DATA as usize), bases));
+}
+
 /// QEMU splits a region by removing it and adding its parts.
 #[test]
 fn address_space_that_a_guest_lets_go_of_for_a_moment_cannot_be_taken_from_it() {

@@ -26,7 +26,7 @@ use vm_memory::{Address, Bytes, GuestAddress};
 
 use crate::vhost_user::Fault;
 use crate::vhost_user::memory::Memory;
-use crate::vhost_user::outstanding::{HOLD_TAG, IDLE_TAG, Rings};
+use crate::vhost_user::outstanding::{HOLD_TAG, IDLE_TAG, NO_KICK, Rings};
 
 /// The lowest bit is clear, because in a used ring's flags it would mean "do not kick".
 const MARK: u16 = 0x7a9e;
@@ -39,8 +39,13 @@ pub struct Marker {
 
 impl Marker {
     /// A used ring has two fields for suppressing kicks. The driver must ignore one of them.
-    pub fn of(rings: Rings, event_index: bool) -> Self {
-        Self { address: if event_index { rings.used } else { rings.available_event() }, rings }
+    ///
+    /// SeaBIOS leaves no room for the second, and may keep its own data there. The mark then shares
+    /// the flags, of which a driver reads only the lowest bit.
+    pub fn of(rings: Rings, event_index: bool, memory: &Memory) -> Self {
+        let event = rings.available_event();
+        let is_spare = !event_index && matches!(memory.load(event), Ok(0 | MARK));
+        Self { address: if is_spare { event } else { rings.used }, rings }
     }
 
     /// Judges a ring that has just arrived, before its guest runs. Returns whether the guest may lack
@@ -83,7 +88,7 @@ impl Marker {
     }
 
     fn is_set(self, memory: &Memory) -> Result<bool, Fault> {
-        Ok(memory.guest.load::<u16>(self.address, Ordering::Acquire)? == MARK.to_le())
+        Ok(memory.load(self.address)? & !NO_KICK == MARK)
     }
 
     pub fn put(self, memory: &Memory, set: bool) -> Result<(), Fault> {
@@ -101,7 +106,7 @@ impl Marker {
     pub fn write(self, memory: &Memory, set: bool) -> Result<(), Fault> {
         // A ring that starts in mid-migration is signed before there is a log.
         memory.mark_dirty(self.signature(), 4)?;
-        memory.write(&if set { MARK } else { 0 }.to_le_bytes(), self.address)
+        memory.store_bits(self.address, !NO_KICK, if set { MARK } else { 0 })
     }
 
     /// This is not logged. All pages have yet to be sent, or else the VMM will stop the ring.

@@ -262,7 +262,7 @@ impl<'a> VmmState<'a> {
     }
 
     fn marker(&self, rings: Rings) -> Marker {
-        Marker::of(rings, self.event_index)
+        Marker::of(rings, self.event_index, &self.memory)
     }
 
     /// Marks the rings if a migration is under way, and otherwise clears them.
