@@ -20,3 +20,7 @@ That also covers a disk that grows while the relay is dead, because QEMU does no
 ## Cost
 
 A QEMU that reconnects gets one notice, even if the size is the same.
+
+## Attack
+
+A guest that was migrated before it was resumed [missed the notice](migrated-guest-misses-resize.md).

@@ -594,6 +594,33 @@ fn a_migration_spares_what_a_driver_keeps_just_after_its_used_ring() {
     assert!(lets_start(&guest.peek(0, DATA as usize), bases));
 }
 
+/// The disk may have grown while the guest was paused, and its new VMM has never had the old size.
+#[test]
+fn a_guest_that_comes_from_another_vmm_is_told_of_its_disks_size() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [source, destination] = [0, 1].map(|it| MemoryHost::start(dirs[it].path()));
+    let start = |guest: &mut Guest, host| {
+        let (channel, theirs) = UnixStream::pair().unwrap();
+        let mut vmm = guest.connect(host, "a");
+        vmm.set_backend_request_fd(&theirs).unwrap();
+        read_capacity(&mut vmm);
+        guest.start_rings(&mut vmm);
+        (vmm, channel)
+    };
+    let mut guest = Guest::new();
+    let (vmm, mut channel) = start(&mut guest, &source);
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+    channel.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    assert!(channel.read(&mut [0; 12]).is_err(), "a guest that boots reads the size itself");
+    stop_rings(&vmm);
+
+    let mut arrival = Guest::new();
+    arrival.poke(0, &guest.peek(0, DATA as usize));
+    let (_vmm, mut channel) = start(&mut arrival, &destination);
+    channel.set_read_timeout(Some(TIMEOUT)).unwrap();
+    channel.read_exact(&mut [0; 12]).unwrap();
+}
+
 /// QEMU splits a region by removing it and adding its parts.
 #[test]
 fn address_space_that_a_guest_lets_go_of_for_a_moment_cannot_be_taken_from_it() {

@@ -136,6 +136,11 @@ impl<'a> VmmState<'a> {
             GET_INFLIGHT_FD => self.is_first_start = true,
             // A ring that has passed as idle says nothing of those that the VMM has yet to name.
             SET_VRING_ENABLE => {
+                // A guest that has come from another VMM may have an older size than this one read.
+                let is_used = |it: Rings| it.available_index(&self.memory).is_ok_and(|it| it != 0);
+                if self.is_first_start && !self.has_enabled_a_ring && self.rings().any(is_used) {
+                    self.told_bytes = 0;
+                }
                 let has_passed = self.rings().any(|it| it.has_tag(&self.memory, HOLD_TAG));
                 self.is_first_start &= has_passed;
                 self.has_enabled_a_ring = true;
