@@ -73,7 +73,8 @@ The same guest was then run with a plain file for a disk and no Tandem, at a loa
 
 So the guest stands still for as long as that thread takes to set the migration up, and a busy machine stretches that. The work comes from the odd size of memory, which the tests choose in order to
 avoid a fault in QEMU 7.2's emulator. In another run of `make restarts` itself, all 30 first migrations had such a thread. It took 0.51 to 2.26 s, and the guests' longest waits as those migrations began were 0.53 to 2.30 s.
-No thread was timed in the runs that failed. The test has not been changed. Giving QEMU 10 a round size would remove this wait, if that version is shown not to have the fault.
+No thread was timed in the runs that failed. The test has not been changed. Giving QEMU 10 a round size would remove this wait, and by its source the fault was mended in 9.0.
+`lab/known-issues/emulated_guest_stalls_in_first_migration.py` shows the cause. In one run, setting up took 1,057 ms with the odd size and 11 ms with a round one on QEMU 10, and 277 and 2 ms on 7.2.
 
 ## Detach
 
