@@ -23,3 +23,7 @@ The record names the namespace of its pids, and a daemon in another one treats t
 If an unseen client exits without having reconnected, `detach` needs `--force` for the rest of that attachment. The daemon's log says so as it starts. A `.offer` file has two new fields, and older files are read as before.
 
 Before Linux 6.9 a pidfd has no inode of its own, and the kernel tells nothing else of such a process. There the first unseen client to connect stands for all that were absent.
+
+## Attack
+
+It was read for an unseen client that would go on counting after its host had rebooted. The record is cleared then. Nothing was run.

@@ -34,3 +34,7 @@ the read is complete by the reply. `a_bad_descriptor_stops_that_device_alone` ex
 
 If a guest changes its map while its disk is stalled, its QEMU waits for the disk, as it would at a pause. If a daemon starts while the rings are outside memory, it refuses the relay's
 hand-over, and the next try comes a second later.
+
+## Attack
+
+A guest split and merged its memory several times a second while it checked its disk and its buffers, through four migrations and two kills of the source's daemon, on QEMU 7.2 and 10.0. Nothing was found.

@@ -57,4 +57,5 @@ New rings with no request are the same case, since the guest could as well have 
 A device that first starts in mid-migration, and then loses its relay, holds its guest even if it was idle.
 
 A guest that reboots or loads its driver while its host has no relay, and is then migrated away, is held although it may have lost nothing. It can be started afresh at the destination.
+It may have to be, if QEMU has started another of its disks first, because that disk has then moved.
 Release 0.2.0 signs no ring, so a guest that leaves it with the very first request of a queue unanswered is held too, and must be migrated again.

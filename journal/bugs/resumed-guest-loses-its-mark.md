@@ -26,3 +26,9 @@ A real guest with rings of 1,024 entries, which was paused three times in its mi
 ## Cost
 
 None for a migration that keeps its relay. The indexes have 16 bits, so under a VMM that does not send the used ring again, an exact multiple of 65,536 requests on every ring that was used would still pass.
+
+## Attack
+
+A Linux guest with two disks of two queues was migrated 15 times in a row, to see whether the check holds an honest guest. It moved before it had started, while it booted, with its driver unloaded, while it reloaded the driver or rebooted,
+twice while paused, away from a dead daemon after a reload and after a reboot, and away from a dead relay with requests waiting. It was never held, on QEMU 7.2 and 10.0, nor with a legacy device or without event indexes.
+A guest that read through its BIOS [was crashed by the mark itself](mark-crashes-guest-in-its-bios.md).

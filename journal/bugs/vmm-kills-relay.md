@@ -22,3 +22,7 @@ In case there is another such bug, a panic on a connection's thread now ends tha
 ## Cost
 
 None. No processor has guest addresses of more than 57 bits.
+
+## Attack
+
+The relay's sums of a ring's addresses were read again, and the first case was run again. Nothing was found.
