@@ -1,5 +1,6 @@
 //! Gets fuzzed bytes past the magic numbers and checksums, which a fuzzer cannot guess.
 
+use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use tandem_log::record::{Header, Kind, Record, RecordMeta};
 use tandem_log::segment::{NoSummary, Summary};
 use tandem_log::{DiskId, Epoch, Geometry, Sector, Seq, Span};
@@ -65,4 +66,47 @@ pub fn framed_record(message: &mut [u8]) {
     {
         records(&mut message[start..]);
     }
+}
+
+/// A true entry of [`DISK`], without its braces.
+pub const ENTRY_FIELDS: &str = r#""spec":{"id":1,"name":"d",
+"size_bytes":2097152,"copies":2,"policy":"write-back","volume":{"uri":"","identity":"test",
+"journal_bytes":67108864},"write_limit":5000,"weight":2},"attachment":{"host":"ha","generation":1},
+"migration":{"host":"hb","generation":2},"last_generation":2,"epoch":2,"taker":"ha",
+"owner":{"host":"ha","epoch":2},"write_set":[{"host":"ha","incarnation":1,"flash":1},
+{"host":"hb","incarnation":2,"flash":2}],"owner_is_flashless":false,"holders":[{"host":"ha","flash":1}],
+"watermark":0,"committed":2080,"voids":[{"start":8,"end":16}],"journal_head":0,
+"stamp":{"epoch":2,"count":3},"checkpoint":{"id":1,"position":2080,"size_bytes":2097152,"host":"ha",
+"obeyed_in":2,"seconds_left":21600,"broken":null,"released":false,"job":"nightly"},
+"log":{"opened":2,"changes":2,"when_open":1},"era":0"#;
+
+/// Flipped bits alone could not make a number longer.
+#[derive(Arbitrary, Debug)]
+pub enum Edit {
+    Number { which: u8, log: u8, off: i8 },
+    Text { at: u16, len: u8, with: Vec<u8> },
+}
+
+/// `truth` with these edits, after which it need not be JSON.
+pub fn edit_json(truth: &str, edits: &[Edit]) -> Vec<u8> {
+    let mut json = truth.as_bytes().to_vec();
+    for edit in edits {
+        let (place, with) = match edit {
+            Edit::Number { which, log, off } => {
+                let starts = |at: &usize| json[at - 1] == b':' && json[*at].is_ascii_digit();
+                let Some(at) = (1..json.len()).filter(starts).nth((*which).into()) else {
+                    continue;
+                };
+                let len = json[at..].iter().take_while(|it| it.is_ascii_digit()).count();
+                let number = (1u64 << (log % 64)).wrapping_add_signed((*off).into());
+                (at..at + len, number.to_string().into_bytes())
+            }
+            Edit::Text { at, len, with } => {
+                let at = usize::from(*at) % (json.len() + 1);
+                (at..json.len().min(at + usize::from(*len)), with.clone())
+            }
+        };
+        json.splice(place, with);
+    }
+    json
 }
