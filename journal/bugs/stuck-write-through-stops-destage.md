@@ -24,3 +24,10 @@ is in the log, the write may use the room that is kept for blocks that are logge
 ## Cost
 
 A pass that meets a write-through between two of its tries is repeated a second later.
+
+## Attack
+
+**Both hangs came back if another request overlapped the failing write.** A read or a write that waited for the stuck lock kept its place in the queue, for all of its own range. Write-throughs to healthy sectors in that
+range waited behind it, and so did destage, for which the failing write was waiting. Now nobody keeps a place while waiting for a stuck lock, and asks again once that is gone. A lock that is only wanted protects nothing,
+and requests that are in flight together have no order. The tests are `nor_do_requests_that_wait_for_that_write` in `lab/sim/tests/scarcity.rs`, and `requests_that_wait_for_a_failing_write_stop_no_write_beside_it` in
+`lab/sim/tests/array_errors.rs`.

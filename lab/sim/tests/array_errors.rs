@@ -225,6 +225,27 @@ fn a_drain_waits_for_a_write_that_waits_for_a_bad_sector() -> Verdict {
     world.check_drain()
 }
 
+/// The read and the longer write overlap the failing one, and so wait for it.
+#[test]
+fn requests_that_wait_for_a_failing_write_stop_no_write_beside_it() -> Verdict {
+    let asks = [Ask::Read(0..128), Ask::Write(4..128)];
+    for (waiting, is_early) in asks.iter().flat_map(|ask| [(ask, true), (ask, false)]) {
+        let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
+        let guest = world.connect(OWNER, DISK).expect("it is attached");
+        world.spoil_sector(DISK, 0, UNWRITABLE);
+        let failing = world.ask(guest, Ask::Write(0..8));
+        world.run_for(if is_early { ms(1) } else { secs(5) })?;
+        let waiting = world.ask(guest, waiting.clone());
+        world.run_for(secs(5))?;
+        world.write(OWNER, DISK, 64..72)?;
+        assert!(world.answer(failing).is_none() && world.answer(waiting).is_none());
+        world.heal();
+        assert!(world.succeeds(failing, TIMEOUT)? && world.succeeds(waiting, TIMEOUT)?);
+        world.check_drain()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn bad_sectors_starve_no_frame_of_the_journal() -> Verdict {
     let mut world = attached(|layout| layout.speeds.array = ms(100))?;

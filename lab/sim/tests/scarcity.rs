@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tandem_protocol::{Command, DiskState, Tuning};
-use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, secs};
+use tandem_sim::{Ask, DiskLayout, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const OWNER: Node = Node(0);
 
@@ -158,6 +158,19 @@ fn without_a_mirror_overwrites_go_on_while_a_long_log_is_destaged() -> Verdict {
 /// The write can be logged only once destage has got past the dirty block just before it.
 #[test]
 fn a_write_to_a_bad_sector_does_not_keep_destage_from_emptying_a_full_journal() -> Verdict {
+    write_to_a_bad_sector_with_a_full_journal(|_| Vec::new())
+}
+
+/// They cover the dirty block, and wait for the failing write.
+#[test]
+fn nor_do_requests_that_wait_for_that_write() -> Verdict {
+    write_to_a_bad_sector_with_a_full_journal(|bad| vec![Ask::Write(bad - 8..bad + 8)])?;
+    write_to_a_bad_sector_with_a_full_journal(|bad| {
+        vec![Ask::Read(bad - 8..bad + 8), Ask::Write(bad - 8..bad)]
+    })
+}
+
+fn write_to_a_bad_sector_with_a_full_journal(followers: fn(u64) -> Vec<Ask>) -> Verdict {
     const BLOCKS: u64 = 3000;
     let mut layout = Layout::plain(2);
     layout.disks = vec![DiskLayout::new(1, BLOCKS << 17)];
@@ -172,13 +185,21 @@ fn a_write_to_a_bad_sector_does_not_keep_destage_from_emptying_a_full_journal() 
     world.inject(Fault::Destroyed(Node(1)));
     world.run_for(secs(2))?;
 
-    let (guest, bad) = (world.connect(OWNER, disk).unwrap(), sectors(BLOCKS - 1).end);
+    let (guest, bad) =
+        (world.connect(OWNER, disk).expect("it is attached"), sectors(BLOCKS - 1).end);
     world.spoil_sector(disk, bad, Fault::UnwritableSectors(disk));
     (2000..2500).for_each(|block| _ = world.ask(guest, Ask::Write(sectors(block))));
     world.run_for(secs(8))?;
-    assert!(world.report(OWNER)?.unwrap().counters.journal_bytes > DiskLayout::JOURNAL_BYTES / 5);
-    let write = world.ask(guest, Ask::Write(bad..bad + 8));
-    assert!(world.succeeds(write, secs(300))?);
+    let counters = world.report(OWNER)?.expect("it runs").counters;
+    assert!(counters.journal_bytes > DiskLayout::JOURNAL_BYTES / 5);
+    let mut requests = vec![world.ask(guest, Ask::Write(bad..bad + 8))];
+    for ask in followers(bad) {
+        world.run_for(ms(100))?;
+        requests.push(world.ask(guest, ask));
+    }
+    for request in requests {
+        assert!(world.succeeds(request, secs(300))?);
+    }
     world.read_back(OWNER, disk)
 }
 

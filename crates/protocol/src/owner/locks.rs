@@ -66,7 +66,7 @@ pub struct Lock {
 }
 
 impl Lock {
-    /// Tells destage not to wait for this lock, which is an exclusive one.
+    /// Tells others not to queue for this lock, which is an exclusive one.
     pub fn mark_stuck(&self) {
         if self.owner.locks.borrow_mut().stuck.insert(self.ticket) {
             self.owner.progress.notify();
@@ -86,17 +86,27 @@ impl Drop for Lock {
 }
 
 impl Owner {
+    /// Nobody keeps a place in the queue while waiting for a stuck write-through. That would keep others
+    /// from the rest of its own range, and the stuck one may be waiting for the destage of that.
     pub(super) async fn lock(self: &Rc<Self>, range: Range<Sector>, mode: Mode) -> Lock {
-        let ticket = {
-            let locks = &mut *self.locks.borrow_mut();
-            locks.asked += 1;
-            let side = if mode == Mode::Shared { &mut locks.shared } else { &mut locks.exclusive };
-            side.insert(locks.asked, range.clone());
-            locks.asked
-        };
-        let lock = Lock { owner: self.clone(), ticket };
-        let free = || !self.locks.borrow().blocks(ticket, &range, mode) || !holds(Rule::RangeLock);
-        self.progress.until(free).await;
-        lock
+        let is_stuck = || self.locks.borrow().first_stuck(&range).is_some();
+        loop {
+            self.progress.until(|| !is_stuck()).await;
+            let ticket = {
+                let locks = &mut *self.locks.borrow_mut();
+                locks.asked += 1;
+                let side =
+                    if mode == Mode::Shared { &mut locks.shared } else { &mut locks.exclusive };
+                side.insert(locks.asked, range.clone());
+                locks.asked
+            };
+            let lock = Lock { owner: self.clone(), ticket };
+            let is_free =
+                || !self.locks.borrow().blocks(ticket, &range, mode) || !holds(Rule::RangeLock);
+            self.progress.until(|| is_free() || is_stuck()).await;
+            if is_free() {
+                return lock;
+            }
+        }
     }
 }
