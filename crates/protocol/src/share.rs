@@ -133,9 +133,11 @@ impl Permit {
     }
 
     fn pay_for(&self, held: Duration) {
-        if let Some(unit) = self.state.unqueued_latency().filter(|_| self.slot.is_some()) {
-            let beyond_usual = held.saturating_sub(self.state.work_time.0.get());
-            self.turn.charge(beyond_usual.div_duration_f64(unit), self.weight);
+        if let Some(unqueued) = self.state.unqueued_latency().filter(|_| self.slot.is_some()) {
+            // One permit buys the usual time, however long the array's queue makes that.
+            let usual = self.state.work_time.0.get();
+            let permits = held.saturating_sub(usual).div_duration_f64(usual.max(unqueued));
+            self.turn.charge(permits, self.weight);
         }
     }
 }
@@ -270,6 +272,8 @@ impl ArrayShare {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     /// Where the window of a full host with a backlog settles, if writes queue for 16 ms.
@@ -281,6 +285,15 @@ mod tests {
         share.wrote_in(Duration::from_millis(4), gathering);
         (0..5000).for_each(|_| share.wrote_in(Duration::from_millis(20), gathering));
         share.window()
+    }
+
+    #[test]
+    fn work_that_takes_twice_the_usual_time_costs_two_permits_on_a_congested_array_too() {
+        let (share, turn, ms) = (ArrayShare::new(1), Turn::default(), Duration::from_millis);
+        share.wrote_in(ms(4), Duration::ZERO);
+        share.0.work_time.0.set(ms(100));
+        share.permit(&turn, 1).now_or_never().unwrap().finish(ms(200));
+        assert_eq!(turn.0.place.get(), 2 * Turn::cost(1));
     }
 
     #[test]
