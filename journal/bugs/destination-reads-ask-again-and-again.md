@@ -20,3 +20,7 @@ The pauses double, up to a second, as they do for the reads of a checkpoint. Whe
 ## Cost
 
 After a long outage that ends without a new owner, a read at the destination can wait up to a second longer.
+
+## Attack
+
+It was read, and not run, for a change of owner that is missed between a try and its pause, and for a late reply that answers another read. Neither can happen: the owner is noted before the try, and each part of a read has its own call number.

@@ -31,3 +31,6 @@ Up to 1,024 ranges are kept for a disk whose drain has met failures. A drain tha
 
 Every way out of a pass was read for dirty data that is neither settled nor counted as missed, also across a pause and a checkpoint. None was found. The skip of a write-through that keeps failing had no test:
 without its count, a drain ends while that write is only in the log. `a_drain_waits_for_a_write_that_waits_for_a_bad_sector` now shows that.
+
+Then 2,000 random stories were played in the simulator. Each had bad sectors that came and went under overlapping reads, writes and trims, with drains, checkpoints, a full volume, lost connections and no etcd, and most had no mirror.
+No drain ended without a write, no read was wrong, and on write-back disks every request was answered while the sectors were still bad.

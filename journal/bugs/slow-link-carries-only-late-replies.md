@@ -55,14 +55,30 @@ the drop, but a drop was too rare for that to be shown.
 
 The cost is that a draft which is really lost may now hold up its write for 4 s and not 1, but only where drafts have lately taken a second. On a flooded link a silent mirror is hedged later, though no later than it is found to be down.
 
+## A deep queue waited for minutes
+
+That flood still ended in an error. Every request was answered, but a disk with 32 MiB of writes in flight needed 246 s, and the benchmark waits only 180 s before it fails a disk over. No disk was starved. Each had an equal share,
+whatever its queue, and that was too little in two ways.
+
+| when | the share | now, once the disk's next large write has waited for a minute | test |
+| --- | --- | --- | --- |
+| The link is flooded. | Small writes go first, and 32 disks share the 5 MB/s that are left. That is 155 kB/s. | It may have four reserves on their way, within 1 MiB more for its shard. | `a_deep_queue_of_writes_gets_more…` in `lab/sim/tests/slow_links.rs` |
+| The cache is full too, after six minutes. | A disk is held to the pace of its destage, or to the least pace, which is 80 kB/s. | Its large writes get at least 512 KiB a second. | `a_deep_queue_of_writes_that_waits_for_space…` in `lab/sim/tests/credit/shares.rs` |
+
+A front end gives the host only 4 MiB of a disk's large writes at a time, so the host never saw the wait, and a first attempt changed nothing on real processes. A request now carries the time at which its front end first saw it.
+
+| tried | why it was not kept |
+| --- | --- |
+| Four reserves, within the whole window for records | When all of 40 disks were overdue, the simulated link fell 69 s behind. |
+| More drafts, but no more records | Where drafts come too late to be used, the extra ones only add to the waste. |
+| Eight times the share of destage, after 30 s | It worked in the simulator. In the real flood, disks with 4 MiB in flight also waited for 30 s, so that nearly all had the larger share. |
+
+The cost is that a disk with a deep queue may fill the last of the flash at 512 KiB a second, and not at 80 kB, even if its volume takes nothing. Write-back still stops at 90%.
+
 ## What is left
 
-That flood still ends in an error. Every request is answered, but a disk with 32 MiB of writes in flight needed 246 s, and the benchmark waits only 180 s before it fails a disk over.
-Waste is no longer the cause. Small writes go first by design, and eight disks' take 4.5 MB/s of the link. 32 disks share the 5 MB/s that large writes get, and at 155 kB/s, 32 MiB take 215 s.
-
-One attempt failed. A disk whose oldest large write had waited for a minute got four reserves of drafts, out of one more window for its shard. That worked in the simulator, and changed nothing on real processes:
-a front end gives the host only 4 MiB of a disk's large writes at a time, so the host never sees the wait. A cure needs the front end to tell the host how long its queue has waited, or a pace for small writes.
-`still_open_a_deep_queue_of_writes…` in `lab/sim/tests/known_issues.rs` shows the wait.
+Such a guest still waits for up to two minutes. Over NBD, a request counts as seen only once there is memory for it, so a queue that waits in the socket of a host whose memory for requests is all in use gains nothing.
+Peers still miss a ping now and then.
 
 ## Attack
 

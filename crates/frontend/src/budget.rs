@@ -220,7 +220,7 @@ impl Drop for Budget {
 /// Memory for one request, held until its answer has been delivered.
 #[derive(Debug)]
 pub struct Permit {
-    /// When its request was first seen, for a trace.
+    /// When its request was first seen.
     pub seen: Time,
     account: Rc<Account>,
     class: Class,

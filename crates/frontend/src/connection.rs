@@ -107,9 +107,10 @@ impl Intake<'_> {
     /// Passes a request to the host. The answer comes back with `tag` and `permit`.
     pub fn submit(&mut self, session: &Session, tag: u64, mut permit: Permit, op: GuestOp) {
         permit.enter_window();
+        let seen = permit.seen;
         let id = self.unanswered.insert(Unanswered { key: session.key, tag, permit });
         let Export { disk, generation, .. } = session.export;
-        self.requests.push(GuestRequest { id: GuestId(id as u64), disk, generation, op });
+        self.requests.push(GuestRequest { id: GuestId(id as u64), disk, generation, seen, op });
     }
 }
 

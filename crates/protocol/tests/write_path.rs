@@ -90,8 +90,13 @@ impl Pair {
         self.writes += 1;
         let op =
             GuestOp::Write { offset: self.writes * 37 % 1024 * BLOCK as u64, data: data.clone() };
-        let request =
-            GuestRequest { id: GuestId(self.writes), disk: DISK, generation: Generation(1), op };
+        let request = GuestRequest {
+            id: GuestId(self.writes),
+            disk: DISK,
+            generation: Generation(1),
+            seen: Time(0),
+            op,
+        };
         self.inboxes[OWNER].push_back(Event::Guest(request));
     }
 

@@ -131,7 +131,10 @@ mod tests {
             GuestOp::Read { offset: 0, len: 512 },
         ];
         for (id, op) in [GuestId(1), GuestId(2)].into_iter().zip(ops) {
-            stopwatch.start(&GuestRequest { id, disk, generation: Generation(1), op }, Time(100));
+            stopwatch.start(
+                &GuestRequest { id, disk, generation: Generation(1), seen: Time(0), op },
+                Time(100),
+            );
         }
         stopwatch.stop(GuestId(2), Time(130));
         stopwatch.stop(GuestId(1), Time(120));

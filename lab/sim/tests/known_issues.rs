@@ -100,38 +100,10 @@ fn still_open_a_guest_waits_if_the_recovery_and_its_own_host_have_forgotten_it()
 
 mod slow_links {
     use tandem_log::{DiskId, SECTOR_BYTES};
-    use tandem_sim::{Ask, DiskLayout, Layout, Node, Verdict, World, ms, secs};
+    use tandem_sim::{Ask, Layout, Node, Verdict, World, ms, secs};
 
     const MIB: u64 = (1 << 20) / SECTOR_BYTES;
     const OWNER: Node = Node(0);
-
-    /// The link would carry all of its writes in 26 s, and its neighbours' take under 10 s each.
-    #[test]
-    fn still_open_a_deep_queue_of_writes_on_a_flooded_link_outlasts_three_minutes() -> Verdict {
-        let mut layout = Layout::plain(2);
-        layout.speeds.link_bytes_per_second = 1_000_000;
-        layout.disks = (1..=8).map(|number| DiskLayout::new(number, 25 << 20)).collect();
-        layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 4096);
-        let mut world = World::new(layout, 1);
-        (1..=8).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
-        let guests = (1..=8).map(|disk| world.connect(OWNER, DiskId(disk)).unwrap());
-        let mut guests: Vec<_> = guests.map(|guest| (guest, None)).collect();
-        let (deep, _) = guests.remove(0);
-        let writes = (0..25).map(|at| world.ask(deep, Ask::Write(at * MIB..(at + 1) * MIB)));
-        let last = writes.collect::<Vec<_>>()[24];
-        for _ in 0..1800 {
-            for (guest, write) in &mut guests {
-                if write.is_none_or(|it| world.answer(it).is_some()) {
-                    *write = Some(world.ask(*guest, Ask::Write(0..MIB)));
-                }
-            }
-            world.run_for(ms(100))?;
-        }
-        assert!(world.answer(last).is_none());
-        world.run_for(secs(30))?;
-        assert!(world.answer(last).is_some_and(|(it, _)| it.is_ok()));
-        Ok(())
-    }
 
     /// The simulated array is not behind the link, so the story gives it the link's delay by hand.
     #[test]

@@ -205,3 +205,30 @@ fn a_holder_that_was_slow_and_then_fails_holds_up_a_read_no_longer_than_any_othe
     }
     Ok(())
 }
+
+/// At an equal share of the link, its writes would take over three minutes.
+#[test]
+fn a_deep_queue_of_writes_gets_more_of_a_flooded_link_and_its_neighbours_go_on() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.speeds.link_bytes_per_second = 1_000_000;
+    layout.disks = (1..=8).map(|number| DiskLayout::new(number, 25 << 20)).collect();
+    layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 4096);
+    let mut world = World::new(layout, 1);
+    (1..=8).try_for_each(|disk| world.attach(OWNER, DiskId(disk)))?;
+    let guests = (1..=8).map(|disk| world.connect(OWNER, DiskId(disk)).unwrap());
+    let mut guests: Vec<_> = guests.map(|guest| (guest, None)).collect();
+    let ((deep, _), start) = (guests.remove(0), world.now());
+    let writes = (0..25).map(|at| world.ask(deep, Ask::Write(at * MIB..(at + 1) * MIB)));
+    let last = writes.collect::<Vec<_>>()[24];
+    while world.answer(last).is_none_or(|(it, _)| it.is_err()) {
+        assert!(world.now() - start < secs(150));
+        for (guest, write) in &mut guests {
+            if write.is_none_or(|(it, _)| world.answer(it).is_some()) {
+                *write = Some((world.ask(*guest, Ask::Write(0..MIB)), world.now()));
+            }
+            assert!(write.is_some_and(|(_, asked)| world.now() - asked < secs(20)));
+        }
+        world.run_for(ms(100))?;
+    }
+    Ok(())
+}

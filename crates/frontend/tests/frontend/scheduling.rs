@@ -7,7 +7,7 @@ use std::thread;
 
 use bytes::Bytes;
 use tandem_frontend::CopyJob;
-use tandem_protocol::{GuestOp, GuestRequest};
+use tandem_protocol::{GuestOp, GuestRequest, Time};
 use tempfile::{TempDir, tempdir};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
 use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
@@ -257,6 +257,23 @@ fn writes_beyond_a_disks_window_wait_and_reads_pass_them() {
         guest
     });
     wait_until("all complete", || (guest.completed(0), guest.completed(1)) == (21, 22));
+}
+
+#[test]
+fn the_host_learns_since_when_a_write_has_waited_for_the_window() {
+    let (_dir, host) = start();
+    let (guest, _vmm) = boot(&host, "a");
+    host.with(move |state| {
+        state.frontends.set_time(Time(1));
+        (0..5).for_each(|slot| offer(&guest, 0, slot, OUT, MIB));
+        take_all(state);
+        state.frontends.set_time(Time(2));
+        for request in std::mem::take(&mut state.waiting) {
+            state.frontends.answer(request.id, Ok(Default::default()));
+        }
+        take_all(state);
+        assert_eq!(Vec::from_iter(state.waiting.iter().map(|it| it.seen)), [Time(1)]);
+    });
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use tandem_log::DiskId;
 
-use crate::Generation;
 use crate::rules::{Rule, holds};
+use crate::{Generation, Time};
 
 /// A read or a write of at most this much is *small*, and any other is *large*. A small request
 /// goes from the guest to the flash and the mirror, and back, on one thread and ahead of large ones.
@@ -62,6 +62,8 @@ pub struct GuestRequest {
     pub disk: DiskId,
     /// The stamp of the connection that it came on.
     pub generation: Generation,
+    /// When the driver first saw it. It may have waited in its front end since.
+    pub seen: Time,
     /// What is asked.
     pub op: GuestOp,
 }

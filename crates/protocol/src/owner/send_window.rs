@@ -21,8 +21,27 @@ pub enum Traffic {
     Drafts,
 }
 
+impl Traffic {
+    /// A disk's reserve, and the shard's window.
+    fn limits_bytes(self) -> (u64, u64) {
+        match self {
+            Self::Records => (SEND_RESERVE_BYTES, SEND_WINDOW_BYTES),
+            Self::Drafts => (STAGING_RESERVE_BYTES, SHARD_STAGING_WINDOW_BYTES),
+        }
+    }
+
+    fn beyond_reserve(self, bytes: u64) -> u64 {
+        bytes.saturating_sub(self.limits_bytes().0)
+    }
+}
+
 /// While answers take longer than this, disks have only their reserves on their way.
 const LONGEST_QUEUE: Duration = Duration::from_millis(50);
+/// A disk whose writes are overdue may then have this many. Equal shares of a slow link would keep a
+/// deep queue waiting for minutes.
+const RESERVES_WHEN_OVERDUE: u64 = 4;
+/// But a shard has only this much beyond its reserves, or the queue would grow when all are overdue.
+const MOST_BYTES_FOR_OVERDUE: u64 = SHARD_STAGING_WINDOW_BYTES;
 /// An answer that took longer says that something paused, and not how long the queue is.
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
 /// The time for a byte on a link of 1 Gbit/s that also carries hedges and destage. A record is never
@@ -35,6 +54,8 @@ const MOST_NANOSECONDS_PER_BYTE: u64 = 500;
 #[derive(Default)]
 pub struct Unanswered {
     bytes: Cell<u64>,
+    /// How much of that is beyond its disks' reserves.
+    bytes_beyond_reserves: Cell<u64>,
     /// How long answers spend on the links. It rises at once, so that it keeps up with a burst.
     delay: Cell<Duration>,
 }
@@ -64,15 +85,23 @@ impl SendWindow {
 
     /// Whether a disk that has `own_bytes` on their way may send more. One that may not is sure to
     /// get an answer for some of its own, so no other disk has to wake it.
-    pub fn has_room(&self, own_bytes: u64) -> bool {
-        let Unanswered { bytes, delay } = self.shared();
-        let (reserve_bytes, window_bytes) = match self.traffic {
-            Traffic::Records => (SEND_RESERVE_BYTES, SEND_WINDOW_BYTES),
-            Traffic::Drafts => (STAGING_RESERVE_BYTES, SHARD_STAGING_WINDOW_BYTES),
-        };
+    pub fn has_room(&self, own_bytes: u64, is_overdue: bool) -> bool {
+        let (reserve_bytes, window_bytes) = self.traffic.limits_bytes();
+        let (bytes, bytes_beyond_reserves) = self.totals_with(own_bytes);
         own_bytes < reserve_bytes
-            || (bytes.get() - self.counted_bytes + own_bytes < window_bytes
-                && delay.get() < LONGEST_QUEUE)
+            || (bytes < window_bytes && self.shared().delay.get() < LONGEST_QUEUE)
+            || (is_overdue
+                && own_bytes < RESERVES_WHEN_OVERDUE * reserve_bytes
+                && bytes_beyond_reserves < MOST_BYTES_FOR_OVERDUE)
+    }
+
+    /// What the shard has on its way if this disk has `own_bytes`: in all, and beyond the reserves.
+    fn totals_with(&self, own_bytes: u64) -> (u64, u64) {
+        let (all, beyond) = (self.shared(), |bytes| self.traffic.beyond_reserve(bytes));
+        (
+            all.bytes.get() - self.counted_bytes + own_bytes,
+            all.bytes_beyond_reserves.get() - beyond(self.counted_bytes) + beyond(own_bytes),
+        )
     }
 
     /// An answer has come after this long on the links, there and back.
@@ -100,7 +129,9 @@ impl SendWindow {
 
     /// Tells the other disks how much this one has on its way now.
     pub fn set(&mut self, own_bytes: u64) {
-        self.shared().bytes.update(|all| all - self.counted_bytes + own_bytes);
+        let (bytes, bytes_beyond_reserves) = self.totals_with(own_bytes);
+        self.shared().bytes.set(bytes);
+        self.shared().bytes_beyond_reserves.set(bytes_beyond_reserves);
         self.counted_bytes = own_bytes;
     }
 }
@@ -119,9 +150,27 @@ mod tests {
     fn slow_answers_close_the_window_to_the_reserve_until_quick_ones_come() {
         let window = SendWindow::new(Rc::new(Shard::only()), Traffic::Records);
         window.answered_after(Duration::from_secs(60));
-        assert!(window.has_room(SEND_RESERVE_BYTES - 1) && !window.has_room(SEND_RESERVE_BYTES));
+        assert!(
+            window.has_room(SEND_RESERVE_BYTES - 1, false)
+                && !window.has_room(SEND_RESERVE_BYTES, false)
+        );
         (0..25).for_each(|_| window.answered_after(Duration::from_micros(100)));
-        assert!(window.has_room(SEND_RESERVE_BYTES));
+        assert!(window.has_room(SEND_RESERVE_BYTES, false));
+    }
+
+    #[test]
+    fn overdue_disks_together_have_no_more_than_a_window_beyond_their_reserves() {
+        let shard = Rc::new(Shard::only());
+        let fill = |_| {
+            let (mut window, mut reserves) = (SendWindow::new(shard.clone(), Traffic::Drafts), 0);
+            window.answered_after(LONGEST_DELAY);
+            while window.has_room(reserves * STAGING_RESERVE_BYTES, true) {
+                reserves += 1;
+                window.set(reserves * STAGING_RESERVE_BYTES);
+            }
+            (window, reserves)
+        };
+        assert_eq!([(); 5].map(fill).map(|(_, reserves)| reserves), [4, 4, 3, 1, 1]);
     }
 
     #[test]

@@ -47,6 +47,10 @@ const UNSTAGED_WINDOW_BYTES: u64 = MAX_DATA_SECTORS * SECTOR_BYTES;
 /// The rate of large writes that a disk is sure of, for round trips up to the longest.
 const LARGE_BYTES_PER_MICROSECOND: u64 = 100;
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
+/// Only a deep queue waits this long at the least pace of a disk that is being slowed.
+const OVERDUE_AFTER: Duration = Duration::from_secs(60);
+/// The least pace of its large writes then. Guests give up on a request after a few minutes.
+const OVERDUE_BYTES_PER_SECOND: f64 = (512 << 10) as f64;
 
 /// All that a claim's writes change, apart from the index and the replica map.
 pub struct WriteState {
@@ -259,7 +263,11 @@ impl WritePath<'_> {
         if let Some(limit) = self.entry.spec.write_limit {
             self.state.throttle.charge_writes(now, writes, limit);
         }
-        if let Some(rate) = self.allowed_bytes_per_second() {
+        let rate = match log_bytes >= MAX_DATA_SECTORS * SECTOR_BYTES {
+            true => self.allowed_large_bytes_per_second(),
+            false => self.allowed_bytes_per_second(),
+        };
+        if let Some(rate) = rate {
             self.state.throttle.charge_space(now, log_bytes, rate);
         }
     }
@@ -416,12 +424,12 @@ impl WritePath<'_> {
         if !self.can_stage() {
             return;
         }
-        let window_bytes = self.staging_window_bytes();
+        let (window_bytes, is_overdue) = (self.staging_window_bytes(), self.is_overdue());
         let WriteState { admission, staging, replicas, draft_window, .. } = &mut *self.state;
         let (active, now) = (replicas.active(), self.node.now());
         loop {
             for (host, member) in replicas.recipients(&mut MemberSet::default()) {
-                while draft_window.has_room(staging.unconfirmed_bytes(member))
+                while draft_window.has_room(staging.unconfirmed_bytes(member), is_overdue)
                     && let Some((id, draft)) = staging.send_next(member, now)
                 {
                     let asked = self.owner.asking();
@@ -429,7 +437,7 @@ impl WritePath<'_> {
                 }
             }
             let has_room = staging.bytes(active) < window_bytes
-                && draft_window.has_room(staging.unconfirmed_bytes(active));
+                && draft_window.has_room(staging.unconfirmed_bytes(active), is_overdue);
             let Some((write, draft)) = has_room.then(|| admission.next_draft()).flatten() else {
                 return;
             };
@@ -437,10 +445,18 @@ impl WritePath<'_> {
         }
     }
 
+    /// Whether its guest has waited very long for the next large write.
+    fn is_overdue(&self) -> bool {
+        let seen = self.state.admission.next_large_seen();
+        seen.is_some_and(|seen| self.node.now() - seen >= OVERDUE_AFTER)
+    }
+
     /// A disk that is being slowed stages only what it will admit long before the drafts expire.
     fn staging_window_bytes(&self) -> u64 {
-        let admitted_soon = |rate: f64| (rate * DRAFT_TRUSTED_FOR.as_secs_f64() / 4.0) as u64;
-        let most_bytes = self.allowed_bytes_per_second().map_or(u64::MAX, admitted_soon);
+        // Its drafts may spend most of that time on the link, and then limit it more than space does.
+        let soon = if self.is_overdue() { DRAFT_TRUSTED_FOR } else { DRAFT_TRUSTED_FOR / 4 };
+        let admitted_soon = |rate: f64| (rate * soon.as_secs_f64()) as u64;
+        let most_bytes = self.allowed_large_bytes_per_second().map_or(u64::MAX, admitted_soon);
         (STAGING_WINDOW_BYTES + self.bytes_on_their_way()).min(most_bytes.max(1))
     }
 
@@ -606,7 +622,8 @@ impl WritePath<'_> {
     pub fn has_room_to_append(&self) -> bool {
         let reserve = self.entry.spec.volume.journal_bytes / 4;
         let bytes = self.state.commits.uncommitted_bytes();
-        bytes < reserve.min(COMMIT_WINDOW_BYTES) && self.state.send_window.has_room(bytes)
+        bytes < reserve.min(COMMIT_WINDOW_BYTES)
+            && self.state.send_window.has_room(bytes, self.is_overdue())
     }
 
     pub fn check_write_back(&self) -> Result<(), NoWriteBack> {
@@ -648,6 +665,11 @@ impl WritePath<'_> {
 
     fn allowed_bytes_per_second(&self) -> Option<f64> {
         (self.pressure() > Fullness::SLOW).then(|| self.usage().allowed_bytes_per_second())?
+    }
+
+    fn allowed_large_bytes_per_second(&self) -> Option<f64> {
+        let rate = self.allowed_bytes_per_second()?;
+        Some(if self.is_overdue() { rate.max(OVERDUE_BYTES_PER_SECOND) } else { rate })
     }
 
     pub fn is_slowed(&self) -> bool {

@@ -14,7 +14,7 @@ use tandem_log::{Sector, Span};
 
 use super::cut;
 use crate::rules::{Rule, holds};
-use crate::{GuestId, GuestOp, GuestRequest, SMALL_REQUEST_BYTES};
+use crate::{GuestId, GuestOp, GuestRequest, SMALL_REQUEST_BYTES, Time};
 
 /// Which queue a write is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,6 +131,11 @@ impl Admission {
 
     pub fn has_large(&self) -> bool {
         !self.large.is_empty()
+    }
+
+    /// When the driver first saw the next large write.
+    pub fn next_large_seen(&self) -> Option<Time> {
+        self.large.front().map(|key| self.writes[*key].request.seen)
     }
 
     /// How much of the large writes is in the log, and has yet to commit.
@@ -265,8 +270,13 @@ mod tests {
     fn push(admission: &mut Admission, id: u64, sectors: Range<u64>) {
         let range = Sector(sectors.start)..Sector(sectors.end);
         let op = GuestOp::Write { offset: 0, data: vec![0; range.bytes() as usize].into() };
-        let request =
-            GuestRequest { id: GuestId(id), disk: DiskId(1), generation: Generation(1), op };
+        let request = GuestRequest {
+            id: GuestId(id),
+            disk: DiskId(1),
+            generation: Generation(1),
+            seen: Time(0),
+            op,
+        };
         admission.push(request, range, None);
     }
 

@@ -199,7 +199,11 @@ mod tests {
         let (range, [quick, slow]) = (Sector(0)..Sector(256), [0, 1].map(MemberSet::of));
         let op = GuestOp::Write { offset: 0, data: vec![0; range.bytes() as usize].into() };
         let (id, disk, generation) = (GuestId(0), tandem_log::DiskId(1), Generation(1));
-        admission.push(GuestRequest { id, disk, generation, op }, range.clone(), None);
+        admission.push(
+            GuestRequest { id, disk, generation, seen: Time(0), op },
+            range.clone(),
+            None,
+        );
         let (write, draft) = admission.next_draft().unwrap();
         staging.push(write, draft, 1, Time(0));
         let [id, _] = [quick, slow].map(|member| staging.send_next(member, Time(0)).unwrap().0);

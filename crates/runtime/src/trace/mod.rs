@@ -167,7 +167,8 @@ mod tests {
 
     fn write(tracer: &mut Tracer) {
         let (id, op) = (GuestId(0), GuestOp::Write { offset: 0, data: Bytes::from(vec![0; 512]) });
-        let request = GuestRequest { id, disk: DiskId(1), generation: Generation(1), op };
+        let request =
+            GuestRequest { id, disk: DiskId(1), generation: Generation(1), seen: Time(0), op };
         tracer.submitting(&request, clock::now);
         tracer.answering(id);
         tracer.answers_sent();

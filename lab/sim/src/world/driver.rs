@@ -84,6 +84,13 @@ pub(crate) struct Daemon {
     busy_until: Time,
 }
 
+impl Daemon {
+    /// What its clock shows then.
+    pub fn time_at(&self, now: Time) -> Time {
+        self.clock.read(now)
+    }
+}
+
 /// A host's own clock, which starts anywhere and runs at its own rate.
 #[derive(Clone, Copy)]
 struct Clock {

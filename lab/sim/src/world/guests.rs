@@ -161,7 +161,9 @@ impl World {
             Ask::Flush => GuestOp::Flush,
             Ask::Arrive => GuestOp::Arrive,
         };
-        let event = Event::Guest(GuestRequest { id, disk, generation: stamp, op });
+        let seen = self.daemon(process.node).map(|it| it.time_at(self.agenda.now));
+        let seen = seen.unwrap_or_default();
+        let event = Event::Guest(GuestRequest { id, disk, generation: stamp, seen, op });
         self.agenda.after(takes, Step::Deliver(process, event));
         id
     }

@@ -118,3 +118,32 @@ fn a_volume_that_is_full_or_slow_does_not_stop_its_neighbours_write_throughs() -
     }
     Ok(())
 }
+
+/// Each disk is held to the pace of its destage. At an equal share, these writes take over three minutes.
+#[test]
+fn a_deep_queue_of_writes_that_waits_for_space_is_slowed_less_after_a_minute() -> Verdict {
+    const MIB: u64 = 2048;
+    let mut world = world_of(16, 256)?;
+    world.speeds_mut().array_ops_per_second = 32;
+    let guests = world.disks().into_iter().map(|disk| world.connect(OWNER, disk).unwrap());
+    let mut guests: Vec<_> = guests.map(|guest| (guest, None, 0)).collect();
+    let (deep, start, mut last) = (guests[0].0, world.now(), None);
+    while last.and_then(|it| world.answer(it)).is_none_or(|(it, _)| it.is_err()) {
+        assert!(world.now() - start < secs(100 + 150));
+        if last.is_none() && world.now() - start > secs(100) {
+            for at in 224..256 {
+                last = Some(world.ask(deep, Ask::Write(at * MIB..(at + 1) * MIB)));
+            }
+            guests.remove(0);
+        }
+        for (guest, write, at) in &mut guests {
+            if write.is_none_or(|(it, _)| world.answer(it).is_some()) {
+                *at = (*at + MIB) % (224 * MIB);
+                *write = Some((world.ask(*guest, Ask::Write(*at..*at + MIB)), world.now()));
+            }
+            assert!(write.is_some_and(|(_, asked)| world.now() - asked < secs(20)));
+        }
+        world.run_for(ms(100))?;
+    }
+    Ok(())
+}

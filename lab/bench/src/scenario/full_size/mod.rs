@@ -220,6 +220,7 @@ fn first_requests(disk: &Disk, export: &Export) -> [GuestRequest; 2] {
         id: GuestId(id),
         disk,
         generation,
+        seen: Default::default(),
         op,
     })
 }
