@@ -27,4 +27,4 @@ mostly such runs, in space that may never have been mapped. A write now neither 
 
 A ragged edge is always written, although that may allocate its granule. Skipping one that read as zeros [lost data](bugs/repeated-trim-trusts-cached-zeros.md).
 
-The read-back is a sample. It catches a target that ignores the bit or understates its granule, unless the ends were zeros already. `unmap=no` is for the rest.
+The read-back is a sample. It catches a target that ignores the bit or understates its granule, unless the ends were zeros already. So the promise is [tried first](bugs/trimmed-block-stays-in-page-cache.md). `unmap=no` is for the rest.

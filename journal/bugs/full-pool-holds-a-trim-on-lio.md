@@ -29,5 +29,15 @@ Three other ways were rejected.
 
 Each such refusal takes a MODE SENSE. After a passing failure of the device, a granule of zeros beside a trim can lose its space.
 
-The end still waits on a LUN that reports no write cache and cannot say that it is full, since LIO's `fileio` without `write_back` keeps failed writes in its page cache. It waits on `fileio` over a block device too, where only the flush fails.
-A discard there leaves the page cache as it was, so such a LUN does not keep the promise that unmapping needs. And a full dm-thin pool fails every flush of a LUN whose first granule is unallocated, so that nothing can be destaged to it.
+A full dm-thin pool fails every flush of a LUN whose first granule is unallocated, so that nothing can be destaged to it.
+
+## Attack
+
+The end still waited on a LUN that reports no write cache, since LIO's `fileio` without `write_back` keeps failed writes in its page cache. But cached zeros mislead only if the LUN ignores the unmap. So the unmap now also stands in
+on any LUN that has been [seen to turn data into zeros](trimmed-block-stays-in-page-cache.md), by `disk add` or by the session. On LIO over a full dm-thin pool, with the write cache off, the trims waited before, and now go on under both policies
+(`a_trim_needs_no_space_without_a_write_cache_…`, two tests).
+
+`fileio` over a block device turned out to lose trims even with room in its pool. It is no longer unmapped, so its trims are zeros, and need space as any write does.
+
+**What is left** is a LUN without a write cache that `disk add` could not try, and whose session has not seen data go. A trial needs a granule, which a full pool does not have, and without one nothing tells that LUN from one that would lose the trim.
+`still_open_a_trim_waits_in_a_full_pool_on_a_target_that_reports_no_write_cache` shows it.

@@ -97,6 +97,17 @@ impl ArrayAdmin {
         self.of(volume)?.lay_out_if_reserved(disk_bytes..disk_bytes + volume.journal_bytes).await
     }
 
+    /// Returns a new disk's volume with a note of whether it zeroes what it unmaps, and a warning if not.
+    /// It writes only where the journal will be, and has zeros.
+    pub async fn try_unmapping(
+        &self,
+        spec: &DiskSpec,
+    ) -> Result<(Volume, Option<String>), AdminError> {
+        let ring = spec.size_bytes..JournalSuperblock::extent(spec).start;
+        let (uri, warning) = self.of(&spec.volume)?.try_unmapping(ring).await?;
+        Ok((Volume { uri, ..spec.volume.clone() }, warning))
+    }
+
     /// Ends that reservation. The fence's copy on the volume goes on keeping old owners out.
     pub async fn end_reservation(&self, volume: &Volume) -> Result<(), AdminError> {
         self.of(volume)?.end_reservation().await

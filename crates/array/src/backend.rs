@@ -90,6 +90,15 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Tries whether unmapping zeroes a part of a new journal's `ring`, and leaves that as it was. Returns
+    /// the URI to store, and a warning if it does not.
+    async fn try_unmapping(
+        &self,
+        _ring: Range<u64>,
+    ) -> Result<(String, Option<String>), AdminError> {
+        Ok((self.to_stored(), None))
+    }
+
     /// Ends the reservation that [`Self::lay_out_if_reserved`] found, and leaves the fence's copy on the volume as it is.
     async fn end_reservation(&self) -> Result<(), AdminError> {
         Ok(())

@@ -10,6 +10,13 @@ use tandem_protocol::recovery::JournalSuperblock;
 /// A frame, and what is left behind it of one from an earlier lap.
 const REACH_BYTES: u64 = 2 * frame::MAX_BYTES;
 
+/// What is written in the ring to try an unmap. It stays if that trial is cut short.
+pub(crate) const TRIAL_SECTOR: [u8; SECTOR_BYTES as usize] = {
+    let mut sector = [0; _];
+    *sector.first_chunk_mut().unwrap() = *b"TNDMTRY1";
+    sector
+};
+
 /// Data that is not Tandem's, where Tandem would write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ForeignData {
@@ -31,6 +38,10 @@ pub(crate) fn is_zeros(bytes: &[u8]) -> bool {
     bytes.iter().all(|byte| *byte == 0)
 }
 
+pub(crate) fn is_unused(sectors: &[u8]) -> bool {
+    sectors.chunks(SECTOR_BYTES as usize).all(|sector| is_zeros(sector) || sector == TRIAL_SECTOR)
+}
+
 /// The offsets of the sectors in `ring` that neither are zeros nor belong to a journal.
 pub(crate) fn foreign_sectors(ring: &[u8]) -> impl Iterator<Item = u64> {
     // The ring of version 0.2 had the superblock's place too.
@@ -50,7 +61,7 @@ pub(crate) fn foreign_sectors(ring: &[u8]) -> impl Iterator<Item = u64> {
         } else if offset >= ring_bytes && JournalSuperblock::starts_slot(sector) {
             reach = reach.max(offset + JournalSuperblock::BYTES / 2);
         }
-        (offset >= reach && !is_zeros(sector)).then_some(offset)
+        (offset >= reach && !is_unused(sector)).then_some(offset)
     })
 }
 

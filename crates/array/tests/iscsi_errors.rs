@@ -15,6 +15,7 @@ use tandem_cluster::harness::San;
 use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
 
 const DISK_BYTES: u64 = 32 << 20;
+const RING_END: u64 = DISK_BYTES + JOURNAL_BYTES - (64 << 10);
 const READ: u8 = 0x88;
 const WRITE: u8 = 0x8a;
 const WRITE_SAME: u8 = 0x93;
@@ -229,6 +230,69 @@ fn no_later_owner_believes_an_unmap_on_a_lun_that_has_ignored_one() {
     block_on(admin.give_back(&scene.volume, tandem_log::Epoch(4))).unwrap();
     scene.host.fence(token(5, 0));
     scene.host.run(token(5, 0), trim).unwrap();
+}
+
+impl Scene {
+    /// Has the LUN tried as `disk add` does, and then taken at epoch 3. Returns the warning.
+    fn add_again(&mut self) -> Option<String> {
+        let admin = ArrayAdmin::new(ClientOptions::default());
+        block_on(admin.give_back(&self.volume, tandem_log::Epoch(2))).unwrap();
+        let (volume, warning) = block_on(admin.try_unmapping(&self.spec())).unwrap();
+        self.host = Host::on(volume, ClientOptions::default());
+        self.host.fence(token(3, 0));
+        warning
+    }
+}
+
+/// No owner could find that out from a trim whose ends were zeros before.
+#[test]
+fn a_lun_that_ignores_an_unmap_as_it_is_added_is_never_unmapped() {
+    let (mut scene, token) = (Scene::with_room(2 << 20), token(3, 0));
+    scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
+    let warning = scene.add_again();
+    scene.host.run(token, write(1 << 20, 1, 4096)).unwrap();
+    let trim = ArrayOp::Zero { offset: 0, len: 2 << 20, unmap: true, durable: true };
+    scene.host.run(token, trim).unwrap();
+    assert!(scene.host.read(token, 1 << 20, 4096) == [0; 4096][..]);
+    assert!(warning.is_some());
+    assert!(scene.host.read(token, RING_END - 4096, 4096) == [0; 4096][..]);
+}
+
+/// Its page cache may have data between the ends. If the journal leaves no room for a trial, all is read back.
+#[test]
+fn an_owner_does_not_believe_an_unmap_whose_ends_were_zeros_on_a_lun_that_is_untried() {
+    for is_ring_used in [false, true] {
+        let (mut scene, token) = (Scene::with_room(2 << 20), token(1, 0));
+        let last_frame = RING_END - 4096;
+        scene.host.run(token, write(last_frame, is_ring_used.into(), 4096)).unwrap();
+        scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
+        scene.host.run(token, write(1 << 20, 1, 4096)).unwrap();
+        let trim = ArrayOp::Zero { offset: 0, len: 2 << 20, unmap: true, durable: true };
+        scene.host.run(token, trim).unwrap();
+        assert!(scene.host.read(token, 1 << 20, 4096) == [0; 4096][..]);
+        assert!(scene.host.read(token, last_frame, 4096) == [is_ring_used.into(); 4096][..]);
+    }
+}
+
+#[test]
+fn a_trial_of_unmapping_spares_a_journal_and_is_not_taken_for_data_if_it_is_cut_short() {
+    let mut scene = Scene::with_room(2 << 20);
+    let (admin, spec) = (ArrayAdmin::new(ClientOptions::default()), scene.spec());
+    let header = RING_END - (64 << 10);
+    scene.host.run(token(1, 0), write(header, 1, 512)).unwrap();
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+    scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
+    assert_eq!(block_on(admin.try_unmapping(&spec)).unwrap(), (scene.volume.clone(), None));
+
+    let scene = Scene::with_room(2 << 20);
+    block_on(admin.give_back(&scene.volume, tandem_log::Epoch(2))).unwrap();
+    let mut is_cut = false;
+    scene.play(move |cdb| {
+        is_cut |= cdb[0] == WRITE_SAME;
+        (is_cut && [WRITE, WRITE_SAME].contains(&cdb[0])).then_some(NOT_READY)
+    });
+    assert_eq!(block_on(admin.try_unmapping(&scene.spec())).unwrap(), (scene.volume.clone(), None));
+    assert_eq!(block_on(admin.find_foreign_data(&scene.volume, DISK_BYTES)).unwrap(), None);
 }
 
 #[test]
@@ -610,6 +674,18 @@ fn a_trim_needs_no_space_without_a_write_cache_once_an_unmap_has_been_seen_to_wo
     assert!(matches!(scene.host.run(token, RAGGED_TRIM), Err(ArrayError::Rejected(_))));
     scene.host.run(token, RAGGED_TRIM).unwrap();
     assert!(scene.host.read(token, 0, 16384).iter().all(|byte| *byte == 0));
+}
+
+#[test]
+fn a_trim_needs_no_space_without_a_write_cache_if_an_unmap_worked_as_its_lun_was_added() {
+    let (mut scene, token) = (Scene::new(), token(3, 0));
+    assert_eq!(scene.add_again(), None);
+    scene.play(|cdb| match cdb[0] {
+        MODE_SENSE => Some(Answer::Sense(0x70, 5, 0x2000)),
+        _ => allocates(cdb).then_some(NOT_READY),
+    });
+    assert!(matches!(scene.host.run(token, RAGGED_TRIM), Err(ArrayError::Rejected(_))));
+    scene.host.run(token, RAGGED_TRIM).unwrap();
 }
 
 /// Such a target may also be one that keeps a write in its page cache after its drive has failed it.

@@ -235,7 +235,10 @@ impl Operator {
                     return Err(Error::ForgottenSize);
                 }
             }
-            Ok(Entry::above_fence(spec, epoch))
+            let try_unmapping = || array.try_unmapping(&spec);
+            let (volume, warning) = self.ask_array(try_unmapping).await?;
+            warnings.extend(warning);
+            Ok(Entry::above_fence(DiskSpec { volume, ..spec }, epoch))
         });
         let spec = spec.await?;
         if self.set_login(&spec, &uri).await? {

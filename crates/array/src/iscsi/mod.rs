@@ -18,6 +18,7 @@ mod session;
 mod taker;
 mod tenure;
 mod thin;
+mod unmapping;
 mod uri;
 
 use std::ops::Range;
@@ -84,6 +85,13 @@ impl Backend for Lun {
 
     async fn search_for_fences(&self) -> Result<Vec<Token>, AdminError> {
         probe::search_for_marks(self.clone()).await
+    }
+
+    async fn try_unmapping(
+        &self,
+        ring: Range<u64>,
+    ) -> Result<(String, Option<String>), AdminError> {
+        probe::try_unmapping(self.clone(), ring).await
     }
 
     async fn end_reservation(&self) -> Result<(), AdminError> {

@@ -20,7 +20,7 @@ use super::scsi::{Command, Fault};
 use super::session::{LOOK_EVERY, Session};
 use super::tenure::{Limits, Tenure};
 use super::uri::Lun;
-use super::{identity, mark};
+use super::{identity, mark, unmapping};
 use crate::journal_area::is_zeros;
 use crate::{AdminError, Adopted, VolumeInfo};
 
@@ -156,6 +156,30 @@ pub(super) async fn search_for_marks(lun: Lun) -> Result<Vec<Token>, AdminError>
             }
         }
         Ok(tokens)
+    })
+    .await
+}
+
+/// It registers no key, so any reservation stops it. It makes no flush, which could take an owner's error.
+pub(super) async fn try_unmapping(
+    lun: Lun,
+    ring: Range<u64>,
+) -> Result<(String, Option<String>), AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let session = login(lun).await?;
+        let (run, mut limits) = (async |it| session.retry(&it).await, Limits::read(&session).await?);
+        limits.granules.take_if(|_| !lun.unmap);
+        let works = match unmapping::works(run, limits, ring).await {
+            Err(fault @ (Fault::Lost(_) | Fault::Standby)) => return Err(fault),
+            tried => tried.ok().flatten(),
+        };
+        let (unmap, has_unmapped_data) = (lun.unmap && works != Some(false), works == Some(true));
+        let warning = (works == Some(false)).then(|| {
+            "a sector that the LUN had unmapped did not read as zeros, so trims will write zeros, and \
+             give no space back"
+                .into()
+        });
+        Ok((Lun { unmap, has_unmapped_data, ..lun.clone() }.to_stored(), warning))
     })
     .await
 }

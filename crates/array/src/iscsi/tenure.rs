@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use tandem_log::SECTOR_BYTES;
+use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, MAX_ARRAY_BYTES, VolumeId};
 use tokio::sync::{Mutex, RwLock, Semaphore};
 use tokio::time::sleep;
@@ -18,7 +19,7 @@ use super::scsi::{Command, Fault, Query, field};
 use super::session::{LOOK_EVERY, MAX_ATTENTIONS, Session};
 use super::thin::Granules;
 use super::uri::Lun;
-use super::{identity, initiator, mark};
+use super::{identity, initiator, mark, unmapping};
 use crate::journal_area::is_zeros;
 use crate::wire::RequestClass;
 
@@ -27,6 +28,8 @@ const CLASS_DEPTH: usize = 32;
 const MAX_WRITE_SAME_BYTES: u64 = 16 << 20;
 /// How much is read back at each end of a range that has been unmapped.
 const UNMAP_CHECK_BYTES: u64 = 64 << 10;
+/// No journal's ring is shorter.
+const LEAST_RING_BYTES: u64 = 16 << 20;
 const IGNORES_UNMAP: &str = "sectors that it had unmapped did not read as zeros";
 /// The bit of the Caching page that says that the LUN has a write cache (WCE).
 const WRITE_CACHE_ENABLED: u64 = 0x04;
@@ -60,6 +63,10 @@ pub(crate) struct Tenure {
     granules: Cell<Option<Granules>>,
     /// An unmap has turned data into zeros, which one that the LUN ignores cannot do.
     has_unmapped_data: Cell<bool>,
+    /// `disk add` saw the same.
+    was_tried: bool,
+    /// Whether this session has begun a trial of its own. It is held meanwhile.
+    trial: Mutex<bool>,
     /// Where the granules start whose last ragged end of a trim was refused, as a full pool would.
     refused_granules: RefCell<HashSet<u64>>,
     /// Held alone by a trim that unmaps more than its range.
@@ -72,7 +79,7 @@ pub(super) struct Limits {
     pub size_bytes: u64,
     pub transfer_bytes: u64,
     write_same_bytes: u64,
-    granules: Option<Granules>,
+    pub granules: Option<Granules>,
 }
 
 impl Limits {
@@ -140,6 +147,8 @@ impl Tenure {
             has_write_same,
             granules: limits.granules.filter(|_| lun.unmap).into(),
             has_unmapped_data: Cell::default(),
+            was_tried: lun.has_unmapped_data,
+            trial: Mutex::default(),
             refused_granules: RefCell::default(),
             writing: RwLock::default(),
         };
@@ -350,10 +359,8 @@ impl Tenure {
     /// WRITE SAME zeroes all that it is given, but LIO passes it on as a discard, which need not.
     async fn unmap(&self, range: Range<u64>, granules: Granules) -> Result<(), Fault> {
         let whole = granules.whole_in(&range);
-        for (at, step) in pieces(whole.end - whole.start, granules.bytes_per_command) {
-            if !self.try_unmap(whole.start + at, step).await? {
-                self.zero(whole.start + at, step).await?;
-            }
+        if !self.unmap_whole(&whole, granules).await? {
+            self.zero(whole.start, whole.end - whole.start).await?;
         }
         // An end that reads as zeros is written too, although that may allocate its granule. The read
         // could show the target's cache, after an earlier flush has failed to write those zeros.
@@ -386,6 +393,60 @@ impl Tenure {
         result
     }
 
+    /// Returns whether whole granules now read as zeros. Their ends show nothing if they were zeros before.
+    async fn unmap_whole(&self, whole: &Range<u64>, granules: Granules) -> Result<bool, Fault> {
+        let len = whole.end - whole.start;
+        for (at, step) in pieces(len, granules.bytes_per_command) {
+            if !self.try_unmap(whole.start + at, step).await? {
+                return Ok(false);
+            }
+        }
+        if len > 2 * UNMAP_CHECK_BYTES && !self.is_known_to_unmap() {
+            self.try_unmapping_once().await?;
+            if self.granules.get().is_some() && !self.is_known_to_unmap() {
+                return self.read_back(std::slice::from_ref(whole)).await;
+            }
+        }
+        Ok(self.granules.get().is_some())
+    }
+
+    fn is_known_to_unmap(&self) -> bool {
+        self.was_tried || self.has_unmapped_data.get()
+    }
+
+    async fn try_unmapping_once(&self) -> Result<(), Fault> {
+        let mut has_begun = self.trial.lock().await;
+        let Some(offset) = self.mark_offset.filter(|_| !*has_begun) else { return Ok(()) };
+        *has_begun = true;
+        let end = offset.saturating_sub(JournalSuperblock::BYTES);
+        let (ring, _alone) =
+            (end.saturating_sub(LEAST_RING_BYTES)..end, self.writing.write().await);
+        match unmapping::works(async |it| self.run(&it).await, self.limits, ring).await? {
+            Some(true) => self.has_unmapped_data.set(true),
+            Some(false) => self.note_ignored_unmap().await?,
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether what has been unmapped reads as zeros. If not, this session unmaps no more.
+    async fn read_back(&self, ranges: &[Range<u64>]) -> Result<bool, Fault> {
+        match self.reads_as_zeros(ranges).await {
+            Ok(true) => return Ok(true),
+            Ok(false) => self.note_ignored_unmap().await?,
+            Err(Fault::Medium(_)) => {
+                self.stop_unmapping("sectors that it has unmapped cannot be read")
+            }
+            Err(fault) => return Err(fault),
+        }
+        Ok(false)
+    }
+
+    /// This comes before any zeros are written in the unmap's place.
+    async fn note_ignored_unmap(&self) -> Result<(), Fault> {
+        self.rewrite_mark(Some(true)).await.map(|()| self.stop_unmapping(IGNORES_UNMAP))
+    }
+
     /// Whether an unmap may be tried in place of a write that has failed in this way. LIO says no more of a
     /// full pool than of a bad sector, whose zeros it may go on showing from its page cache. But with a
     /// write cache, a page cache takes every write, and only the flush fails. Without, both look the same, so
@@ -394,7 +455,7 @@ impl Tenure {
         if !fault.is_vague() {
             return Ok(*fault == Fault::NoSpace);
         }
-        if self.has_unmapped_data.get() {
+        if self.is_known_to_unmap() {
             return Ok(true);
         }
         let page = match self.run(&Command::caching()).await {
@@ -459,16 +520,11 @@ impl Tenure {
                 return Err(fault);
             }
             Err(fault) => return Err(fault),
-            Ok(_) => match self.reads_as_zeros(&ends).await {
-                Ok(true) => {
-                    self.has_unmapped_data.update(|has| has || had_data);
-                    return Ok(true);
-                }
-                // Before any zeros are written in the unmap's place.
-                Ok(false) => self.rewrite_mark(Some(true)).await.map(|()| IGNORES_UNMAP)?,
-                Err(Fault::Medium(_)) => "sectors that it has unmapped cannot be read",
-                Err(fault) => return Err(fault),
-            },
+            Ok(_) => {
+                let has_worked = self.read_back(&ends).await?;
+                self.has_unmapped_data.update(|has| has || (had_data && has_worked));
+                return Ok(has_worked);
+            }
         };
         self.stop_unmapping(why);
         Ok(false)

@@ -25,6 +25,8 @@ pub(crate) struct Lun {
     pub(super) abort: bool,
     /// `unmap=no` turns it off, for a target whose unmapped sectors may not read as zeros.
     pub(super) unmap: bool,
+    /// `unmap=tried`: `disk add` has seen an unmap turn data into zeros.
+    pub(super) has_unmapped_data: bool,
     /// `mark=SECTOR`: where the fence is copied to. `disk add` sets it.
     pub(super) mark_sector: Option<u64>,
     /// `old-mark=SECTOR`: where that copy was before the last resize.
@@ -87,6 +89,7 @@ impl Lun {
                 .ok_or(BadUri("needs a LUN from 0 to 16383"))?,
             abort: true,
             unmap: true,
+            has_unmapped_data: false,
             mark_sector: None,
             old_mark_sector: None,
             identity,
@@ -96,6 +99,7 @@ impl Lun {
             match option.split_once('=').map(|(name, value)| (name, value, value.parse())) {
                 Some(("abort", "no", _)) => lun.abort = false,
                 Some(("unmap", "no", _)) => lun.unmap = false,
+                Some(("unmap", "tried", _)) => lun.has_unmapped_data = true,
                 Some(("portal", portal, _)) => lun.add_portal(portal)?,
                 Some(("mark", _, Ok(sector))) => lun.mark_sector = Some(sector),
                 Some(("old-mark", _, Ok(sector))) => lun.old_mark_sector = Some(sector),
@@ -122,6 +126,7 @@ impl Lun {
         let chap = self.chap.as_ref().map(|chap| format!("{}%{}@", chap.user, chap.password));
         let abort = (!self.abort).then(|| "abort=no".to_owned());
         let unmap = (!self.unmap).then(|| "unmap=no".to_owned());
+        let unmap = unmap.or(self.has_unmapped_data.then(|| "unmap=tried".to_owned()));
         let mark = self.mark_sector.map(|sector| format!("mark={sector}"));
         let mark = self.old_mark_sector.map(|it| format!("old-mark={it}")).into_iter().chain(mark);
         let portals = self.portals[1..].iter().map(|portal| format!("portal={portal}"));

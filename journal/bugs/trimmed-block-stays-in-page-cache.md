@@ -1,0 +1,30 @@
+# A trimmed block read as its old data, from LIO's page cache
+
+## How it showed
+
+LIO served a block device with `fileio`. A guest wrote a block, trimmed 16 MiB around it, and read that block's data again after a drain and a move.
+
+## Cause
+
+Such a LUN promises that unmapped sectors read as zeros. But LIO passes the unmap to the device, and leaves its own page cache as it was. The host reads back only 64 KiB at each end, and those were not in the cache.
+Ends that were zeros before would have passed as well.
+
+## Fix
+
+An unmap is believed on its ends alone only once the LUN has been seen to turn data into zeros (`iscsi/unmapping.rs`).
+
+- `disk add` writes one sector in the last granule of the journal's ring, unmaps that granule, and reads it. It notes `unmap=tried` in the stored URI, or else `unmap=no`, with a warning.
+- It does so only if that granule and a frame's length before it are zeros, so it can harm no frame. A LUN may therefore be untried, as are those of 0.2.0, of `disk add --recover`, and of a pool that was full.
+- On an untried LUN the owner makes the same trial, once in a session, at its first trim that is longer than its ends. No other write runs meanwhile. If that has no result either, all of the trim is read back.
+- Until a session has seen data go, it also reads the ends before it unmaps them. That brings them into any page cache, so a LUN that is changed to `fileio` later is caught at the first end that has data.
+
+Reading every trim back was rejected, since `mkfs` or a resize would read the whole of the new space. Writing the trial's sector into the trimmed range was rejected, since a crash could leave it on the disk.
+
+## Test
+
+`a_lun_that_ignores_an_unmap_as_it_is_added_is_never_unmapped` in `crates/array/tests/iscsi_errors.rs`, and the two tests after it.
+
+## Cost
+
+`disk add` sends a few more commands to a thin LUN, and the stored URI has a new option. Each unmap reads up to 128 KiB more, until its session has freed data. An untried LUN whose journal has gone all the way round reads
+all that it unmaps until then, a resize's new space included.
