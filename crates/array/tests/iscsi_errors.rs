@@ -339,6 +339,35 @@ fn a_resize_remembers_that_its_lun_has_ignored_an_unmap() {
 }
 
 #[test]
+fn a_resize_that_covers_the_mark_forgets_no_unmap_that_is_ignored_meanwhile() {
+    // Version 0.2.0 ended a journal in any sector.
+    const MARK: u64 = DISK_BYTES + 4096 + JOURNAL_BYTES;
+    let scene = Scene::with_room(2 << 20);
+    let (place, _) = scene.volume.uri.split_once("mark=").unwrap();
+    let volume = Volume { uri: format!("{place}mark={}", MARK / 512), ..scene.volume.clone() };
+    let mut owner = Host::on(volume.clone(), ClientOptions::default());
+    owner.fence(token(2, 0));
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    let growth = block_on(admin.grow(&volume, DISK_BYTES + 4096 + (64 << 10))).unwrap();
+    assert_eq!(growth.moves_journal_until, Some(MARK + (64 << 10) + 512));
+
+    let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };
+    owner.run(token(2, 0), write(0, 1, 4096)).unwrap();
+    scene.play(|cdb| (cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good));
+    owner.run(token(2, 0), trim.clone()).unwrap();
+    owner.run(token(2, 0), write(MARK, 1, 512)).unwrap();
+
+    scene.play(|cdb| match cdb[..2] {
+        [WRITE_SAME, FLAG] => Some(Answer::Good),
+        [WRITE_SAME, _] => Some(Answer::Sense(0x70, 3, 0x0c00)),
+        _ => None,
+    });
+    let mut taker = Host::on(growth.volume, ClientOptions::default());
+    taker.fence(token(67, 0));
+    assert_eq!(taker.run(token(67, 0), trim), Err(ArrayError::Medium));
+}
+
+#[test]
 fn a_resize_that_covers_the_mark_and_is_given_up_forgets_no_ignored_unmap() {
     let mut scene = Scene::with_room(2 << 20);
     let trim = ArrayOp::Zero { offset: 0, len: 4096, unmap: true, durable: true };

@@ -347,13 +347,9 @@ pub(super) async fn grow(
         (journal.end, lun.mark_sector) = (last, Some(last / SECTOR_BYTES));
     }
     let moves_journal_until = Some(journal.end + SECTOR_BYTES);
-    // The least growth puts the new superblock on the old mark, so no later login can read that.
-    let superblock = (journal.end - JournalSuperblock::BYTES) / SECTOR_BYTES;
-    if lun.old_mark_sector == Some(superblock) {
-        let look =
-            async move |lun: &Lun| mark::may_ignore_unmap(&login(lun).await?, superblock).await;
-        lun.unmap &= !on_own_thread(lun.clone(), look).await?;
-    }
+    // The least growth puts the new superblock on the old mark, so no later login can read that. Until
+    // then, the owner may yet note there that the LUN ignores unmaps.
+    lun.unmap &= old_end != journal.end - JournalSuperblock::BYTES;
     let (uri, journal_bytes) = (lun.to_stored(), journal.end - journal.start);
     let volume = Volume { uri, journal_bytes, ..from.clone() };
     Ok(Growth { size_bytes, from, volume, moves_journal_until })
