@@ -36,3 +36,7 @@ The new rule alone also stops the stale owner in the story for `ConfirmFence`. T
 
 A fence after a crash asks the monitors once more for each pool, connects to every OSD that leads a group, and makes up to two small requests for each group, 16 at a time. That has not been timed on a large cluster.
 **It waits while any group of those pools is stalled or down**, even one that has nothing of the image. A migration, a detach and an orderly restart blocklist nobody, and cost what they did.
+
+## Attack
+
+Four owners in a row were killed on a real Ceph with two OSDs and eight groups. Each takeover took under 2 s, and had the last write. Groups that split or merge meanwhile were only read for, and nothing was found.

@@ -21,3 +21,8 @@ would have zeroed what a guest had written after a later resize.
 ## Cost
 
 A resize sends a request for each GiB, while the guest runs. The zeros take no space.
+
+## Attack
+
+Six images on a real Ceph had data past their disks: a plain one, a striped one, a journaled one, one with 4 KiB objects, one with a snapshot, and a clone. Each grew twice by a ragged number of sectors.
+The new space was zeros, and the old data was whole.
