@@ -147,6 +147,8 @@ pub enum Rule {
     PeerRecordsRefusedOpening,
     /// Another run's opening of the same epoch is another history.
     OneOpeningOfAnEpoch,
+    /// An entry of a later era is no later than one that has a higher epoch.
+    EpochsOrderEras,
     /// An epoch is closed or handed over only once a login has checked it against the superblock.
     CheckBeforeClosing,
     /// An entry remembers the openings that had no word from the old owner, or that the superblock refused.

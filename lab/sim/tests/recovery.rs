@@ -2,6 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::recovery::{JournalSuperblock, Options};
+use tandem_protocol::rules::{Rule, waive};
 use tandem_protocol::{Action, ArrayOp, Command, DiskState, Policy, Unproved};
 use tandem_sim::{Afterlife, Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
@@ -359,9 +360,20 @@ fn no_era_is_used_again_that_only_the_superblock_remembers() -> Verdict {
     Ok(())
 }
 
-/// The snapshot is of a later era than the one that began after all flash was lost.
+/// Without the rule its host takes the snapshot for newer, as it would one with a higher epoch.
 #[test]
 fn a_guest_whose_attachment_a_recovery_has_forgotten_gets_errors_and_does_not_wait() -> Verdict {
+    waive(Some(Rule::EpochsOrderEras));
+    a_guest_meets_a_snapshot_of_a_later_era(true)
+}
+
+#[test]
+fn a_snapshot_of_a_later_era_does_not_make_a_recovery_forget_a_generation() -> Verdict {
+    a_guest_meets_a_snapshot_of_a_later_era(false)
+}
+
+/// The snapshot is of a later era than the one that began after all flash was lost.
+fn a_guest_meets_a_snapshot_of_a_later_era(is_forgotten: bool) -> Verdict {
     let mut world = World::new(Layout::plain(3), 1);
     world.require(OWNER, Command::Drain(DISK))?;
     for _ in 0..3 {
@@ -378,11 +390,12 @@ fn a_guest_whose_attachment_a_recovery_has_forgotten_gets_errors_and_does_not_wa
     world.inject(Fault::ArrayCut(OWNER));
     world.command(OWNER, Command::Attach { disk: DISK, force: false, accept_loss: false });
     world.run_for(secs(1))?;
-    let (guest, generation) = (world.connect(OWNER, DISK).unwrap(), world.entry(DISK).generation);
+    let guest = world.connect(OWNER, DISK).expect("it offers the disk");
+    let generation = world.entry(DISK).generation;
     world.inject_for(Fault::RegistryRestored, ms(1));
     world.run_for(secs(1))?;
     world.recover(true)?;
-    assert!(world.entry(DISK).generation < generation);
+    assert_eq!(world.entry(DISK).generation < generation, is_forgotten);
     let write = world.ask(guest, Ask::Write(0..8));
     assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some());
     Ok(())

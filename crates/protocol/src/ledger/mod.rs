@@ -23,6 +23,7 @@ use crate::holder::FlashError;
 use crate::limits::LEDGER_WRITE_TIMEOUT;
 use crate::node::Node;
 use crate::recovery::LedgerHealth;
+use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
 use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Urgency};
 
@@ -63,7 +64,10 @@ impl LedgerRecord {
     /// Whether a registry that had this record can have `entry` later, without having lost anything.
     pub fn is_followed_by(&self, entry: &Entry, revision: Revision) -> bool {
         let position = (entry.era, revision);
-        entry.era > self.entry.era
+        // A registry that was founded again counts its eras anew, so a snapshot of the old one may have
+        // a later era. Epochs go on from the volume's fence, and each recovery skips some.
+        let is_rebuilt_since = entry.epoch >= self.entry.epoch || !holds(Rule::EpochsOrderEras);
+        (entry.era > self.entry.era && is_rebuilt_since)
             || (position == self.position() && entry.has_same_known_fields(&self.entry))
             || (position > self.position() && entry.descends_from(&self.entry))
     }

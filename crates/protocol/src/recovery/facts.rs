@@ -67,13 +67,15 @@ impl RegistryFacts {
     /// Whether a registry that is open in `era` has lost what a ledger had before it was read.
     pub fn is_behind(&self, known: &LedgerRecord, era: Era) -> bool {
         // A record of an earlier era is from flash that a recovery went without.
-        known.entry.era >= era
-            && match self.entries.get(&known.entry.spec.id) {
-                None => !known.entry.removed,
-                Some((revision, entry)) => {
-                    entry.why_stopped().is_none() && !known.is_followed_by(entry, *revision)
-                }
+        let is_current = known.entry.era >= era;
+        match self.entries.get(&known.entry.spec.id) {
+            None => is_current && !known.entry.removed,
+            Some((revision, entry)) => {
+                (is_current || entry.era > known.entry.era)
+                    && entry.why_stopped().is_none()
+                    && !known.is_followed_by(entry, *revision)
             }
+        }
     }
 }
 

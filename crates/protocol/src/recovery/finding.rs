@@ -360,3 +360,21 @@ fn second_history(newest: &Entry, all: &[Entry]) -> Option<Unproved> {
 fn is_other_history(newest: &Entry, entry: &Entry) -> bool {
     entry.era >= newest.era && !newest.rebuilt && !newest.has_history_of(entry)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::recovery::tests::attached_entry;
+
+    #[test]
+    fn a_disk_is_brought_back_above_the_epochs_that_forgotten_recoveries_have_skipped() {
+        let found = attached_entry();
+        let mut skipped = Floor::of(&found);
+        for era in (1..=50).map(Era) {
+            skipped = Floor { era, ..Floor::default() }.above(skipped);
+            skipped.epoch.0 += SKIPPED / 8;
+        }
+        let brought_back = VolumeFacts::default().brought_back(&found, Era(1));
+        assert!(brought_back.doubt.is_some_and(|it| it.floor.epoch > skipped.epoch));
+    }
+}

@@ -14,6 +14,10 @@ use crate::{DiskSpec, Doubt, Entry, Era, Floor, Generation, Policy, Token, Unpro
 /// small part of the 2^28 epochs that a LUN's fence can hold.
 const MOST_EPOCHS_PAST_FENCE: u64 = 1 << 20;
 
+/// Recoveries skip epochs of a detached disk without marking its volume. A snapshot from after nearly this
+/// many of them still has a lower epoch than the disk that is brought back.
+const FORGOTTEN_ERAS: u64 = 64;
+
 impl VolumeFacts {
     /// For a volume that is being added as `new`: forgets the slots that no earlier disk can have
     /// written, and returns where they are. If the size is new, a guest had that place.
@@ -63,7 +67,7 @@ impl VolumeFacts {
     pub fn brought_back(&self, found: &Entry, era: Era) -> Entry {
         let floor = Floor {
             era,
-            epoch: Epoch(found.epoch.max(self.fence.epoch).0 + SKIPPED),
+            epoch: Epoch(found.epoch.max(self.fence.epoch).0 + SKIPPED * FORGOTTEN_ERAS),
             generation: Generation(found.generation.0 + SKIPPED),
         };
         let reasons = vec![Unproved::LedgersLost(found.holders.iter().map(|it| it.host).collect())];

@@ -1,9 +1,9 @@
 //! Scenes in which the registry is emptied while few ledgers have a disk. The recovery must find it.
 
 use tandem_log::{DiskId, SECTOR_BYTES};
-use tandem_protocol::recovery::JournalSuperblock;
+use tandem_protocol::recovery::{JournalSuperblock, Options};
 use tandem_protocol::{Command, Policy};
-use tandem_sim::{Ask, Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -64,4 +64,46 @@ pub fn only_the_taker_knows_of_a_forced_attach(seed: u64) -> Verdict {
     world.run_for(secs(10))?;
     world.reconnect(old_guest).into_iter().for_each(|guest| _ = world.ask(guest, Ask::Write(0..8)));
     world.run_for(secs(10))
+}
+
+/// The disk is added again to a registry that counts its eras anew, which ends its guest's attachment.
+pub fn a_snapshot_from_before_the_disk_was_forgotten_is_restored(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, seed);
+    world.attach(OWNER, DISK)?;
+    for _ in 0..3 {
+        world.inject_for(Fault::RegistryEmptied, ms(1));
+        world.recover(false)?;
+    }
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.run_for(secs(30))?;
+    let guest = world.connect(OWNER, DISK).expect("it offers the disk");
+    world.snapshot_registry();
+    let old_era = world.entry(DISK).era;
+
+    (0..3).for_each(|node| world.inject_for(Fault::Wiped(Node(node)), ms(1)));
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    world.run_for(ms(100))?;
+    world.recover(true)?;
+    world.run_for(ms(100))?;
+    assert!(world.entry(DISK).era < old_era && world.entry(DISK).attachment.is_none());
+
+    world.inject_for(Fault::RegistryRestored, ms(1));
+    world.run_for(secs(1))?;
+    world.run_recoveries(&[(&Options::default(), usize::MAX)])?;
+    let was_noticed = world.entry(DISK).era > old_era;
+    world.recover(true)?;
+    world.run_for(secs(1))?;
+    if let Some(guest) = world.reconnect(guest) {
+        let write = world.ask(guest, Ask::Write(0..8));
+        if world.succeeds(write, secs(30))? {
+            let detail = "a write succeeded, though its attachment had ended".into();
+            return Err(Violation { promise: Promise::OneOwner, detail });
+        }
+    }
+    assert!(was_noticed, "a recovery must see this without being told of the restore");
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
 }

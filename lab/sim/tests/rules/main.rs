@@ -145,6 +145,8 @@ needed! {
         PeerRecordsRefusedOpening, only_the_taker_knows_of_a_forced_attach => OneOwner;
     a_second_opening_of_an_epoch_serves_old_data:
         OneOpeningOfAnEpoch, a_stalled_handover_ends_on_a_restored_registry => LatestRead;
+    a_snapshot_of_a_later_era_brings_back_an_ended_attachment:
+        EpochsOrderEras, a_snapshot_from_before_the_disk_was_forgotten_is_restored => OneOwner;
     a_second_opening_that_is_closed_passes_for_the_first:
         CheckBeforeClosing, a_second_opening_is_shut_down_before_it_reaches_the_array => LatestRead;
     a_second_history_hides_behind_its_later_epochs:

@@ -1,0 +1,36 @@
+# A snapshot passed for newer, because eras were counted anew
+
+## How it showed
+
+The simulator's seed 440531473, at 8b2a2c8d. A recovery brought back an attachment that an earlier one had ended, and whose guest had already had an error. No data was lost in that run.
+
+## Cause
+
+etcd and every ledger were lost in era 5. The recovery had no disk, so it read no volume, and opened era 1. The disk was added again there, detached. Then etcd was restored from a snapshot of era 4.
+A host took any entry of a later era for a newer one, without comparing the two. So it noticed nothing, and overwrote the only record of what had happened since. The next recovery found the old attachment in the superblock.
+
+In a smaller story the host serves the old guest straight from the restored entry, and `recover` without `--restored` finds nothing to do.
+
+## Fix
+
+`Rule::EpochsOrderEras`: an entry of a later era follows a ledger's record only if its epoch is no lower. Every recovery puts the epoch above all that it has seen, and above the volume's fence, as `disk add --recover` does.
+So a real successor passes, and a snapshot from before the disk was brought back does not. The host stops the disk and keeps its record. `recover` makes the same comparison, so it need not be told of the restore.
+
+A recovery skips 1,024 epochs of a detached disk, and leaves no mark on its volume. `disk add --recover` skipped only as many, so a snapshot of such a disk would still have passed. It now skips 65,536.
+
+The other way was to raise the era whenever a volume names a later one. Then bringing back one disk, or a copy from another cluster, would halt etcd and rebuild every entry. That was not tried.
+
+## Test
+
+`a_snapshot_of_a_later_era_brings_back_an_ended_attachment` in `lab/sim/tests/rules`: without the rule, the old guest's write succeeds. The seed fails with the rule waived, and passes with it. This was not played on real processes.
+The simulator adds a disk again in a way of its own, so only a unit test in `recovery/finding.rs` holds the longer skip.
+
+`a_guest_whose_attachment_a_recovery_has_forgotten_…` relied on this bug to set its scene. It now waives the rule, and is otherwise the same. A second test plays that scene with the rule.
+
+The story's first form passed without the rule. It left a caretaker time to fence the volume, which stops the restored entry too.
+
+## Cost
+
+None in ordinary use, and no format has changed. If a recovery went without a ledger whose epoch is more than 1,024 above all that it saw, that ledger now stops the disk on its host until the next recovery.
+
+A disk that was brought back and attached again still comes out of the recovery from such a snapshot detached, because its attachment is not of the last era. By reading, a snapshot still passes after about 60 recoveries in which the disk was never opened.
