@@ -19,6 +19,9 @@ A round that fails once has found a bug, even if it then passes.
 | 988c4a26 | 513006100 | 3 | 30 | 0 | 8,328,466 | 552 | 1,867 | 26 | none |
 | 988c4a26 | 513006200 | 10 | 10 | 1 | 2,056,294 | 299 | 29 | 38 | B5, F1 |
 | 04596983 | 513007000 | 35 | 35 | 0 | 14,061,203 | 991 | 929 | 55 | none |
+| 8b2a2c8d | 513008000 | 35 | 35 | 0 | 13,383,673 | 853 | 715 | 55 | none |
+| 8b2a2c8d | 513008100 | 10 | 10 | 0 | 1,753,208 | 338 | 24 | 41 | none |
+| 6d676cba with the fix of eras | 513008200 | 3 | 3 | 0 | 891,685 | 107 | 58 | 24 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -31,6 +34,9 @@ A round that fails once has found a bug, even if it then passes.
 | 988c4a26 | 440,300,000 to 440,339,999 | 35,240,235 | 1,280,078 | none |
 | c5df4b97 with the fix of 647778aa | 440,400,000 to 440,401,999 | 1,785,748 | 65,282 | none |
 | 04596983 | 440,410,000 to 440,441,999 | 28,081,260 | 1,028,090 | none |
+| 8b2a2c8d | 440,520,000 to 440,551,999 | 28,537,148 | 1,027,719 | 440,531,473 |
+| a build with the first part of the fix of eras | 440,552,000 to 440,559,999 | 7,334,050 | 255,422 | none |
+| 6d676cba with the fix of eras | 440,560,000 to 440,565,999 | 5,395,460 | 192,052 | none |
 
 ## What broke at eb67427
 
@@ -172,3 +178,35 @@ Its code is that of 04596983. Nothing failed in any of these.
 | `make packages` | all of it |
 | the tests with real guests, libvirt's included | on QEMU 7.2 in `make test`, and all 36 again with `QEMU=backports` |
 | the nine fuzzers | 300 s each, side by side. `peer_message` made only 18,476 runs in that time, and `vhost_user` 79,909. |
+
+## What broke at 8b2a2c8d
+
+These runs were on a release build, at load averages of 20 to 150 on 32 cores. The first was of the audit as it had been at eb67427, unchanged, and the second of the ten newer scenarios. Both exited with 0.
+
+**Seed 440531473 brought back an attachment that had ended.** It needs the loss of etcd and of every ledger, and then the restore of a snapshot from before that. [The bug](bugs/snapshot-of-a-later-era.md) was new, and is fixed.
+The three rounds with that fix were of `etcd-lost`, `restored-etcd` and `storm-without-etcd`.
+
+The commands of `make power-cuts` and `make ceph` were each run once, side by side and not in turn. None of those in the table lost a write or broke any other promise.
+
+| `tandem-lab chaos` | seed | trials | failed | requests | faults and moves | unsynced sectors lost |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `--flash device --scenario all` | 3261804386 | 72 | 0 | 1,806,499 | 409 | 2,569 |
+| `--flash file --scenario all` | 127081555 | 72 | 0 | 1,407,671 | 409 | 3,097 |
+| `--flash device --duration 20m --netns` | 3890182451 | 1 | 0 | 6,241,251 | 411 | 2,978 |
+| `--flash file --duration 10m --netns` | 1464264251 | 1 | 0 | 3,199,845 | 224 | 1,959 |
+| `--array ceph --scenario all` | 1968849724 | 70 | 0 | 3,061,720 | 405 | 642 |
+| `--array ceph --duration 10m --netns` | 2795118139 | 1 | 0 | 1,938,669 | 102 | 253 |
+
+**The first command of `make ceph` failed.** It times ten migrations at once, allows a wait of 50 ms, and asks for a quiet machine, which there was not. To tell the load from the code, it was then run twice on the daemons
+of eb67427 and of 8b2a2c8d at the same moment. Every run failed, and none banned a client.
+
+| build | load average | the longest wait in each round, ms |
+| --- | ---: | --- |
+| a few commits after 8b2a2c8d, alone | 54 | 95, 98, 92, 133, 141 |
+| eb67427 | 49 to 82 | 171, 149, 126, 143, 145 |
+| 8b2a2c8d, beside it | 49 to 82 | 177, 192, 168, 141, 163 |
+| eb67427, under `nice -n -15` | about 108 | 70, 92, 96, 134, 115 |
+| 8b2a2c8d, beside it, likewise | about 108 | 138, 138, 149, 165, 133 |
+
+So the load alone breaks the limit. But the later build waited longer in nine rounds of ten, and a fence on Ceph [now visits every placement group](bugs/rbd-late-write-after-fence.md).
+Whether it meets 50 ms on a quiet machine is not known. [The figures of 21 to 35 ms](ceph.md#handing-over) are from before that fix.
