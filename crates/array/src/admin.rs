@@ -165,7 +165,29 @@ impl ArrayAdmin {
     ) -> Result<Option<u64>, AdminError> {
         // A resize writes its superblock ahead, and may never give the guest that space.
         let has_served = |it: &Entry| it.log.opened > after && it.old_journal.is_none();
-        self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, has_served).await
+        let found =
+            self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, has_served);
+        Ok(found.await?.map(|it| it.spec.size_bytes))
+    }
+
+    /// Reads a disk's volume as it is laid out now, if the disk has grown since `spec` and has opened a later
+    /// epoch than `after`. Only the volume's very last superblock is believed, since no guest reaches that.
+    pub async fn read_facts_after_growth(
+        &self,
+        spec: &DiskSpec,
+        after: Epoch,
+    ) -> Result<Option<VolumeFacts>, AdminError> {
+        let last = self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, |_| true);
+        let has_served = |it: &Entry| it.log.opened > after && it.old_journal.is_none();
+        let is_same = |it: &Entry| (it.spec.id, &it.spec.name) == (spec.id, &spec.name);
+        let Some(found) = last.await?.filter(|it| has_served(it) && is_same(it)) else {
+            return Ok(None);
+        };
+        let uri = self.of(&spec.volume)?.with_journal_end(found.spec.journal_end());
+        let journal_bytes = found.spec.volume.journal_bytes;
+        let volume = Volume { uri: uri.clone(), journal_bytes, ..spec.volume.clone() };
+        let facts = self.read_facts(&DiskSpec { volume, ..found.spec }).await?;
+        Ok(Some(VolumeFacts { later_uri: Some(uri), ..facts }))
     }
 
     /// Returns the size of a disk whose superblock lies past the journal of `old`, and before that of `new`.
@@ -176,7 +198,8 @@ impl ArrayAdmin {
     ) -> Result<Option<u64>, AdminError> {
         let is_smaller = |it: &Entry| it.spec.journal_end() < new.journal_end();
         let within = old.journal_end()..JournalSuperblock::extent(new).start;
-        self.find_last_superblock(&new.volume, within, is_smaller).await
+        let found = self.find_last_superblock(&new.volume, within, is_smaller).await?;
+        Ok(found.map(|it| it.spec.size_bytes))
     }
 
     async fn find_last_superblock(
@@ -184,7 +207,7 @@ impl ArrayAdmin {
         volume: &Volume,
         within: Range<u64>,
         is_wanted: impl Fn(&Entry) -> bool,
-    ) -> Result<Option<u64>, AdminError> {
+    ) -> Result<Option<Entry>, AdminError> {
         let backend = self.of(volume)?;
         if backend.keeps_journal_apart() {
             return Ok(None);
@@ -195,18 +218,17 @@ impl ArrayAdmin {
             let start = end.saturating_sub(SEARCH_BYTES).max(within.start);
             let extent = start..volume_end.min(end + JournalSuperblock::BYTES);
             let bytes = Bytes::from(backend.read_spare(extent).await?.0);
-            let size_in_slot = |at: usize| {
+            let entry_in_slot = |at: usize| {
                 let slot =
                     JournalSuperblock::starts_slot(&bytes[at..]).then(|| bytes.slice(at..))?;
                 let facts = VolumeFacts::new(Token::default(), volume_end, &[Some(slot), None]);
-                let found = &facts.last_entry().filter(|it| is_wanted(it))?.spec;
-                let is_in_place =
-                    JournalSuperblock::slots(found).iter().any(|it| it.start == start + at as u64);
-                is_in_place.then_some(found.size_bytes)
+                let found = facts.last_entry().filter(|it| is_wanted(it))?;
+                let slots = JournalSuperblock::slots(&found.spec);
+                slots.iter().any(|it| it.start == start + at as u64).then(|| found.clone())
             };
             let sectors = (0..bytes.len()).step_by(SECTOR_BYTES as usize);
-            if let Some(size_bytes) = sectors.rev().find_map(size_in_slot) {
-                return Ok(Some(size_bytes));
+            if let Some(entry) = sectors.rev().find_map(entry_in_slot) {
+                return Ok(Some(entry));
             }
             end = start;
         }

@@ -47,6 +47,11 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok(self.to_stored())
     }
 
+    /// The same URI, for a disk that has grown so that its journal ends at this offset.
+    fn with_journal_end(&self, _offset: u64) -> String {
+        self.to_stored()
+    }
+
     /// Checks that each portal that is not `known` leads to the volume, and is under the fence of a
     /// disk that has reached `epoch`.
     async fn check_paths(&self, _known: &[String], _epoch: Epoch) -> Result<(), AdminError> {

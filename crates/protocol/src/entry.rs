@@ -462,7 +462,7 @@ impl Entry {
     }
 
     /// Takes the settings of `other`, if those are later. A URI also says where the journal ends, so one
-    /// of another size is not taken.
+    /// from before or after that has moved is not taken.
     pub(crate) fn keep_latest_settings(&mut self, other: &Self) {
         if other.settings_version <= self.settings_version || self.removed || other.removed {
             return;
@@ -470,7 +470,7 @@ impl Entry {
         self.settings_version = other.settings_version;
         let (own, other) = (&mut self.spec, &other.spec);
         (own.write_limit, own.weight) = (other.write_limit, other.weight);
-        if (own.size_bytes, own.journal_end()) == (other.size_bytes, other.journal_end()) {
+        if own.journal_end() == other.journal_end() {
             own.volume.uri.clone_from(&other.volume.uri);
         }
     }

@@ -57,7 +57,10 @@ impl Disk {
         let mut client = self.connect()?;
         ensure!(client.size_bytes() == size_bytes, "it has {} bytes", client.size_bytes());
         for (offset, expected) in (0..).step_by(MIB as usize).zip(self.image.chunks(MIB as usize)) {
-            ensure!(client.read(offset, MIB as u32)? == expected, "the MiB at {offset} is wrong");
+            ensure!(
+                client.read(offset, expected.len() as u32)? == expected,
+                "the MiB at {offset} is wrong"
+            );
         }
         Ok(())
     }
@@ -221,6 +224,40 @@ fn no_recovery_believes_the_old_superblock_that_a_guest_has_put_back_after_a_res
     let refusal = stranger.refusal(&add("8M"))?;
     assert!(refusal.contains(&format!("has had a disk of {} bytes", 80 * MIB)), "{refusal}");
     stranger.run(&add("80M")).map(drop)
+}
+
+#[test]
+fn a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_journal() -> Result<()>
+{
+    // The first stays within the old journal.
+    for size in [8 * MIB + (68 << 10), 80 * MIB] {
+        let (san, cluster) = (San::tgt(160 * MIB)?, builder().hosts(2).up()?);
+        let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
+        cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
+        let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+        disk.write_end()?;
+        cluster.drain("vm")?;
+        let old_flash = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
+        resize(&cluster, size)?;
+        disk.check(size)?;
+        // With no mirror, this commits in the journal.
+        cluster.kill("h2")?;
+        disk.write_end()?;
+
+        cluster.kill_together(&["h1", "etcd"])?;
+        cluster.replace_etcd_data(None)?;
+        cluster.start("etcd")?;
+        for (host, flash) in ["h1", "h2"].into_iter().zip(old_flash) {
+            cluster.roll_back_flash(host, &flash?)?;
+            cluster.start(host)?;
+        }
+        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
+        let attach = ["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"];
+        cluster.run(&attach)?;
+        disk.uri = cluster.attach("vm", "h1")?.nbd;
+        disk.check(size)?;
+    }
+    Ok(())
 }
 
 fn grow_on_a_lun(mut san: San, flags: &[&str]) -> Result<()> {

@@ -76,7 +76,7 @@ impl<'a> Site<'a> {
     }
 
     /// If a disk has grown in a change that nobody knows of, what was read as its superblock is its
-    /// guest's data. That counts as the zeros which the resize had left there.
+    /// guest's data. The real one takes its place, or else the zeros which the resize had left there.
     async fn without_imitations<'d>(
         &self,
         disks: impl Iterator<Item = &'d DiskSpec>,
@@ -86,17 +86,23 @@ impl<'a> Site<'a> {
         for spec in disks {
             let known = self.opened.borrow().get(&spec.id).copied().unwrap_or_default();
             let Some(Ok(facts)) = volumes.get_mut(&spec.id) else { continue };
-            if !facts.may_show_a_guests_superblock(spec, known) {
+            if !facts.may_show_a_guests_data(known) {
                 continue;
             }
             self.operator.note(format!("the volume of {} is being searched", spec.name));
-            match array.find_larger_disk(spec, known).await {
-                Ok(None) => {}
-                Ok(Some(_)) => {
+            let search = async {
+                if let Some(later) = array.read_facts_after_growth(spec, known).await? {
+                    *facts = later;
+                } else if facts.superblock.entry(spec).is_some()
+                    && array.find_larger_disk(spec, known).await?.is_some()
+                {
                     let zeros = vec![0; JournalSuperblock::BYTES as usize];
                     facts.superblock = JournalSuperblock::decode(&zeros);
                 }
-                Err(error) => drop(volumes.insert(spec.id, Err(error.to_string()))),
+                Ok::<_, AdminError>(())
+            };
+            if let Err(error) = search.await {
+                volumes.insert(spec.id, Err(error.to_string()));
             }
         }
         volumes

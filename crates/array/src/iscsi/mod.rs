@@ -59,6 +59,11 @@ impl Backend for Lun {
         Ok(Self { chap, ..self.clone() }.to_stored())
     }
 
+    fn with_journal_end(&self, offset: u64) -> String {
+        let mark_sector = Some(offset / tandem_log::SECTOR_BYTES);
+        Self { mark_sector, old_mark_sector: None, ..self.clone() }.to_stored()
+    }
+
     async fn check_paths(&self, known: &[String], epoch: Epoch) -> Result<(), AdminError> {
         probe::check_paths(self.clone(), known.to_vec(), epoch).await
     }

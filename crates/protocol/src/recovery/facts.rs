@@ -92,6 +92,8 @@ pub struct VolumeFacts {
     pub has_bad_sector: bool,
     /// Its journal is in the same place whatever the size of the disk.
     pub keeps_journal_apart: bool,
+    /// The disk's URI, if the journal was found further on than the entry has it, and was read there.
+    pub later_uri: Option<String>,
 }
 
 impl VolumeFacts {
@@ -104,7 +106,15 @@ impl VolumeFacts {
             superblock,
             has_bad_sector: slots.contains(&None),
             keeps_journal_apart: false,
+            later_uri: None,
         }
+    }
+
+    /// The superblock's newest entry of this disk, with the URI that leads to its journal.
+    pub(super) fn entry(&self, spec: &DiskSpec) -> Option<Entry> {
+        let mut entry = self.superblock.entry(spec)?;
+        self.later_uri.iter().for_each(|uri| entry.spec.volume.uri.clone_from(uri));
+        Some(entry)
     }
 
     /// The latest era that has left a mark: a recovery's fence, or an owner's superblock.

@@ -131,7 +131,7 @@ impl<'a> Survey<'a> {
 
     /// Weighs all that is known of one disk, for a recovery of `era`.
     pub fn examine(&self, disk: DiskId, volume: Result<&VolumeFacts, &str>, era: Era) -> Finding {
-        let on_volume = volume.ok().and_then(|it| it.superblock.entry(&self.newest(disk).spec));
+        let on_volume = volume.ok().and_then(|it| it.entry(&self.newest(disk).spec));
         let in_ledgers = self.records(disk).map(|(_, record)| &record.entry);
         let acted_on: Vec<_> = on_volume.iter().chain(in_ledgers).collect();
         let all = acted_on.iter().copied().chain(self.in_registry(disk));

@@ -30,10 +30,10 @@ impl VolumeFacts {
         slots.filter_map(|(is_forged, place)| is_forged.then_some(place)).collect()
     }
 
-    /// Whether a disk that is `known` to have opened an epoch may have grown since, so that the superblock
-    /// which was found is its guest's work. Only the fence is out of a guest's reach.
-    pub fn may_show_a_guests_superblock(&self, spec: &DiskSpec, known: Epoch) -> bool {
-        self.superblock.entry(spec).is_some()
+    /// Whether a disk that is `known` to have opened an epoch may have grown since, so that what was read
+    /// as its superblock is its guest's work. Only the fence is out of a guest's reach.
+    pub fn may_show_a_guests_data(&self, known: Epoch) -> bool {
+        !self.keeps_journal_apart
             && self.fence.may_follow_a_move()
             && known.0.saturating_add(EPOCHS_SKIPPED_BY_GROWTH) < self.fence.epoch.0
     }
