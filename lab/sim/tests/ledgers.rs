@@ -80,29 +80,6 @@ fn a_host_whose_ledger_is_full_refuses_disks_and_a_recovery_finds_all_that_it_to
 }
 
 #[test]
-fn a_host_whose_ledger_is_full_of_other_hosts_disks_still_takes_a_guest() -> Verdict {
-    const MIRROR: Node = Node(1);
-    let mut layout = Layout::plain(3);
-    layout.hosts[2].domain = layout.hosts[0].domain;
-    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
-    layout.disks = (1..=200).map(|number| DiskLayout::new(number, 64 << 10)).collect();
-    let mut world = World::new(layout, 1);
-    world.run_for(secs(1))?;
-    for (disk, owner) in world.disks().into_iter().zip([OWNER, Node(2)].into_iter().cycle()) {
-        world.require(owner, attach(disk))?;
-        world.write(owner, disk, 0..8)?;
-        world.run_for(ms(200))?;
-        // A host whose ledger is full says that it has no room, and so is no mirror.
-        if world.entry(disk).write_set.len() == 1 {
-            world.require(MIRROR, Command::PrepareMigration(disk))?;
-            world.require(MIRROR, Command::FinishMigration(disk))?;
-            return world.write(MIRROR, disk, 0..8);
-        }
-    }
-    panic!("the mirror's ledger never filled");
-}
-
-#[test]
 fn a_partner_that_has_dropped_a_disk_for_want_of_room_records_it_again() -> Verdict {
     const PARTNER: Node = Node(1);
     let mut world = write_through(2, 200)?;

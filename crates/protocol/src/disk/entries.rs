@@ -14,7 +14,6 @@ use std::time::Duration;
 use tandem_log::Epoch;
 
 use super::{Disk, REGISTRY_RETRY};
-use crate::ledger::Purpose;
 use crate::rules::{Rule, holds};
 use crate::task::OnDrop;
 use crate::*;
@@ -224,20 +223,11 @@ impl Disk {
     }
 
     pub fn offer_to_ledger(self: &Rc<Self>) {
-        let is_ours = |it: &Arc<LedgerRecord>| {
-            let mut rights = it.entry.attachment.iter().chain(&it.entry.migration);
-            rights.any(|right| right.host == self.node.me.host)
-        };
-        let is_ours = self.entries.accepted.borrow().as_ref().is_some_and(is_ours);
-        self.offer_to_ledger_as(if is_ours { Purpose::Guest } else { Purpose::Other });
-    }
-
-    pub(super) fn offer_to_ledger_as(self: &Rc<Self>, purpose: Purpose) {
         if self.ledger_ahead().is_some() {
             return self.verify_soon();
         }
         if let Some(record) = self.entries.accepted.borrow().as_ref() {
-            self.node.ledger.offer(purpose, record);
+            self.node.ledger.offer(record);
         }
     }
 

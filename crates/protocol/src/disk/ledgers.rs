@@ -13,7 +13,6 @@ use std::time::Duration;
 use tandem_log::{Epoch, HostId};
 
 use super::Disk;
-use crate::ledger::Purpose;
 use crate::message::{Reply, Request};
 use crate::owner::Owner;
 use crate::rules::{Rule, holds};
@@ -36,7 +35,7 @@ impl Disk {
 
     /// Refuses to bring a disk to a host whose ledger has no room for it.
     pub(super) fn check_room_in_ledger(self: &Rc<Self>) -> Result<(), Refusal> {
-        self.offer_to_ledger_as(Purpose::Guest);
+        self.offer_to_ledger();
         let is_refused = self.node.ledger.is_full() && self.node.ledger.latest(self.id).is_none();
         let is_new_here = self.attached().or(self.incoming()).is_none();
         if is_refused && is_new_here { Err(Refusal::LedgerFull) } else { Ok(()) }

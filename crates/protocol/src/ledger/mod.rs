@@ -18,7 +18,7 @@ use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tandem_log::{ClusterId, DiskId, Epoch, HostId};
 
-pub(crate) use self::table::{Purpose, Table};
+pub(crate) use self::table::Table;
 use crate::holder::FlashError;
 use crate::limits::LEDGER_WRITE_TIMEOUT;
 use crate::node::Node;
@@ -226,13 +226,12 @@ impl Ledger {
     }
 
     /// Starts to make a record durable, if the ledger works and has room. It is offered again later.
-    pub fn offer(&self, purpose: Purpose, record: &Arc<LedgerRecord>) {
+    pub fn offer(&self, record: &Arc<LedgerRecord>) {
         self.change(|LedgerState { table, failing, full, in_use, .. }| {
             let Some(table) = table.as_mut().filter(|_| !*failing) else { return };
             if table.latest(record.entry.spec.id).is_none_or(|it| it.position() < record.position())
             {
-                *full |=
-                    table.put_as(purpose, record.clone(), |disk| in_use.contains(&disk)).is_err();
+                *full |= table.put(record.clone(), |disk| in_use.contains(&disk)).is_err();
             }
         });
     }

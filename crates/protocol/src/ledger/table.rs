@@ -15,15 +15,6 @@ use crate::{Doubt, Entry, Era, FlashOp};
 #[derive(Debug, PartialEq, Eq)]
 pub struct LedgerFull;
 
-/// Why a ledger is to take a disk that it lacks.
-#[derive(Clone, Copy)]
-pub enum Purpose {
-    /// Its guest is here, or is coming. Some room is kept for that, since an owner can choose another mirror,
-    /// and a guest cannot choose another host.
-    Guest,
-    Other,
-}
-
 pub struct Table {
     flash: FlashId,
     geometry: Geometry,
@@ -210,7 +201,7 @@ impl Table {
         (self.geometry.ledger().end - self.geometry.ledger().start) / 2
     }
 
-    /// Whether the records of these disks take two thirds of the room for new ones.
+    /// Whether the records of these disks take three quarters of the room for new ones.
     pub fn is_crowded_by(&self, disks: impl Iterator<Item = DiskId>) -> bool {
         let bytes =
             disks.filter_map(|disk| self.rows.get(&disk)).map(|row| row.encoded.len() as u64);
@@ -220,16 +211,6 @@ impl Table {
     /// Replaces a disk's record, evicting those of disks that are not `in_use` if need be.
     pub fn put(
         &mut self,
-        record: Arc<LedgerRecord>,
-        in_use: impl Fn(DiskId) -> bool,
-    ) -> Result<(), LedgerFull> {
-        self.put_as(Purpose::Other, record, in_use)
-    }
-
-    /// The same, for a disk that may take the room which is kept for guests.
-    pub fn put_as(
-        &mut self,
-        purpose: Purpose,
         mut record: Arc<LedgerRecord>,
         in_use: impl Fn(DiskId) -> bool,
     ) -> Result<(), LedgerFull> {
@@ -245,12 +226,7 @@ impl Table {
         // A half has room for three copies of a snapshot, so that one bad sector cannot spoil every
         // place for it. Disks that are here already may grow further than new ones are let in, since
         // their records are freed only through this ledger.
-        let share = match purpose {
-            _ if old_bytes > 0 => 10,
-            Purpose::Guest => 9,
-            Purpose::Other => 7,
-        };
-        let limit = self.half_bytes() / 32 * share;
+        let limit = self.half_bytes() / 16 * if old_bytes == 0 { 4 } else { 5 };
         let needed = |table: &Self| table.used_bytes - old_bytes + encoded.len() as u64;
         if needed(self) > limit {
             // An eviction costs a snapshot, so it makes room for more than one record if tombstones can.
