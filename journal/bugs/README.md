@@ -137,7 +137,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [slow-bad-page-in-ledger-delays-start.md](slow-bad-page-in-ledger-delays-start.md): A bad page in the ledger delayed its host's start by minutes.
 - [slow-bad-sector-blocks-start.md](slow-bad-sector-blocks-start.md): A sector that was slow to fail kept a host from reading its flash.
 - [slow-bad-sector-flaps-device.md](slow-bad-sector-flaps-device.md): A sector that was slow to fail took the device out of service at every read.
-- [slow-link-carries-only-late-replies.md](slow-link-carries-only-late-replies.md): A slow link filled with replies that nobody waited for. **A deep queue of writes still waits for minutes.**
+- [slow-link-carries-only-late-replies.md](slow-link-carries-only-late-replies.md): A slow link filled with replies that nobody waited for.
 - [slow-volume-starves-destage.md](slow-volume-starves-destage.md): One slow volume all but stopped the destage of the others.
 - [stale-client-blocks-fixed-address.md](stale-client-blocks-fixed-address.md): A stale client kept the rightful guest from the fixed address.
 - [stopped-guest-follows-dead-migration.md](stopped-guest-follows-dead-migration.md): A guest that stops after its destination has crashed cannot start on its own host. **It is open.**

@@ -73,12 +73,16 @@ A front end gives the host only 4 MiB of a disk's large writes at a time, so the
 | More drafts, but no more records | Where drafts come too late to be used, the extra ones only add to the waste. |
 | Eight times the share of destage, after 30 s | It worked in the simulator. In the real flood, disks with 4 MiB in flight also waited for 30 s, so that nearly all had the larger share. |
 
+The whole flood was then run twice, side by side on a busy machine, and exited with 0 both times. It made 12 and 14 fail-overs, no connection dropped, and the final drain took 220 s and left the right data.
+The failed-over disks' longest request took 109 s in both. With more of the link alone, it had taken 235 s once the cache was full.
+
 The cost is that a disk with a deep queue may fill the last of the flash at 512 KiB a second, and not at 80 kB, even if its volume takes nothing. Write-back still stops at 90%.
 
 ## What is left
 
 Such a guest still waits for up to two minutes. Over NBD, a request counts as seen only once there is memory for it, so a queue that waits in the socket of a host whose memory for requests is all in use gains nothing.
-Peers still miss a ping now and then.
+Peers still miss a ping now and then. The modest neighbour asks for more than its share of this link, and ends the flood five minutes behind, as it did before. In one run a read of its own took 108 s once it had been
+sent, and in the other 0.2 s. The cause of that was not sought.
 
 ## Attack
 
