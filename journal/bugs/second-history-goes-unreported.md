@@ -46,5 +46,9 @@ Random stories with two histories found two more that `tandem recover` passed ov
 that too, before it serves, and an entry that lacks it is from another history. A recovery keeps the epochs of every history, so that its entry follows from them all. The list has eight places, and takes less room than the old one.
 An entry whose list contradicts itself is unsound, because a recovery could find no entry that followed from it.
 
-Tests: the two `a_second_history_is_reported_` stories in `lab/sim/tests/rules`. The cost is one more swap for an epoch whose superblock is refused. A mirror that hears of such an opening, and not of that swap, cannot
-tell the histories apart by itself. The owner's ledger can.
+Tests: the two `a_second_history_is_reported_` stories in `lab/sim/tests/rules`.
+
+At first that epoch then served. But a mirror could hear of its opening and not of the note. It joined the second history, which counted its stray records as copies. So an owner with a guest now gives the epoch up once it has made the
+note, and serves in the next, whose opening every mirror must have heard of. Test: `a_mirror_that_missed_a_refusal_does_not_join_the_second_history`.
+
+The cost is one more swap and one more takeover whenever the superblock refuses an opening. A fork is still missed if eight more such openings follow it before any host of the first history returns.

@@ -69,6 +69,8 @@ pub struct Disk {
     orphan_since: Cell<Option<(Option<Epoch>, Time)>>,
     /// How often this host has given up its claim as caretaker, since which epoch was opened.
     gave_way: Cell<(Epoch, u32)>,
+    /// The epoch after the last one that this run has given up because the superblock refused its opening.
+    pub second_opening: Cell<Option<Epoch>>,
 
     export: RefCell<Option<Export>>,
     exported_checkpoint: Cell<Option<Generation>>,
@@ -130,6 +132,7 @@ impl Disk {
             drafts: RefCell::default(),
             orphan_since: Cell::default(),
             gave_way: Cell::default(),
+            second_opening: Cell::default(),
             export: RefCell::default(),
             exported_checkpoint: Cell::default(),
             former_export: Cell::default(),

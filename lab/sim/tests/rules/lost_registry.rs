@@ -2,7 +2,7 @@
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Action, ArrayOp, Command, Tuning, Unproved};
+use tandem_protocol::{Action, ArrayOp, Command, DiskState, Entry, Tuning, Unproved};
 use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -122,7 +122,14 @@ fn the_mirror_misses_an_opening(seed: u64, hosts: u16) -> Verdict {
         fault: Fault::ArrayStalls,
         lasts: ms(200),
     });
-    world.run_for(ms(100))?;
+    // The epoch that serves is the one that is claimed after the first refusal.
+    let is_claimed = |it: &Entry| !it.possible_forks.is_empty() && it.epoch > it.log.opened;
+    let give_up_at = world.now() + TIMEOUT;
+    while !is_claimed(world.entry(DISK)) {
+        assert!(world.now() < give_up_at);
+        world.run_for(ms(1))?;
+    }
+    world.run_for(ms(5))?;
     world.inject_for(Fault::WatchStalls(mirror), TIMEOUT);
     if third.is_some() {
         world.inject(Fault::RegistryStalls(mirror));
@@ -454,6 +461,7 @@ fn two_histories(
     let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
     apart.into_iter().for_each(|fault| world.inject(fault));
     before(&mut world)?;
+    let has_opened_twice = !world.entry(DISK).possible_forks.is_empty();
     (0..140).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
     world.inject(Fault::ShutDown(OWNER));
     assert!(world.run_until(TIMEOUT, |world| Ok(world.entry(DISK).owner.is_none()))?);
@@ -463,6 +471,10 @@ fn two_histories(
     }
     apart[1..].iter().for_each(|fault| world.lift(*fault));
     world.lift(Fault::UnwritableSectors(DISK));
+    if has_opened_twice {
+        // One more epoch is used up, or the fence would stop the second history.
+        world.drop_attachment(DISK);
+    }
     world.retune(mirror, Tuning { hold: secs(3600), standbys: 1, ..tuning });
     world.attach(mirror, DISK)?;
     world.write(mirror, DISK, 1024..1087)?;
@@ -589,8 +601,11 @@ pub fn two_histories_begin_at_one_position(seed: u64) -> Verdict {
     }
     let over = [Fault::RegistryCut(mirror), Fault::Isolated(mirror), Fault::Down(second)];
     over.into_iter().chain([Fault::UnwritableSectors(DISK)]).for_each(|it| world.lift(it));
-    world.run_for(ms(500))?;
+    climb_past_the_fence(&mut world, mirror)?;
     world.attach(mirror, DISK)?;
+    // The first history's second opening has skipped as much.
+    world.inject_for(Fault::Down(mirror), ms(1));
+    world.run_for(secs(1))?;
     world.write(mirror, DISK, 8..16)?;
     world.inject(Fault::ArrayCut(mirror));
     [OWNER, first].into_iter().for_each(|node| world.lift(Fault::Down(node)));
@@ -600,10 +615,25 @@ pub fn two_histories_begin_at_one_position(seed: u64) -> Verdict {
     world.read_back(OWNER, DISK)
 }
 
+/// Claims that never reach the array use up the epochs that the first history has fenced the volume with.
+fn climb_past_the_fence(world: &mut World, heir: Node) -> Verdict {
+    world.inject(Fault::ArrayCut(heir));
+    world.command(heir, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(1))?;
+    world.inject(Fault::Down(heir));
+    [Fault::ArrayCut, Fault::WatchStalls, Fault::Down]
+        .into_iter()
+        .for_each(|it| world.lift(it(heir)));
+    world.run_for(secs(1))
+}
+
 /// `heir` opens the restored entry, and moves it on until it is ahead of the first history in every count.
 fn outgrow_the_first_history(world: &mut World, heir: Node) -> Verdict {
     world.inject(Fault::RegistryRestored);
     [Fault::RegistryCut(heir), Fault::Isolated(heir)].into_iter().for_each(|it| world.lift(it));
+    if world.entry(DISK).owner.is_none() {
+        climb_past_the_fence(world, heir)?;
+    }
     for _ in 0..3 {
         world.attach(heir, DISK)?;
         world.inject_for(Fault::Down(heir), ms(1));
@@ -693,4 +723,44 @@ fn strays_that_had_opened_the_same_epoch_do_not_make_a_disk_say_lost() -> Verdic
     assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
     world.attach(mirror, DISK)?;
     world.read_back(mirror, DISK)
+}
+
+/// The first history's mirror hears of an opening, and then of nothing that it need not. It returns before
+/// its owner, when the second history is in its second epoch, and must not count as a copy there.
+#[test]
+fn a_mirror_that_missed_a_refusal_does_not_join_the_second_history() -> Verdict {
+    let (mut world, mirror) = scene(463000000, 3)?;
+    let deaf = Node(3 - mirror.0);
+    world.inject(Fault::ShutDown(OWNER));
+    world.run_for(secs(1))?;
+    world.snapshot_registry();
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+    apart.into_iter().for_each(|fault| world.inject(fault));
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
+    world.lift(Fault::ShutDown(OWNER));
+    assert!(world.run_until(TIMEOUT, |world| Ok(world.entry(DISK).owner.is_some()))?);
+    world.run_for(ms(10))?;
+    world.inject(Fault::WatchStalls(deaf));
+    // It may need the mirror to hear more.
+    world.run_for(secs(5))?;
+    if world.state(DISK)? != Some(DiskState::WriteBack) {
+        world.lift(Fault::WatchStalls(deaf));
+    }
+    (0..140).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
+    for fault in [Fault::Down(OWNER), Fault::Down(deaf), Fault::RegistryRestored] {
+        world.inject(fault);
+    }
+    apart[1..].iter().for_each(|fault| world.lift(*fault));
+    world.lift(Fault::UnwritableSectors(DISK));
+    climb_past_the_fence(&mut world, mirror)?;
+    world.attach(mirror, DISK)?;
+    world.inject_for(Fault::Down(mirror), ms(1));
+    [mirror, deaf].into_iter().for_each(|node| world.lift(Fault::WatchStalls(node)));
+    world.run_for(secs(2))?;
+    world.lift(Fault::Down(deaf));
+    world.run_for(secs(5))?;
+    try_at(&mut world, mirror, Ask::Write(1024..1087))?;
+    world.heal();
+    assert!(matches!(world.recover(false)?[..], [(DISK, Unproved::TwoHistories(..))]));
+    Ok(())
 }
