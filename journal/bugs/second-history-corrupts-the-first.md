@@ -22,3 +22,8 @@ writes now wait, and both hosts and the drained volume have the rightful data.
 ## Cost
 
 None of its own.
+
+## Attack
+
+4,000 simulated runs emptied or restored etcd about five times each, among migrations, resizes, dead hosts and outages of the array, and found nothing. Stories that built a second history on purpose, with a superblock that was
+behind, found that its records [could still mix with the first's](two-histories-mix.md#a-second-attack), and that it [could go unreported](second-history-goes-unreported.md#attack).

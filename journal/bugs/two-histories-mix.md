@@ -66,3 +66,5 @@ of an epoch acknowledges nothing in it, so the recovery now takes it off the lis
 Test: `strays_that_had_opened_the_same_epoch_do_not_make_a_disk_say_lost`.
 
 The cost is that each death of an owner now uses up to a 2,048th of its disk's positions, whatever its copies, and that all of them together can use half.
+
+On real processes, a first history wrote 8 MiB without the array, and a second overwrote those blocks through three restarts. The recovery reported both, and each of the three hosts then served only the second.
