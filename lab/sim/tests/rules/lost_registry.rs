@@ -550,6 +550,7 @@ fn a_former_mirror_whose_ledger_fits_both_histories_does_not_mix_them() -> Verdi
         layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
         let (mut world, former) = scene_in(layout, seed)?;
         let mirror = Node(3 - former.0);
+        world.inject(Fault::WatchStalls(former));
         world.inject_for(Fault::Isolated(former), secs(2));
         world.write(OWNER, DISK, 8..16)?;
         world.run_for(secs(5))?;
@@ -557,14 +558,20 @@ fn a_former_mirror_whose_ledger_fits_both_histories_does_not_mix_them() -> Verdi
         world.snapshot_registry();
 
         let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
-        let more = [Fault::ArrayCut(OWNER), Fault::WatchStalls(former)];
-        apart.into_iter().chain(more).for_each(|fault| world.inject(fault));
-        (0..140).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
+        apart.into_iter().chain([Fault::ArrayCut(OWNER)]).for_each(|fault| world.inject(fault));
+        (0..280).try_for_each(|_| world.write(OWNER, DISK, 1024..1087))?;
         for fault in [Fault::Down(OWNER), Fault::Down(former), Fault::RegistryRestored] {
             world.inject(fault);
         }
         apart[1..].iter().for_each(|fault| world.lift(*fault));
         world.attach(mirror, DISK)?;
+        world.inject_for(Fault::Down(mirror), ms(1));
+        world.lift(Fault::WatchStalls(mirror));
+        world.run_for(secs(2))?;
+        // The former mirror returns before the owner, which alone could tell, and so becomes this history's mirror.
+        [Fault::WatchStalls(former), Fault::Down(former)].into_iter().for_each(|it| world.lift(it));
+        world.run_for(secs(5))?;
+        assert_eq!(world.entry(DISK).write_set[1].host, former.id());
         world.write(mirror, DISK, 1024..1087)?;
         world.heal();
         world.run_for(secs(5))?;
