@@ -8,7 +8,7 @@ use tandem_log::{DiskId, Epoch, Geometry, Sector, Seq, Span};
 const SECTOR: usize = 512;
 
 /// The smallest segments that the format allows.
-pub const GEOMETRY: Geometry = Geometry { sector_bytes: 512, segment_bytes: 64 << 10, segments: 1 };
+pub const GEOMETRY: Geometry = Geometry::new(512, 64 << 10, 1);
 
 /// The disk of [`sample`].
 pub const DISK: DiskId = DiskId(1);

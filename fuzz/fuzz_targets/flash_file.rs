@@ -20,7 +20,7 @@ const GEOMETRY: Geometry = Geometry { segments: 4, ..tandem_fuzz::GEOMETRY };
 
 /// Version 2, with marks.
 fn superblock() -> Vec<u8> {
-    let Geometry { sector_bytes, segment_bytes, segments } = GEOMETRY;
+    let Geometry { sector_bytes, segment_bytes, segments, .. } = GEOMETRY;
     let words = [u64::from(segments) << 32 | 2, 7, FILE_BYTES, sector_bytes, segment_bytes];
     let mut bytes = [b"TANDEMFL", words.map(u64::to_le_bytes).as_flattened(), b"h1"].concat();
     bytes.resize(80, 0);

@@ -32,6 +32,9 @@ pub struct Geometry {
     pub segment_bytes: u64,
     /// How many segments there are.
     pub segments: u32,
+    /// For a model that shrinks its flash and not its number of disks. On a device it is zero.
+    #[serde(skip)]
+    pub least_ledger_bytes: u64,
 }
 
 impl Geometry {
@@ -40,7 +43,12 @@ impl Geometry {
         let segment_bytes = (bytes / 2048).next_power_of_two().clamp(128 << 10, 4 << 20);
         let room = bytes.saturating_sub(ledger_bytes_beside(bytes));
         let segments = u32::try_from(room / segment_bytes).unwrap_or(u32::MAX);
-        Self { sector_bytes, segment_bytes, segments }
+        Self::new(sector_bytes, segment_bytes, segments)
+    }
+
+    /// Its ledger has the size that goes with so many segments.
+    pub const fn new(sector_bytes: u64, segment_bytes: u64, segments: u32) -> Self {
+        Self { sector_bytes, segment_bytes, segments, least_ledger_bytes: 0 }
     }
 
     /// The size of all segments together.
@@ -50,7 +58,7 @@ impl Geometry {
 
     /// The bytes that hold the host's ledger of registry entries, which follow the last segment.
     pub fn ledger(&self) -> Range<u64> {
-        self.bytes()..self.bytes() + ledger_bytes_beside(self.bytes())
+        self.bytes()..self.bytes() + ledger_bytes_beside(self.bytes()).max(self.least_ledger_bytes)
     }
 
     /// The room that a summary takes at the end of its segment.
@@ -340,7 +348,7 @@ mod tests {
     use super::*;
     use crate::record::tests::sample;
 
-    const GEOMETRY: Geometry = Geometry { sector_bytes: 512, segment_bytes: 1 << 20, segments: 1 };
+    const GEOMETRY: Geometry = Geometry::new(512, 1 << 20, 1);
 
     fn scanned(bytes: Vec<u8>) -> Summary {
         let mut summary = Summary::new(DiskId(7));

@@ -240,7 +240,7 @@ impl Node {
         let host = "a".parse().unwrap();
         let config = HostConfig {
             identity: Identity { host, incarnation: crate::Incarnation(1), flash: FlashId(1) },
-            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 1 },
+            geometry: Geometry::new(512, 128 << 10, 1),
             flash_failure: None,
             tuning: Tuning::default(),
         };

@@ -174,7 +174,7 @@ impl Layout {
     pub fn plain(hosts: u16) -> Self {
         let host = |domain| HostLayout {
             domain,
-            geometry: Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 128 },
+            geometry: Geometry::new(512, 128 << 10, 128),
             tuning: Tuning::default(),
             clock_rate: 1000,
             shards: 1,

@@ -58,7 +58,7 @@ mod tests {
         let (host, disk) = ("a".parse().unwrap(), DiskId(1));
         let config = HostConfig {
             identity: Identity { host, incarnation: Incarnation(1), flash: FlashId(1) },
-            geometry: Geometry { sector_bytes: 512, segment_bytes: 4 << 20, segments: 32 },
+            geometry: Geometry::new(512, 4 << 20, 32),
             flash_failure: None,
             tuning: Tuning::default(),
         };

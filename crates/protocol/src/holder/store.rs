@@ -393,7 +393,7 @@ mod tests {
 
     #[test]
     fn a_donor_that_does_not_answer_is_woken_once_and_again_only_after_it_has_looked() {
-        let geometry = Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 64 };
+        let geometry = Geometry::new(512, 128 << 10, 64);
         let store = |shard: Shard| Store::new(geometry, shard.into());
         let mut stores: Vec<_> = Shard::split(4).into_iter().map(store).collect();
         let (donor, others) = stores.split_first_mut().unwrap();
@@ -412,7 +412,7 @@ mod tests {
 
     #[test]
     fn a_log_in_too_many_pieces_for_one_message_is_listed_whole_in_pages_that_fit() {
-        let geometry = Geometry { sector_bytes: 512, segment_bytes: 8 << 20, segments: 400_000 };
+        let geometry = Geometry::new(512, 8 << 20, 400_000);
         let (mut store, disk) = (Store::new(geometry, Shard::only().into()), DiskId(1));
         let starts = (0..500_000).map(|piece| (1 << 30) + 4 * piece);
         let pieces: Vec<_> = starts.map(|start| Seq(start)..Seq(start + 2)).collect();

@@ -343,7 +343,7 @@ mod tests {
     use crate::{Floor, Revision};
 
     const FLASH: FlashId = FlashId(7);
-    const GEOMETRY: Geometry = Geometry { sector_bytes: 512, segment_bytes: 1 << 16, segments: 0 };
+    const GEOMETRY: Geometry = Geometry::new(512, 1 << 16, 0);
 
     fn blank() -> Vec<u8> {
         vec![0; GEOMETRY.ledger().end as usize]

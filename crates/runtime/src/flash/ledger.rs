@@ -104,8 +104,7 @@ mod tests {
     use super::*;
     use crate::flash::deadline;
 
-    const GEOMETRY: Geometry =
-        Geometry { sector_bytes: 512, segment_bytes: 128 << 10, segments: 8 };
+    const GEOMETRY: Geometry = Geometry::new(512, 128 << 10, 8);
 
     /// Reads a ledger that is all ones, on a device that fails the reads that `fails` picks.
     fn read(fails: impl Fn(Range<u64>) -> bool + Sync) -> LedgerImage {

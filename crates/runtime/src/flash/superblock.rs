@@ -222,11 +222,8 @@ impl Superblock {
             1 => return Err(FlashError::WithoutLedger),
             other => return Err(FlashError::UnknownVersion(other)),
         }
-        let geometry = Geometry {
-            sector_bytes: raw.sector_bytes.get(),
-            segment_bytes: raw.segment_bytes.get(),
-            segments: raw.segments.get(),
-        };
+        let geometry =
+            Geometry::new(raw.sector_bytes.get(), raw.segment_bytes.get(), raw.segments.get());
         let (flash, size_bytes) = (FlashId(raw.flash.get()), raw.size_bytes.get());
         let sound = matches!(geometry.sector_bytes, 512 | 4096)
             && geometry.segment_bytes.is_power_of_two()

@@ -29,6 +29,9 @@ const SEGMENT_BYTES: u64 = 68 << 10;
 /// The array's latency grows as its budget falls, which keeps the windows that hosts need as they
 /// are at full size. It stops here, where it would begin to pass for an outage.
 const MAX_ARRAY_DILATION: u64 = 10;
+/// A host has a role in as many disks as at full size, so its ledger cannot shrink with its flash. This has
+/// room for 500, and a real one for 4,000.
+const LEDGER_BYTES: u64 = 4 << 20;
 const FILL_TAKES: Duration = secs(6);
 
 /// What is divided by what. Counts, request sizes and the protocol's own times stay as they are.
@@ -85,7 +88,12 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     let segments = (flash_bytes as u64 / shrink / segment_bytes) as u32;
     let host = |index| HostLayout {
         domain: (index % RACKS) as u16,
-        geometry: Geometry { sector_bytes: 512, segment_bytes, segments },
+        geometry: Geometry {
+            sector_bytes: 512,
+            segment_bytes,
+            segments,
+            least_ledger_bytes: LEDGER_BYTES,
+        },
         tuning,
         clock_rate: 1000,
         shards,
