@@ -42,5 +42,4 @@ disk within its share, 0.78 ms against 0.63. In the storm of a host's death, **e
 On 48 hosts, 141 of the owners' 146 swaps in the busiest fifth of a second were those, made when the quieter disks had all stood still since the end of the burst. Such a wave has one swap for each disk, and a host's next ones
 come at 3.3 a second. Spreading the first wave too would add up to 6 s to the time in which a disk's last write has no witness, so it was left.
 
-**The maintenance storm failed,** with a migration that was refused for a full ledger. Its hosts have 30 MB of flash, and so a ledger for some 120 entries, where a real host's holds 4,000. 7dcb682d fails in the same way on 48 hosts. eb67427 had not failed
-after running several times as long, so entries have probably grown, or are kept for longer. That is open. The other runs of `make storms` were not made.
+**The maintenance storm failed,** with a migration that was refused for a full ledger. [The fault was older](bugs/full-ledgers-swamp-etcd.md) than these fixes. The other runs of `make storms` were not made.

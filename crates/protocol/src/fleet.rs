@@ -210,7 +210,11 @@ impl Node {
     pub fn health(&self) -> Health {
         let health = self.store.borrow().health(self.flash_report.get());
         // A host that cannot record a disk's entry is of no use as its mirror.
-        if self.ledger.is_full() { Health { fullness: Fullness::FULL, ..health } } else { health }
+        if self.ledger.was_full(self.now()) {
+            Health { fullness: Fullness::FULL, ..health }
+        } else {
+            health
+        }
     }
 
     /// As [`Fleet::up`], for this host too, if the host's flash can be read.

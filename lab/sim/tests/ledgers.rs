@@ -80,6 +80,26 @@ fn a_host_whose_ledger_is_full_refuses_disks_and_a_recovery_finds_all_that_it_to
 }
 
 #[test]
+fn mirrors_whose_ledgers_are_full_are_not_changed_round_and_round() -> Verdict {
+    let mut layout = Layout::plain(5);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    layout.hosts[0].geometry.least_ledger_bytes = 4 << 20;
+    layout.hosts[0].geometry.segments = 1024;
+    layout.disks = (1..=170).map(|number| DiskLayout::new(number, 64 << 10)).collect();
+    let mut world = World::new(layout, 1);
+    world.run_for(secs(1))?;
+    for disk in world.disks() {
+        world.require(OWNER, attach(disk))?;
+    }
+    world.run_for(secs(10))?;
+    let before = world.totals().registry_swaps;
+    world.run_for(secs(30))?;
+    let swaps = world.totals().registry_swaps - before;
+    assert!(swaps < 30 * 50, "{swaps} swaps in 30 s");
+    world.disks().into_iter().try_for_each(|disk| world.write(OWNER, disk, 0..8))
+}
+
+#[test]
 fn a_partner_that_has_dropped_a_disk_for_want_of_room_records_it_again() -> Verdict {
     const PARTNER: Node = Node(1);
     let mut world = write_through(2, 200)?;

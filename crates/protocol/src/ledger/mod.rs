@@ -25,9 +25,12 @@ use crate::node::Node;
 use crate::recovery::LedgerHealth;
 use crate::rules::{Rule, holds};
 use crate::task::{OnDrop, Signal};
-use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Urgency};
+use crate::{Doubt, Entry, Era, FlashOp, Revision, Shard, Time, Urgency};
 
 const RETRY: Duration = Duration::from_millis(500);
+/// How long a host still says that it is full. A refusal ends as soon as the owner has chosen another mirror,
+/// and owners would otherwise go round hosts that have no room as fast as the registry answers.
+const FULL_FOR: Duration = Duration::from_secs(10);
 const READ_BYTES: u64 = 64 << 10;
 const READS_AT_ONCE: usize = 8;
 
@@ -82,6 +85,7 @@ pub struct LedgerState {
     /// The last write failed or is overdue. Nothing new is taken until one succeeds.
     failing: bool,
     full: bool,
+    was_full_until: Time,
     cluster: Option<ClusterId>,
     /// The freeze, which holds even if the flash cannot be read.
     frozen_until: Era,
@@ -100,12 +104,18 @@ pub struct Ledger {
     shard: Rc<Shard>,
     /// A copy, because every answer to a peer depends on it.
     full: Cell<bool>,
+    was_full_until: Cell<Time>,
     changed: Signal,
 }
 
 impl Ledger {
     pub fn new(shard: Rc<Shard>) -> Self {
-        Self { shard, full: false.into(), changed: Signal::default() }
+        Self {
+            shard,
+            full: false.into(),
+            was_full_until: Cell::default(),
+            changed: Signal::default(),
+        }
     }
 
     fn state(&self) -> MutexGuard<'_, LedgerState> {
@@ -127,6 +137,7 @@ impl Ledger {
     /// Some shard may have changed the ledger.
     pub fn refresh(&self) {
         self.full.set(self.state().full);
+        self.was_full_until.set(self.state().was_full_until);
         self.changed.notify();
     }
 
@@ -176,6 +187,11 @@ impl Ledger {
     /// Whether a disk that is in use has been refused for want of room.
     pub fn is_full(&self) -> bool {
         self.full.get()
+    }
+
+    /// Whether that was so lately.
+    pub fn was_full(&self, now: Time) -> bool {
+        self.is_full() || now < self.was_full_until.get()
     }
 
     /// Freezes the ledger for a recovery of `era`, and notes its doubts about the disks that are here.
@@ -301,7 +317,10 @@ pub async fn keep(node: Rc<Node>) {
         }
         // The disks that were refused offer their records again, and say so if there is still no room.
         if ledger.is_full() {
-            ledger.change(|state| (state.full, state.reopenings) = (false, state.reopenings + 1));
+            ledger.change(|state| {
+                (state.full, state.was_full_until) = (false, node.now() + FULL_FOR);
+                state.reopenings += 1;
+            });
         } else {
             was_full = false;
         }
