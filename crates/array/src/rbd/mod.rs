@@ -12,6 +12,7 @@ pub mod fence;
 mod groups;
 mod library;
 mod probe;
+mod stamp;
 mod standby;
 mod tenure;
 mod uri;
