@@ -20,7 +20,7 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X14 | A slow clock lets a stale owner read. | open | `still_open_a_stale_owner_with_a_slow_clock…`. Every lease trusts clocks. Doing without would put a round trip to a mirror into each read, and was not tried. |
 | X15 | Erased flash still counts. | fixed | `an_erased_segment_hides_its_next_record`, and `erased_flash.rs`. |
 | X16 | A disk says `lost`, and nothing is. | no fix | Each case [looks like a real loss](bugs/lost-although-nothing-is.md): `drained_disk_needs_accept_loss`, and the two `still_open_…_makes_one_loss_look_like_two`. |
-| X17 | A write takes effect twice, or in part. | open | `unanswered_write_takes_effect_twice`. Records would have to name their requests, which was not tried. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |
+| X17 | A write takes effect twice, or in part. | mostly fixed | A vhost-user guest can no longer tell: `a_read_completes_only_after_the_writes_whose_data_it_may_have`. [A second client can](bugs/unanswered-write-takes-effect-twice.md#what-is-left): `unanswered_write_takes_effect_twice`. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |
 | X18 | A guest forges the old copy of the fence. | fixed | `a_copy_of_the_fence_admits_nobody_to_a_lun_that_has_forgotten_its_keys`. |
 | X19 | A disk waits for a host or an operator. | no fix | The silent host may have the last acknowledged write, and a restarted one [may have older flash](host-failover.md). Going on would break promise 2. A clean restart no longer causes it: `a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing`. |
 | X20 | Writes wait when nothing has room. | no fix | There is nowhere to put a second copy, and promise 4 forbids doing without. |

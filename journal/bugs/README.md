@@ -63,6 +63,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stranger-freezes-control-thread.md](stranger-freezes-control-thread.md): A caller with no key cut a host off from etcd and its peers.
 - [target-failure-counts-as-success.md](target-failure-counts-as-success.md): iSCSI's "Target Failure" counted as success.
 - [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's.
+- [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client of its disk still can.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
 
 ## Hangs, crashes and guests that lose their disks

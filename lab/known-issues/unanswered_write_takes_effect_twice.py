@@ -1,8 +1,8 @@
-"""A vhost-user guest has a large write in flight. It reads the start of that, overwrites it, and reads the new data. Its daemon then restarts, and carries out
-the large write again, so the block goes back to what the first read saw. Only a guest that uses a block while a write to it is unanswered can tell.
+"""A vhost-user guest has a large write in flight. A second client of its disk reads the start of that, overwrites it, and reads the new data. The daemon then restarts, and carries out
+the large write again, so the block goes back to what the first read saw. The guest itself cannot tell, since its own reads wait for that write.
 
 Cause: The new daemon finds the request in the ring, and nothing says how much of it was done.
-Remedy: Put the request's identity in each record, and skip what the log has. See journal/exceptions.md."""
+Remedy: Put the request's identity in each record, and skip what the log has. See journal/bugs/unanswered-write-takes-effect-twice.md."""
 from vmm import *
 
 with Cluster(hosts=3, flash_size="128M") as c:

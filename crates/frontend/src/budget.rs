@@ -44,7 +44,7 @@ impl Class {
         if len <= SMALL_REQUEST_BYTES { Self::SmallWrite } else { Self::LargeWrite }
     }
 
-    fn writes(self) -> bool {
+    pub fn writes(self) -> bool {
         matches!(self, Self::SmallWrite | Self::LargeWrite)
     }
 

@@ -99,6 +99,20 @@ pub enum Command {
     Finish(Status),
 }
 
+impl Command {
+    pub fn is_write(self) -> bool {
+        matches!(self, Self::Write { .. } | Self::Zero { .. })
+    }
+
+    /// Whether this changes any of what `read` reads.
+    pub fn overwrites(self, read: Self) -> bool {
+        let (Self::Write { offset, len } | Self::Zero { offset, len, .. }) = self else {
+            return false;
+        };
+        matches!(read, Self::Read { offset: at, len: bytes } if at < offset + len && offset < at + bytes)
+    }
+}
+
 /// A request, from when it leaves its ring until it goes back.
 #[derive(Debug)]
 pub struct Request {
@@ -111,6 +125,8 @@ pub struct Request {
     pub status_address: GuestAddress,
     /// How much has been written into `data`.
     pub written_bytes: usize,
+    /// How many requests had left the device's rings before it.
+    pub number: u64,
 }
 
 impl Request {
@@ -149,7 +165,16 @@ impl Request {
             _ => Some(Command::Finish(Status::Unsupported)),
         };
         let command = command.unwrap_or(Command::Finish(Status::IoError));
-        Ok(Self { ring, head, descriptors, command, data, status_address, written_bytes })
+        Ok(Self {
+            ring,
+            head,
+            descriptors,
+            command,
+            data,
+            status_address,
+            written_bytes,
+            number: 0,
+        })
     }
 
     /// Copies the next part of a read's data to the guest.

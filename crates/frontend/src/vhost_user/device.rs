@@ -12,6 +12,7 @@ use super::block::{MAX_QUEUE_SIZE, Request, Status};
 use super::chain::Spares;
 use super::interrupt::Interrupt;
 use super::memory::Memory;
+use super::outstanding::Rings;
 use super::reaper::Reaper;
 use super::ring::{Kick, Kicks, Ring};
 use crate::connection::Complaints;
@@ -159,6 +160,18 @@ impl Device {
     pub fn is_empty(&self) -> bool {
         let mut rings = self.slots.iter().filter(|slot| slot.enabled).flat_map(|slot| &slot.ring);
         self.is_halted() || rings.all(|ring| ring.is_empty(&self.memory))
+    }
+
+    /// Whether some request that another back end may have begun has yet to be taken. A VMM enables
+    /// its rings one by one, so that may be in a ring that is set up and does not run yet.
+    pub fn has_inherited(&self) -> bool {
+        self.slots.iter().any(|slot| match (&slot.ring, &slot.kick, slot.addresses) {
+            (Some(ring), ..) => slot.enabled && ring.has_inherited(),
+            (None, Some(_), Some(addresses)) => self
+                .queue(slot, addresses)
+                .is_some_and(|queue| Rings::of(&queue).idle_at(&self.memory).is_none()),
+            _ => false,
+        })
     }
 
     /// The next request from any ring. One that is outside memory stays in its ring.

@@ -57,6 +57,8 @@ pub struct Ring {
     /// What `next_used` was when the guest was last considered for an interrupt.
     announced: u16,
     outstanding: Outstanding,
+    /// How many of the next requests were there when it started, or have been put back.
+    inherited: u16,
     /// The guest may have been told to kick for its next request.
     armed: bool,
 }
@@ -65,8 +67,10 @@ impl Ring {
     /// Carries on where the ring was left, by this daemon or another, here or on another host.
     pub fn start(mut queue: Queue, memory: &Memory) -> Result<Self, Fault> {
         let outstanding = Outstanding::recover(&mut queue, memory)?;
+        let rings = Rings::of(&queue);
         Ok(Self {
-            rings: Rings::of(&queue),
+            rings,
+            inherited: rings.available_index(memory)?.wrapping_sub(queue.next_avail()),
             table: Table { address: GuestAddress(queue.desc_table()), len: queue.size().into() },
             has_event_index: queue.event_idx_enabled(),
             next_available: queue.next_avail(),
@@ -99,6 +103,11 @@ impl Ring {
         self.rings.has_tag(memory, HOLD_TAG)
     }
 
+    /// Whether it has requests yet to be taken that another back end may have begun.
+    pub fn has_inherited(&self) -> bool {
+        self.inherited > 0
+    }
+
     /// Whether there is certainly nothing to take.
     pub fn is_empty(&self, memory: &Memory) -> bool {
         self.rings.available_index(memory).is_ok_and(|index| index == self.next_available)
@@ -117,6 +126,7 @@ impl Ring {
         }
         let head = self.rings.head(memory, self.next_available)?;
         self.next_available = self.next_available.wrapping_add(1);
+        self.inherited = self.inherited.saturating_sub(1);
         self.outstanding.taken(head)?;
         // An event index that has been passed asks for no more kicks by itself.
         if std::mem::take(&mut self.armed) && !self.has_event_index {
@@ -128,6 +138,7 @@ impl Ring {
     /// Leaves the last unfinished entry of the available ring to be taken again.
     pub fn put_back(&mut self) {
         self.outstanding.untaken();
+        self.inherited = self.inherited.saturating_add(1);
         self.next_available = self.next_available.wrapping_sub(1);
     }
 

@@ -3,6 +3,10 @@
 //! A request's descriptors are read as soon as it is offered, so that it can overtake requests of
 //! another [`Class`] that wait ahead of it in the ring. A write's data stays in the guest's memory
 //! until its disk has room for it. Large requests are copied by [`Transfers`].
+//!
+//! A write that is unfinished in its ring is done again by the next back end, however much of it had
+//! taken effect. A guest that had read it could then see it come back over a later write. So **a read
+//! completes only after every write whose data it may have**. Any earlier try of a write then goes unseen.
 
 use std::collections::VecDeque;
 
@@ -29,6 +33,20 @@ pub struct Traffic {
     waiting_descriptors: usize,
     transfers: Transfers,
     submitted: Slab<Request>,
+    held: Vec<HeldRead>,
+    taken: u64,
+    /// At least as many as are unfinished.
+    writes: usize,
+}
+
+/// A read that has its data, and waits for the writes that overlapped it then.
+struct HeldRead {
+    request: Request,
+    data: ReadData,
+    permit: Permit,
+    /// How many of them are unfinished. Their numbers are below `before`.
+    writes: usize,
+    before: u64,
 }
 
 /// A request's class, and how much data it holds.
@@ -42,13 +60,14 @@ fn classify(command: Command) -> (Class, u64) {
 }
 
 impl Traffic {
-    /// Whether every request that was begun has finished. Waiting ones have not been begun.
+    /// Whether every request that was begun has finished. Waiting ones have not been begun, and
+    /// a held read has left no trace.
     pub fn is_drained(&self) -> bool {
         self.submitted.is_empty() && self.transfers.is_empty()
     }
 
     pub fn has_waiting(&self) -> bool {
-        self.waiting_descriptors > 0
+        self.waiting_descriptors > 0 || !self.held.is_empty()
     }
 
     /// Whether nothing more can leave the rings until something is answered.
@@ -67,7 +86,12 @@ impl Traffic {
         if device.memory.fuse.is_blown() {
             return Ok(true);
         }
-        for class in Class::ALL {
+        // Reads wait until the writes that they may see are known, unless they are in those writes' way.
+        let has_reads = |class| !self.waiting[class as usize].is_empty();
+        let reads_wait = (has_reads(Class::SmallRead) || has_reads(Class::LargeRead))
+            && !self.is_full()
+            && device.has_inherited();
+        for class in Class::ALL.into_iter().filter(|class| class.writes() || !reads_wait) {
             let mut copied_bytes = 0;
             for _ in 0..TURN_REQUESTS {
                 let Some((request, permit)) = self.admit(class, session) else { break };
@@ -87,7 +111,9 @@ impl Traffic {
             if descriptors >= TURN_DESCRIPTORS || self.is_full() {
                 break;
             }
-            let Some(request) = device.take()? else { break };
+            let Some(mut request) = device.take()? else { break };
+            (request.number, self.taken) = (self.taken, self.taken + 1);
+            self.writes += usize::from(request.command.is_write());
             descriptors += request.descriptors;
             self.waiting_descriptors += request.descriptors;
             self.waiting[classify(request.command).0 as usize].push_back((request, now));
@@ -153,7 +179,7 @@ impl Traffic {
         }
     }
 
-    /// Completes a request, unless it is a large read.
+    /// Completes a request, unless it is a read that is large or must be held.
     pub fn answer(
         &mut self,
         device: &mut Device,
@@ -161,7 +187,46 @@ impl Traffic {
         result: Result<ReadData, GuestError>,
         permit: Permit,
     ) -> Result<(), Fault> {
-        let Some(mut request) = self.submitted.try_remove(tag as usize) else { return Ok(()) };
+        let Some(request) = self.submitted.try_remove(tag as usize) else { return Ok(()) };
+        let (command, number) = (request.command, request.number);
+        match (result, self.count_writes_over(command)) {
+            (Ok(data), writes @ 1..) => {
+                self.held.push(HeldRead { request, data, permit, writes, before: self.taken });
+            }
+            (result, _) => self.complete(device, request, result, permit)?,
+        }
+        if !command.is_write() {
+            return Ok(());
+        }
+        self.writes -= 1;
+        let released = self.held.extract_if(.., |read| {
+            read.writes -=
+                usize::from(number < read.before && command.overwrites(read.request.command));
+            read.writes == 0
+        });
+        let mut released = released.collect::<Vec<_>>().into_iter();
+        released.try_for_each(|it| self.complete(device, it.request, Ok(it.data), it.permit))
+    }
+
+    /// How many unfinished writes overlap a read.
+    fn count_writes_over(&self, read: Command) -> usize {
+        if self.writes == 0 || !matches!(read, Command::Read { .. }) {
+            return 0;
+        }
+        let waiting = [Class::SmallWrite, Class::LargeWrite].map(|it| &self.waiting[it as usize]);
+        let unfinished = (waiting.into_iter().flatten().map(|(it, _)| it))
+            .chain(self.transfers.requests())
+            .chain(self.submitted.iter().map(|(_, it)| it));
+        unfinished.filter(|it| it.command.overwrites(read)).count()
+    }
+
+    fn complete(
+        &mut self,
+        device: &mut Device,
+        mut request: Request,
+        result: Result<ReadData, GuestError>,
+        permit: Permit,
+    ) -> Result<(), Fault> {
         match result {
             Ok(data) if permit.class() == Class::LargeRead => {
                 self.transfers.begin_read(request, permit, data, &device.memory);
@@ -211,6 +276,7 @@ impl Traffic {
             .iter_mut()
             .flat_map(|queue| queue.drain(..))
             .for_each(|(it, _)| device.put_back(it));
-        self.waiting_descriptors = 0;
+        self.held.drain(..).for_each(|it| device.put_back(it.request));
+        (self.waiting_descriptors, self.writes) = (0, 0);
     }
 }

@@ -8,6 +8,7 @@ use std::thread;
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use tempfile::tempdir;
 use vhost::VhostBackend;
+use vhost::vhost_user::VhostUserFrontend;
 use virtio_bindings::virtio_blk::*;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
@@ -241,6 +242,84 @@ fn a_guest_that_migrates_from_a_dead_daemon_has_exactly_its_unfinished_requests_
     // QEMU sends the guest's memory, and not the in-flight region.
     guest.inflight = None;
     expect_exactly_the_unfinished_requests_to_be_done(guest);
+}
+
+/// Answers the request at this place among those that wait in the host, with `len` bytes.
+fn answer(host: &MemoryHost, place: usize, len: usize) {
+    host.with(move |state| {
+        let data = bytes::Bytes::from(vec![7; len]);
+        state.frontends.answer(state.waiting.remove(place).id, Ok(data.into()));
+    });
+}
+
+/// If the daemon died in between, the write would be done again, perhaps over a later one.
+#[test]
+fn a_read_completes_only_after_the_writes_whose_data_it_may_have() {
+    for len in [512, 1 << 20] {
+        let dir = tempdir().unwrap();
+        let host = MemoryHost::start(dir.path());
+        let (guest, _vmm) = Guest::boot(&host, "a");
+        assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+        host.stall(Some("a"));
+        let submit = |queue, head, kind, sector, buffer| {
+            let before = host.waiting();
+            guest.submit(queue, head, kind, sector, &[buffer]);
+            wait_until("the request is in", || host.waiting() > before);
+        };
+        submit(0, 10, OUT, 1, (DATA, len, 0));
+        submit(1, 10, IN, 0, (4 * DATA, 512, WRITABLE));
+        submit(1, 20, IN, 1, (8 * DATA, len, WRITABLE));
+        answer(&host, 2, len as usize);
+        answer(&host, 1, 512);
+        // A write that comes later does not hold it up.
+        submit(0, 20, OUT, 1, (DATA, 512, 0));
+        assert_eq!((guest.completed(1), guest.peek_u16(used(1) + 4)), (1, 10));
+        answer(&host, 0, 0);
+        wait_until("the read completes", || guest.completed(1) == 2);
+        assert!(guest.peek(8 * DATA, len as usize) == vec![7; len as usize]);
+    }
+}
+
+#[test]
+fn after_a_crash_a_read_waits_for_an_unfinished_write_in_a_ring_that_starts_later() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut guest = Guest::new();
+    guest.poke(DATA, &[7; 512]);
+    guest.submit(1, 10, OUT, 0, &[(DATA, 512, 0)]);
+    guest.submit(0, 10, IN, 0, &[(8 * DATA, 512, WRITABLE)]);
+    let mut vmm = guest.connect(&host, "a");
+    guest.name_rings(&vmm);
+    vmm.set_vring_enable(0, true).unwrap();
+    assert_eq!(guest.ask(0, OUT, 1, &[(DATA, 512, 0)]), OK);
+    assert_eq!(guest.completed(0), 1);
+    vmm.set_vring_enable(1, true).unwrap();
+    wait_until("the read completes", || guest.completed(0) == 2);
+    assert_eq!(guest.peek(8 * DATA, 512), [7; 512]);
+}
+
+#[test]
+fn a_read_that_waits_for_a_write_that_was_never_begun_goes_back_to_its_ring_with_it() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, vmm) = Guest::boot(&host, "a");
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_FLUSH, 0, &[]), OK);
+    host.stall(Some("a"));
+    // The first fills the window.
+    guest.submit(0, 10, OUT, 8192, &[(DATA, 4 << 20, 0)]);
+    wait_until("the first write is in", || host.waiting() == 1);
+    guest.submit(0, 20, OUT, 0, &[(DATA, 1 << 20, 0)]);
+    guest.submit(0, 30, IN, 0, &[(8 * DATA, 512, WRITABLE)]);
+    wait_until("the read is in", || host.waiting() == 2);
+    answer(&host, 1, 512);
+    thread::scope(|scope| {
+        let stop = scope.spawn(|| (vmm.get_vring_base(0).unwrap(), guest.completed(0)));
+        thread::sleep(std::time::Duration::from_millis(100));
+        host.stall(None);
+        // If the message to stop came late, the second write was begun, and both have completed.
+        let stopped = stop.join().unwrap();
+        assert!(matches!(stopped, (2, 2) | (4, 4)), "{stopped:?}");
+    });
 }
 
 /// Mostly the values at which arithmetic goes wrong.
