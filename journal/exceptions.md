@@ -25,7 +25,7 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X19 | A disk waits for a host or an operator. | no fix | The silent host may have the last acknowledged write, and a restarted one [may have older flash](host-failover.md). Going on would break promise 2. A clean restart no longer causes it: `a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing`. |
 | X20 | Writes wait when nothing has room. | no fix | There is nowhere to put a second copy, and promise 4 forbids doing without. |
 | X21 | A flooded link drops, or a hung file stalls others. | mostly fixed | `lab/sim/tests/slow_links.rs`, `memory_in_a_file_that_could_hang_is_refused_unless_the_host_allows_it`. With `guest_memory_in_files` the file still can. [Long waits in a flood](bugs/slow-link-carries-only-late-replies.md#what-is-left) are left. |
-| X22 | A guest gets errors after `recover` or `detach`. | mostly fixed | `a_guest_keeps_its_disk_although_a_claim_that_never_served_is_lost_with_the_registry`, `only_force_ends_an_attachment_whose_host_is_away`. After a further loss [no recovery could keep the guest](bugs/recover-brings-disk-back-detached.md). Open before Linux 6.9: `still_open_one_unseen_client…`. |
+| X22 | A guest gets errors after `recover` or `detach`. | mostly fixed | `a_guest_keeps_its_disk_although_a_claim_that_never_served_is_lost_with_the_registry`, `only_force_ends_an_attachment_whose_host_is_away`. After a further loss [no recovery could keep the guest](bugs/recover-brings-disk-back-detached.md). [Before Linux 6.9](bugs/detach-misses-guest-in-other-namespace.md#before-linux-69) `detach` now refuses where it cannot know: `one_unseen_client_does_not_pass_for_another`. |
 | X23 | A migration is refused after the relay is killed. | no fix | [QEMU has dropped its log of pages](bugs/killed-relay-fails-migration.md): `killed_relay_fails_migration`. |
 | X24 | Speed is a goal. | stands | It is no defect of safety, and [the fixes have cost some](cost-of-the-fixes.md). |
 | X25 | Four defects of changes. | fixed | `a_resize_goes_on_after_a_timeout_but_not_after_an_interrupt`, `a_resize_that_an_outage_stops_before_its_switch_lets_the_guest_go_on`, `a_recovery_keeps_the_settings_that_a_detached_disk_was_given`, `only_its_owner_grows_an_image…`. |

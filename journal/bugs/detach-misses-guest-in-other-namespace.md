@@ -22,7 +22,12 @@ The record names the namespace of its pids, and a daemon in another one treats t
 
 If an unseen client exits without having reconnected, `detach` needs `--force` for the rest of that attachment. The daemon's log says so as it starts. A `.offer` file has two new fields, and older files are read as before.
 
-Before Linux 6.9 a pidfd has no inode of its own, and the kernel tells nothing else of such a process. There the first unseen client to connect stands for all that were absent.
+## Before Linux 6.9
+
+There a pidfd has no inode of its own, and the kernel tells nothing else of such a process. At first, the first unseen client to connect stood for all that were absent, so a tool that came and went let `detach` take an idle guest's disk.
+A guest that came back and then stopped looks just the same. So no client without an inode now counts as having returned: `one_unseen_client_does_not_pass_for_another` in `crates/frontend/src/process.rs`.
+
+On such a kernel, once a daemon has restarted under an NBD client that it cannot see, that attachment's `detach` needs `--force`. This was not run on an older kernel.
 
 ## Attack
 

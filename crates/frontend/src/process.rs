@@ -73,11 +73,11 @@ impl Process {
         self.pid != 0
     }
 
-    /// Whether `later` is the same process. Without inodes, one unseen process passes for any other.
+    /// Whether `later` is certainly the same process. Nothing shows that of an unseen one without an inode.
     pub fn returns_as(self, later: Self) -> bool {
-        match self.is_seen() || self.inode == 0 {
+        match self.is_seen() {
             true => (self.pid, self.started) == (later.pid, later.started),
-            false => self.inode == later.inode,
+            false => self.inode != 0 && self.inode == later.inode,
         }
     }
 
@@ -225,11 +225,13 @@ mod tests {
         assert_eq!(start_time(stat.as_bytes()), Some(Tick(5)));
     }
 
-    /// A known issue, which the README lists: without inodes, as before Linux 6.9, `detach` then misses a guest.
+    /// Before Linux 6.9 there are no inodes, and `detach` would then miss the idle guest.
     #[test]
-    fn still_open_one_unseen_client_passes_for_another() {
+    fn one_unseen_client_does_not_pass_for_another() {
         let [idle, other] = [7, 8].map(|pid| Process { pid, started: Tick(1), inode: 0 }.unseen());
-        assert!(idle.returns_as(other), "the bug is fixed");
+        assert!(!idle.returns_as(other));
+        let [idle, other] = [7, 8].map(|inode| Process { inode, ..idle });
+        assert!(idle.returns_as(idle) && !idle.returns_as(other));
     }
 
     #[test]

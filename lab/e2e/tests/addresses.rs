@@ -182,5 +182,10 @@ fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() ->
     let _daemon = start_h1_in_a_pid_namespace(&cluster)?;
     assert!(guest.writes()?);
     drop(guest);
+    // An older kernel cannot show that it was the same client that came back.
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease")?;
+    if release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).lt([6, 9]) {
+        return wait_for("the client's absence to count", expect_a_refusal);
+    }
     wait_for("the disk to detach", || cluster.detach("vm"))
 }

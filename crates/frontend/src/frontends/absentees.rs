@@ -2,7 +2,8 @@
 //!
 //! QEMU's NBD client reconnects only at its next request, so an idle guest has no connection after
 //! the daemon has restarted. It counts as a client all the same, until its process exits.
-//! One that the daemon cannot see, as from a container, counts until it connects again.
+//! One that the daemon cannot see, as from a container, counts until it connects again. Before
+//! Linux 6.9 nothing shows that it has, so there it counts until the attachment ends.
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, OwnedFd};
