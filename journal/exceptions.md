@@ -7,7 +7,7 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | --- | --- | --- | --- |
 | X1 | Every copy is lost, perhaps unnoticed. | no fix | No copy is left to serve. Rot in an idle disk's last record is now noticed: `a_rotted_last_record_is_not_missed`. The last seconds' loss [leaves no trace](bugs/erasure-in-the-middle-passes-for-intact.md#what-is-left-and-why): `small_erasure_hides_last_write`. |
 | X2 | A sync lies, or the array rots. | no fix | A false sync looks like a true one until the data is gone. Checksums could show rot, but not mend it. The volume is a plain image that others may write while it is detached, so Tandem keeps none. That is a choice, and no test shows it. |
-| X3, X4 | A volume goes back by little, or under its sessions. | open | `volume_goes_back_unnoticed`. The writes [just before a restart](bugs/last-writes-never-stamped.md) now get a stamp. The rest needs one for each sweep and each write-through, and a read of it after each miss. The first [missed the storms' goals](volume-rollback.md#what-it-costs), and the others were not tried. A superblock that cannot be read [is no evidence](bugs/rolled-back-volume-opens-again.md). |
+| X3, X4 | A volume goes back by little, or under its sessions. | open | `volume_goes_back_unnoticed`. A stamp for each write-through and a look at it after each miss [were tried](bugs/volume-goes-back-unnoticed.md). Those writes then stop while etcd is away, and a restore that is under way is still not seen. The writes [just before a restart](bugs/last-writes-never-stamped.md) now get a stamp. A superblock that cannot be read [is no evidence](bugs/rolled-back-volume-opens-again.md). |
 | X5 | A restored etcd is believed. | mostly fixed | `a_replaced_owner_serves_with_a_new_mirror`, `a_restored_entry_does_not_pass_for_at_rest_while_the_hosts_that_know_are_down`. Open: `dropped_mirror_opens_restored_entry`, whose fix [was undone](bugs/second-history-goes-unreported.md), and `failover_omits_disk_of_restored_etcd`. |
 | X6 | `disk add` misses a journal. | mostly fixed | `a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back`. [What is left](bugs/add-misses-journal-after-small-resize.md) is a disk that 0.2.0 laid out: `add_misses_journal_of_earlier_release`. |
 | X7 | A fence token is used twice. | fixed | It [can do no harm to data](bugs/fence-token-used-twice.md): `a_displaced_daemon_does_not_take_its_twins_opening_for_its_own`. A stop is open: `still_open_a_host_that_was_named_as_gone…`. |
@@ -17,7 +17,7 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X11 | An RBD image is rolled back. | mostly fixed | `an_image_that_is_rolled_back_stops_its_disk_until_that_is_undone_or_accepted`. [A snapshot without a stamp](bugs/rbd-rollback-goes-unnoticed.md#what-is-left) looks like a trim: `rbd_rollback_goes_unnoticed`. |
 | X12 | A LUN is swapped under a session. | no fix | [No write is conditional](volume-identity.md#a-lun) on a LUN's identity, so the window can only be bounded. |
 | X13 | A host's key can write etcd. | no fix | Any host must be able to take over any disk, and [etcd's permissions do not hold](keys.md#keeping-a-key-out-of-etcd). Only a trusted service in front of etcd and the array could limit that, which is another design. |
-| X14 | A slow clock lets a stale owner read. | open | `still_open_a_stale_owner_with_a_slow_clock…`. Every lease trusts clocks. Doing without would put a round trip to a mirror into each read, and was not tried. |
+| X14 | A slow clock lets a stale owner read. | open | `still_open_a_stale_owner_with_a_slow_clock…`. Any fix puts a round trip into each read. That [was tried](bugs/slow-clock-lets-stale-owner-read.md) and works, but doubles the time of a hit, and was not kept. |
 | X15 | Erased flash still counts. | fixed | `an_erased_segment_hides_its_next_record`, and `erased_flash.rs`. |
 | X16 | A disk says `lost`, and nothing is. | no fix | Each case [looks like a real loss](bugs/lost-although-nothing-is.md): `drained_disk_needs_accept_loss`, and the two `still_open_…_makes_one_loss_look_like_two`. |
 | X17 | A write takes effect twice, or in part. | mostly fixed | A vhost-user guest can no longer tell: `a_read_completes_only_after_the_writes_whose_data_it_may_have`. [A second client can](bugs/unanswered-write-takes-effect-twice.md#what-is-left): `unanswered_write_takes_effect_twice`. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |

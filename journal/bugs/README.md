@@ -56,6 +56,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rotted-newest-record-is-silent.md](rotted-newest-record-is-silent.md): Rot in the last copy of the newest record went unnoticed.
 - [second-history-corrupts-the-first.md](second-history-corrupts-the-first.md): A second history's records replaced the first's.
 - [set-portal-accepts-unfenced-path.md](set-portal-accepts-unfenced-path.md): `disk set --portal` accepted a path under another reservation.
+- [slow-clock-lets-stale-owner-read.md](slow-clock-lets-stale-owner-read.md): A stale owner with a slow clock can answer a read. **It is open.**
 - [slow-write-outlives-plain-preempt.md](slow-write-outlives-plain-preempt.md): A slow write outlived a plain PREEMPT.
 - [smaller-rbd-image-kills-daemon.md](smaller-rbd-image-kills-daemon.md): A write past a shrunken image's end was taken for whole, or aborted the daemon.
 - [stale-owner-takes-removed-lun.md](stale-owner-takes-removed-lun.md): A stale owner reserved a LUN that had been given to somebody else.
@@ -65,6 +66,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's.
 - [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client of its disk still can.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
+- [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **It is open.**
 
 ## Hangs, crashes and guests that lose their disks
 

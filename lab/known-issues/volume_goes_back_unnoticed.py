@@ -2,7 +2,7 @@
 1. The snapshot is from after the volume's last stamp.  2. It is older, but the target keeps its sessions, so no login reads the stamp.
 
 Cause: A stamp follows writes by up to `stamp_interval`, and is read only at a login and before the next stamp.
-Remedy: A stamp before each write-through is answered and before any record is freed, and a read of the stamp after each read of the array. See journal/exceptions.md."""
+Remedy: A stamp before each write-through is answered and before any record is freed, and a read of the stamp after each read of the array. That is not enough: see journal/bugs/volume-goes-back-unnoticed.md."""
 from etcd_tools import *
 
 def put_back(snapshot, disk):
