@@ -460,6 +460,22 @@ fn one_lun_cannot_be_two_disks_under_two_addresses() -> Result<()> {
     cluster.run(&twin).map(drop)
 }
 
+/// A smaller disk's journal could lie in the other's data, which no reservation guards yet.
+#[test]
+fn an_add_that_is_refused_for_another_disks_lun_tries_no_unmap_there() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
+    let uri = san.uri();
+    cluster.run(&add(&uri, &[WITHOUT_ABORT]))?;
+    let modified = || fs::metadata(san.lun_path())?.modified();
+    let long_ago = std::time::UNIX_EPOCH;
+    OpenOptions::new().write(true).open(san.lun_path())?.set_modified(long_ago)?;
+    let twin = ["disk", "add", "twin", "--size", "8M", "--volume", &uri, WITHOUT_ABORT];
+    let refusal = cluster.refusal(&twin)?;
+    assert!(refusal.contains("vm"), "{refusal}");
+    assert_eq!(modified()?, long_ago);
+    Ok(())
+}
+
 #[test]
 fn another_lun_at_a_disks_address_is_never_written() -> Result<()> {
     let mut san = San::tgt(LUN_BYTES)?;

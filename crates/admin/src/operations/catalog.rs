@@ -235,6 +235,10 @@ impl Operator {
                     return Err(Error::ForgottenSize);
                 }
             }
+            // The insertion will be refused, and this journal's place may be that disk's data.
+            if self.user_of(&spec.volume).await?.is_some() {
+                return Ok(Entry::above_fence(spec, epoch));
+            }
             let try_unmapping = || array.try_unmapping(&spec);
             let (volume, warning) = self.ask_array(try_unmapping).await?;
             warnings.extend(warning);
@@ -256,10 +260,14 @@ impl Operator {
         larger.map_or(Ok(()), |size_bytes| Err(Error::LargerDisk(size_bytes)))
     }
 
-    async fn refuse_if_in_use(&self, volume: &Volume) -> Result<()> {
+    async fn user_of(&self, volume: &Volume) -> Result<Option<String>> {
         let disks = self.believe(|| self.registry.disks()).await?;
-        let user = disks.iter().find(|it| it.entry.spec.volume.identity == volume.identity);
-        user.map_or(Ok(()), |user| Err(Error::VolumeInUse(user.entry.spec.name.clone())))
+        let user = disks.into_iter().find(|it| it.entry.spec.volume.identity == volume.identity);
+        Ok(user.map(|it| it.entry.spec.name))
+    }
+
+    async fn refuse_if_in_use(&self, volume: &Volume) -> Result<()> {
+        self.user_of(volume).await?.map_or(Ok(()), |user| Err(Error::VolumeInUse(user)))
     }
 
     /// Ends a forgotten disk's reservation, but only once its journal has been found. At any other

@@ -1,0 +1,22 @@
+# A refused `disk add` left a sector in another disk's data
+
+## How it showed
+
+A disk of 200 MiB was detached, and its tgt restarted, which ended the reservation. A disk of 32 MiB was then added on the same LUN by mistake. That was refused, but only after it had written and unmapped a sector
+at 96 MiB. When the command was killed between the two, the first disk's guest read `TNDMTRY1` where it had had zeros.
+
+## Cause
+
+The [trial of an unmap](trimmed-block-stays-in-page-cache.md) came after every refusal but one. Only the insertion into etcd, which is last, noticed that the volume was another disk's.
+
+## Fix
+
+`disk add` makes no trial if a disk in etcd has the volume's identity. The insertion then refuses as before. If that disk is removed in between, the new one is untried, which is safe.
+
+## Test
+
+`an_add_that_is_refused_for_another_disks_lun_tries_no_unmap_there` in `lab/e2e/tests/san.rs`.
+
+## Cost
+
+`disk add` lists the disks once more. Two commands that add one new LUN at the same moment, at different sizes, can both make their trials. A sector stays in the larger disk only if the smaller one's command loses, and is also cut off in mid-trial.
