@@ -27,4 +27,16 @@ Reading every trim back was rejected, since `mkfs` or a resize would read the wh
 ## Cost
 
 `disk add` sends a few more commands to a thin LUN, and the stored URI has a new option. Each unmap reads up to 128 KiB more, until its session has freed data. An untried LUN whose journal has gone all the way round reads
-all that it unmaps until then, a resize's new space included.
+all that its guest trims until then.
+
+## Attack
+
+- A `disk add` that was refused could [leave the trial's sector in another disk](refused-add-writes-in-another-disk.md).
+- An untried LUN with data at the end of its ring read all of a resize's new space. On tgt, a growth by 64 GiB had read 7 GiB when it gave up after 30 s, and a repeat starts again. New space is nobody's until it has been zeroed,
+  so the trial is now made there, and the same growth takes 0.3 s (`a_resize_of_an_untried_lun_does_not_read_all_of_its_new_space`).
+- A trial that fails writes zeros over its sector. A second `disk add` at the same moment could take those for the work of its own unmap, and store `unmap=tried`. So `disk add` now needs two trials in a row to work, and one other command can spoil only one
+  (`another_commands_zeros_do_not_pass_for_an_unmap`, in which a relay plays the other command).
+
+Nothing else was found. On tgt, an owner was killed between its trial's write and its unmap, in the ring and in new space. After the takeover and each of the resizes that followed, every byte of the disk was right.
+A forgotten disk's LUN was not written by `disk add` at its own size or at two others, nor with `--recover`, and its journal's data came back.
+On LIO, with `iblock` and with `fileio`, the stored option outlived a new portal, a new password, two resizes and a recovery. `disk add --recover` drops it, and the owner's own trial then stood in for it.

@@ -4,8 +4,10 @@
 mod common;
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -124,7 +126,7 @@ struct Scene {
     host: Host,
     volume: Volume,
     script: Arc<Mutex<Script>>,
-    _san: San,
+    san: San,
 }
 
 impl Scene {
@@ -149,7 +151,7 @@ impl Scene {
         let volume = block_on(admin.adopt(&volume, DISK_BYTES, true)).unwrap().volume;
         let mut host = Host::on(volume.clone(), ClientOptions::default());
         host.fence(token(1, 0));
-        Self { host, volume, script, _san: san }
+        Self { host, volume, script, san }
     }
 
     fn play(&self, script: impl FnMut(&[u8]) -> Option<Answer> + Send + 'static) {
@@ -293,6 +295,49 @@ fn a_trial_of_unmapping_spares_a_journal_and_is_not_taken_for_data_if_it_is_cut_
     });
     assert_eq!(block_on(admin.try_unmapping(&scene.spec())).unwrap(), (scene.volume.clone(), None));
     assert_eq!(block_on(admin.find_foreign_data(&scene.volume, DISK_BYTES)).unwrap(), None);
+}
+
+/// A second `disk add` that has seen its own unmap ignored writes zeros to the same sector.
+#[test]
+fn another_commands_zeros_do_not_pass_for_an_unmap() {
+    let mut scene = Scene::with_room(2 << 20);
+    let mut lun = Some(File::options().write(true).open(scene.san.lun_path()).unwrap());
+    scene.play(move |cdb| {
+        let is_unmap = cdb[..2] == [WRITE_SAME, FLAG];
+        if let Some(lun) = lun.take_if(|_| is_unmap) {
+            lun.write_all_at(&[0; 512], RING_END - 4096).unwrap();
+        }
+        is_unmap.then_some(Answer::Good)
+    });
+    assert!(scene.add_again().is_some());
+}
+
+/// The ring has no place for a trial, but the new space is nobody's yet.
+#[test]
+fn a_resize_of_an_untried_lun_does_not_read_all_of_its_new_space() {
+    const MORE: u64 = 32 << 20;
+    const MARK: u64 = DISK_BYTES + JOURNAL_BYTES;
+    for is_ignored in [false, true] {
+        let (mut scene, token) = (Scene::with_room(MORE + 4096), token(1, 0));
+        scene.host.run(token, write(RING_END - 4096, 1, 4096)).unwrap();
+        // This uses up the session's trial in the ring.
+        let trim = |offset, len| ArrayOp::Zero { offset, len, unmap: true, durable: true };
+        scene.host.run(token, trim(0, 1 << 20)).unwrap();
+        scene.host.run(token, write(MARK + MORE / 2, 1, 4096)).unwrap();
+        let sectors_read = Arc::new(Mutex::new(0));
+        let counted = sectors_read.clone();
+        scene.play(move |cdb| {
+            if cdb[0] == READ {
+                *counted.lock().unwrap() += u32::from_be_bytes(cdb[10..14].try_into().unwrap());
+            }
+            (is_ignored && cdb[..2] == [WRITE_SAME, FLAG]).then_some(Answer::Good)
+        });
+        scene.host.run(token, trim(MARK, MORE)).unwrap();
+        assert!(*sectors_read.lock().unwrap() < 4096);
+        let lun = std::fs::read(scene.san.lun_path()).unwrap();
+        assert!(lun[MARK as usize + 512..].iter().all(|byte| *byte == 0));
+        assert!(lun[MARK as usize..].starts_with(b"TNDMFNC1"));
+    }
 }
 
 #[test]

@@ -169,7 +169,14 @@ pub(super) async fn try_unmapping(
         let session = login(lun).await?;
         let (run, mut limits) = (async |it| session.retry(&it).await, Limits::read(&session).await?);
         limits.granules.take_if(|_| !lun.unmap);
-        let works = match unmapping::works(run, limits, ring).await {
+        // Another `disk add` writes zeros there, once, if its own unmap is ignored.
+        let twice = async {
+            match unmapping::works(&run, limits, ring.clone()).await? {
+                Some(true) => unmapping::works(&run, limits, ring.clone()).await,
+                first => Ok(first),
+            }
+        };
+        let works = match twice.await {
             Err(fault @ (Fault::Lost(_) | Fault::Standby)) => return Err(fault),
             tried => tried.ok().flatten(),
         };

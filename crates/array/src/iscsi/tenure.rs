@@ -65,7 +65,7 @@ pub(crate) struct Tenure {
     has_unmapped_data: Cell<bool>,
     /// `disk add` saw the same.
     was_tried: bool,
-    /// Whether this session has begun a trial of its own. It is held meanwhile.
+    /// Whether this session has begun a trial in the ring. It is held during any trial.
     trial: Mutex<bool>,
     /// Where the granules start whose last ragged end of a trim was refused, as a full pool would.
     refused_granules: RefCell<HashSet<u64>>,
@@ -402,7 +402,7 @@ impl Tenure {
             }
         }
         if len > 2 * UNMAP_CHECK_BYTES && !self.is_known_to_unmap() {
-            self.try_unmapping_once().await?;
+            self.try_unmapping_for(whole).await?;
             if self.granules.get().is_some() && !self.is_known_to_unmap() {
                 return self.read_back(std::slice::from_ref(whole)).await;
             }
@@ -414,14 +414,21 @@ impl Tenure {
         self.was_tried || self.has_unmapped_data.get()
     }
 
-    async fn try_unmapping_once(&self) -> Result<(), Fault> {
-        let mut has_begun = self.trial.lock().await;
-        let Some(offset) = self.mark_offset.filter(|_| !*has_begun) else { return Ok(()) };
-        *has_begun = true;
-        let end = offset.saturating_sub(JournalSuperblock::BYTES);
-        let (ring, _alone) =
-            (end.saturating_sub(LEAST_RING_BYTES)..end, self.writing.write().await);
-        match unmapping::works(async |it| self.run(&it).await, self.limits, ring).await? {
+    /// The ring is tried once. What is `unmapped` past the mark is a resize's new space, and nobody's
+    /// until it has been zeroed, so it can take the trial itself.
+    async fn try_unmapping_for(&self, unmapped: &Range<u64>) -> Result<(), Fault> {
+        let mut has_tried_ring = self.trial.lock().await;
+        let place = match self.mark_offset {
+            Some(mark) if unmapped.start > mark => unmapped.clone(),
+            Some(mark) if !*has_tried_ring => {
+                *has_tried_ring = true;
+                let end = mark.saturating_sub(JournalSuperblock::BYTES);
+                end.saturating_sub(LEAST_RING_BYTES)..end
+            }
+            _ => return Ok(()),
+        };
+        let _alone = self.writing.write().await;
+        match unmapping::works(async |it| self.run(&it).await, self.limits, place).await? {
             Some(true) => self.has_unmapped_data.set(true),
             Some(false) => self.note_ignored_unmap().await?,
             None => {}

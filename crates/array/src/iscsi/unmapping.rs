@@ -14,8 +14,8 @@ use crate::journal_area::{TRIAL_SECTOR, is_unused};
 
 const ZEROS: [u8; SECTOR_BYTES as usize] = [0; _];
 
-/// Writes a sector in the last granule of a journal's ring, unmaps that, and returns whether it is zeros
-/// again. It is `None` if the LUN is not thin, or that place may be in use. No frame may be written meanwhile.
+/// Writes a sector in the last granule of a journal's ring or of new space, unmaps that, and returns whether it is
+/// zeros again. It is `None` if the LUN is not thin, or that place may be in use. No frame may be written meanwhile.
 pub(super) async fn works(
     run: impl AsyncFn(Command) -> Result<Bytes, Fault>,
     Limits { granules, transfer_bytes, .. }: Limits,
