@@ -24,3 +24,18 @@ The disk still stays stopped if that superblock is damaged, or if a later resize
 ## Cost
 
 Such a recovery reads all of the LUN that lies past the journal, and takes two runs.
+
+## Attack
+
+On tgt, etcd and both ledgers lost small resizes, large ones and runs of both, with a write in the journal. etcd was emptied or restored. Each disk came back whole, also if its guest had put the old superblock back. Three things were found.
+
+**A LUN that had lost its reservation,** as tgt does in the power cut that can also cost etcd, showed no growth. The only fence that was read was the copy in its old place, which by then was the guest's. The disk stayed stopped, as one whose volume
+"may have another use". If its guest had put the old superblock back, it was opened at its old size, with its journal over that guest's data. A recovery now also reads each place further on to which a resize can move that copy.
+One of a late enough epoch starts the same search, and is believed in nothing else. That costs a login for each LUN, and a sector for each 32 MiB that it has to spare, or for each MiB of its first 2 GiB.
+It misses a disk of an odd size from 0.2.0 that [grew by a little](add-misses-journal-after-small-resize.md#what-is-left). That stays stopped, unless its guest has imitated its superblock, for which it would have to learn the disk's random id.
+
+**A LUN that once had a larger disk** still has that one's superblock, further on, so the disk stayed stopped. Another disk's superblock is now passed over unless it is of a later epoch than this disk is known to have opened.
+
+`a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation` in `lab/e2e/tests/resize.rs` has these cases.
+
+**The test had nothing in its journal.** It killed the mirror, and the last write then went through to its place. It now pauses the mirror.

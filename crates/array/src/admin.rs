@@ -116,7 +116,12 @@ impl ArrayAdmin {
     /// The fences that earlier disks of other sizes have left on a LUN, which outlast its reservation. A
     /// guest can have written any of them. It changes nothing.
     pub async fn search_for_fences(&self, volume: &Volume) -> Result<Vec<Token>, AdminError> {
-        self.of(volume)?.search_for_fences().await
+        self.of(volume)?.search_for_fences(false).await
+    }
+
+    /// The same, in the few places to which a resize can have moved this disk's own.
+    pub async fn fences_further_on(&self, volume: &Volume) -> Result<Vec<Token>, AdminError> {
+        self.of(volume)?.search_for_fences(true).await
     }
 
     /// Checks that each portal that `volume` adds to the entry's leads to the same LUN, and is under
@@ -157,27 +162,29 @@ impl ArrayAdmin {
     }
 
     /// Reads all that lies past a disk's journal, from the end, for the superblock of a larger disk that
-    /// has opened a later epoch than `after`. Returns that disk's size. Its guest had this journal's place.
+    /// has opened a later epoch than `after`. Returns that disk. Its guest had this journal's place.
     pub async fn find_larger_disk(
         &self,
         spec: &DiskSpec,
         after: Epoch,
-    ) -> Result<Option<u64>, AdminError> {
+    ) -> Result<Option<DiskSpec>, AdminError> {
         // A resize writes its superblock ahead, and may never give the guest that space.
         let has_served = |it: &Entry| it.log.opened > after && it.old_journal.is_none();
         let found =
             self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, has_served);
-        Ok(found.await?.map(|it| it.spec.size_bytes))
+        Ok(found.await?.map(|it| it.spec))
     }
 
     /// Reads a disk's volume as it is laid out now, if the disk has grown since `spec` and has opened a later
-    /// epoch than `after`. Only the volume's very last superblock is believed, since no guest reaches that.
+    /// epoch than `after`. Only the volume's last superblock is believed, since no guest reaches that. Those
+    /// that earlier disks have left further on do not count.
     pub async fn read_facts_after_growth(
         &self,
         spec: &DiskSpec,
         after: Epoch,
     ) -> Result<Option<VolumeFacts>, AdminError> {
-        let last = self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, |_| true);
+        let counts = |it: &Entry| it.spec.id == spec.id || it.log.opened > after;
+        let last = self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, counts);
         let has_served = |it: &Entry| it.log.opened > after && it.old_journal.is_none();
         let is_same = |it: &Entry| (it.spec.id, &it.spec.name) == (spec.id, &spec.name);
         let Some(found) = last.await?.filter(|it| has_served(it) && is_same(it)) else {

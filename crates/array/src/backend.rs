@@ -91,7 +91,7 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
 
     /// The fences that earlier disks may have left in places that depend on their sizes. A guest can
     /// have written any of them. It changes nothing.
-    async fn search_for_fences(&self) -> Result<Vec<Token>, AdminError> {
+    async fn search_for_fences(&self, _only_further_on: bool) -> Result<Vec<Token>, AdminError> {
         Ok(Vec::new())
     }
 

@@ -240,11 +240,11 @@ fn a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_jo
         let old_flash = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
         resize(&cluster, size)?;
         disk.check(size)?;
-        // With no mirror, this commits in the journal.
-        cluster.kill("h2")?;
+        // With a mirror that is late, this commits in the journal. Without any, it would be written through.
+        cluster.pause("h2")?;
         disk.write_end()?;
 
-        cluster.kill_together(&["h1", "etcd"])?;
+        cluster.kill_together(&["h1", "h2", "etcd"])?;
         cluster.replace_etcd_data(None)?;
         cluster.start("etcd")?;
         for (host, flash) in ["h1", "h2"].into_iter().zip(old_flash) {
@@ -256,6 +256,53 @@ fn a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_jo
         cluster.run(&attach)?;
         disk.uri = cluster.attach("vm", "h1")?.nbd;
         disk.check(size)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation() -> Result<()> {
+    for (is_imitated, had_larger_disk) in [(false, false), (true, false), (false, true)] {
+        let (mut san, cluster) = (San::tgt(200 * MIB)?, builder().hosts(2).up()?);
+        let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
+        let add =
+            |size| cluster.run(&["disk", "add", "vm", "--size", size, "--volume", &uri, flag]);
+        if had_larger_disk {
+            add("100M")?;
+            cluster.attach("vm", "h1")?;
+            cluster.run(&["disk", "detach", "vm", "--force"])?;
+            cluster.drain("vm")?;
+            cluster.run(&["disk", "remove", "vm"])?;
+        }
+        add("8M")?;
+        let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+        disk.write_end()?;
+        cluster.drain("vm")?;
+        // The superblock, and the copy of the fence after it.
+        let (place, mut old) = (8 * MIB + JOURNAL - (64 << 10), vec![0; 68 << 10]);
+        File::open(san.lun_path())?.read_exact_at(&mut old, place)?;
+        let old_flash = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
+        resize(&cluster, 80 * MIB)?;
+        disk.check(80 * MIB)?;
+        if is_imitated {
+            disk.connect()?.write(place, &old)?;
+            disk.image[place as usize..][..old.len()].copy_from_slice(&old);
+        }
+        disk.write_end()?;
+        cluster.drain("vm")?;
+
+        cluster.kill_together(&["h1", "h2", "etcd"])?;
+        san.restart()?;
+        cluster.replace_etcd_data(None)?;
+        cluster.start("etcd")?;
+        for (host, flash) in ["h1", "h2"].into_iter().zip(old_flash) {
+            cluster.roll_back_flash(host, &flash?)?;
+            cluster.start(host)?;
+        }
+        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
+        cluster.run(&["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"])?;
+        disk.uri = cluster.attach("vm", "h1")?.nbd;
+        disk.check(80 * MIB)?;
     }
     Ok(())
 }

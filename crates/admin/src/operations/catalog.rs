@@ -257,7 +257,7 @@ impl Operator {
         self.note("the volume is being searched for a larger disk's journal, which --force skips");
         let array = self.array();
         let larger = self.ask_array(|| array.find_larger_disk(new, Epoch(0))).await?;
-        larger.map_or(Ok(()), |size_bytes| Err(Error::LargerDisk(size_bytes)))
+        larger.map_or(Ok(()), |it| Err(Error::LargerDisk(it.size_bytes)))
     }
 
     async fn user_of(&self, volume: &Volume) -> Result<Option<String>> {

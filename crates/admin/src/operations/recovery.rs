@@ -77,16 +77,22 @@ impl<'a> Site<'a> {
 
     /// If a disk has grown in a change that nobody knows of, what was read as its superblock is its
     /// guest's data. The real one takes its place, or else the zeros which the resize had left there.
+    ///
+    /// The fence shows such growth. If a LUN has lost its reservation, only a copy that is `further_on` does.
     async fn without_imitations<'d>(
         &self,
         disks: impl Iterator<Item = &'d DiskSpec>,
         mut volumes: BTreeMap<DiskId, std::result::Result<VolumeFacts, String>>,
+        further_on: BTreeMap<DiskId, Vec<Token>>,
     ) -> BTreeMap<DiskId, std::result::Result<VolumeFacts, String>> {
         let array = self.operator.array();
         for spec in disks {
             let known = self.opened.borrow().get(&spec.id).copied().unwrap_or_default();
             let Some(Ok(facts)) = volumes.get_mut(&spec.id) else { continue };
-            if !facts.may_show_a_guests_data(known) {
+            let shows_growth = |fence: &Token| facts.may_show_a_guests_data(*fence, known);
+            let is_fenced_later = shows_growth(&facts.fence);
+            if !is_fenced_later && !further_on.get(&spec.id).into_iter().flatten().any(shows_growth)
+            {
                 continue;
             }
             self.operator.note(format!("the volume of {} is being searched", spec.name));
@@ -94,10 +100,14 @@ impl<'a> Site<'a> {
                 if let Some(later) = array.read_facts_after_growth(spec, known).await? {
                     *facts = later;
                 } else if facts.superblock.entry(spec).is_some()
-                    && array.find_larger_disk(spec, known).await?.is_some()
+                    && let Some(larger) = array.find_larger_disk(spec, known).await?
+                    // An earlier disk's guest can have made up both a copy and a superblock.
+                    && (is_fenced_later || larger.id == spec.id)
                 {
                     let zeros = vec![0; JournalSuperblock::BYTES as usize];
                     facts.superblock = JournalSuperblock::decode(&zeros);
+                    // The copy of the fence that was read is the guest's too.
+                    facts.fence = if is_fenced_later { facts.fence } else { Token::default() };
                 }
                 Ok::<_, AdminError>(())
             };
@@ -213,8 +223,19 @@ impl Deployment for Site<'_> {
     ) -> BTreeMap<DiskId, std::result::Result<VolumeFacts, String>> {
         let array = self.operator.array();
         let read = async |spec: &DiskSpec, (): &()| array.read_facts(spec).await;
-        let volumes = self.at_volumes(disks.iter().map(|spec| (spec, ())), read).await;
-        self.without_imitations(disks.iter(), volumes).await
+        let mut volumes = self.at_volumes(disks.iter().map(|spec| (spec, ())), read).await;
+        // This takes as long as a LUN has space to spare, so it has no time limit of its own.
+        let search = async |spec: &DiskSpec| (spec.id, array.fences_further_on(&spec.volume).await);
+        let readable = disks.iter().filter(|spec| volumes[&spec.id].is_ok());
+        let searches = stream::iter(readable).map(search).buffer_unordered(VOLUMES_AT_ONCE);
+        let mut further_on = BTreeMap::new();
+        for (disk, found) in searches.collect::<Vec<_>>().await {
+            match found {
+                Ok(fences) => drop(further_on.insert(disk, fences)),
+                Err(error) => drop(volumes.insert(disk, Err(error.to_string()))),
+            }
+        }
+        self.without_imitations(disks.iter(), volumes, further_on).await
     }
 
     async fn fence_volumes(
@@ -228,7 +249,7 @@ impl Deployment for Site<'_> {
         };
         let fences = disks.iter().map(|(spec, token)| (spec, *token));
         let volumes = self.at_volumes(fences, fence_and_read).await;
-        self.without_imitations(disks.iter().map(|(spec, _)| spec), volumes).await
+        self.without_imitations(disks.iter().map(|(spec, _)| spec), volumes, BTreeMap::new()).await
     }
 
     async fn halt(&self, seen: Revision, era: Era) -> Result<Option<Revision>> {

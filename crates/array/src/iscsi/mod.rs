@@ -88,8 +88,8 @@ impl Backend for Lun {
         probe::lay_out_if_reserved(self.clone(), journal).await
     }
 
-    async fn search_for_fences(&self) -> Result<Vec<Token>, AdminError> {
-        probe::search_for_marks(self.clone()).await
+    async fn search_for_fences(&self, only_further_on: bool) -> Result<Vec<Token>, AdminError> {
+        probe::search_for_marks(self.clone(), only_further_on).await
     }
 
     async fn try_unmapping(

@@ -126,16 +126,21 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
 }
 
 /// Reads each place where [`place_mark`] can have put a mark, and all where a disk of about this one's
-/// size has it, or one that about fills the LUN.
-pub(super) async fn search_for_marks(lun: Lun) -> Result<Vec<Token>, AdminError> {
-    on_own_thread(lun, async |lun| {
+/// size has it, or one that about fills the LUN. With `only_further_on`, it reads only those of the first
+/// kind that are past this disk's own.
+pub(super) async fn search_for_marks(
+    lun: Lun,
+    only_further_on: bool,
+) -> Result<Vec<Token>, AdminError> {
+    on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
         let Limits { size_bytes: lun_bytes, transfer_bytes, .. } = Limits::read(&session).await?;
         let strides = (0..lun_bytes.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1))
             .step_by(MARK_STRIDE_BYTES as usize)
             .skip(1);
         let places = round_places().chain(strides);
-        let places: BTreeSet<_> = places.filter(|place| *place < lun_bytes).collect();
+        let within = if only_further_on { mark_offset(lun) + 1 } else { 0 }..lun_bytes;
+        let places: BTreeSet<_> = places.filter(|place| within.contains(place)).collect();
         let sectors = places.into_iter().map(|place| (place, SECTOR_BYTES));
         let read = async |(offset, len)| match session.retry(&Command::read(offset, len)).await {
             // A bad sector among a guest's data must not keep its LUN out.
@@ -144,6 +149,9 @@ pub(super) async fn search_for_marks(lun: Lun) -> Result<Vec<Token>, AdminError>
         };
         let reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
         let mut tokens: Vec<Token> = reads.try_concat().await?;
+        if only_further_on {
+            return Ok(tokens);
+        }
 
         // No mark is before the end of the shortest journal.
         let before =

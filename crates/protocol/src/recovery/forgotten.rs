@@ -31,11 +31,11 @@ impl VolumeFacts {
     }
 
     /// Whether a disk that is `known` to have opened an epoch may have grown since, so that what was read
-    /// as its superblock is its guest's work. Only the fence is out of a guest's reach.
-    pub fn may_show_a_guests_data(&self, known: Epoch) -> bool {
+    /// as its superblock is its guest's work. Only a `fence` can show that.
+    pub fn may_show_a_guests_data(&self, fence: Token, known: Epoch) -> bool {
         !self.keeps_journal_apart
-            && self.fence.may_follow_a_move()
-            && known.0.saturating_add(EPOCHS_SKIPPED_BY_GROWTH) < self.fence.epoch.0
+            && fence.may_follow_a_move()
+            && known.0.saturating_add(EPOCHS_SKIPPED_BY_GROWTH) < fence.epoch.0
     }
 
     /// The newest entry in the superblock, whichever disk's it is.
