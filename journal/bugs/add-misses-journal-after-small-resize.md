@@ -36,3 +36,15 @@ Two older tests needed a journal that moves by a little, which now takes a disk 
 
 Such a resize shortens the journal, to no less than a new disk of that size has. An entry's `old_journal` may now end where its journal does.
 `disk add` of a LUN reads up to 384 MiB more than at first, unless it is given `--accept-loss`.
+
+## Attack
+
+On tgt, thin and thick, and on LIO, a disk under load grew 246 times or was about to, mostly by a little. Meanwhile its command, its owner, all hosts or etcd were killed, tgt restarted, etcd was emptied or restored, a checkpoint was held,
+or the disk was forgotten and added again. On tgt the owner was also killed at each command that changes the LUN in a small resize. No read was wrong. Sizes whose places are 9 KiB apart, and writes of 32 MiB with a journal of 32 MiB, worked too.
+
+Two needless refusals were found. Both are of a disk that fills its LUN, and so has the copy of its fence 1 MiB early.
+
+- **Once the LUN had grown, `disk add --recover` did not find the journal at the disk's own size.** It called the superblock foreign data, and at 1 MiB less it told the operator to give the first size. It now looks in both places.
+- **A disk could not grow to fill its LUN if that had less than 1 MiB to spare.** The copy of its fence now stays where it is.
+
+`a_disk_that_fills_its_lun_is_brought_back_even_if_the_lun_has_grown_since` in `lab/e2e/tests/san.rs` has both.

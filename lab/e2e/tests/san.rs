@@ -341,6 +341,28 @@ fn a_disk_that_grew_into_its_journal_is_noticed_at_any_size_and_comes_back_at_it
 }
 
 #[test]
+fn a_disk_that_fills_its_lun_is_brought_back_even_if_the_lun_has_grown_since() -> Result<()> {
+    const MIB: u64 = 1 << 20;
+    // The second comes to fill it by a small resize.
+    for (more, later_bytes) in [(0, 200 * MIB), (MIB / 2, 80 * MIB + MIB / 2)] {
+        let (mut san, lost) = (San::tgt(80 * MIB + more)?, cluster()?);
+        let (uri, size) = (san.uri(), (16 * MIB + more).to_string());
+        let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
+        lost.run(&at("16M"))?;
+        lost.run(&["disk", "resize", "vm", "--size", &size])?;
+        Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
+        lost.kill_together(&["h1", "h2", "h3"])?;
+        OpenOptions::new().write(true).open(san.lun_path())?.set_len(later_bytes)?;
+        san.restart()?;
+
+        let added: serde_json::Value =
+            cluster()?.json(&[&at(&size)[..], &["--recover"]].concat())?;
+        assert_eq!(added["size"].to_string(), size);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence() -> Result<()> {
     let (san, cluster, size) = (San::tgt(LUN_BYTES)?, cluster()?, (16u64 << 20) + 512);
     leave_a_copy_of_a_fence(&san, size + (64 << 20))?;

@@ -348,7 +348,8 @@ pub(super) async fn grow(
         )));
     }
     let (old_end, last) = (mark_offset(&lun), last_place(journal.end, lun_bytes));
-    if places_for_mark(last).contains(&old_end) {
+    // A disk that now fills its LUN needs no room for a mark that is there already.
+    if [last, journal.end].into_iter().flat_map(places_for_mark).any(|place| place == old_end) {
         let volume = Volume { journal_bytes: old_end - size_bytes, ..from.clone() };
         let moves_journal_until = Some(old_end + SECTOR_BYTES);
         return Ok(Growth { size_bytes, from, volume, moves_journal_until });
@@ -402,17 +403,18 @@ fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
     journal.end
 }
 
-/// The same, unless a disk of this size has left its mark in another place that it can have. Version
-/// 0.2.0 put every mark at the last.
+/// The same, unless a disk of this size has left its mark in another place that it can have, whether it
+/// filled its LUN then or not. Version 0.2.0 put every mark at the last.
 async fn find_or_place_mark(
     session: &Session,
     lun: &mut Lun,
     journal: &mut Range<u64>,
 ) -> Result<u64, Fault> {
     let lun_bytes = Limits::read(session).await?.size_bytes;
-    let last = last_place(journal.end, lun_bytes);
+    let lasts = [journal.end, journal.end - MARK_ROOM_BYTES];
+    let places: BTreeSet<_> = lasts.into_iter().flat_map(places_for_mark).chain(lasts).collect();
     place_mark(lun, journal, lun_bytes);
-    for place in places_for_mark(last).into_iter().chain([last]).rev() {
+    for &place in places.range(..lun_bytes).rev() {
         if mark::read(session, place).await?.is_some() {
             (journal.end, lun.mark_sector) = (place, Some(place / SECTOR_BYTES));
             break;
