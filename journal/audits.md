@@ -210,3 +210,4 @@ of eb67427 and of 8b2a2c8d at the same moment. Every run failed, and none banned
 
 So the load alone breaks the limit. But the later build waited longer in nine rounds of ten, and a fence on Ceph [now visits every placement group](bugs/rbd-late-write-after-fence.md).
 Whether it meets 50 ms on a quiet machine is not known. [The figures of 21 to 35 ms](ceph.md#handing-over) are from before that fix.
+The visits [turned out to have no part in it](bugs/unfenced-handover-forks-history.md#the-cost-on-ceph): the added wait is for the superblock.

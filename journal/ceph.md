@@ -45,6 +45,8 @@ made at a raised priority on an overloaded machine. The goal is 50 ms.
 | unoptimized, with more other work | **57, 51**, 47, 43, **56** |
 | release, without link-time optimization | 24, 21, 35, 22, 30 |
 
+Those runs are from before a destination had to write the superblock, which [makes the wait longer](bugs/unfenced-handover-forks-history.md#the-cost-on-ceph).
+
 ## Entries that pile up
 
 An entry must outlast any pause of its client, so it lasts ten years, and every OSD map carries it. It may go once the client has ended and its

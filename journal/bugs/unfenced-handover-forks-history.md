@@ -34,6 +34,34 @@ The write at a destination without the array, which the bug needs, now waits: `a
 A migration needs the array at its switch-over, and its guest waits for a fence, two reads and a write there. A takeover waits for one more read and one write. A volume whose
 superblock can be neither read nor written is still open to a second history.
 
+## The cost on Ceph
+
+`make ceph` moves ten busy disks at once, five times, and allows a wait of 50 ms. It was run on two release builds at the same moment, at a load average of 75 to 110 on 32 cores. Both builds failed each time.
+The later one logged how long each step took.
+
+| the later build | its longest wait in each round, ms | that of eb67427, beside it |
+| --- | --- | --- |
+| before [the image's stamp](rbd-rollback-goes-unnoticed.md) | 268, 205, 161, 276, 216 | 173, 95, 163, 163, 156 |
+| the same, both under `nice -n -15` | 146, 199, 175, 122, 162 | 125, 111, 113, 78, 151 |
+| 063d739b, which has the stamp, likewise | 156, 166, 163, 173, 134 | 95, 87, 65, 78, 74 |
+
+These are the steps of the last run's fifty switch-overs, in order.
+
+| step | median, ms | did eb67427's guest wait for it? |
+| --- | ---: | --- |
+| The source stops. | 1 | yes |
+| etcd takes the swap. | 9 | yes |
+| The fence. Of this, 42 ms pass until the source has closed the image and let go, and 3 ms go to fetching the OSD map. | 64 | at its first miss |
+| The login reads the superblock. | 10 | beside its first miss |
+| The superblock is read again before it is written. | 9 | no |
+| The image is stamped, and the superblock is written. | 26 | no |
+
+So this fix adds the last two steps, and the guest's first miss can no longer overlap the read before them. The image's stamp adds a round trip to each of the last three.
+No client was banned, so [no placement group was visited](rbd-late-write-after-fence.md).
+
+Nothing was changed. The source may let go only when nothing of its own can still land, and closing an image writes to it. The write is this fix. The second read could use what the login found, but that would save
+a sixteenth of the wait, and add an exception to the rule that the stamp is checked before every write of the superblock. The same ratio on a quiet machine would turn 21 to 35 ms into 40 to 70, which has not been measured.
+
 ## Attack
 
 `lab/sim/tests/stalled_opening.rs` keeps a destination from the array, and meanwhile tries a checkpoint, a resize, a detach, a shutdown, a forced attach, a rolled-back volume, and the death or evacuation of the source.
