@@ -246,6 +246,54 @@ fn requests_that_wait_for_a_failing_write_stop_no_write_beside_it() -> Verdict {
     Ok(())
 }
 
+/// At any time, one of the small writes in its range has failed and is being tried again.
+#[test]
+fn newer_writes_to_a_flaky_volume_do_not_starve_a_large_request() -> Verdict {
+    let asks = [Ask::Read(0..2048), Ask::Write(0..2048)];
+    for (seed, ask) in (1..=8).zip(asks.iter().cycle()) {
+        let mut world =
+            attached_with_seed(seed, |layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
+        let guest = world.connect(OWNER, DISK).expect("it is attached");
+        world.inject(Fault::VolumeIsFlaky(DISK));
+        let (start, mut small, mut large) = (world.now(), [None; 64], None);
+        while large.is_none_or(|it| world.answer(it).is_none()) {
+            assert!(world.now() - start < secs(300), "{ask:?} has no answer");
+            for (at, write) in (0..).step_by(8).zip(&mut small) {
+                if write.is_none_or(|it| world.answer(it).is_some()) {
+                    *write = Some(world.ask(guest, Ask::Write(at..at + 8)));
+                }
+            }
+            if large.is_none() && world.now() - start > secs(2) {
+                large = Some(world.ask(guest, ask.clone()));
+            }
+            world.run_for(ms(1))?;
+        }
+    }
+    Ok(())
+}
+
+/// The read has stood aside for one write, so it keeps its place for a while behind the next.
+#[test]
+fn a_request_that_has_waited_before_still_gives_way_to_a_write_that_keeps_failing() -> Verdict {
+    let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    world.spoil_sector(DISK, 0, UNWRITABLE);
+    let first = world.ask(guest, Ask::Write(0..8));
+    world.run_for(secs(5))?;
+    let second = world.ask(guest, Ask::Write(0..16));
+    world.run_for(secs(1))?;
+    let read = world.ask(guest, Ask::Read(0..128));
+    world.run_for(secs(1))?;
+    world.heal();
+    world.spoil_sector(DISK, 8, UNWRITABLE);
+    assert!(world.succeeds(first, TIMEOUT)?);
+    world.write(OWNER, DISK, 64..72)?;
+    assert!(world.answer(second).is_none() && world.answer(read).is_none());
+    world.heal();
+    assert!(world.succeeds(second, TIMEOUT)? && world.succeeds(read, TIMEOUT)?);
+    world.check_drain()
+}
+
 #[test]
 fn bad_sectors_starve_no_frame_of_the_journal() -> Verdict {
     let mut world = attached(|layout| layout.speeds.array = ms(100))?;

@@ -2,7 +2,7 @@
 //! destage and other write-throughs: it locks exclusively, and reads and destage share. Writes to
 //! the log need no lock.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -23,7 +23,8 @@ pub struct Locks {
     shared: BTreeMap<u64, Range<Sector>>,
     exclusive: BTreeMap<u64, Range<Sector>>,
     /// The exclusive locks of writes that the array has failed, and that may go on trying for ever.
-    stuck: BTreeSet<u64>,
+    /// Each has the number of its failures.
+    stuck: BTreeMap<u64, u64>,
     asked: u64,
 }
 
@@ -48,8 +49,14 @@ impl Locks {
 
     /// The first part of a range that a stuck write-through holds.
     pub fn first_stuck(&self, range: &Range<Sector>) -> Option<Range<Sector>> {
-        let held = self.stuck.iter().filter_map(|ticket| self.exclusive[ticket].overlap(range));
+        let held = self.stuck.keys().filter_map(|ticket| self.exclusive[ticket].overlap(range));
         held.min_by_key(|it| it.start)
+    }
+
+    /// A write-through that holds some of a range, and has failed more than so many `times`.
+    fn failing_in(&self, range: &Range<Sector>, times: u64) -> Option<u64> {
+        let failing = self.stuck.iter().filter(|(_, failures)| **failures > times);
+        failing.map(|it| *it.0).find(|ticket| self.exclusive[ticket].overlap(range).is_some())
     }
 
     fn blocks(&self, ticket: u64, range: &Range<Sector>, mode: Mode) -> bool {
@@ -66,11 +73,10 @@ pub struct Lock {
 }
 
 impl Lock {
-    /// Tells others not to queue for this lock, which is an exclusive one.
+    /// Tells others not to queue for this lock, which is an exclusive one. Call it after each failure.
     pub fn mark_stuck(&self) {
-        if self.owner.locks.borrow_mut().stuck.insert(self.ticket) {
-            self.owner.progress.notify();
-        }
+        *self.owner.locks.borrow_mut().stuck.entry(self.ticket).or_default() += 1;
+        self.owner.progress.notify();
     }
 }
 
@@ -88,10 +94,12 @@ impl Drop for Lock {
 impl Owner {
     /// Nobody keeps a place in the queue while waiting for a stuck write-through. That would keep others
     /// from the rest of its own range, and the stuck one may be waiting for the destage of that.
+    ///
+    /// But on a flaky array, some newer write would always be stuck in the way of a large request. So each
+    /// time that a waiter has stood aside, it keeps its place through one more failure.
     pub(super) async fn lock(self: &Rc<Self>, range: Range<Sector>, mode: Mode) -> Lock {
-        let is_stuck = || self.locks.borrow().first_stuck(&range).is_some();
+        let mut patience = 0;
         loop {
-            self.progress.until(|| !is_stuck()).await;
             let ticket = {
                 let locks = &mut *self.locks.borrow_mut();
                 locks.asked += 1;
@@ -103,10 +111,12 @@ impl Owner {
             let lock = Lock { owner: self.clone(), ticket };
             let is_free =
                 || !self.locks.borrow().blocks(ticket, &range, mode) || !holds(Rule::RangeLock);
-            self.progress.until(|| is_free() || is_stuck()).await;
-            if is_free() {
-                return lock;
-            }
+            let failing = || self.locks.borrow().failing_in(&range, patience);
+            self.progress.until(|| is_free() || failing().is_some()).await;
+            let Some(stuck) = failing().filter(|_| !is_free()) else { return lock };
+            drop(lock);
+            self.progress.until(|| !self.locks.borrow().stuck.contains_key(&stuck)).await;
+            patience += 1;
         }
     }
 }
