@@ -33,4 +33,21 @@ The story's first form passed without the rule. It left a caretaker time to fenc
 
 None in ordinary use, and no format has changed. If a recovery went without a ledger whose epoch is more than 1,024 above all that it saw, that ledger now stops the disk on its host until the next recovery.
 
-A disk that was brought back and attached again still comes out of the recovery from such a snapshot detached, because its attachment is not of the last era. By reading, a snapshot still passes after about 60 recoveries in which the disk was never opened.
+## What is left
+
+Both cases need the same three steps: etcd and every ledger are lost, the disk is added again, and a snapshot from before that is restored. The runbook says to start etcd empty.
+
+A disk that was attached again comes out of the recovery from that snapshot detached, because its attachment is not of the last era. If it was detached in the snapshot, the recovery also reports two histories, and keeps the right one.
+Eras could be ordered by their epochs there too. But a ledger that a real recovery went without can look just the same, and then an attachment that had ended would come back. So the refusal stays.
+`still_open_a_snapshot_of_a_later_era…` in `lab/sim/tests/known_issues.rs` shows it, and that no write is lost.
+
+A snapshot still passes if its era is 64 or later, and the disk has not been opened since the last recovery before it. A recovery in era *n* puts the epoch 1,024 *n* above the fence, and leaves the fence's epoch as it is.
+A longer skip would only move that limit, and a LUN's fence holds 2^28 epochs. `still_open_a_snapshot_of_a_very_late_era…` in `recovery/finding.rs` shows the comparison. What follows from it was not played,
+because the simulator's operator knows the lost epochs.
+
+## Attack
+
+Every writer of an entry of a later era was read for one whose epoch is below that of a ledger which the recovery heard. A rebuilt entry and a tombstone, after `--discard` too, are above all of those and above every earlier doubt.
+A stopped entry may be below, but it is never compared. A host can halt etcd only with evidence of the open era, which this rule never judges.
+
+The test that now waives the rule still fails without its own fix, when a host forgets the highest generation that it has seen. Its twin does not, so both are needed.

@@ -2,7 +2,7 @@
 //! so it fails once that is fixed. Then turn it round, move it, and delete its row.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Action, Command, DiskState, RegistryOp};
+use tandem_protocol::{Action, Command, DiskState, Policy, RegistryOp, Unproved};
 use tandem_sim::{Ask, Defect, Fault, Layout, Node, Promise, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -96,6 +96,39 @@ fn still_open_a_guest_waits_if_the_recovery_and_its_own_host_have_forgotten_it()
     let write = world.ask(world.reconnect(guest).expect("its address is open"), Ask::Write(0..8));
     assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some());
     Ok(())
+}
+
+/// The guest's attachment is of a lower era than the snapshot, as one that a recovery has ended would be.
+#[test]
+fn still_open_a_snapshot_of_a_later_era_costs_a_guest_its_disk() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+    for _ in 0..3 {
+        world.inject_for(Fault::RegistryEmptied, ms(1));
+        world.recover(false)?;
+    }
+    world.snapshot_registry();
+    (0..3).for_each(|node| world.inject_for(Fault::Wiped(Node(node)), ms(1)));
+    world.inject_for(Fault::RegistryEmptied, ms(1));
+    world.run_for(ms(100))?;
+    world.recover(true)?;
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+
+    world.inject_for(Fault::RegistryRestored, ms(1));
+    world.run_for(secs(5))?;
+    let doubts = world.recover(true)?;
+    assert!(matches!(doubts[..], [(DISK, Unproved::TwoHistories(..))]), "the bug is fixed");
+    world.run_for(secs(5))?;
+    let write = world.ask(world.reconnect(guest).expect("its address is open"), Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(5))? && world.answer(write).is_some(), "the bug is fixed");
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)
 }
 
 mod slow_links {

@@ -377,4 +377,24 @@ mod tests {
         let brought_back = VolumeFacts::default().brought_back(&found, Era(1));
         assert!(brought_back.doubt.is_some_and(|it| it.floor.epoch > skipped.epoch));
     }
+
+    /// A known issue. One recovery is enough for that skip, since a fence counts as from the first era.
+    #[test]
+    fn still_open_a_snapshot_of_a_very_late_era_passes_for_newer() {
+        let found = attached_entry();
+        let rebuilt_at = |floor: Floor| Entry {
+            era: floor.era,
+            epoch: Epoch(floor.epoch.0 + 1),
+            ..found.clone()
+        };
+        let doubt = VolumeFacts::default().brought_back(&found, Era(1)).doubt.unwrap();
+        let (entry, owned) = (rebuilt_at(doubt.floor), Epoch(0));
+        let known = LedgerRecord { revision: Revision(1), entry, owned, doubt: None };
+        let passes = |era| {
+            let floor = Floor { era, ..Floor::default() }.above(Floor::of_fence(found.epoch));
+            known.is_followed_by(&rebuilt_at(floor), Revision(1))
+        };
+        assert!(!passes(Era(63)));
+        assert!(passes(Era(64)), "the bug is fixed");
+    }
 }

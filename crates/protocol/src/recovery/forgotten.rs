@@ -14,8 +14,8 @@ use crate::{DiskSpec, Doubt, Entry, Era, Floor, Generation, Policy, Token, Unpro
 /// small part of the 2^28 epochs that a LUN's fence can hold.
 const MOST_EPOCHS_PAST_FENCE: u64 = 1 << 20;
 
-/// Recoveries skip epochs of a detached disk without marking its volume. A snapshot from after nearly this
-/// many of them still has a lower epoch than the disk that is brought back.
+/// Recoveries skip epochs of a detached disk without marking its volume. A snapshot from an era before
+/// this one still has a lower epoch than the disk that is brought back.
 const FORGOTTEN_ERAS: u64 = 64;
 
 impl VolumeFacts {
