@@ -31,3 +31,9 @@ On real processes, the earlier build now refuses the flash, the peer and the ent
 ## Cost
 
 Nobody can go back to an earlier build of 0.3 with dirty data. Hosts of the two builds cannot mirror each other's disks. No release is affected.
+
+## Attack
+
+A build of 8b2a2c8d took 300 writes, half of them escaped, and all three hosts were killed with that data dirty. Each flash was then put by hand into a state that a power cut could leave as the version is raised:
+neither copy written, either alone, or the one being written half done, zeros or noise. In all nine, this build kept the flash's id, raised both copies and read every block.
+The earlier build refused the flash as soon as one copy had version 3. Until then this build has written no record.

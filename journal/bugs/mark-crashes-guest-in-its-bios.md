@@ -22,3 +22,8 @@ The daemon changes that bit alone, and the relay only the others.
 
 For a driver without event indexes, turning kicks on or off takes two atomic operations in place of a store. That was not measured.
 A driver that keeps a zero of its own in those bytes would still see the mark. None is known.
+
+## Attack
+
+A boot sector read its disk through SeaBIOS on both QEMUs, with rings of 128 and of 256, and of 256 on a legacy device. Each had six migrations: one lost its source's daemon, one was cancelled, one lost its relay, one lost its
+relay and was cancelled, and two had no fault. The guest was held only by the one that lost its relay and completed, and then went on at its source. No read failed.

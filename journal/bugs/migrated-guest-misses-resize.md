@@ -24,3 +24,8 @@ The guest sees the new size when it reboots or loads its driver, or when the dis
 ## Cost
 
 From QEMU 9.0 every vhost-user guest gets one configuration interrupt after a migration, and Linux logs the disk's size.
+
+## Attack
+
+A guest that is saved to a file is the same case. If its disk grows before it is restored, it has the new size on 10.0 and the old one on 7.2.
+The notice did no harm to a guest with line interrupts or with a legacy device, nor when the destination's daemon was dead or paused as the guest arrived.

@@ -1,6 +1,6 @@
 # A guest that resets its device in a migration that has lost its relay has no mark
 
-This is still open if the device is stopped at the switch-over, or has had no request since its reset.
+This is still open if the device is stopped at the switch-over, or has had no request since its reset. It is also open [for a legacy driver, and if the destination has lost a relay too](#attack).
 
 ## How it showed
 
@@ -58,4 +58,19 @@ A device that first starts in mid-migration, and then loses its relay, holds its
 
 A guest that reboots or loads its driver while its host has no relay, and is then migrated away, is held although it may have lost nothing. It can be started afresh at the destination.
 It may have to be, if QEMU has started another of its disks first, because that disk has then moved.
-Release 0.2.0 signs no ring, so a guest that leaves it with the very first request of a queue unanswered is held too, and must be migrated again.
+Earlier builds sign no ring, so a guest that leaves one with the very first request of a queue unanswered is held too, and must be migrated again.
+
+## Attack
+
+Two guests that had loaded their drivers again before the switch-over still ran on incomplete memory, on QEMU 7.2 and 10.0. The script shows them with `reload legacy` and `reload reconnect`.
+The relay gets the same messages and finds the same rings for an honest guest, which it would hold for good, with no source to go back to. So no fix was built.
+
+| the guest that runs | the honest guest that looks the same |
+| --- | --- |
+| Its driver is a legacy one. | It was migrated while its device was stopped, and its legacy driver then starts that device by making a request. Nothing has failed. |
+| The destination's relay was killed too, after its QEMU had started. That QEMU does not read the size again. | It runs at the destination already, and loaded its driver while that host had no relay. |
+
+If only the destination's daemon was killed and started again, the guest was held, and went on at its source with the right data.
+
+No honest guest was held on either QEMU, with line interrupts or with a legacy device. It arrived under a daemon that was dead or paused, and was saved to a file and restored. On 10.0 it also lost the destination's
+relay before and as it arrived. On 7.2 it was not held when it arrived with no relay, but [its disk hung](stopped-device-never-reconnects.md).

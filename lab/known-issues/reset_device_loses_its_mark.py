@@ -1,5 +1,6 @@
 """A guest reads its disk in mid-migration, and its host's daemon and relay are killed. It then unbinds the disk's driver, and the migration completes.
 The destination runs the guest, whose memory lacks what it has read. With the argument `reload` the guest binds the driver again before the switch-over, and is held.
+It is not held if `legacy` gives it a legacy device as well, or if `reconnect` kills the destination's relay before the migration.
 
 Cause: The mark is in the rings, and the guest has thrown those away (crates/frontend/src/vhost_user/relay/marker.rs). The destination's QEMU runs a guest
 whose device is stopped without a word to its back end.
@@ -9,16 +10,18 @@ from shell_guest import *
 from vmm import relays
 import hashlib
 DRIVER, RIGHT = "/sys/bus/virtio/drivers/virtio_blk", hashlib.md5(b"y\n" * 2 * M).hexdigest()
+DEVICE = ",disable-modern=on,disable-legacy=off" if "legacy" in sys.argv else ""
 def next_block(guest): return guest.sh("dd bs=4M count=1 iflag=fullblock <&3 2>/dev/null | md5sum")
 
 with Cluster(hosts=3, flash_size="64M") as c:
     c.run("disk", "create", "d", "--size", "64M")
-    with Guest(c, "a", vhost(c.run("disk", "attach", "d", "--host", "h1")["vhost_user"])) as a:
+    with Guest(c, "a", vhost(c.run("disk", "attach", "d", "--host", "h1")["vhost_user"]) + DEVICE) as a:
         a.booted(); a.sh("mkdir /sys; mount -t sysfs sys /sys; mkfifo /pipe; yes | head -c 4194304 >/data", 90)
         assert "1+0 records out" in a.sh("dd if=/data of=/dev/vda bs=4M seek=1 oflag=direct")
         # dd reads its second block into the same buffer, once the first has been taken from the pipe. The loop keeps the migration from ending.
         a.tty.sendall(b"dd if=/dev/vda of=/pipe bs=4M count=2 iflag=direct 2>/dev/null & exec 3</pipe; while :; do cp /data /busy; sleep 0.2; done &\n")
-        with Guest(c, "b", vhost(c.run("disk", "migrate", "d", "--to", "h2")["vhost_user"]) + " -incoming defer") as b:
+        with Guest(c, "b", vhost(c.run("disk", "migrate", "d", "--to", "h2")["vhost_user"]) + DEVICE + " -incoming defer") as b:
+            if "reconnect" in sys.argv: [relay] = relays(c, "h2"); c.kill("h2"); os.kill(relay, signal.SIGKILL); c.start("h2"); time.sleep(4)
             uri, limit = f"unix:{b.dir}/m", lambda speed, ms: a.qmp("migrate-set-parameters", **{"max-bandwidth": speed, "downtime-limit": ms})
             b.qmp("migrate-incoming", uri=uri); limit(16 * M, 1); a.qmp("migrate", uri=uri)
             assert wait(90, lambda: a.qmp("query-migrate").get("ram", {}).get("dirty-sync-count", 0) > 2); limit(16 * K, 1); time.sleep(1)
