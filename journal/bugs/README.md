@@ -144,6 +144,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [slow-link-carries-only-late-replies.md](slow-link-carries-only-late-replies.md): A slow link filled with replies that nobody waited for.
 - [slow-volume-starves-destage.md](slow-volume-starves-destage.md): One slow volume all but stopped the destage of the others.
 - [stale-client-blocks-fixed-address.md](stale-client-blocks-fixed-address.md): A stale client kept the rightful guest from the fixed address.
+- [stopped-device-never-reconnects.md](stopped-device-never-reconnects.md): On QEMU 7.2, a stopped device that loses its relay never gets its disk back.
 - [stopped-guest-follows-dead-migration.md](stopped-guest-follows-dead-migration.md): A guest that stops after its destination has crashed cannot start on its own host. **It is open.**
 - [stuck-caretaker-is-never-relieved.md](stuck-caretaker-is-never-relieved.md): A caretaker without a path to the volume kept all others away.
 - [stuck-write-keeps-daemon-down.md](stuck-write-keeps-daemon-down.md): One hung write kept every later daemon from starting.
