@@ -227,6 +227,31 @@ fn an_etcd_that_nobody_has_halted_is_compared_with_the_ledgers() -> Result<()> {
     [&evacuate[..], &remove, &evacuate, &remove].iter().try_for_each(|it| cluster.run(it).map(drop))
 }
 
+/// `tandem recover` leaves such flash out, and so could never end a refusal.
+#[test]
+fn another_clusters_flash_is_no_sign_that_etcd_was_restored() -> Result<()> {
+    let cluster = cluster(3)?;
+    cluster.create_disk("theirs", "8M")?;
+    io(&cluster.attach("theirs", "h3")?.nbd, "write -P 1 0 4K")?;
+    cluster.kill_together(&["h1", "h2", "h3"])?;
+    restart_etcd(&cluster, None)?;
+    for host in ["h1", "h2"] {
+        cluster.wipe_flash(host)?;
+        cluster.start(host)?;
+    }
+    wait_for("a cluster to be founded", || cluster.create_disk("vm", "8M"))?;
+    cluster.start("h3")?;
+    wait_for_status(&cluster, "this flash is foreign")?;
+    // The second finds nothing to do, and so asks the ledgers.
+    for _ in 0..2 {
+        cluster.run(&["disk", "remove", "vm", "--keep-fence"])?;
+    }
+
+    // The flash that h3 should have may know more, so it counts as silent.
+    cluster.kill("h2")?;
+    cluster.waits_for(&["host", "evacuate", "h2"], "h2, h3 do not give their ledgers")
+}
+
 #[test]
 fn a_restored_etcd_that_shows_nothing_to_do_is_not_believed() -> Result<()> {
     let cluster = cluster(2)?;

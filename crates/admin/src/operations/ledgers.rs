@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tandem_log::HostId;
 use tandem_protocol::Era;
-use tandem_protocol::recovery::{HostLedger, LedgerHealth};
+use tandem_protocol::recovery::{Facts, HostFacts, HostLedger, LedgerHealth};
 use tokio::time::{sleep, timeout};
 
 use super::Operator;
@@ -37,12 +37,8 @@ impl Operator {
     pub(super) async fn try_to_confirm_by_ledgers(&self) -> Result<()> {
         let domains = self.fault_domains().await?;
         let answers = join_all(domains.keys().map(|host| self.ledger_of(*host))).await;
-        let mut ledgers: Vec<_> = answers.into_iter().flatten().collect();
-        self.compare_with(&ledgers).await?;
-
-        ledgers.retain(|it| it.health != LedgerHealth::Unreadable);
-        let is_silent = |host: &&HostId| !ledgers.iter().any(|it| it.identity.host == **host);
-        let silent: Vec<_> = domains.keys().filter(is_silent).collect();
+        let heard = self.compare_with(answers.into_iter().flatten()).await?;
+        let silent: Vec<_> = domains.keys().filter(|host| !heard.contains(host)).collect();
         if silent.iter().map(|host| &domains[host]).collect::<BTreeSet<_>>().len() <= 1 {
             return Ok(());
         }
@@ -50,17 +46,30 @@ impl Operator {
         Err(Error::EtcdUnconfirmed(names.join(", ")))
     }
 
-    /// Fails if etcd has lost anything that one of `ledgers` has.
-    pub(super) async fn compare_with(&self, ledgers: &[HostLedger]) -> Result<()> {
+    /// Fails if etcd has lost anything that one of these hosts has. Returns those whose ledgers are evidence:
+    /// one that is unreadable or another cluster's says nothing of what its host has known.
+    pub(super) async fn compare_with(
+        &self,
+        answers: impl IntoIterator<Item = HostFacts>,
+    ) -> Result<BTreeSet<HostId>> {
+        let hosts = answers.into_iter().map(|it| (it.ledger.identity.host, Ok(it))).collect();
         let registry = self.believe(|| self.registry.facts()).await?;
         let era = self.era().await?;
-        let is_ahead = |it: &&HostLedger| it.records.iter().any(|it| registry.is_behind(it, era));
-        ledgers.iter().find(is_ahead).map_or(Ok(()), |it| Err(Error::EtcdBehind(it.identity.host)))
+        let facts = Facts { hosts, registry, ..Facts::default() };
+        let is_ahead =
+            |it: &&HostLedger| it.records.iter().any(|it| facts.registry.is_behind(it, era));
+        if let Some(ahead) = facts.own_ledgers().find(is_ahead) {
+            return Err(Error::EtcdBehind(ahead.identity.host));
+        }
+        let readable = facts.own_ledgers().filter(|it| it.health != LedgerHealth::Unreadable);
+        Ok(readable.map(|it| it.identity.host).collect())
     }
 
-    pub(super) async fn ledger_of(&self, host: HostId) -> Option<HostLedger> {
+    pub(super) async fn ledger_of(&self, host: HostId) -> Option<HostFacts> {
         let asking = async { self.client(host).await.ok()?.ledger(Era(0), &[]).await.ok() };
-        Some(timeout(LEDGER_TIMEOUT, asking).await.ok()??.ledger)
+        let answer = timeout(LEDGER_TIMEOUT, asking).await.ok()??;
+        let fleet = answer.fleet.iter().map(|(host, record)| (*host, record.history())).collect();
+        Some(HostFacts { ledger: answer.ledger, fleet })
     }
 
     /// Every host that is not retired. One that only the config names may have joined after a snapshot.

@@ -43,7 +43,7 @@ impl Operator {
                 None if served.is_empty() => {
                     // It may have roles that a restored etcd lacks. If it is off, others know of them.
                     match has_heard {
-                        true => self.compare_with(self.ledger_of(host).await.as_slice()).await?,
+                        true => drop(self.compare_with(self.ledger_of(host).await).await?),
                         false => self.confirm_by_ledgers().await?,
                     }
                     if self.era().await? == era {

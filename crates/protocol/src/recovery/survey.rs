@@ -244,6 +244,18 @@ impl LedgerHealth {
     }
 }
 
+impl Facts {
+    /// The ledgers that a recovery would go by, which leaves out other clusters'.
+    pub fn own_ledgers(&self) -> impl Iterator<Item = &HostLedger> {
+        let clusters = own_clusters(self, &Options::default());
+        let ledgers = self.hosts.values().flatten().map(|answer| &answer.ledger);
+        // With no cluster to prefer, any of them may be the one that the registry has lost.
+        ledgers.filter(move |it| {
+            clusters.is_empty() || it.bound_to().is_none_or(|id| clusters.contains(&id))
+        })
+    }
+}
+
 /// The clusters whose flash belongs to this registry. There can be several, because new flash founds
 /// a cluster when it finds the registry empty.
 fn own_clusters(facts: &Facts, options: &Options) -> BTreeSet<ClusterId> {

@@ -1,0 +1,22 @@
+# Another cluster's flash passed for a sign that etcd was restored
+
+## How it showed
+
+One host ran with flash from another cluster. `host evacuate` of a host that was off then failed with "etcd lacks changes that h3 has in its ledger", and advised `tandem recover`, which leaves such flash out.
+`disk remove` and `host failover` make the same check when they find nothing to do.
+
+## Cause
+
+The check compared etcd with every ledger that it was given, and etcd has none of another cluster's disks.
+
+## Fix
+
+It now leaves out the ledgers that a recovery would. To leave out every cluster that etcd does not name would be wrong, since blank flash founds a cluster in an etcd that was lost, and the other hosts' ledgers are then the evidence.
+
+## Test
+
+`another_clusters_flash_is_no_sign_that_etcd_was_restored` in `lab/e2e/tests/recover.rs`.
+
+## Cost
+
+Such a host counts as silent, because its own flash may know more. So these commands wait if a host of another fault domain is silent too.
