@@ -52,3 +52,25 @@ At first that epoch then served. But a mirror could hear of its opening and not 
 note, and serves in the next, whose opening every mirror must have heard of. Test: `a_mirror_that_missed_a_refusal_does_not_join_the_second_history`.
 
 The cost is one more swap and one more takeover whenever the superblock refuses an opening. A fork is still missed if eight more such openings follow it before any host of the first history returns.
+
+## A second attack
+
+Random stories split a cluster in two, and gave each side a history, with a superblock that was sound, out of reach, unwritable or unreadable. Wrong answers were counted and did not end a run, so each could be held against
+what the recovery then said. The array got old data over new only where the superblock had been unwritable or unreadable, which is [the stated exception](../../docs/promises.md#data-can-be-lost-or-wrong): the second
+history destages records that the first had already overwritten.
+
+**One such history was not reported.** The snapshot had a closed entry, the superblock had taken the first history's opening, and the second could not read it. So neither noted anything. A takeover now notes its opening
+whenever no login has found both slots unharmed. That opening can have the first history's epoch and count, so a note now has 16 bits of its owner's incarnation too, and an entry of that epoch which lacks the very same
+note is from another history. That also tells apart two takeovers of one dead owner. A refusal is noted after the opening, and so has only its epoch. The cost is up to 8 bytes for each note.
+
+Tests: `a_second_history_is_reported_if_it_could_not_read_the_superblock` and `a_second_history_is_reported_if_both_began_with_the_same_takeover`.
+
+Disks whose superblock stayed unwritable went through 1,800 fail-overs, restarts, migrations and losses of etcd in the simulator. None waited, none used more than three epochs for one event outside a recovery, and no recovery
+reported two histories.
+
+## What is left, and why
+
+- **Eight more notes push out the one that mattered.** No list of a fixed length can do better. To doubt every ledger that is older than the list would stop a disk, and halt etcd, whenever a former mirror came back after a
+  long absence. Test: `still_open_a_second_history_goes_unreported_after_eight_more_noted_openings`.
+- **A handover opens its epoch before its first login,** so it cannot note an unreadable superblock in that swap. A later note would not do: the first history has opened the same epoch, and its entry looks like the second's from
+  before the note. Noting every handover would use up the list in ordinary life, and has not been built. Test: `still_open_a_second_history_goes_unreported_if_a_handover_began_it`.

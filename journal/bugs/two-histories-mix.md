@@ -68,3 +68,21 @@ Test: `strays_that_had_opened_the_same_epoch_do_not_make_a_disk_say_lost`.
 The cost is that each death of an owner now uses up to a 2,048th of its disk's positions, whatever its copies, and that all of them together can use half.
 
 On real processes, a first history wrote 8 MiB without the array, and a second overwrote those blocks through three restarts. The recovery reported both, and each of the three hosts then served only the second.
+
+## A third attack
+
+**The long skips let the given-up history get ahead of the recovery's own skip.** Both are 32 TiB. So if that history had outlived one more owner than the other, its records lay just where the log went on after the recovery, above
+the watermark that was to free them. A stray host then served them in place of writes that were acknowledged after the recovery, or made the disk say `lost`.
+
+A recovery now leaves the furthest commit point of any history in `strays_reached`, and the next opening skips from there. That is one more optional field, which only such an entry has.
+Test: `the_log_goes_on_past_a_history_that_had_skipped_further`.
+
+On real processes, one disk outlived 30 owners, and another 20 behind an array so slow that its log had 15 long voids at once. Reads, repair, checkpoints, the figures in `status`, a drain and two recoveries from an empty etcd were
+right for each. The entry grew to 2 KB. A sweep's backlog does count a void as log, so the first sweep after a takeover does not wait for its turn at etcd.
+
+## What is left, and why
+
+- **The skips end** once a disk has used half of its positions, after some 13,000 deaths of its owner. Positions have 47 bits, so any skip must end some time, and a disk with none left could not be opened.
+  Test: `still_open_two_histories_mix_once_the_skips_are_used_up`.
+- **A stray with a later epoch stays in the write set,** because it may have acknowledged writes before it strayed, and its records cannot be told from the other history's. Two of those make the disk say `lost`, although the owner
+  may have everything. Test: `still_open_strays_with_a_later_epoch_make_a_disk_say_lost`.

@@ -199,6 +199,11 @@ pub struct Tenure {
     pub epoch: Epoch,
 }
 
+/// Tells an opening from any other of the same epoch: its [`LogVersion::opened_at`], and the low bits of
+/// its owner's incarnation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening(pub u64, pub u16);
+
 /// A host that may have records above the watermark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -297,14 +302,19 @@ pub struct Entry {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub journal_has_moved: bool,
     /// The last few openings at which a restored registry may have let two histories part, the latest
-    /// first: those made without a word from the old owner, and those that the superblock has refused.
-    /// Each has its [`LogVersion::opened_at`], until a recovery has joined the histories.
+    /// first: those made without a word from the old owner or from the superblock, and those that the
+    /// superblock has refused. One that was noted by the swap that made it says which opening it was,
+    /// until a recovery has joined the histories.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub possible_forks: Vec<(Epoch, Option<u64>)>,
+    pub possible_forks: Vec<(Epoch, Option<Opening>)>,
     /// Who has records of a history that a recovery has given up, until the next epoch opens. Both histories
     /// use the same positions, and their entries do not show where they parted, so none of those records count.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub strays: Vec<HostId>,
+    /// How far a history that a recovery has given up had got, if that is past `committed`. The next epoch
+    /// skips from there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub strays_reached: Option<Seq>,
     /// The last checkpoint that was made.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<Checkpoint>,
@@ -371,6 +381,7 @@ impl Entry {
             journal_has_moved: false,
             possible_forks: Vec::new(),
             strays: Vec::new(),
+            strays_reached: None,
             checkpoint: None,
             log: LogVersion::default(),
             era: Era::default(),
@@ -521,13 +532,14 @@ impl Entry {
     }
 
     /// A second history outgrows the first in every count, so each is judged at its possible forks. Either
-    /// `earlier` had gone further than this one had at one of those, or it has one that this never had.
+    /// `earlier` had gone further than this one had at one of those, or it had another opening of that
+    /// epoch, or it has one that this never had.
     fn has_parted_from(&self, earlier: &Self) -> bool {
         let (forks, log) = (&self.possible_forks, earlier.log);
-        let was_behind = |(epoch, at): &(Epoch, Option<u64>)| {
-            at.is_some_and(|at| match log.opened.cmp(epoch) {
+        let was_behind = |fork @ (epoch, opening): &(Epoch, Option<Opening>)| {
+            opening.is_some_and(|Opening(at, _)| match log.opened.cmp(epoch) {
                 Ordering::Less => log.changes >= at,
-                Ordering::Equal => log.opened_at > at,
+                Ordering::Equal => !earlier.possible_forks.contains(fork),
                 Ordering::Greater => false,
             })
         };
@@ -610,9 +622,9 @@ impl Entry {
     }
 
     /// Adds to [`Self::possible_forks`], unless that has the epoch.
-    pub(crate) fn note_possible_fork(&mut self, epoch: Epoch, opened_at: Option<u64>) {
+    pub(crate) fn note_possible_fork(&mut self, epoch: Epoch, opening: Option<Opening>) {
         if let Err(place) = self.possible_forks.binary_search_by(|it| epoch.cmp(&it.0)) {
-            self.possible_forks.insert(place, (epoch, opened_at));
+            self.possible_forks.insert(place, (epoch, opening));
             self.possible_forks.truncate(Self::MOST_POSSIBLE_FORKS);
         }
     }
@@ -646,7 +658,8 @@ impl Entry {
     pub(crate) fn open_epoch(&mut self, write_set: Vec<Identity>) {
         if std::mem::take(&mut self.rebuilt) {
             // A host whose ledger was lost may have numbered records that nobody else has seen.
-            self.skip(SKIP_AFTER_LOSS_SECTORS);
+            let used = self.strays_reached.take().unwrap_or_default().max(self.committed);
+            self.skip(used - self.committed + SKIP_AFTER_LOSS_SECTORS);
         }
         self.saved_cache = None;
         self.strays.clear();

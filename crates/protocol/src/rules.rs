@@ -151,8 +151,8 @@ pub enum Rule {
     EpochsOrderEras,
     /// An epoch is closed or handed over only once a login has checked it against the superblock.
     CheckBeforeClosing,
-    /// An entry remembers the openings that had no word from the old owner, or that the superblock refused.
-    /// So two histories that parted at one can be told apart, even after further epochs.
+    /// An entry remembers the openings that had no word from the old owner or the superblock, or that the
+    /// superblock refused. So two histories that parted at one can be told apart, even after further epochs.
     RememberUnheardOwners,
     /// After a recovery has given up one of two histories, its records count for nothing, and the log is
     /// destaged before an epoch opens.

@@ -96,7 +96,8 @@ impl Entry {
     }
 
     fn check_log(&self) -> Result<(), Unsound> {
-        require(self.committed <= MAX_POSITION, "commit point")?;
+        let reached = self.strays_reached.unwrap_or_default();
+        require(self.committed.max(reached) <= MAX_POSITION, "commit point")?;
         require(self.watermark <= self.committed, "watermark")?;
         let is_short = self.possible_forks.len() <= Self::MOST_POSSIBLE_FORKS;
         require(is_short && self.has_history_of(self), "list of forks")?;
@@ -126,7 +127,7 @@ mod tests {
     #[test]
     fn an_entry_passes_at_each_bound_and_not_past_it() {
         type Setter = fn(&mut Entry, u64);
-        let numbers: [(Setter, u64, u64); 8] = [
+        let numbers: [(Setter, u64, u64); 9] = [
             (|it, n| it.spec.copies = n as usize, 3, 1),
             (|it, n| it.spec.size_bytes = n, MAX_DISK_BYTES, 512),
             (|it, n| it.spec.volume.journal_bytes = n, MAX_JOURNAL_BYTES, 512),
@@ -134,6 +135,7 @@ mod tests {
             (|it, n| it.generation.0 = n, MAX_COUNT, 1),
             (|it, n| it.era.0 = n, MAX_ERA.0, 1),
             (|it, n| it.committed.0 = n, MAX_POSITION.0, 1),
+            (|it, n| it.strays_reached = Some(Seq(n)), MAX_POSITION.0, 1),
             (|it, n| it.journal_head = n, MAX_JOURNAL_POSITION, 512),
         ];
         for (set, bound, step) in numbers {

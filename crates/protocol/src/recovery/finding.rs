@@ -248,6 +248,10 @@ impl<'a> Survey<'a> {
             entry.note_possible_fork(*epoch, None);
         }
         if holds(Rule::IgnoreOtherHistory) {
+            // That history may have made long skips which this one has not.
+            let histories = all.iter().filter(|it| !it.removed);
+            let reached = histories.map(|it| it.strays_reached.unwrap_or(it.committed)).max();
+            entry.strays_reached = reached.filter(|it| *it > entry.committed);
             let records = self.records(entry.spec.id);
             for (stray, record) in records.filter(|(_, it)| is_other_history(newest, &it.entry)) {
                 entry.strays.push(stray.host);

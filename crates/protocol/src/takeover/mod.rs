@@ -34,7 +34,7 @@ use crate::limits::{LEASE_WAIT, PARTNER_GRACE, SKIP_AFTER_LOSS_SECTORS, TAIL_CHU
 use crate::owner::{JournalDamage, Owner, discard_index};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless};
-use crate::{Breakage, Identity, Refusal, SavedCache, Urgency};
+use crate::{Breakage, Identity, Opening, Refusal, SavedCache, Urgency};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// Once it has heard from enough holders, a takeover still waits this long for the rest. If the old
@@ -193,8 +193,9 @@ async fn attempt(
             return Err(Refusal::NotOwner);
         }
         if entry.owner.is_none_or(|tenure| tenure.epoch != owner.epoch) {
-            if evidence.is_owner_unheard(entry) {
-                entry.note_possible_fork(owner.epoch, Some(entry.log.changes + 1));
+            if evidence.is_owner_unheard(entry) || owner.is_superblock_unheard() {
+                let opening = Opening(entry.log.changes + 1, node.me.incarnation.0 as u16);
+                entry.note_possible_fork(owner.epoch, Some(opening));
             }
             let may_have_gone_on = evidence.may_have_gone_on(entry);
             entry.close_epoch(adoption.end);

@@ -1,9 +1,9 @@
 //! Scenes in which the registry loses data. Each passes while every rule holds.
 
-use tandem_log::{DiskId, SECTOR_BYTES};
+use tandem_log::{DiskId, SECTOR_BYTES, Seq};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Action, ArrayOp, Command, DiskState, Entry, Tuning, Unproved};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, Layout, Node, Promise, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -13,11 +13,18 @@ fn scene(seed: u64, hosts: u16) -> Verdict<(World, Node)> {
     scene_in(Layout::plain(hosts), seed)
 }
 
-fn scene_in(mut layout: Layout, seed: u64) -> Verdict<(World, Node)> {
+fn scene_in(layout: Layout, seed: u64) -> Verdict<(World, Node)> {
+    scene_from(Seq(0), layout, seed)
+}
+
+fn scene_from(start: Seq, mut layout: Layout, seed: u64) -> Verdict<(World, Node)> {
     for host in &mut layout.hosts {
         (host.tuning.hold, host.tuning.standbys) = (secs(3600), 0);
     }
     let mut world = World::new(layout, seed);
+    if start > Seq(0) {
+        world.edit_entry(DISK, |entry| (entry.watermark, entry.committed) = (start, start));
+    }
     world.attach(OWNER, DISK)?;
     world.run_for(secs(1))?;
     world.write(OWNER, DISK, 0..8)?;
@@ -282,7 +289,7 @@ pub fn a_replaced_owner_meets_a_restored_registry(seed: u64) -> Verdict {
 
 /// A handover stalls at the registry, and the source takes the disk back. The destination completes it on
 /// a restored registry, with the same epoch. Its first login fails, so the second has the higher token.
-pub fn a_stalled_handover_ends_on_a_restored_registry(seed: u64) -> Verdict {
+fn a_handover_ends_late(seed: u64, meanwhile: fn(&mut World)) -> Verdict<(World, Node)> {
     let (mut world, mirror) = scene(seed, 4)?;
     let [destination, spare] = strangers(mirror);
     world.require(destination, Command::PrepareMigration(DISK))?;
@@ -296,9 +303,15 @@ pub fn a_stalled_handover_ends_on_a_restored_registry(seed: u64) -> Verdict {
         world.inject(Fault::Down(node));
     }
     world.inject(Fault::RegistryRestored);
+    meanwhile(&mut world);
     world.inject_for(Fault::ArrayCut(destination), secs(6));
     world.lift(Fault::RegistryCut(destination));
     world.run_for(secs(10))?;
+    Ok((world, destination))
+}
+
+pub fn a_stalled_handover_ends_on_a_restored_registry(seed: u64) -> Verdict {
+    let (mut world, destination) = a_handover_ends_late(seed, |_| {})?;
     try_at(&mut world, destination, Ask::Read(8..16))?;
     world.heal();
 
@@ -517,10 +530,14 @@ fn two_histories_do_not_mix_if_both_began_with_the_same_void() -> Verdict {
 /// With three copies, a mirror takes the records of one history without hearing of its change of members.
 /// Its ledger then fits both histories, so the recovery does not count it among the strays.
 pub fn a_mirror_hears_nothing_from_the_registry(seed: u64) -> Verdict {
+    a_mirror_hears_nothing_in_a_log_from(Seq(0), seed)
+}
+
+fn a_mirror_hears_nothing_in_a_log_from(start: Seq, seed: u64) -> Verdict {
     let mut layout = Layout::plain(4);
     (layout.disks[0].spec.size_bytes, layout.disks[0].spec.copies) = (16 << 20, 3);
     layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 256);
-    let (mut world, _) = scene_in(layout, seed)?;
+    let (mut world, _) = scene_from(start, layout, seed)?;
     let [dropped, deaf] = [1, 2].map(|at| Node::of(world.entry(DISK).write_set[at].host));
     let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(dropped));
     let more = [Fault::ArrayCut(OWNER), Fault::WatchStalls(deaf), Fault::RegistryCut(deaf)];
@@ -770,4 +787,200 @@ fn a_mirror_that_missed_a_refusal_does_not_join_the_second_history() -> Verdict 
     world.heal();
     assert!(matches!(world.recover(false)?[..], [(DISK, Unproved::TwoHistories(..))]));
     Ok(())
+}
+
+/// The second history opens so many more epochs before the first one's hosts return.
+fn restart_and_recover(
+    world: &mut World,
+    heir: Node,
+    times: u32,
+) -> Verdict<Vec<(DiskId, Unproved)>> {
+    for _ in 0..times {
+        world.inject(Fault::ShutDown(heir));
+        world.run_for(secs(3))?;
+        world.inject_for(Fault::Down(heir), ms(1));
+        [Fault::WatchStalls(heir), Fault::ShutDown(heir)].into_iter().for_each(|it| world.lift(it));
+        world.run_for(secs(15))?;
+    }
+    world.heal();
+    world.run_for(secs(5))?;
+    world.recover(false)
+}
+
+/// The first logins fail, so that the next has a higher token than any other claim of that epoch.
+fn attach_without_the_superblock(world: &mut World, heir: Node) -> Verdict {
+    spoil_superblock(world, Fault::UnreadableJournal);
+    world.inject_for(Fault::ArrayCut(heir), secs(6));
+    world.attach(heir, DISK)
+}
+
+/// The snapshot has a closed entry, and the superblock has taken the first history's opening but cannot be
+/// read. The second history opens that very epoch, or a later one.
+#[test]
+fn a_second_history_is_reported_if_it_could_not_read_the_superblock() -> Verdict {
+    for is_same_epoch in [false, true] {
+        let (mut world, mirror) = scene(469000000, 3)?;
+        let third = Node(3 - mirror.0);
+        world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+        world.run_for(secs(1))?;
+        world.snapshot_registry();
+        let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+        apart.into_iter().for_each(|fault| world.inject(fault));
+        world.attach(OWNER, DISK)?;
+        world.write(OWNER, DISK, 8..16)?;
+        let first = world.entry(DISK).log.opened;
+        for fault in [Fault::Down(OWNER), Fault::Down(third), Fault::RegistryRestored] {
+            world.inject(fault);
+        }
+        apart[1..].iter().for_each(|fault| world.lift(*fault));
+        if !is_same_epoch {
+            world.drop_attachment(DISK);
+        }
+        attach_without_the_superblock(&mut world, mirror)?;
+        assert_eq!(world.entry(DISK).log.opened == first, is_same_epoch);
+        let doubts = restart_and_recover(&mut world, mirror, 3)?;
+        assert!(matches!(doubts[..], [(DISK, Unproved::TwoHistories(..))]), "{doubts:?}");
+    }
+    Ok(())
+}
+
+/// Each of two mirrors takes the dead owner's disk from the same entry, so both note that opening.
+#[test]
+fn a_second_history_is_reported_if_both_began_with_the_same_takeover() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].spec.copies = 3;
+    let (mut world, first) = scene_in(layout, 469000000)?;
+    let second = Node(3 - first.0);
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(second));
+    apart.into_iter().chain([Fault::Down(OWNER)]).for_each(|fault| world.inject(fault));
+    world.attach(first, DISK)?;
+    world.write(first, DISK, 8..16)?;
+    let log = world.entry(DISK).log;
+    [Fault::Down(first), Fault::RegistryRestored].into_iter().for_each(|it| world.inject(it));
+    apart[1..].iter().for_each(|fault| world.lift(*fault));
+    attach_without_the_superblock(&mut world, second)?;
+    let again = world.entry(DISK).log;
+    assert_eq!((again.opened, again.opened_at), (log.opened, log.opened_at));
+    let doubts = restart_and_recover(&mut world, second, 3)?;
+    assert!(matches!(doubts[..], [(DISK, Unproved::TwoHistories(..))]), "{doubts:?}");
+    Ok(())
+}
+
+fn goes_unreported(mut world: World, heir: Node, restarts: u32) -> Verdict {
+    assert_eq!(restart_and_recover(&mut world, heir, restarts)?, [], "the bug is fixed");
+    assert_eq!(world.read_back(heir, DISK).map_err(|it| it.promise), Err(Promise::LatestRead));
+    Ok(())
+}
+
+/// Each restart notes an opening that the superblock has refused.
+#[test]
+fn still_open_a_second_history_goes_unreported_after_eight_more_noted_openings() -> Verdict {
+    let (mut world, mirror) = scene(469000000, 4)?;
+    let [first, second] = strangers(mirror);
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+    let more = [Fault::ArrayCut(OWNER), Fault::Down(second)];
+    apart.into_iter().chain(more).for_each(|fault| world.inject(fault));
+    world.write(OWNER, DISK, 8..16)?;
+    for fault in [Fault::Down(OWNER), Fault::Down(first), Fault::RegistryRestored] {
+        world.inject(fault);
+    }
+    apart[1..].iter().chain(&more[1..]).for_each(|fault| world.lift(*fault));
+    world.attach(mirror, DISK)?;
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
+    goes_unreported(world, mirror, 8)
+}
+
+/// A handover opens its epoch before its first login, and so cannot note that the superblock is unreadable.
+#[test]
+fn still_open_a_second_history_goes_unreported_if_a_handover_began_it() -> Verdict {
+    let (mut world, destination) = a_handover_ends_late(469000000, |world| {
+        spoil_superblock(world, Fault::UnreadableJournal);
+    })?;
+    world.run_for(secs(5))?;
+    goes_unreported(world, destination, 3)
+}
+
+/// The disk has used half of all positions, as it has after some 13,000 deaths of its owner.
+#[test]
+fn still_open_two_histories_mix_once_the_skips_are_used_up() {
+    let verdict = a_mirror_hears_nothing_in_a_log_from(Seq(Seq::FIRST_FILL.0 / 2), 469000001);
+    assert_eq!(verdict.map_err(|it| it.promise), Err(Promise::OneOwner), "the bug is fixed");
+}
+
+/// Both mirrors open a later epoch while the superblock is out of reach, and the recovery keeps the entry in
+/// that. They may have acknowledged writes to their first owner, so they count as two lost copies.
+#[test]
+fn still_open_strays_with_a_later_epoch_make_a_disk_say_lost() -> Verdict {
+    let (mut world, _) = scene(469000000, 3)?;
+    world.retune(OWNER, Tuning { hold: secs(3600), standbys: 1, ..Tuning::default() });
+    world.run_for(secs(5))?;
+    assert_eq!(world.entry(DISK).write_set.len(), 3);
+    world.snapshot_registry();
+    let strays = [Node(1), Node(2)];
+    let deaf = [Fault::WatchStalls, Fault::RegistryCut];
+    deaf.iter().flat_map(|it| strays.map(it)).for_each(|fault| world.inject(fault));
+    for _ in 0..2 {
+        world.write(OWNER, DISK, 8..16)?;
+        world.require(OWNER, Command::Drain(DISK))?;
+    }
+    [Fault::Down(OWNER), Fault::RegistryRestored].into_iter().for_each(|it| world.inject(it));
+    spoil_superblock(&mut world, Fault::UnreadableJournal);
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
+    strays.into_iter().for_each(|node| world.lift(Fault::RegistryCut(node)));
+    world.command(strays[0], Command::Attach { disk: DISK, force: true, accept_loss: false });
+    for _ in 0..20 {
+        // This has it read the entry, although its watch is silent.
+        world.command(strays[1], Command::Record(DISK));
+        world.run_for(secs(1))?;
+    }
+    strays.into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.inject(Fault::RegistryEmptied);
+    world.heal();
+    assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
+    world.allow_loss();
+    world.command(OWNER, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(20))?;
+    assert_eq!(world.state(DISK)?, Some(DiskState::Lost), "the bug is fixed");
+    // The simulator forgives no write here.
+    world.require(OWNER, Command::Attach { disk: DISK, force: true, accept_loss: true })?;
+    world.read_back(OWNER, DISK)
+}
+
+/// The history that is given up has outlived an owner, and so has skipped as far as a recovery does.
+#[test]
+fn the_log_goes_on_past_a_history_that_had_skipped_further() -> Verdict {
+    let (mut world, mirror) = scene(469000000, 4)?;
+    world.require(OWNER, Command::Detach { disk: DISK, force: true })?;
+    world.run_for(secs(1))?;
+    world.snapshot_registry();
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+    apart.into_iter().for_each(|fault| world.inject(fault));
+    world.run_for(secs(5))?;
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 8..16)?;
+    let stray = Node::of(world.entry(DISK).write_set[1].host);
+    world.inject(Fault::Down(OWNER));
+    world.attach(stray, DISK)?;
+    world.write(stray, DISK, 8..16)?;
+    strangers(mirror).into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.inject(Fault::RegistryRestored);
+
+    apart[1..].iter().for_each(|fault| world.lift(*fault));
+    // Attachments that never reach the array use up the first history's epochs and generations.
+    world.inject(Fault::ArrayCut(mirror));
+    for _ in 0..3 {
+        world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: false });
+        world.run_for(ms(100))?;
+        world.drop_attachment(DISK);
+    }
+    world.lift(Fault::ArrayCut(mirror));
+    attach_without_the_superblock(&mut world, mirror)?;
+    world.write(mirror, DISK, 8..16)?;
+    world.heal();
+    world.run_for(secs(5))?;
+    assert!(matches!(world.recover(true)?[..], [(DISK, Unproved::TwoHistories(..))]));
+    world.attach(mirror, DISK)?;
+    world.write(mirror, DISK, 8..16)?;
+    world.attach(stray, DISK)?;
+    world.read_back(stray, DISK)
 }
