@@ -76,7 +76,7 @@ A front end gives the host only 4 MiB of a disk's large writes at a time, so the
 The whole flood was then run twice, side by side on a busy machine, and exited with 0 both times. It made 12 and 14 fail-overs, no connection dropped, and the final drain took 220 s and left the right data.
 The failed-over disks' longest request took 109 s in both. With more of the link alone, it had taken 235 s once the cache was full.
 
-The cost is that a disk with a deep queue may fill the last of the flash at 512 KiB a second, and not at 80 kB, even if its volume takes nothing. Write-back still stops at 90%.
+The cost is that a disk with a deep queue may fill the last of the flash at 512 KiB a second, and not at 80 kB, even if its volume takes nothing. That [now ends at 88%](deep-queue-fills-the-flash.md).
 
 ## What is left
 

@@ -51,6 +51,9 @@ const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(5);
 const OVERDUE_AFTER: Duration = Duration::from_secs(60);
 /// The least pace of its large writes then. Guests give up on a request after a few minutes.
 const OVERDUE_BYTES_PER_SECOND: f64 = (512 << 10) as f64;
+/// That pace may be more than its volume takes, and must not end write-back for its neighbours. But a host
+/// with many heavy disks settles a little beyond the end of their room.
+const OVERDUE_PACE_ENDS: Fullness = Fullness(880);
 
 /// All that a claim's writes change, apart from the index and the replica map.
 pub struct WriteState {
@@ -669,7 +672,8 @@ impl WritePath<'_> {
 
     fn allowed_large_bytes_per_second(&self) -> Option<f64> {
         let rate = self.allowed_bytes_per_second()?;
-        Some(if self.is_overdue() { rate.max(OVERDUE_BYTES_PER_SECOND) } else { rate })
+        let may_hurry = self.is_overdue() && self.pressure() < OVERDUE_PACE_ENDS;
+        Some(if may_hurry { rate.max(OVERDUE_BYTES_PER_SECOND) } else { rate })
     }
 
     pub fn is_slowed(&self) -> bool {

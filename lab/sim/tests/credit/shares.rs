@@ -147,3 +147,43 @@ fn a_deep_queue_of_writes_that_waits_for_space_is_slowed_less_after_a_minute() -
     }
     Ok(())
 }
+
+/// A guest keeps so many MiB in flight, and its volume takes less than the pace of an overdue queue. Its
+/// neighbour overwrites 16 KiB every 100 ms, after a burst. Returns the longest that that took.
+fn beside_a_queue(depth: usize, burst_mib: u64) -> Verdict<Duration> {
+    const MIB: u64 = 2048;
+    let mut world = world_of(2, 256)?;
+    world.speeds_mut().array_ops_per_second = 6;
+    (0..burst_mib).try_for_each(|at| world.write(OWNER, DiskId(2), at * MIB..(at + 1) * MIB))?;
+    let deep = world.connect(OWNER, DiskId(1)).expect("it is attached");
+    let (mut writes, mut places) = (vec![None; depth], (0..256).map(|at| at * MIB).cycle());
+    let (start, mut longest) = (world.now(), Duration::ZERO);
+    while world.now() - start < secs(300) {
+        for write in &mut writes {
+            if write.is_none_or(|it| world.answer(it).is_some()) {
+                *write = places.next().map(|at| world.ask(deep, Ask::Write(at..at + MIB)));
+            }
+        }
+        world.run_for(ms(100))?;
+        let began = world.now();
+        world.write(OWNER, DiskId(2), 0..32)?;
+        longest = longest.max(world.now() - began);
+    }
+    let report = world.report(OWNER)?.expect("the host runs");
+    assert!(report.held_bytes > report.flash_bytes / 5 * 4 && report.counters.write_throughs == 0);
+    Ok(longest)
+}
+
+#[test]
+fn a_deep_queue_of_writes_does_not_end_write_back_for_a_light_neighbour() -> Verdict {
+    assert!(beside_a_queue(32, 0)? < ms(10));
+    Ok(())
+}
+
+/// A known issue. The neighbour's share is 51 MiB.
+#[test]
+fn still_open_a_deep_queue_of_writes_shrinks_its_neighbours_allowance() -> Verdict {
+    assert!(beside_a_queue(4, 44)? < ms(10));
+    assert!(beside_a_queue(32, 44)? > ms(100), "the bug is fixed");
+    Ok(())
+}
