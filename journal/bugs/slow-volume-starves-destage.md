@@ -45,3 +45,5 @@ When all twenty volumes of a shard became a second late at once, about 50 writes
 **On a congested array, the charge starved disks whose volumes were well.** Time beyond the usual was counted in writes to an idle array, while an ordinary permit bought the whole usual time. In a flood at 100 Mbit/s
 that was about 6 ms against 110, so a write that first had to fetch its data cost as much as twenty or fifty others. That is the likely reason why a disk that had just been failed over made 31 writes in four minutes, while its neighbours made three a second.
 The time is now counted in the usual time, if that is longer. The test is `work_that_takes_twice_the_usual_time…` in `share.rs`. Slow volumes pay less for the same reason, and their tests still pass.
+
+That change was read, and not run, for a slow volume that raises the usual time and so escapes its charge. One quick write brings the usual time back to four times its own, and a disk that has been idle starts level with the others.

@@ -51,3 +51,5 @@ Every writer of an entry of a later era was read for one whose epoch is below th
 A stopped entry may be below, but it is never compared. A host can halt etcd only with evidence of the open era, which this rule never judges.
 
 The test that now waives the rule still fails without its own fix, when a host forgets the highest generation that it has seen. Its twin does not, so both are needed.
+
+Seeds 468,000,000 to 468,004,999 were played on a build that panics whenever the rule refuses an entry. None did. Seed 440531473 does.
