@@ -39,8 +39,10 @@ Such a resize shortens the journal, to no less than a new disk of that size has.
 
 ## Attack
 
-On tgt, thin and thick, and on LIO, a disk under load grew 246 times or was about to, mostly by a little. Meanwhile its command, its owner, all hosts or etcd were killed, tgt restarted, etcd was emptied or restored, a checkpoint was held,
+On tgt, thin and thick, and on LIO, disks under load were given 246 resizes, most of them small. Meanwhile its command, its owner, all hosts or etcd were killed, tgt restarted, etcd was emptied or restored, a checkpoint was held,
 or the disk was forgotten and added again. On tgt the owner was also killed at each command that changes the LUN in a small resize. No read was wrong. Sizes whose places are 9 KiB apart, and writes of 32 MiB with a journal of 32 MiB, worked too.
+
+The two older tests that were changed still fail without what they guard.
 
 Two needless refusals were found. Both are of a disk that fills its LUN, and so has the copy of its fence 1 MiB early.
 

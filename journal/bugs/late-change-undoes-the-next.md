@@ -34,3 +34,5 @@ The entry has two new optional fields. A timed-out resize that is waiting for it
 
 On real processes, an attached and a detached disk were each given a resize, a change of copies and one of policy, all at once, and a quarter of those commands were killed. Meanwhile their host was cut off from etcd or the array, or one of those was paused.
 The host was then paused or isolated, and further commands asked for the present size and the first settings. Before the fix, a disk grew afterwards in 4 of 24 rounds, and both kinds of disk did. After it, nothing changed in any of 37 rounds, no command hung, and every write was read back.
+
+Later a disk on tgt was given eight changes at once, 38 times, while its host was killed or paused or the target was stopped. Nothing undid a later command that had succeeded, and without a fault no command timed out.
