@@ -228,7 +228,7 @@ Each was run once, unchanged and with seed 1, on 32 cores that were busy with ot
 The failure was in a guest's first migration, and was the first wait in it. The daemon was restarted only after 19.5 s, and the next waits were of 0.78 s at most.
 That fits [the emulator's own pause](relay-replay.md#the-wait-at-the-start-of-a-first-migration), which is a known issue, but no thread was timed. The run was not repeated.
 
-## The floods at f8dd00b0
+## The floods at 8ab4088d
 
 Each ran once, on a release build, at load averages of 30 to 100 on 32 cores. The last two ran side by side, with [a limit on the pace of overdue writes](bugs/deep-queue-fills-the-flash.md) added.
 
@@ -241,4 +241,4 @@ Each ran once, on a release build, at load averages of 30 to 100 on 32 cores. Th
 In `make flood` no flash failed, no command to the array timed out, and the daemon's memory beyond its index peaked at 419 MiB. The p99 of the neighbour's reads was 50 ms, and that of large writes 8.3 s.
 At 100 Mbit/s, the neighbour's times include how far its open loop had fallen behind.
 
-Seeds 468,000,000 to 468,004,999 passed at f8dd00b0, and 468,005,000 to 468,006,999 with that limit and [the waiters that keep their place](bugs/stuck-write-through-stops-destage.md#attack).
+Seeds 468,000,000 to 468,004,999 passed at 8ab4088d, and 468,005,000 to 468,006,999 with that limit and [the waiters that keep their place](bugs/stuck-write-through-stops-destage.md#attack).

@@ -28,4 +28,4 @@ From 88%, a deep queue gets only the pace of its destage again, and can wait for
 ## What is left
 
 At 88% an allowance is a quarter of the fair share. So a neighbour with more than that dirty is slowed for the deep queue's sake: with 44 MiB of its 51, a write took up to 0.3 s and not 0.1 ms.
-`still_open_a_deep_queue_of_writes_shrinks…` shows it. On 3 TB, one such guest needs over two days to fill those 3%.
+`still_open_a_deep_queue_of_writes_shrinks…` shows it. On 3 TB, one such guest needs about two days or more to fill those 3%.
