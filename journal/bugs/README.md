@@ -7,13 +7,14 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 - [accept-loss-drops-a-rebooting-hosts-data.md](accept-loss-drops-a-rebooting-hosts-data.md): Accepting a loss gave up what a rebooting host still had.
 - [add-misses-journal-after-small-resize.md](add-misses-journal-after-small-resize.md): `disk add` missed a forgotten disk that had last grown by a little. **It is still open for odd sizes from 0.2.0.**
-- [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round. **It is still open after a small resize.**
+- [add-misses-journal-of-odd-size.md](add-misses-journal-of-odd-size.md): `disk add` missed a forgotten disk whose size was not round.
 - [add-recover-recovers-nothing.md](add-recover-recovers-nothing.md): `disk add --recover` recovered nothing, and did not say so.
 - [backup-outlives-its-checkpoint.md](backup-outlives-its-checkpoint.md): `--release` vouched for a backup whose checkpoint had gone. **It is still open for two jobs that give no names.**
 - [bad-sector-hides-ledger-from-recovery.md](bad-sector-hides-ledger-from-recovery.md): One bad sector hid a ledger's last change from a recovery.
 - [dead-guests-write-lands-late.md](dead-guests-write-lands-late.md): A dead guest's write changed a block that its successor had read.
 - [deferred-error-misses-flush.md](deferred-error-misses-flush.md): A deferred error did not stop the flush beside it.
 - [drain-believes-restored-etcd.md](drain-believes-restored-etcd.md): `drain`, `detach` and `remove` believed a restored entry.
+- [earlier-build-misreads-escaped-records.md](earlier-build-misreads-escaped-records.md): An earlier build of 0.3 served wrong data after a roll-back, or beside a later one.
 - [erased-segment-hides-new-write.md](erased-segment-hides-new-write.md): An erased segment hid the next write.
 - [erasure-in-the-middle-passes-for-intact.md](erasure-in-the-middle-passes-for-intact.md): Flash that was erased in its middle passed for intact. **It is still open for a small erasure.**
 - [evacuate-believes-halted-etcd.md](evacuate-believes-halted-etcd.md): `host evacuate` believed a halted etcd.
@@ -30,6 +31,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [hook-starts-guest-twice.md](hook-starts-guest-twice.md): The intent of a crashed destination let a guest start twice.
 - [interrupted-discard-leaves-no-fence.md](interrupted-discard-leaves-no-fence.md): A repeated `disk remove --discard` did not fence the volume.
 - [last-writes-never-stamped.md](last-writes-never-stamped.md): The last writes of a claim never got a stamp.
+- [late-change-undoes-the-next.md](late-change-undoes-the-next.md): A resize that waited at a silent host was made after a later one had kept the old size.
 - [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md): A migration that moved nothing let a guest start twice.
 - [lost-superblock-still-counts.md](lost-superblock-still-counts.md): Flash that no start would accept still counted as a copy.
 - [migrate-back-kills-guest.md](migrate-back-kills-guest.md): A guest that was migrated there and back lost its disk.
@@ -42,9 +44,11 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image went unnoticed. **It is still open for a snapshot that has no stamp.**
 - [recover-wedges-grown-rbd-disk.md](recover-wedges-grown-rbd-disk.md): A recovery looked for a grown RBD disk's journal in the wrong place.
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
+- [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
+- [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
 - [remove-believes-empty-etcd.md](remove-believes-empty-etcd.md): `disk remove` believed an empty etcd.
 - [repeated-trim-trusts-cached-zeros.md](repeated-trim-trusts-cached-zeros.md): A repeated trim trusted zeros in the target's cache.
-- [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark. **It is open.**
+- [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark. **It is narrowed, and still open.**
 - [resize-forgets-ignored-unmaps.md](resize-forgets-ignored-unmaps.md): A resize forgot that its LUN ignores unmaps.
 - [resize-zeroes-only-copy-in-journal.md](resize-zeroes-only-copy-in-journal.md): A resize zeroed the only copy of a write.
 - [restart-forgets-unreadable-record.md](restart-forgets-unreadable-record.md): A restart forgot a record that could not be read.
@@ -59,10 +63,12 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [slow-clock-lets-stale-owner-read.md](slow-clock-lets-stale-owner-read.md): A stale owner with a slow clock can answer a read. **It is open.**
 - [slow-write-outlives-plain-preempt.md](slow-write-outlives-plain-preempt.md): A slow write outlived a plain PREEMPT.
 - [smaller-rbd-image-kills-daemon.md](smaller-rbd-image-kills-daemon.md): A write past a shrunken image's end was taken for whole, or aborted the daemon.
+- [snapshot-of-a-later-era.md](snapshot-of-a-later-era.md): A snapshot passed for newer, because eras were counted anew. **Two narrower cases are open.**
 - [stale-owner-takes-removed-lun.md](stale-owner-takes-removed-lun.md): A stale owner reserved a LUN that had been given to somebody else.
 - [start-right-after-offline-migration.md](start-right-after-offline-migration.md): A start that followed an offline migration at once took the disk.
 - [stranger-freezes-control-thread.md](stranger-freezes-control-thread.md): A caller with no key cut a host off from etcd and its peers.
 - [target-failure-counts-as-success.md](target-failure-counts-as-success.md): iSCSI's "Target Failure" counted as success.
+- [trimmed-block-stays-in-page-cache.md](trimmed-block-stays-in-page-cache.md): A trimmed block read as its old data, from LIO's page cache.
 - [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's.
 - [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client of its disk still can.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
@@ -73,6 +79,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [attach-succeeds-without-sockets.md](attach-succeeds-without-sockets.md): `attach` printed sockets that did not exist.
 - [busy-host-closes-its-miss-window.md](busy-host-closes-its-miss-window.md): A busy host read from an idle array one request at a time. **A host that delays every read still does.**
 - [change-stops-guest-for-outage.md](change-stops-guest-for-outage.md): A change that was given up stopped its guest for a whole outage.
+- [change-waits-for-host-without-path.md](change-waits-for-host-without-path.md): A detached disk could not be changed while one host had no path to its volume.
 - [checkpoint-export-never-finishes.md](checkpoint-export-never-finishes.md): A backup from a slow array never ended.
 - [clean-index-ends-write-back.md](clean-index-ends-write-back.md): Clean index entries kept a host writing through.
 - [cold-reads-wait-in-a-flood.md](cold-reads-wait-in-a-flood.md): Cold reads waited for half a minute while writes flooded the link. **It is open.**
@@ -87,14 +94,16 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [detach-under-restarting-host.md](detach-under-restarting-host.md): `disk detach` took a guest's disk while its daemon restarted.
 - [drained-disk-needs-accept-loss.md](drained-disk-needs-accept-loss.md): A drained disk waits for `--accept-loss`. **It is open.**
 - [etcd-certificate-ends-unannounced.md](etcd-certificate-ends-unannounced.md): Nothing warned that etcd's certificate was about to end.
+- [excerpt-beyond-any-disk-stops-holder.md](excerpt-beyond-any-disk-stops-holder.md): A request for sectors beyond any disk stopped their holder.
 - [failed-unmap-stops-destage.md](failed-unmap-stops-destage.md): A trim that the target could not unmap stopped destage.
 - [file-backed-guest-arrives-without-disk.md](file-backed-guest-arrives-without-disk.md): A guest whose memory is a file can migrate to a host that refuses it. **It is open.**
 - [finish-denies-move-after-recovery.md](finish-denies-move-after-recovery.md): `disk migrate --finish` denied a move after a recovery, seen again.
 - [finish-fails-after-recover.md](finish-fails-after-recover.md): `disk migrate --finish` denied a move after a recovery.
 - [flash-without-guards-loses-its-id.md](flash-without-guards-loses-its-id.md): Flash from before the guards loses its id with one superblock. **It cannot be fixed.**
 - [full-journal-freezes-a-guest.md](full-journal-freezes-a-guest.md): With no mirror, overwrites stopped until the whole log was destaged.
+- [full-ledgers-swamp-etcd.md](full-ledgers-swamp-etcd.md): Mirrors with full ledgers were changed round and round.
 - [full-partner-ledger-drops-disk.md](full-partner-ledger-drops-disk.md): A partner dropped the second record of a disk.
-- [full-pool-holds-a-trim-on-lio.md](full-pool-holds-a-trim-on-lio.md): On LIO, a trim with a ragged end waited while the pool was full. **It is still open for two kinds of LUN.**
+- [full-pool-holds-a-trim-on-lio.md](full-pool-holds-a-trim-on-lio.md): On LIO, a trim with a ragged end waited while the pool was full. **It is still open for a LUN whose unmaps have not been tried.**
 - [full-volume-stops-its-neighbours.md](full-volume-stops-its-neighbours.md): One full volume stopped every disk on its shard.
 - [garbled-inventory-stops-taker.md](garbled-inventory-stops-taker.md): A garbled inventory stops the host that takes over.
 - [going-back-halts-cluster.md](going-back-halts-cluster.md): A host that went back from the next release halted the cluster.
@@ -114,8 +123,10 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [lost-ping-waits-for-a-heartbeat.md](lost-ping-waits-for-a-heartbeat.md): After a link broke, one lost ping cost a whole heartbeat.
 - [lost-summary-makes-reads-wait.md](lost-summary-makes-reads-wait.md): Reads waited for a summary although every record was there.
 - [many-changes-stall-guest.md](many-changes-stall-guest.md): After 16 changes in a row, each stopped the guest for 10 s.
+- [mark-crashes-guest-in-its-bios.md](mark-crashes-guest-in-its-bios.md): A migration crashed a guest that still read its disk through the BIOS.
 - [memory-map-change-hangs-disk.md](memory-map-change-hangs-disk.md): A change of a guest's memory map hung its disk.
 - [memory-map-changes-under-io.md](memory-map-changes-under-io.md): Changes of the memory map under I/O hung a guest's disk.
+- [migrated-guest-misses-resize.md](migrated-guest-misses-resize.md): A paused guest that was migrated was never told that its disk had grown. **It is still open before QEMU 9.0.**
 - [mirror-without-etcd-still-counts.md](mirror-without-etcd-still-counts.md): A mirror without etcd counted as a copy, and blocked every takeover.
 - [moving-bad-sector-starves-drain.md](moving-bad-sector-starves-drain.md): No drain ended while the array kept failing a write here or there.
 - [new-portal-waits-for-a-hung-login.md](new-portal-waits-for-a-hung-login.md): A new portal was ignored while a login hung.
@@ -123,9 +134,9 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [old-relay-is-left-a-zombie.md](old-relay-is-left-a-zombie.md): A daemon that started afresh left its old relay as a zombie.
 - [one-vmm-takes-all-address-space.md](one-vmm-takes-all-address-space.md): One VMM with 18 disks kept large guests from starting. **It is still open for a tenant with several processes.**
 - [pathless-caretakers-tell-nobody.md](pathless-caretakers-tell-nobody.md): Two caretakers without a path gave way only to each other.
-- [portals-cannot-be-seen.md](portals-cannot-be-seen.md): No command showed the portals that a new password needs.
 - [paused-guest-is-held-by-false-mark.md](paused-guest-is-held-by-false-mark.md): A paused guest that was migrated whole could never be resumed.
 - [paused-guest-misses-resize.md](paused-guest-misses-resize.md): A paused guest was never told that its disk had grown.
+- [portals-cannot-be-seen.md](portals-cannot-be-seen.md): No command showed the portals that a new password needs.
 - [random-reads-outgrow-memory-budget.md](random-reads-outgrow-memory-budget.md): Random reads took memory outside the budget.
 - [recover-brings-disk-back-detached.md](recover-brings-disk-back-detached.md): A recovery took a disk from its guest.
 - [recover-omits-disks-of-full-ledger.md](recover-omits-disks-of-full-ledger.md): A recovery left out disks that were in use.
@@ -136,11 +147,13 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [resize-cannot-be-called-off.md](resize-cannot-be-called-off.md): An interrupted resize went on.
 - [resize-dies-on-bad-sector.md](resize-dies-on-bad-sector.md): After a resize over a harmless bad sector, the disk never opened again.
 - [restarted-standby-strands-dirty-data.md](restarted-standby-strands-dirty-data.md): A clean restart beside a dead owner stranded dirty data.
+- [restore-is-followed-by-a-boot.md](restore-is-followed-by-a-boot.md): A `virsh restore` that gave up was followed by a boot.
 - [restored-ca-key-is-overwritten.md](restored-ca-key-is-overwritten.md): A restored `ca.key` was overwritten.
 - [second-preempt-locks-up-lio.md](second-preempt-locks-up-lio.md): A second PREEMPT AND ABORT locked up LIO.
 - [slow-bad-page-in-ledger-delays-start.md](slow-bad-page-in-ledger-delays-start.md): A bad page in the ledger delayed its host's start by minutes.
 - [slow-bad-sector-blocks-start.md](slow-bad-sector-blocks-start.md): A sector that was slow to fail kept a host from reading its flash.
 - [slow-bad-sector-flaps-device.md](slow-bad-sector-flaps-device.md): A sector that was slow to fail took the device out of service at every read.
+- [slow-bad-superblock-costs-device.md](slow-bad-superblock-costs-device.md): A superblock's sector that took 8 s to fail cost the whole device.
 - [slow-link-carries-only-late-replies.md](slow-link-carries-only-late-replies.md): A slow link filled with replies that nobody waited for.
 - [slow-volume-starves-destage.md](slow-volume-starves-destage.md): One slow volume all but stopped the destage of the others.
 - [stale-client-blocks-fixed-address.md](stale-client-blocks-fixed-address.md): A stale client kept the rightful guest from the fixed address.
@@ -156,6 +169,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## Security
 
+- [accept-passes-over-a-broken-list.md](accept-passes-over-a-broken-list.md): `certs accept` succeeded without a bundle's list.
 - [connection-outlives-its-vmm.md](connection-outlives-its-vmm.md): A dead VMM's connection kept its guest's memory for good.
 - [core-dump-holds-guests-memory.md](core-dump-holds-guests-memory.md): The daemon's core dump had every guest's memory.
 - [etcd-accepts-tls-1-2.md](etcd-accepts-tls-1-2.md): etcd accepted TLS 1.2.
