@@ -39,3 +39,10 @@ It misses a disk of an odd size from 0.2.0 that [grew by a little](add-misses-jo
 `a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation` in `lab/e2e/tests/resize.rs` has these cases.
 
 **The test had nothing in its journal.** It killed the mirror, and the last write then went through to its place. It now pauses the mirror.
+
+## What is left
+
+If the real superblock is gone as well, a guest's imitation of the old one is believed, and the disk opens at its old size: `still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too`.
+The guest must know its disk's id, and harms only that disk. Both slots must be destroyed, or a second resize's takeover must have just zeroed them. By reading, the same holds for an odd-sized disk of 0.2.0 that grew by a little, if its LUN has lost its reservation.
+
+Only the fence then hints at growth. It says the same of a disk that has once grown, and whose later epochs every ledger has lost. Refusing on that alone would make such disks unrecoverable, and was not tried.

@@ -307,6 +307,36 @@ fn a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation() -> Re
     Ok(())
 }
 
+/// A known issue, which the README lists.
+#[test]
+fn still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too() -> Result<()> {
+    let cluster = builder().hosts(2).up()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    disk.write_end()?;
+    cluster.drain("vm")?;
+    let place = |size| size + JOURNAL - (64 << 10);
+    let superblock = fs::read(cluster.array_path("vm"))?.split_off(place(8 * MIB) as usize);
+    let old_flash = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
+    resize(&cluster, 80 * MIB)?;
+    disk.check(80 * MIB)?;
+    disk.connect()?.write(place(8 * MIB), &superblock)?;
+    cluster.drain("vm")?;
+
+    cluster.kill_together(&["h1", "h2", "etcd"])?;
+    let volume = OpenOptions::new().write(true).open(cluster.array_path("vm"))?;
+    volume.write_all_at(&[0; 64 << 10], place(80 * MIB))?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    for (host, flash) in ["h1", "h2"].into_iter().zip(old_flash) {
+        cluster.roll_back_flash(host, &flash?)?;
+        cluster.start(host)?;
+    }
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
+    assert_eq!(cluster.show("vm")?.size, 8 * MIB, "the bug is fixed");
+    Ok(())
+}
+
 fn grow_on_a_lun(mut san: San, flags: &[&str]) -> Result<()> {
     let (cluster, uri) = (builder().up()?, san.uri());
     cluster.run(&[&["disk", "add", "vm", "--size", "8M", "--volume", &uri], flags].concat())?;
