@@ -88,6 +88,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [concurrent-adds-misjudge-target.md](concurrent-adds-misjudge-target.md): Two `disk add` commands at once misjudged a target.
 - [dead-superblock-sector-costs-device.md](dead-superblock-sector-costs-device.md): One dead sector under a superblock cost the whole device.
 - [dead-taker-leaves-its-mark.md](dead-taker-leaves-its-mark.md): On Ceph, a taker that died as it replaced a short ban left its mark for good. **It is still open for a host that stays down.**
+- [deep-queue-fills-the-flash.md](deep-queue-fills-the-flash.md): One deep queue filled the flash, and its neighbours wrote through.
 - [deleted-volume-pins-its-disk.md](deleted-volume-pins-its-disk.md): A disk whose volume was gone could never be removed.
 - [destination-reads-ask-again-and-again.md](destination-reads-ask-again-and-again.md): A destination's reads asked again every 20 ms.
 - [detach-misses-guest-in-other-namespace.md](detach-misses-guest-in-other-namespace.md): `detach` took the disk of an idle guest in another PID namespace.
@@ -100,6 +101,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [finish-denies-move-after-recovery.md](finish-denies-move-after-recovery.md): `disk migrate --finish` denied a move after a recovery, seen again.
 - [finish-fails-after-recover.md](finish-fails-after-recover.md): `disk migrate --finish` denied a move after a recovery.
 - [flash-without-guards-loses-its-id.md](flash-without-guards-loses-its-id.md): Flash from before the guards loses its id with one superblock. **It cannot be fixed.**
+- [foreign-flash-passes-for-a-restore.md](foreign-flash-passes-for-a-restore.md): Another cluster's flash passed for a sign that etcd was restored.
 - [full-journal-freezes-a-guest.md](full-journal-freezes-a-guest.md): With no mirror, overwrites stopped until the whole log was destaged.
 - [full-ledgers-swamp-etcd.md](full-ledgers-swamp-etcd.md): Mirrors with full ledgers were changed round and round.
 - [full-partner-ledger-drops-disk.md](full-partner-ledger-drops-disk.md): A partner dropped the second record of a disk.
