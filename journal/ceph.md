@@ -69,7 +69,7 @@ and Tandem's own ban then changes nothing.
 ## The journal
 
 It is in objects of its own, so an image keeps its guest's size, needs no `--size`, and grows without moving anything. The back end hides that: to the protocol
-the volume still goes on past the disk. The price is that the superblock does not go back in time with the image, so the stamp [has a copy that does](bugs/rbd-rollback-goes-unnoticed.md).
+the volume still goes on past the disk. The price is that the stamp is not in the image, so a roll-back of the image alone goes unnoticed.
 
 `rbd_resize2` can be told not to shrink, but two growths at once still left the image at the smaller size, under a disk that had the larger. With three commands at once, that happened
 in 1 of 12 rounds with the default features and 2 of 12 without librbd's exclusive lock. An advisory lock was not enough, since it must lapse, and then does not stop a command that is paused. So

@@ -41,7 +41,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rbd-ban-expires.md](rbd-ban-expires.md): A ban that another program had made expired under a new owner.
 - [rbd-new-space-is-not-zeros.md](rbd-new-space-is-not-zeros.md): A resize gave the guest whatever lay past its disk.
 - [rbd-resize-shrinks-image.md](rbd-resize-shrinks-image.md): A late `disk resize` cut an image short.
-- [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image went unnoticed. **It is still open for a snapshot that has no stamp.**
+- [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image goes unnoticed. **It is still open,** since its fix damaged snapshots.
 - [recover-wedges-grown-rbd-disk.md](recover-wedges-grown-rbd-disk.md): A recovery looked for a grown RBD disk's journal in the wrong place.
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.

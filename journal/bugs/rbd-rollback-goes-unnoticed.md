@@ -1,4 +1,6 @@
-# The roll-back of an RBD image went unnoticed
+# The roll-back of an RBD image goes unnoticed
+
+**It is still open.** One fix was made, and undone because it damaged snapshots.
 
 ## How it showed
 
@@ -8,29 +10,37 @@
 
 All of the image is the guest's, so the superblock and its stamp are in an object of Tandem's own. A roll-back leaves that as it is.
 
-## Fix
+## The fix that was undone
 
-A roll-back restores each of the image's objects together with its attributes, and those are none of the image's bytes. So before an owner writes a slot of the superblock, it puts that slot's stamp and its disk's id
-in the attribute `tandem.stamp` of the image's first object. When it reads the superblock, it lowers that disk's stamps to the attribute's. From there on all is as on a LUN: the disk stops, goes on if the image is put right, and takes `--accept-restore`.
+A roll-back restores each of the image's objects together with its attributes, and those are none of the image's bytes. So df3f70a1 put each stamp in an attribute of the image's first object too, and lowered the superblock's stamp to that.
+librbd has no call for such a write. It went through librados, and named all of the image's snapshots so that they kept the older stamp. That did notice a roll-back, unless the snapshot was from before the object had a stamp.
 
-The evidence is sure. The attribute is written first, so it is below a slot's stamp only if the object has gone back in time. A missing attribute counts for nothing, and so does another disk's.
-The write names all of the image's snapshots, as librbd's own do, so that they keep the older stamp. It fails if the object does not exist, since an empty object would hide a clone's parent.
+## Attack
 
-| other evidence | why not |
+Both of these were run on Ceph 16.2.15, with the default features.
+
+| what was done | with the attribute | without it, at 8b2a2c8d |
+| --- | --- | --- |
+| An image had 12 snapshots, each with other data in its first 4 MiB. After `rbd migration prepare` its target was added as a disk. During `rbd migration execute` its guest wrote to the second object, and the disk was drained after each write. | **In 4 of 4 runs, from 5 to 11 snapshots were left with an earlier snapshot's first 4 MiB.** No command failed. | In 4 of 4 runs every snapshot was right. |
+| A snapshot was taken, the guest wrote to another object than the first, and `rbd object-map check` was run. | It reported an error, and marked the object map and fast-diff as invalid. | It found nothing. |
+
+A migration rebuilds each object from its oldest snapshot on, and each of those writes names only the snapshots before it. A stamp that came in between named them all, so the OSD gave all the rest what the object held at that moment.
+librbd keeps its own writes out of that time, and knows nothing of others. In the second case the object map said that the first object had not changed since the snapshot, while the OSD had cloned it for the stamp.
+
+The first could be avoided by leaving migrating images without stamps. The second comes with every such write, since only librbd may change the map. And both have one cause, which may have more effects in other releases:
+**only librbd may write to an image's objects.** The bug needs an operator to roll back an image that is in use, while the fix harmed those who did nothing wrong.
+
+## Other evidence
+
+| evidence | why not |
 | --- | --- |
 | The image's header | It was tried on Ceph 16.2.15, with the default features and with `layering` alone. The header's keys and attributes, and all that `rbd info` prints, were the same after a roll-back as before. |
-| An attribute that is missing | A trim deletes the object and its attributes, and so may `rbd sparsify`, or any program that uses the image while its disk is detached. Each would stop a healthy disk. |
 | A digest of a destaged block | The block may be overwritten after its digest was taken, so each such write would first have to withdraw the digest. Whoever rightly writes to a detached image would raise a false alarm. |
 
 ## Test
 
-`an_image_that_is_rolled_back_stops_its_disk_until_that_is_undone_or_accepted` in `lab/e2e/tests/arrays/ceph.rs`. The test after it shows that stamps change neither a clone nor its snapshots, and that a trim of the first object is no alarm.
+`lab/known-issues/rbd_rollback_goes_unnoticed.py` shows the bug. `an_object_that_the_guest_does_not_write_is_left_as_its_snapshot_has_it` in `lab/e2e/tests/arrays/ceph.rs` is the second case above, and fails with the attribute.
 
 ## Cost
 
-Each read or write of the superblock takes one more round trip, and needs the placement group of the image's first object. An image that is rolled back while its disk is detached now needs `--accept-restore`, as a LUN does.
-
-## What is left
-
-A snapshot has no stamp if it is from before the disk's first, or if the first object did not exist at the last stamp before it. That is so of an image whose first 4 MiB have never been written, or have been trimmed, or are still its parent's.
-A roll-back to such a snapshot looks like a trim, and is not noticed: `lab/known-issues/rbd_rollback_goes_unnoticed.py`. A snapshot that is taken while the pool is full may get later stamps too.
+No release wrote the attribute, and nothing reads one that is left. After a build that did, run `rbd object-map rebuild` on an image or snapshot that is flagged, and distrust the snapshots of an image that Ceph migrated under its disk.

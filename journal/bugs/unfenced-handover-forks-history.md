@@ -56,7 +56,7 @@ These are the steps of the last run's fifty switch-overs, in order.
 | The superblock is read again before it is written. | 9 | no |
 | The image is stamped, and the superblock is written. | 26 | no |
 
-So this fix adds the last two steps, and the guest's first miss can no longer overlap the read before them. The image's stamp adds a round trip to each of the last three.
+So this fix adds the last two steps, and the guest's first miss can no longer overlap the read before them. The image's stamp, which has since been taken out, added a round trip to each of the last three.
 No client was banned, so [no placement group was visited](rbd-late-write-after-fence.md).
 
 Nothing was changed. The source may let go only when nothing of its own can still land, and closing an image writes to it. The write is this fix. The second read could use what the login found, but that would save

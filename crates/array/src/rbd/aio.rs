@@ -108,60 +108,10 @@ impl Client {
         object: &CStr,
         name: &CStr,
     ) -> Result<Option<String>, Fault> {
-        self.read_attribute_in(|| self.pool, "read the fence", object, name).await
-    }
-
-    /// The same, of one of the image's objects.
-    pub(super) async fn read_data_attribute(
-        &self,
-        object: &CStr,
-        name: &CStr,
-    ) -> Result<Option<String>, Fault> {
-        self.read_attribute_in(|| self.data_pool(), "read the image's stamp", object, name).await
-    }
-
-    fn data_pool(&self) -> Handle {
-        *self.data_pool.get().expect("it was opened with the image")
-    }
-
-    /// Fails if the object does not exist. `snapshots` are newest first, and keep the object as it was.
-    pub(super) async fn set_data_attribute(
-        &self,
-        object: &CStr,
-        name: &CStr,
-        value: &str,
-        mut snapshots: Vec<u64>,
-    ) -> Result<(), Fault> {
-        let (api, newest) = (self.api, snapshots.first().copied().unwrap_or(0));
-        // SAFETY: the handles are live, each call copies what it is given, and the operation is released once.
-        let start = |done, _, _| unsafe {
-            let (pool, ids, count) = (self.data_pool(), snapshots.as_mut_ptr(), snapshots.len());
-            let set_snapshots = api.rados_ioctx_selfmanaged_snap_set_write_ctx;
-            if let refusal @ ..0 = set_snapshots(pool, newest, ids, count as c_int) {
-                return refusal;
-            }
-            let op = (api.rados_create_write_op)();
-            (api.rados_write_op_assert_exists)(op);
-            (api.rados_write_op_setxattr)(op, name.as_ptr(), value.as_ptr().cast(), value.len());
-            let code =
-                (api.rados_aio_write_op_operate)(op, pool, done, object.as_ptr(), null_mut(), 0);
-            (api.rados_release_write_op)(op);
-            code
-        };
-        run(self, (Completion::Object, "stamp the image"), (0, Bytes::new()), start).await.map(drop)
-    }
-
-    async fn read_attribute_in(
-        &self,
-        pool: impl FnOnce() -> Handle,
-        what: &'static str,
-        object: &CStr,
-        name: &CStr,
-    ) -> Result<Option<String>, Fault> {
         // SAFETY: the handle is live, it copies the names, and the buffer has that size.
         let start = |done, into, _| unsafe {
             (self.api.rados_aio_getxattr)(
-                pool(),
+                self.pool,
                 object.as_ptr(),
                 done,
                 name.as_ptr(),
@@ -169,8 +119,12 @@ impl Client {
                 MAX_ATTRIBUTE_BYTES,
             )
         };
-        let read =
-            run(self, (Completion::Object, what), (MAX_ATTRIBUTE_BYTES, Bytes::new()), start);
+        let read = run(
+            self,
+            (Completion::Object, "read the fence"),
+            (MAX_ATTRIBUTE_BYTES, Bytes::new()),
+            start,
+        );
         Ok(unless_missing(read.await)?
             .map(|(len, text)| String::from_utf8_lossy(&text[..len]).into_owned()))
     }

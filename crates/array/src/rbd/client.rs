@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 
 use rustix::io::Errno;
 
@@ -44,8 +44,6 @@ pub(super) struct Client {
     pub api: &'static Librbd,
     pub cluster: Handle,
     pub pool: Handle,
-    /// Where its image has its data. This is a handle of its own, since it is given that image's snapshots.
-    pub data_pool: OnceLock<Handle>,
     /// Each request has a copy until it ends. librados does not wait for those before it frees the pool.
     pub in_use: Option<mpsc::Sender<Infallible>>,
     unused: Mutex<mpsc::Receiver<Infallible>>,
@@ -97,8 +95,7 @@ impl Client {
         let (pool, namespace) = (c_string(&uri.pool), c_string(&uri.namespace));
         let (in_use, unused) = mpsc::channel();
         let (in_use, unused) = (Some(in_use), unused.into());
-        let (cluster, data_pool) = (null_mut(), OnceLock::new());
-        let mut this = Self { api, cluster, pool: null_mut(), data_pool, in_use, unused };
+        let mut this = Self { api, cluster: null_mut(), pool: null_mut(), in_use, unused };
         // SAFETY: each call copies its strings, and each handle is used only once it has been made.
         unsafe {
             Fault::check(
@@ -126,22 +123,6 @@ impl Client {
             (api.rados_set_pool_full_try)(this.pool);
         }
         Ok(Arc::new(this))
-    }
-
-    /// Call it once.
-    pub(super) fn open_data_pool(&self, id: i64) -> Result<(), Fault> {
-        let (api, mut handle) = (self.api, null_mut());
-        // SAFETY: the handles are live, the buffer has that size, and the name is copied.
-        unsafe {
-            let fill = |into, len| (api.rados_ioctx_get_namespace)(self.pool, into, len as u32);
-            let namespace = c_string(&short_string("read the namespace", fill)?);
-            let code = (api.rados_ioctx_create2)(self.cluster, id, &mut handle);
-            Fault::check("open the image's pool", code)?;
-            (api.rados_ioctx_set_namespace)(handle, namespace.as_ptr());
-            (api.rados_set_pool_full_try)(handle);
-        }
-        self.data_pool.set(handle).expect("a client has one image");
-        Ok(())
     }
 
     /// What tells this pool from every other, of any cluster.
@@ -331,9 +312,6 @@ impl Drop for Client {
         let _ = self.unused.get_mut().map(|requests| requests.recv());
         // SAFETY: no request is left. Each image keeps its client alive, so none is open.
         unsafe {
-            if let Some(data_pool) = self.data_pool.take() {
-                (self.api.rados_ioctx_destroy)(data_pool);
-            }
             if !self.pool.is_null() {
                 (self.api.rados_ioctx_destroy)(self.pool);
             }

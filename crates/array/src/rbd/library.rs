@@ -34,15 +34,6 @@ pub(super) struct Watcher {
     pub cookie: u64,
 }
 
-/// `rbd_snap_info_t`.
-#[repr(C)]
-#[derive(Clone, Copy)]
-pub(super) struct Snapshot {
-    pub id: u64,
-    pub size: u64,
-    pub name: *mut c_char,
-}
-
 /// `rados_object_list_item`: three lengths and three strings, of which we read none.
 pub(super) type Listed = [usize; 6];
 
@@ -66,7 +57,6 @@ library! {
     rados_ioctx_get_namespace(Handle, *mut c_char, u32) -> c_int;
     rados_ioctx_get_id(Handle) -> i64;
     rados_ioctx_set_namespace(Handle, *const c_char);
-    rados_ioctx_selfmanaged_snap_set_write_ctx(Handle, u64, *mut u64, c_int) -> c_int;
     rados_set_pool_full_try(Handle);
     rados_setxattr(Handle, *const c_char, *const c_char, *const c_char, usize) -> c_int;
     rados_rmxattr(Handle, *const c_char, *const c_char) -> c_int;
@@ -81,7 +71,6 @@ library! {
     rados_object_list_free(usize, *mut Listed);
     rados_create_write_op() -> Handle;
     rados_release_write_op(Handle);
-    rados_write_op_assert_exists(Handle);
     rados_write_op_create(Handle, c_int, *const c_char);
     rados_write_op_cmpxattr(Handle, *const c_char, u8, *const c_char, usize);
     rados_write_op_setxattr(Handle, *const c_char, *const c_char, usize);
@@ -92,12 +81,10 @@ library! {
     rados_aio_getxattr(Handle, *const c_char, Handle, *const c_char, *mut u8, usize) -> c_int;
     rados_aio_read(Handle, *const c_char, Handle, *mut u8, usize, u64) -> c_int;
     rados_aio_write(Handle, *const c_char, Handle, *const u8, usize, u64) -> c_int;
-    rados_aio_write_op_operate(Handle, Handle, Handle, *const c_char, *mut c_void, c_int) -> c_int;
     rbd_open(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
     rbd_open_read_only(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
     rbd_close(Handle) -> c_int;
     rbd_get_id(Handle, *mut c_char, usize) -> c_int;
-    rbd_get_block_name_prefix(Handle, *mut c_char, usize) -> c_int;
     rbd_get_data_pool_id(Handle) -> i64;
     rbd_get_features(Handle, *mut u64) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
@@ -105,8 +92,6 @@ library! {
     rbd_config_image_list_cleanup(*mut Setting, c_int);
     rbd_watchers_list(Handle, *mut Watcher, *mut usize) -> c_int;
     rbd_watchers_list_cleanup(*mut Watcher, usize);
-    rbd_snap_list(Handle, *mut Snapshot, *mut c_int) -> c_int;
-    rbd_snap_list_end(*mut Snapshot);
     rbd_lock_break(Handle, c_int, *const c_char) -> c_int;
     rbd_resize2(Handle, u64, bool, Progress, *mut c_void) -> c_int;
     rbd_aio_create_completion(*mut c_void, Callback, *mut Handle) -> c_int;
@@ -136,8 +121,6 @@ mod tests {
             ("offsetof(rbd_config_option_t, name)", offset_of!(Setting, name)),
             ("offsetof(rbd_config_option_t, value)", offset_of!(Setting, value)),
             ("sizeof(rados_object_list_item)", size_of::<Listed>()),
-            ("sizeof(rbd_snap_info_t)", size_of::<Snapshot>()),
-            ("offsetof(rbd_snap_info_t, id)", offset_of!(Snapshot, id)),
             ("sizeof(rbd_image_watcher_t)", size_of::<Watcher>()),
             ("offsetof(rbd_image_watcher_t, addr)", offset_of!(Watcher, address)),
         ];

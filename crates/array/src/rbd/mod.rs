@@ -12,7 +12,6 @@ pub mod fence;
 mod groups;
 mod library;
 mod probe;
-mod stamp;
 mod standby;
 mod tenure;
 mod uri;

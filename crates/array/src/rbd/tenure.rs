@@ -10,7 +10,6 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{ArrayOp, JOURNAL_BYTES, Token};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -21,7 +20,6 @@ use super::connection::Connection;
 use super::fault::Fault;
 use super::fence::{self, Record};
 use super::on_own_thread;
-use super::stamp::FirstObject;
 use super::uri::RbdImage;
 use crate::backend::KeepAlive;
 
@@ -31,9 +29,6 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
 /// While writes find no space, this is how often the client is suspected. It bounds the logins that follow.
 const SUSPECT_EVERY: Duration = Duration::from_secs(10);
-
-/// Where the superblock is in the journal.
-const SUPERBLOCK_START: u64 = JOURNAL_BYTES - JournalSuperblock::BYTES;
 
 type Call = Box<dyn FnOnce(&Image) + Send>;
 
@@ -47,7 +42,6 @@ pub(super) struct OpenImage {
 
 struct Status {
     presence: Presence,
-    first_object: FirstObject,
     /// Set before the fence is tried, since one that fails may still land.
     record: std::sync::OnceLock<Record>,
     /// The requests that have been sent and have not succeeded.
@@ -102,9 +96,10 @@ fn open(uri: &RbdImage) -> Result<(Arc<Connection>, Arc<Status>), Fault> {
     let connection = Connection::open(uri, true)?;
     connection.image.check_settings()?;
     let presence = Presence::of(&connection.objects.client)?;
-    let first_object = FirstObject::of(&connection.image)?;
-    let status = Status { presence, first_object, record: Default::default(), unsettled: 0.into() };
-    Ok((Arc::new(connection), Arc::new(status)))
+    Ok((
+        Arc::new(connection),
+        Arc::new(Status { presence, record: Default::default(), unsettled: 0.into() }),
+    ))
 }
 
 pub(crate) struct Tenure {
@@ -200,16 +195,13 @@ impl Tenure {
                 if in_image > 0 {
                     read = image.read(offset, in_image).await?;
                 }
-                read.extend(self.read_journal(in_journal).await?);
+                read.extend(objects.read_journal(in_journal).await?);
             }
             ArrayOp::Write { offset, mut data, .. } => {
                 let (in_image, in_journal) = self.split(offset, data.len() as u64);
                 self.change(async {
                     if in_image > 0 {
                         image.write(offset, data.split_to(in_image)).await?;
-                    }
-                    if in_journal.start >= SUPERBLOCK_START {
-                        self.stamp_image(&data).await?;
                     }
                     objects.write_journal(in_journal.start, data).await
                 })
@@ -238,27 +230,6 @@ impl Tenure {
             }
         }
         Ok(read)
-    }
-
-    /// A superblock vouches for no more than the image has had.
-    async fn read_journal(&self, range: Range<u64>) -> Result<Vec<u8>, Fault> {
-        let objects = &self.open.connection.objects;
-        let mut data = objects.read_journal(range.clone()).await?;
-        if range.start >= SUPERBLOCK_START
-            && let Some((disk, stamp)) =
-                self.open.status.first_object.stamp(&objects.client).await?
-        {
-            JournalSuperblock::lower_stamps(&mut data, disk, stamp);
-        }
-        Ok(data)
-    }
-
-    /// Comes before a write of the superblock's `slot`, so that the image never has the lower stamp.
-    async fn stamp_image(&self, slot: &[u8]) -> Result<(), Fault> {
-        let Some(stamp) = JournalSuperblock::stamp_in(slot) else { return Ok(()) };
-        let snapshots = self.open.call(Image::snapshots).await?;
-        let client = &self.open.connection.objects.client;
-        self.open.status.first_object.set_stamp(client, snapshots, stamp).await
     }
 
     /// How many of a request's first bytes are in the image, and where the rest are in the journal.

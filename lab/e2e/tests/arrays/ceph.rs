@@ -173,73 +173,23 @@ fn an_image_is_added_with_its_data_recovered_without_etcd_and_given_back() -> Re
     Ok(())
 }
 
-/// Adds an image whose first block is A in its snapshot `old`, and B in `new` and now.
-fn add_with_snapshots(cluster: &Cluster, ceph: &Ceph, name: &str) -> Result<Client> {
-    cluster.run(&["disk", "add", name, "--volume", &ceph.uri(name)])?;
-    let mut guest = Client::connect(&cluster.attach(name, "h1")?.nbd, TIMEOUT)?;
-    for (fill, snapshot) in [(b'A', "old"), (b'B', "new")] {
-        guest.write(0, &[fill; 4096])?;
-        cluster.drain(name)?;
-        ceph.run(&format!("rbd snap create --no-progress {name}@{snapshot}"))?;
-    }
-    Ok(guest)
-}
-
+/// Only librbd knows what an image's objects may undergo. A write past it belies the object map,
+/// and during `rbd migration execute` it gives snapshots the data of earlier ones.
 #[test]
-fn an_image_that_is_rolled_back_stops_its_disk_until_that_is_undone_or_accepted() -> Result<()> {
+fn an_object_that_the_guest_does_not_write_is_left_as_its_snapshot_has_it() -> Result<()> {
     let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
-    ceph.run("rbd create vm --size 32M --image-feature layering")?;
-    let mut guest = add_with_snapshots(&cluster, &ceph, "vm")?;
-    guest.write(4096, &[b'C'; 4096])?;
+    let mut guest = Client::connect(&add(&cluster, &ceph, "vm")?, TIMEOUT)?;
+    guest.write(0, &[1; 4096])?;
     cluster.drain("vm")?;
-    ceph.run("rbd snap create --no-progress vm@newest")?;
-    let roll_back = |to| ceph.run(&format!("rbd snap rollback --no-progress vm@{to}"));
+    ceph.run("rbd snap create --no-progress vm@old")?;
+    guest.write(DISK_BYTES / 2, &[2; 4096])?;
+    cluster.drain("vm")?;
+    cluster.force_detach("vm")?;
+    cluster.run(&["disk", "remove", "vm"])?;
 
-    roll_back("old")?;
-    assert!(cluster.refusal(&["disk", "drain", "vm"])?.contains("gone back in time"));
-    roll_back("newest")?;
-    assert!(guest.read(0, 8192)? == [[b'B'; 4096], [b'C'; 4096]].concat());
-
-    guest.write(8192, &[b'D'; 4096])?;
-    cluster.kill("h1")?;
-    roll_back("old")?;
-    let attach = ["disk", "attach", "vm", "--host", "h2", "--force"];
-    assert!(cluster.refusal(&attach)?.contains("gone back in time"));
-    cluster.run(&[&attach[..], &["--accept-restore"]].concat())?;
-    for host in ["h2", "h3"] {
-        let mut guest = Client::connect(&cluster.force_attach("vm", host)?.nbd, TIMEOUT)?;
-        assert!(guest.read(0, 12288)? == [[b'A'; 4096], [0; 4096], [0; 4096]].concat());
-        cluster.drain("vm")?;
-    }
-    Ok(())
-}
-
-#[test]
-fn stamps_leave_a_clone_and_its_snapshots_as_they_are_and_a_trim_is_no_roll_back() -> Result<()> {
-    let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
-    let data = cluster.dir().join("data");
-    fs::write(&data, vec![7; 8 << 20])?;
-    ceph.run(&format!("rbd import --no-progress {} parent", data.display()))?;
-    for line in ["snap create parent@s", "snap protect parent@s", "clone parent@s vm"] {
-        ceph.run(&format!("rbd {line}"))?;
-    }
-    let exported = |name| anyhow::Ok(fs::read(ceph.export(name)?)?);
-    // The clone has no first object yet.
-    cluster.run(&["disk", "add", "vm", "--volume", &ceph.uri("vm")])?;
-    cluster.attach("vm", "h1")?;
-    cluster.drain("vm")?;
-    assert!(exported("vm")? == fs::read(&data)?);
-
-    let mut guest = add_with_snapshots(&cluster, &ceph, "vm")?;
-    guest.trim(0, 8 << 20)?;
-    cluster.drain("vm")?;
-    let mut guest = Client::connect(&cluster.force_attach("vm", "h2")?.nbd, TIMEOUT)?;
-    guest.write(0, &[b'C'; 4096])?;
-    cluster.drain("vm")?;
-    cluster.force_attach("vm", "h3")?;
-    cluster.drain("vm")?;
-    for (name, first, rest) in [("vm@old", b'A', 7), ("vm@new", b'B', 7), ("vm", b'C', 0)] {
-        assert!(exported(name)? == [vec![first; 4096], vec![rest; (8 << 20) - 4096]].concat());
-    }
+    // It succeeds either way, and leaves its verdict in the image's flags.
+    ceph.run("rbd object-map check --no-progress vm")?;
+    let info = ceph.run("rbd info vm")?;
+    assert!(info.contains("fast-diff") && !info.contains("invalid"), "{info}");
     Ok(())
 }
