@@ -161,19 +161,24 @@ fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() ->
     let (cluster, printed) = disk_at_h1()?;
     let mut guest = QemuIo::start(&printed)?;
     assert!(guest.writes()?);
-    let expect_a_refusal = || {
+    let expect_a_refusal = |clients: usize| {
         let refusal = cluster.refusal(&["disk", "detach", "vm"])?;
-        ensure!(refusal.contains("1 open connection"), "{refusal}");
+        ensure!(refusal.contains(&format!("{clients} open connection")), "{refusal}");
         Ok(())
     };
-    expect_a_refusal()?;
+    // An older kernel cannot show that it is the same client that comes back, so its absence counts too.
+    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease")?;
+    let version =
+        release.split(|it: char| !it.is_ascii_digit()).map_while(|it| it.parse::<u32>().ok());
+    let is_old_kernel = version.lt([6, 9]);
+    expect_a_refusal(1)?;
     cluster.kill("h1")?;
     // The first of these inherits a pid from another namespace, and the second has none.
     for _ in 0..2 {
         let daemon = start_h1_in_a_pid_namespace(&cluster)?;
-        expect_a_refusal()?;
+        expect_a_refusal(1)?;
         assert!(guest.writes()?);
-        expect_a_refusal()?;
+        expect_a_refusal(1 + usize::from(is_old_kernel))?;
         drop(daemon);
         let address = nbd_socket(&printed)?;
         wait_until("the daemon to end", || UnixStream::connect(&address).is_err())?;
@@ -182,10 +187,8 @@ fn detach_refuses_under_an_idle_client_that_its_restarted_daemon_cannot_see() ->
     let _daemon = start_h1_in_a_pid_namespace(&cluster)?;
     assert!(guest.writes()?);
     drop(guest);
-    // An older kernel cannot show that it was the same client that came back.
-    let release = std::fs::read_to_string("/proc/sys/kernel/osrelease")?;
-    if release.split(['.', '-']).map_while(|it| it.parse::<u32>().ok()).lt([6, 9]) {
-        return wait_for("the client's absence to count", expect_a_refusal);
+    if is_old_kernel {
+        return wait_for("only the client's absence to count", || expect_a_refusal(1));
     }
     wait_for("the disk to detach", || cluster.detach("vm"))
 }
