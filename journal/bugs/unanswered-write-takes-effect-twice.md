@@ -25,7 +25,7 @@ On real processes, the steps above gave A, B and A before the fix. With it, neit
 
 ## Cost
 
-A read that overlaps a write in flight waits for it. While a device has writes in flight, each read's answer looks through its unfinished requests. Neither was measured.
+A read that overlaps a write in flight waits for it. That was not measured. Each write is entered in two sorted lists, which each read's answer searches.
 
 ## What is left
 
@@ -37,3 +37,14 @@ and its place in the ring changes whenever another request overtakes it.
 The same holds for an NBD client that sends an unanswered write again after a reconnection. That cannot be told from a new write of the same bytes, which must take effect.
 
 The rule also gives way in two corners, so that no read waits for ever. One is a VMM that enables a ring before it has set up the next, which neither QEMU nor the relay does. The other is a device with over 16,512 descriptors waiting at a restart.
+
+## Attack
+
+At first each read's answer looked through all of its device's unfinished writes. A guest with 16 queues kept 7,670 writes waiting behind its write limit, and read one cached sector as fast as it could.
+That took 35 µs of the daemon's time for each read, against 6 µs before the fix, and its shard's other disks share that time. The writes' starts and ends are now in sorted lists, and the same run takes 5 µs.
+`ranges_count_exactly_those_that_overlap` checks the count, and no test checks the time. A write's answer still looks through the held reads, of which there are at most 3,584.
+
+Real guests with two CPUs and eight queues ran on both QEMUs, with reads and writes of 4 KiB to 4 MiB over the same blocks, under a write limit. Their daemon was killed six times, and they were paused, reset and migrated.
+A boot sector also read through SeaBIOS, which uses one queue, while its daemon was killed three times. No read was left waiting, and no request failed.
+
+Held reads cannot keep a write from its permit, since each class has a reserve of its own. Reads do wait for as long as a ring that has requests is set up and not enabled. Neither QEMU left one so.

@@ -1,5 +1,7 @@
 //! The virtio block device: what it says of itself, and what its requests mean.
 
+use std::ops::Range;
+
 use std::mem::offset_of;
 
 use bytes::Buf;
@@ -100,16 +102,22 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn is_write(self) -> bool {
-        matches!(self, Self::Write { .. } | Self::Zero { .. })
+    /// What it changes, if anything.
+    pub fn written(self) -> Option<Range<u64>> {
+        match self {
+            Self::Write { offset, len: len @ 1.. } | Self::Zero { offset, len: len @ 1.., .. } => {
+                Some(offset..offset + len)
+            }
+            _ => None,
+        }
     }
 
-    /// Whether this changes any of what `read` reads.
-    pub fn overwrites(self, read: Self) -> bool {
-        let (Self::Write { offset, len } | Self::Zero { offset, len, .. }) = self else {
-            return false;
-        };
-        matches!(read, Self::Read { offset: at, len: bytes } if at < offset + len && offset < at + bytes)
+    /// What it reads, if anything.
+    pub fn read(self) -> Option<Range<u64>> {
+        match self {
+            Self::Read { offset, len: len @ 1.. } => Some(offset..offset + len),
+            _ => None,
+        }
     }
 }
 

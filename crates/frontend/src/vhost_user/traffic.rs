@@ -9,6 +9,7 @@
 //! completes only after every write whose data it may have**. Any earlier try of a write then goes unseen.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use slab::Slab;
 use tandem_log::buffer;
@@ -35,8 +36,45 @@ pub struct Traffic {
     submitted: Slab<Request>,
     held: Vec<HeldRead>,
     taken: u64,
-    /// At least as many as are unfinished.
-    writes: usize,
+    /// Those that have left their rings, and have not been answered. It is stale while the device is empty.
+    writes: Ranges,
+}
+
+/// Ranges that are not empty, and may overlap. A guest can keep thousands of writes waiting, so the
+/// answer to each of its reads must not look at them all.
+#[derive(Default)]
+struct Ranges {
+    /// Where they start, and where they end. Each list is sorted by itself.
+    bounds: [VecDeque<u64>; 2],
+}
+
+impl Ranges {
+    fn insert(&mut self, range: Range<u64>) {
+        for (bounds, at) in self.bounds.iter_mut().zip([range.start, range.end]) {
+            bounds.insert(bounds.partition_point(|it| *it <= at), at);
+        }
+    }
+
+    /// It must have been inserted.
+    fn remove(&mut self, range: &Range<u64>) {
+        for (bounds, at) in self.bounds.iter_mut().zip([range.start, range.end]) {
+            bounds.remove(bounds.partition_point(|it| *it < at));
+        }
+    }
+
+    fn clear(&mut self) {
+        self.bounds.iter_mut().for_each(VecDeque::clear);
+    }
+
+    /// Those that start before its end, less those that have ended by its start.
+    fn count_over(&self, range: &Range<u64>) -> usize {
+        let [starts, ends] = &self.bounds;
+        starts.partition_point(|it| *it < range.end) - ends.partition_point(|it| *it <= range.start)
+    }
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start < other.end && other.start < one.end
 }
 
 /// A read that has its data, and waits for the writes that overlapped it then.
@@ -106,6 +144,10 @@ impl Traffic {
     }
 
     fn read_rings(&mut self, device: &mut Device, now: Time) -> Result<bool, Fault> {
+        if self.is_drained() && !self.has_waiting() {
+            // Writes may have been put back, or dropped by a fault. A device is empty after either.
+            self.writes.clear();
+        }
         let mut descriptors = 0;
         for _ in 0..TURN_REQUESTS {
             if descriptors >= TURN_DESCRIPTORS || self.is_full() {
@@ -113,7 +155,7 @@ impl Traffic {
             }
             let Some(mut request) = device.take()? else { break };
             (request.number, self.taken) = (self.taken, self.taken + 1);
-            self.writes += usize::from(request.command.is_write());
+            request.command.written().into_iter().for_each(|it| self.writes.insert(it));
             descriptors += request.descriptors;
             self.waiting_descriptors += request.descriptors;
             self.waiting[classify(request.command).0 as usize].push_back((request, now));
@@ -189,35 +231,21 @@ impl Traffic {
     ) -> Result<(), Fault> {
         let Some(request) = self.submitted.try_remove(tag as usize) else { return Ok(()) };
         let (command, number) = (request.command, request.number);
-        match (result, self.count_writes_over(command)) {
+        match (result, command.read().map_or(0, |it| self.writes.count_over(&it))) {
             (Ok(data), writes @ 1..) => {
                 self.held.push(HeldRead { request, data, permit, writes, before: self.taken });
             }
             (result, _) => self.complete(device, request, result, permit)?,
         }
-        if !command.is_write() {
-            return Ok(());
-        }
-        self.writes -= 1;
+        let Some(written) = command.written() else { return Ok(()) };
+        self.writes.remove(&written);
         let released = self.held.extract_if(.., |read| {
-            read.writes -=
-                usize::from(number < read.before && command.overwrites(read.request.command));
+            let overlaps = read.request.command.read().is_some_and(|it| overlap(&it, &written));
+            read.writes -= usize::from(number < read.before && overlaps);
             read.writes == 0
         });
         let mut released = released.collect::<Vec<_>>().into_iter();
         released.try_for_each(|it| self.complete(device, it.request, Ok(it.data), it.permit))
-    }
-
-    /// How many unfinished writes overlap a read.
-    fn count_writes_over(&self, read: Command) -> usize {
-        if self.writes == 0 || !matches!(read, Command::Read { .. }) {
-            return 0;
-        }
-        let waiting = [Class::SmallWrite, Class::LargeWrite].map(|it| &self.waiting[it as usize]);
-        let unfinished = (waiting.into_iter().flatten().map(|(it, _)| it))
-            .chain(self.transfers.requests())
-            .chain(self.submitted.iter().map(|(_, it)| it));
-        unfinished.filter(|it| it.command.overwrites(read)).count()
     }
 
     fn complete(
@@ -277,6 +305,32 @@ impl Traffic {
             .flat_map(|queue| queue.drain(..))
             .for_each(|(it, _)| device.put_back(it));
         self.held.drain(..).for_each(|it| device.put_back(it.request));
-        (self.waiting_descriptors, self.writes) = (0, 0);
+        self.waiting_descriptors = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn ranges_count_exactly_those_that_overlap(
+            steps in prop::collection::vec((0..12u64, 1..6u64, any::<Option<usize>>()), 0..100),
+        ) {
+            let (mut ranges, mut plain) = (Ranges::default(), Vec::new());
+            for (start, len, removal) in steps {
+                let range = start..start + len;
+                let expected = plain.iter().filter(|it| overlap(it, &range)).count();
+                prop_assert_eq!(ranges.count_over(&range), expected);
+                plain.push(range.clone());
+                ranges.insert(range);
+                if let Some(pick) = removal {
+                    ranges.remove(&plain.swap_remove(pick % plain.len()));
+                }
+            }
+        }
     }
 }

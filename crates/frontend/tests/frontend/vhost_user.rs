@@ -320,6 +320,9 @@ fn a_read_that_waits_for_a_write_that_was_never_begun_goes_back_to_its_ring_with
         let stopped = stop.join().unwrap();
         assert!(matches!(stopped, (2, 2) | (4, 4)), "{stopped:?}");
     });
+    guest.name_rings(&vmm);
+    wait_until("both complete", || guest.completed(0) == 4);
+    assert_eq!(guest.ask(0, IN, 0, &[(8 * DATA, 512, WRITABLE)]), OK);
 }
 
 /// Mostly the values at which arithmetic goes wrong.
