@@ -40,7 +40,7 @@ pub const HOLD_TAG: u16 = 1 << 14;
 pub struct Rings {
     pub available: GuestAddress,
     pub used: GuestAddress,
-    /// A power of two, in a ring that runs.
+    /// A power of two, in a ring that runs. The relay has 0 if the VMM has yet to give it.
     pub size: u16,
 }
 
@@ -78,8 +78,12 @@ impl Rings {
         memory.mark_dirty(self.used, bytes(USED_ENTRY_BYTES))
     }
 
+    fn slot(self, position: u16) -> u64 {
+        u64::from(position & self.size.saturating_sub(1))
+    }
+
     pub fn available_entry(self, position: u16) -> GuestAddress {
-        let offset = AVAILABLE_ENTRY_BYTES * u64::from(position & (self.size - 1));
+        let offset = AVAILABLE_ENTRY_BYTES * self.slot(position);
         self.available.unchecked_add(RING_HEADER_BYTES + offset)
     }
 
@@ -103,7 +107,7 @@ impl Rings {
 
     /// An entry begins with its head, in little-endian order.
     pub fn used_entry(self, position: u16) -> GuestAddress {
-        let offset = USED_ENTRY_BYTES * u64::from(position & (self.size - 1));
+        let offset = USED_ENTRY_BYTES * self.slot(position);
         self.used.unchecked_add(RING_HEADER_BYTES + offset)
     }
 }

@@ -16,7 +16,8 @@ use rustix::net::{
 };
 use tempfile::tempdir;
 use vhost::vhost_user::message::FrontendReq;
-use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
+use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
+use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_IN};
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
 use crate::memory_host::{MemoryHost, TIMEOUT, wait_until};
@@ -38,6 +39,23 @@ fn a_region_in_which_a_rings_addresses_could_overflow_is_refused() {
         };
         assert_eq!(negotiate(&host, "a").set_mem_table(&[region]).is_ok(), is_taken);
     }
+}
+
+#[test]
+fn a_ring_may_be_given_its_addresses_before_its_size() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut guest = Guest::new();
+    let mut vmm = guest.connect(&host, "a");
+    let ring = VringConfigData {
+        desc_table_addr: VMM_ADDRESS + descriptors(0),
+        avail_ring_addr: VMM_ADDRESS + available(0),
+        used_ring_addr: VMM_ADDRESS + used(0),
+        ..Default::default()
+    };
+    vmm.set_vring_addr(0, &ring).unwrap();
+    guest.start_rings(&mut vmm);
+    assert_eq!(guest.ask(0, VIRTIO_BLK_T_IN, 0, &[(DATA, 512, WRITABLE)]), VIRTIO_BLK_S_OK);
 }
 
 /// The kernel counts them against the relay's user, for as long as the VMM keeps its sockets.
