@@ -22,6 +22,10 @@ A round that fails once has found a bug, even if it then passes.
 | 8b2a2c8d | 513008000 | 35 | 35 | 0 | 13,383,673 | 853 | 715 | 55 | none |
 | 8b2a2c8d | 513008100 | 10 | 10 | 0 | 1,753,208 | 338 | 24 | 41 | none |
 | 6d676cba with the fix of eras | 513008200 | 3 | 3 | 0 | 891,685 | 107 | 58 | 24 | none |
+| 810b9825 | 513009000 | 35 | 35 | 0 | 13,715,657 | 905 | 894 | 55 | none |
+| 810b9825 | 513009100 | 10 | 10 | 1 | 2,119,956 | 293 | 39 | 42 | D5, F1 |
+| ef88ce38 | 513009107 | 1 | 1 | 0 | 274,555 | 11 | 0 | 11 | none |
+| ef88ce38 | 513009200 | 3 | 12 | 0 | 4,444,759 | 236 | 255 | 36 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -242,3 +246,15 @@ In `make flood` no flash failed, no command to the array timed out, and the daem
 At 100 Mbit/s, the neighbour's times include how far its open loop had fallen behind.
 
 Seeds 468,000,000 to 468,004,999 passed at 8ab4088d, and 468,005,000 to 468,006,999 with that limit and [the waiters that keep their place](bugs/stuck-write-through-stops-destage.md#attack).
+
+## What broke at 810b9825
+
+These runs were on a release build, at load averages of 35 to 105 on 32 cores. The first was of the audit as it had been at eb67427, unchanged, and exited with 0. The second was of the ten newer scenarios, and exited with 1.
+Neither found a lost write or a wrong read.
+
+**`hostile-513009107` broke D5 and F1.** The relay panicked at a ring that had been given its addresses before its size, and closed that VMM's connection. [The bug](bugs/ring-without-a-size.md) came with 5be90b0a, and is fixed in ef88ce38.
+F1 is named only because the logs are searched at a round's end, and the first finding is also held against the episode that was last played.
+
+The runs at ef88ce38 were on a debug build. One was of the failed round's seed. The other gave four rounds each to `hostile`, `ceph` and `migrations`, since the stamp on RBD images and the count of overlapping writes had changed after 810b9825.
+
+The command of `make paths` ran once, unchanged, at 0bef000c, and passed. Through twenty failures of the active portal, the longest wait was 4.99 s with write-back and 4.78 s with write-through. The limit is 10 s.
