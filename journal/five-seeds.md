@@ -74,6 +74,10 @@ disk has moved, for ten seconds at most. It gives no command and skips no check,
 
 Test: `lab/sim/tests/abandoned.rs`.
 
+Seed 469020129 later showed the same of a `--prepare`. Its destination sent the swap at 3.719 s, and the operator gave up at 3.725 s. The world was declared at rest at 3.750 s, the swap landed 0.7 ms later,
+and an attach was rightly refused because the disk was migrating. A swap that begins a migration now counts as one that moves the disk: the world is not at rest while it is on its way. No command, check or limit has changed,
+and the same file has its story.
+
 ## Afterwards
 
 With the three fixes on 0.2.0's code, the 210,000 seeds from 20,000,000 on, which had never been run, all passed. At the old

@@ -57,11 +57,12 @@ impl World {
             }
         }
         // An operator's order can take effect after it was given up on, and then the host that had
-        // the disk is right to refuse it. Other late compare-and-swaps are no excuse, so they may
-        // land later.
-        let moving = self
-            .registry
-            .about_to_change(&self.agenda, |old, new| old.attachment != new.attachment);
+        // the disk is right to refuse it, or to refuse an attach while it is migrating. Other late
+        // compare-and-swaps are no excuse, so they may land later.
+        let moving = self.registry.about_to_change(&self.agenda, |old, new| {
+            let prepares = new.migration.is_some() && old.migration != new.migration;
+            old.attachment != new.attachment || prepares
+        });
         Ok(moving.map(|disk| format!("a compare-and-swap that moves d{} is on its way", disk.0)))
     }
 
