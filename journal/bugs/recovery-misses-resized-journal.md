@@ -40,6 +40,10 @@ It misses a disk of an odd size from 0.2.0 that [grew by a little](add-misses-jo
 
 **The test had nothing in its journal.** It killed the mirror, and the last write then went through to its place. It now pauses the mirror.
 
+**The reads further on had no time limit.** So a LUN with one portal that stopped answering after its superblock was read kept the whole recovery waiting, with every other disk. And a login that failed once was not tried again, as a recovery's others are.
+The search now gives a LUN up after 10 s without an answer, which leaves only that disk stopped, and shares the others' second tries. Test: `a_search_for_fences_further_on_gives_up_a_lun_that_stops_answering` in `crates/array/tests/iscsi_errors.rs`.
+The second tries have no test. The full search, which only a fence of a late epoch starts, still waits for as long as its LUN does, and names the disk meanwhile.
+
 ## What is left
 
 If the real superblock is gone as well, a guest's imitation of the old one is believed, and the disk opens at its old size: `still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too`.

@@ -8,11 +8,12 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use common::{Host, block_on, is_broken, token, write};
-use tandem_array::{ArrayAdmin, ClientOptions};
+use tandem_array::{AdminError, ArrayAdmin, ClientOptions};
 use tandem_cluster::harness::San;
 use tandem_protocol::{ArrayError, ArrayOp, DiskSpec, Entry, JOURNAL_BYTES, Policy, Volume};
 
@@ -811,4 +812,24 @@ fn a_look_at_a_silent_portal_ends_when_its_caller_gives_up() {
     connection.set_read_timeout(Some(std::time::Duration::from_secs(60))).unwrap();
     let ended = connection.read_to_end(&mut Vec::new());
     assert!(!ended.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock), "the login goes on");
+}
+
+/// A recovery makes this search of every LUN, so one that never ended would keep all disks closed.
+#[test]
+fn a_search_for_fences_further_on_gives_up_a_lun_that_stops_answering() {
+    let scene = Scene::with_room(8 << 20);
+    let (_stall, resumed) = mpsc::channel::<()>();
+    scene.play(move |cdb| {
+        if cdb[0] == READ {
+            let _ = resumed.recv();
+        }
+        None
+    });
+    let (volume, (done, result)) = (scene.volume.clone(), mpsc::channel());
+    thread::spawn(move || {
+        let admin = ArrayAdmin::new(ClientOptions::default());
+        done.send(block_on(admin.fences_further_on(&volume)))
+    });
+    let result = result.recv_timeout(Duration::from_secs(100)).expect("the search ends");
+    assert!(matches!(result, Err(AdminError::Unreachable { .. })), "{result:?}");
 }

@@ -151,12 +151,13 @@ impl<'a> Site<'a> {
     async fn at_volumes<'d, D: 'd, T>(
         &self,
         disks: impl IntoIterator<Item = (&'d DiskSpec, D)>,
+        limit: Duration,
         call: impl AsyncFn(&DiskSpec, &D) -> std::result::Result<T, AdminError>,
     ) -> BTreeMap<DiskId, std::result::Result<T, String>> {
         self.operator.note("the array has not answered");
         let give_up_at = Instant::now() + ARRAY_PATIENCE;
         let persist = async |(spec, detail): (&DiskSpec, D)| loop {
-            let result = match timeout(CALL_TIMEOUT, call(spec, &detail)).await {
+            let result = match timeout(limit, call(spec, &detail)).await {
                 Ok(Err(AdminError::Unreachable { .. })) if Instant::now() < give_up_at => {
                     sleep(POLL).await;
                     continue;
@@ -223,16 +224,18 @@ impl Deployment for Site<'_> {
     ) -> BTreeMap<DiskId, std::result::Result<VolumeFacts, String>> {
         let array = self.operator.array();
         let read = async |spec: &DiskSpec, (): &()| array.read_facts(spec).await;
-        let mut volumes = self.at_volumes(disks.iter().map(|spec| (spec, ())), read).await;
-        // This takes as long as a LUN has space to spare, so it has no time limit of its own.
-        let search = async |spec: &DiskSpec| (spec.id, array.fences_further_on(&spec.volume).await);
+        let mut volumes =
+            self.at_volumes(disks.iter().map(|spec| (spec, ())), CALL_TIMEOUT, read).await;
+        // This takes as long as a LUN has space to spare, so only each of its answers has a time limit.
+        let search = async |spec: &DiskSpec, (): &()| array.fences_further_on(&spec.volume).await;
         let readable = disks.iter().filter(|spec| volumes[&spec.id].is_ok());
-        let searches = stream::iter(readable).map(search).buffer_unordered(VOLUMES_AT_ONCE);
+        let searches =
+            self.at_volumes(readable.map(|spec| (spec, ())), Duration::MAX, search).await;
         let mut further_on = BTreeMap::new();
-        for (disk, found) in searches.collect::<Vec<_>>().await {
+        for (disk, found) in searches {
             match found {
                 Ok(fences) => drop(further_on.insert(disk, fences)),
-                Err(error) => drop(volumes.insert(disk, Err(error.to_string()))),
+                Err(error) => drop(volumes.insert(disk, Err(error))),
             }
         }
         self.without_imitations(disks.iter(), volumes, further_on).await
@@ -248,7 +251,7 @@ impl Deployment for Site<'_> {
             array.read_facts(spec).await
         };
         let fences = disks.iter().map(|(spec, token)| (spec, *token));
-        let volumes = self.at_volumes(fences, fence_and_read).await;
+        let volumes = self.at_volumes(fences, CALL_TIMEOUT, fence_and_read).await;
         self.without_imitations(disks.iter().map(|(spec, _)| spec), volumes, BTreeMap::new()).await
     }
 

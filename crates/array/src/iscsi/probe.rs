@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -33,6 +34,8 @@ const MOST_UNITS: u64 = 2048;
 /// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
 const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
 const READS_AT_ONCE: usize = 64;
+/// How long a recovery's search waits for a LUN's next answer. Every other disk waits with it.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// Version 0.2.0 could leave a mark in any sector. All are read this near to where one is most likely.
 const NEAR_BYTES: u64 = 2 * JOURNAL_BYTES;
 
@@ -127,14 +130,17 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
 
 /// Reads each place where [`place_mark`] can have put a mark, and all where a disk of about this one's
 /// size has it, or one that about fills the LUN. With `only_further_on`, it reads only those of the first
-/// kind that are past this disk's own.
+/// kind that are past this disk's own, and gives up if the LUN stops answering.
 pub(super) async fn search_for_marks(
     lun: Lun,
     only_further_on: bool,
 ) -> Result<Vec<Token>, AdminError> {
     on_own_thread(lun, async move |lun| {
-        let session = login(lun).await?;
-        let Limits { size_bytes: lun_bytes, transfer_bytes, .. } = Limits::read(&session).await?;
+        let patience = if only_further_on { LONGEST_SILENCE } else { Duration::MAX };
+        let silent = |_| Fault::Lost("it does not answer".into());
+        let session = timeout(patience, login(lun)).await.map_err(silent)??;
+        let Limits { size_bytes: lun_bytes, transfer_bytes, .. } =
+            timeout(patience, Limits::read(&session)).await.map_err(silent)??;
         let strides = (0..lun_bytes.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1))
             .step_by(MARK_STRIDE_BYTES as usize)
             .skip(1);
@@ -147,8 +153,11 @@ pub(super) async fn search_for_marks(
             Err(Fault::Medium(_) | Fault::Unusable(_) | Fault::Failed { .. }) => Ok(Vec::new()),
             bytes => Ok::<_, Fault>(mark::tokens_in(&bytes?)),
         };
-        let reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
-        let mut tokens: Vec<Token> = reads.try_concat().await?;
+        let mut reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
+        let mut tokens = Vec::new();
+        while let Some(found) = timeout(patience, reads.try_next()).await.map_err(silent)?? {
+            tokens.extend(found);
+        }
         if only_further_on {
             return Ok(tokens);
         }
