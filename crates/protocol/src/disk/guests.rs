@@ -158,7 +158,7 @@ impl Disk {
     /// Offers the disk to guests under this host's attachment. When the disk moves away, the export
     /// stays with its old generation. A stale guest then gets errors, where a closed socket would
     /// make it wait for ever.
-    pub(super) fn update_export(&self) {
+    pub fn update_export(&self) {
         // The sockets of a later attachment, which the registry has lost, must stay as they are.
         if self.entry().is_some_and(|entry| entry.generation < self.former_export.get()) {
             return;
@@ -170,7 +170,9 @@ impl Disk {
         if let Some(export) = &mut *self.export.borrow_mut()
             && export.generation == right.generation
         {
-            if export.size_bytes < size_bytes {
+            // On Ceph, only the registry and ledgers have a new size until an epoch serves with it.
+            let is_on_volume = self.serving().is_some() || self.attached().is_none();
+            if export.size_bytes < size_bytes && is_on_volume {
                 export.size_bytes = size_bytes;
                 self.node.act(Action::Export(export.clone()));
             }

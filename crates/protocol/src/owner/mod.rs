@@ -208,6 +208,7 @@ impl Owner {
     fn start_serving(self: &Rc<Self>) {
         self.enter(Phase::Serving);
         self.spawn(Urgency::Background, Self::warm_up);
+        self.disk.update_export();
         self.disk.resubmit();
     }
 

@@ -118,6 +118,12 @@ impl World {
         self.connect_at(node, disk, *daemon.exports.get(&disk)?)
     }
 
+    /// The size that a host has told its guest.
+    pub fn exported_bytes(&self, node: Node, disk: DiskId) -> Option<u64> {
+        let generation = *self.daemon(node)?.exports.get(&disk)?;
+        Some(self.machines[node.0].offered.get(&(disk, generation))?.size_bytes)
+    }
+
     /// Connects to the address that an earlier connection used, if that is open.
     pub fn reconnect(&self, old: Connection) -> Option<Connection> {
         self.connect_at(old.process.node, old.disk, old.generation)
