@@ -26,6 +26,11 @@ A round that fails once has found a bug, even if it then passes.
 | 810b9825 | 513009100 | 10 | 10 | 1 | 2,119,956 | 293 | 39 | 42 | D5, F1 |
 | ef88ce38 | 513009107 | 1 | 1 | 0 | 274,555 | 11 | 0 | 11 | none |
 | ef88ce38 | 513009200 | 3 | 12 | 0 | 4,444,759 | 236 | 255 | 36 | none |
+| cf162963 | 513010000 | 35 | 35 | 0 | 14,812,194 | 906 | 821 | 55 | none |
+| cf162963 | 513010100 | 10 | 10 | 0 | 1,640,256 | 340 | 20 | 42 | none, but one round was vacuous |
+| cf162963 | 513010101 | 1 | 1 | 0 | 463,516 | 6 | 2 | 11 | none |
+| 810b9825 | 513010101 | 1 | 1 | 0 | 427,037 | 4 | 2 | 12 | none, but it was vacuous |
+| cf162963 | 513010200 | 1 | 4 | 0 | 1,291,688 | 24 | 6 | 12 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -258,3 +263,14 @@ F1 is named only because the logs are searched at a round's end, and the first f
 The runs at ef88ce38 were on a debug build. One was of the failed round's seed. The other gave four rounds each to `hostile`, `ceph` and `migrations`, since the stamp on RBD images and the count of overlapping writes had changed after 810b9825.
 
 The command of `make paths` ran once, unchanged, at 0bef000c, and passed. Through twenty failures of the active portal, the longest wait was 4.99 s with write-back and 4.78 s with write-through. The limit is 10 s.
+
+## The runs at cf162963
+
+These were on a release build, at load averages of 30 to 75 on 32 cores. The first was of the audit as it had been at eb67427, unchanged, and exited with 0. The second, beside it, was of the ten newer scenarios.
+No round of either broke a promise.
+
+**The second exited with 2, since `full-volume-513010101` was vacuous.** It never saw the disk with the full volume say `write-through`, which is its sign that the flash has filled. Its other checks held. A round without a finding keeps no logs.
+
+To find the cause, six rounds were run of a copy of that scenario that also prints the disk's state: that seed at cf162963 and at 810b9825, and four new seeds. They do not replace the first.
+In three of them a disk said `throttled` for the whole 60 s, with 23 to 25 MB of log on a flash of 32 MiB. The log either stood still or grew by some 40 KB a second.
+One of the three was at 810b9825, and was vacuous too, so this is older than the last fixes. The five others filled the flash in at least one episode. Why the log stops short in some episodes was not found out.

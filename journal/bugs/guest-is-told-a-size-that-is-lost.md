@@ -21,3 +21,12 @@ It is still open for a daemon that restarts between the switch and that opening,
 ## Cost
 
 A guest hears of the new space a takeover later. It could not have used it before.
+
+## Attack
+
+A disk under a made-up vhost-user VMM was grown 596 times on real processes: on Ceph, on tgt and on the test array. Most resizes had one other event: a kill or a pause of the owner, a kill of another host, a pause of etcd, a checkpoint, a `disk set`,
+or a migration that was finished or aborted. In 313 the command was still running at that point. Eight commands failed, and succeeded when repeated. After each success a new NBD connection had the new size at once and read zeros there,
+and the VMM was told, and could write there.
+
+A source on Ceph was also cut off from the array just after the switch. Its QEMU guest was not told of the size, as it was at 810b9825. `disk migrate --to` then waited for the disk to be served, and timed out, so the guest was not moved with the old size.
+Nothing was found.

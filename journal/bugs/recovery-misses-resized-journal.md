@@ -44,6 +44,10 @@ It misses a disk of an odd size from 0.2.0 that [grew by a little](add-misses-jo
 The search now gives a LUN up after 10 s without an answer, which leaves only that disk stopped, and shares the others' second tries. Test: `a_search_for_fences_further_on_gives_up_a_lun_that_stops_answering` in `crates/array/tests/iscsi_errors.rs`.
 The second tries have no test. The full search, which only a fence of a late epoch starts, still waits for as long as its LUN does, and names the disk meanwhile.
 
+That time limit was then tried with a whole `recover` at cf162963. A LUN that stalled in the search left only its own disk stopped, after 10 s, and a later run opened it with its data. A connection that was dropped in the search was tried again.
+**But the limit also gives up a LUN with one sector that takes 12 s to fail,** at a searched place past the disk's journal. Every run then left that disk stopped, with `--accept-loss` too, and said that the array could not be reached.
+Nothing was lost, and the disk opened once the sector answered. 810b9825 waited for the sector, and opened the disk.
+
 ## What is left
 
 If the real superblock is gone as well, a guest's imitation of the old one is believed, and the disk opens at its old size: `still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too`.

@@ -21,3 +21,8 @@ The place of an entry in either ring is now defined for every size. The first en
 ## Cost
 
 None.
+
+## Attack
+
+At cf162963, 1,961 connections each gave a ring its addresses before its size, and then up to twelve random steps: sizes from 0 to 65,536, logging, bases, kicks, stops, and rings at the end of memory. The daemon was killed a few times meanwhile.
+Nothing panicked, and another VMM's write to the same disk succeeded after each.
