@@ -41,7 +41,8 @@ It misses a disk of an odd size from 0.2.0 that [grew by a little](add-misses-jo
 **The test had nothing in its journal.** It killed the mirror, and the last write then went through to its place. It now pauses the mirror.
 
 **The reads further on had no time limit.** So a LUN with one portal that stopped answering after its superblock was read kept the whole recovery waiting, with every other disk. And a login that failed once was not tried again, as a recovery's others are.
-The search now gives a LUN up after 10 s without an answer, which leaves only that disk stopped, and shares the others' second tries. Test: `a_search_for_fences_further_on_gives_up_a_lun_that_stops_answering` in `crates/array/tests/iscsi_errors.rs`.
+The search now gives a LUN up after a minute without an answer, which leaves only that disk stopped, and shares the others' second tries. Test: `a_search_for_fences_further_on_gives_up_a_lun_that_stops_answering` in `crates/array/tests/iscsi_errors.rs`.
+That limit was first 10 s. A sector in the LUN's spare space that took 12 s to fail then kept its disk stopped: `a_search_for_fences_further_on_waits_for_a_sector_that_is_slow_to_fail`. One that takes over a minute still does.
 The second tries have no test. The full search, which only a fence of a late epoch starts, still waits for as long as its LUN does, and names the disk meanwhile.
 
 That time limit was then tried with a whole `recover` at cf162963. A LUN that stalled in the search left only its own disk stopped, after 10 s, and a later run opened it with its data. A connection that was dropped in the search was tried again.

@@ -833,3 +833,16 @@ fn a_search_for_fences_further_on_gives_up_a_lun_that_stops_answering() {
     let result = result.recv_timeout(Duration::from_secs(100)).expect("the search ends");
     assert!(matches!(result, Err(AdminError::Unreachable { .. })), "{result:?}");
 }
+
+#[test]
+fn a_search_for_fences_further_on_waits_for_a_sector_that_is_slow_to_fail() {
+    let (scene, mut is_first) = (Scene::with_room(8 << 20), true);
+    scene.play(move |cdb| {
+        (cdb[0] == READ && std::mem::take(&mut is_first)).then(|| {
+            thread::sleep(Duration::from_secs(12));
+            Answer::Sense(0x70, 3, 0x1100)
+        })
+    });
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    assert_eq!(block_on(admin.fences_further_on(&scene.volume)).unwrap(), []);
+}

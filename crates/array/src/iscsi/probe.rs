@@ -34,8 +34,9 @@ const MOST_UNITS: u64 = 2048;
 /// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
 const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
 const READS_AT_ONCE: usize = 64;
-/// How long a recovery's search waits for a LUN's next answer. Every other disk waits with it.
-const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+/// How long a recovery's search waits for a LUN's next answer. Every other disk waits with it. But a
+/// bad sector can take as long to fail as its target waits for the drive, which is usually 30 s.
+const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 /// Version 0.2.0 could leave a mark in any sector. All are read this near to where one is most likely.
 const NEAR_BYTES: u64 = 2 * JOURNAL_BYTES;
 
