@@ -66,7 +66,7 @@ bench: deps build ## Measure Tandem beside the floor and its peers, and redraw d
 sim: binaries ## Run 100,000 simulator seeds
 	$(LAB) sim --seeds 0..100000
 
-storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes a quarter of an hour
+storms: binaries ## Simulate the storms on 240 hosts, and redraw their plots; takes about an hour
 	scripts/storms $(LAB)
 
 full-size: build ## Measure a fail-over, a restart and the index at 3 TB; needs 10 GB of RAM

@@ -46,6 +46,9 @@ A round that fails once has found a bug, even if it then passes.
 | 8b2a2c8d | 440,520,000 to 440,551,999 | 28,537,148 | 1,027,719 | 440,531,473 |
 | a build with the first part of the fix of eras | 440,552,000 to 440,559,999 | 7,334,050 | 255,422 | none |
 | 6d676cba with the fix of eras | 440,560,000 to 440,565,999 | 5,395,460 | 192,052 | none |
+| 549be333 | 440,566,000 to 440,669,999 | 92,995,238 | 3,340,972 | none |
+| 810b9825 | 440,670,000 to 440,757,999 | 77,482,103 | 2,830,062 | 440,688,124 |
+| cf162963 | 440,758,000 to 440,901,999 | 127,812,455 | 4,636,882 | 440,791,433 |
 
 ## What broke at eb67427
 
@@ -274,3 +277,14 @@ No round of either broke a promise.
 To find the cause, six rounds were run of a copy of that scenario that also prints the disk's state: that seed at cf162963 and at 810b9825, and four new seeds. They do not replace the first.
 In three of them a disk said `throttled` for the whole 60 s, with 23 to 25 MB of log on a flash of 32 MiB. The log either stood still or grew by some 40 KB a second.
 One of the three was at 810b9825, and was vacuous too, so this is older than the last fixes. The five others filled the flash in at least one episode. Why the log stops short in some episodes was not found out.
+
+## The seeds and the storms from 549be333 to cf162963
+
+No seed showed a lost write, a wrong read or a stale owner. Two failed, and both fail at 8b2a2c8d too.
+
+**In seed 440688124 a guest's writes failed,** in space that [a recovery had taken back](bugs/guest-is-told-a-size-that-is-lost.md). That is fixed in cf162963.
+
+**In seed 440791433 a recovery left a disk out. This is open.** Its owner could not write its ledger, and was cut off just after its first claim. The only other host had just been replaced by a twin with a copy of its flash, while the first daemon ran on.
+That daemon has probably recorded the disk, on flash that no recovery asks. This was not proved.
+
+`scripts/storms` ran in full at 549be333, and exited with 0. Its results are in [docs/storms](../docs/storms). It took 68 minutes on a loaded machine, nearly all of them for the maintenance of 240 hosts.

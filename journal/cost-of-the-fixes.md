@@ -43,3 +43,25 @@ On 48 hosts, 141 of the owners' 146 swaps in the busiest fifth of a second were 
 come at 3.3 a second. Spreading the first wave too would add up to 6 s to the time in which a disk's last write has no witness, so it was left.
 
 **The maintenance storm failed,** with a migration that was refused for a full ledger. [The fault was older](bugs/full-ledgers-swamp-etcd.md) than these fixes. The other runs of `make storms` were not made.
+
+## With the fixes of what the attacks found
+
+The same, for cf162963 against eb67427. No request failed. Both commits had runs that were far worse than their others.
+
+| `tandem-lab bench` | figure | eb67427 | with the fixes |
+| --- | --- | --- | --- |
+| `latency --workload peak` | small writes' p99 on the worst host, µs | 251, 249, 231 | 267, 235, 261 |
+| `latency --workload mixed` | the same | 1,886, 332, 405 | 457, 734, 2,351 |
+| `migration` | the same, while disks move | 3,313, 528, 3,455 | 4,068, 3,429, 6,039 |
+| the same | the longest wait of any request, ms | 299, 27, 45 | 38, 56, 102 |
+| `failover --dirty 500M` | until a forced attach serves, s | 0.59, 0.60, 0.57 | 0.57, 0.57, 0.58 |
+| the same | until a restarted host serves, s | 0.73, 0.73, 0.76 | 0.72, 0.73, 0.79 |
+| `host-failover --dirty 500M --duration 8s` | until all of a dead host's disks are served, s | 0.83, 0.83, 0.81 | 3.82, 3.84, 4.23 |
+
+At the median, the p99 is 5% higher at peak, 80% higher with mixed traffic, and a quarter higher while disks move.
+
+All of [the storms](../docs/storms) ran at 549be333. Against the results that were recorded before, some of which were much older than eb67427:
+
+- A calm host makes 5.3 swaps a second in etcd, where it made 3.3.
+- A host that has lost all its peers has a write p99 of 35 ms against 19, and of 99 ms against 56 with 400 GB dirty. The cause was not looked into.
+- In the maintenance of 240 hosts the fullest reaches 92%, where writes go through to the array, against 81%. A rack takes 31 s to empty, against 4. Code took no time in that older run.
