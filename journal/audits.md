@@ -221,7 +221,7 @@ of eb67427 and of 8b2a2c8d at the same moment. Every run failed, and none banned
 | 8b2a2c8d, beside it, likewise | about 108 | 138, 138, 149, 165, 133 |
 
 So the load alone breaks the limit. But the later build waited longer in nine rounds of ten, and a fence on Ceph [now visits every placement group](bugs/rbd-late-write-after-fence.md).
-Whether it meets 50 ms on a quiet machine is not known. [The figures of 21 to 35 ms](ceph.md#handing-over) are from before that fix.
+On a quiet machine it later passed, at 4c7b4f0b, with longest waits of 22 to 28 ms. [The figures of 21 to 35 ms](ceph.md#handing-over) are from before that fix.
 The visits [turned out to have no part in it](bugs/unfenced-handover-forks-history.md#the-cost-on-ceph): the added wait is for the superblock.
 
 ## The packages and the long runs with guests, at ddf2b8a3
@@ -235,6 +235,7 @@ Each was run once, unchanged and with seed 1, on 32 cores that were busy with ot
 | ddf2b8a3 | `make migrations` | 10.0.2 | 90 | Passed, with 117. |
 | ddf2b8a3 | `make restarts` | 7.2.22 | 74 | Passed. The longest wait was 1.30 s. |
 | ddf2b8a3 | `make restarts` | 10.0.2 | 93 | **Failed.** One of 50 migrations had a wait over 3 s, of 3.07 s. |
+| 4c7b4f0b | `make restarts` | 10.0.2 | 20 | Passed. The longest wait was 0.95 s. That failure was not fixed: this machine was quiet. |
 | 275e1fc3 | `make migrations` | 7.2.22 | 85 | Passed, with 116. This has the change that completes a read only after the writes before it. |
 
 The failure was in a guest's first migration, and was the first wait in it. The daemon was restarted only after 19.5 s, and the next waits were of 0.78 s at most.

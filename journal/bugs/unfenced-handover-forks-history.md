@@ -60,7 +60,7 @@ So this fix adds the last two steps, and the guest's first miss can no longer ov
 No client was banned, so [no placement group was visited](rbd-late-write-after-fence.md).
 
 Nothing was changed. The source may let go only when nothing of its own can still land, and closing an image writes to it. The write is this fix. The second read could use what the login found, but that would save
-a sixteenth of the wait, and add an exception to the rule that the stamp is checked before every write of the superblock. The same ratio on a quiet machine would turn 21 to 35 ms into 40 to 70, which has not been measured.
+a sixteenth of the wait, and add an exception to the rule that the stamp is checked before every write of the superblock. On a quiet machine the longest waits of five rounds were 22 to 28 ms, at 4c7b4f0b, against the 21 to 35 ms that were recorded before.
 
 ## Attack
 
