@@ -80,6 +80,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [five-seeds.md](five-seeds.md): unreadable flash that passed for empty, a dead host that was listed again, and a checker that did not wait.
 - [eighty-eight-seeds.md](eighty-eight-seeds.md): what broke in two million seeds, sorted by cause, and why failed flash is silent and never lost.
 - [audit.md](audit.md): judging the promises from clients' history, and making faults bite.
+- [earlier-runs.md](earlier-runs.md): the fault tests, seeds, power cuts and planted bugs of 0.2.0 and the builds around it.
 - [audits.md](audits.md): each run of the audit in `lab/audit`, and the promises that it broke.
 - [bugs/README.md](bugs/README.md): one file for each bug that was worked on, and what became of the scripts that showed them.
 - [exceptions.md](exceptions.md): what became of each exception to the promises, and which promises the fixes have narrowed.

@@ -60,7 +60,7 @@ of the same takeover could adopt less and open, a guest could read the fragment,
 takeover that has been short of room now fences its own connection and flushes before it opens. Ending the claim would do the same,
 but costs a compare-and-swap and one of the host's limited claims for each try.
 
-Few seeds get there, so a scratch build sent every takeover with a tail that way. [docs/evidence.md](../docs/evidence.md#what-has-been-run) has the result.
+Few seeds get there, so a scratch build sent every takeover with a tail that way. [earlier-runs.md](earlier-runs.md#on-one-machine) has the result.
 
 ## Every disk has a journal
 

@@ -1,7 +1,7 @@
 # On separate machines
 
 One machine cannot cut power, and the simulator's etcd takes any rate. The results are in
-[evidence.md](../docs/evidence.md#on-separate-machines) and [scale.md](../docs/scale.md#on-separate-machines).
+[earlier-runs.md](earlier-runs.md#on-separate-machines) and [scale.md](../docs/scale.md#on-separate-machines).
 
 ## A power cut that can tell
 
