@@ -8,10 +8,10 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X1 | Every copy is lost, perhaps unnoticed. | no fix | No copy is left to serve. Rot in an idle disk's last record is now noticed: `a_rotted_last_record_is_not_missed`. The last seconds' loss [leaves no trace](bugs/erasure-in-the-middle-passes-for-intact.md#what-is-left-and-why): `small_erasure_hides_last_write`. |
 | X2 | A sync lies, or the array rots. | no fix | A false sync looks like a true one until the data is gone. Checksums could show rot, but not mend it. The volume is a plain image that others may write while it is detached, so Tandem keeps none. That is a choice, and no test shows it. |
 | X3, X4 | A volume goes back by little, or under its sessions. | open | `volume_goes_back_unnoticed`. A stamp for each write-through and a look at it after each miss [were tried](bugs/volume-goes-back-unnoticed.md). Those writes then stop while etcd is away, and a restore that is under way is still not seen. The writes [just before a restart](bugs/last-writes-never-stamped.md) now get a stamp. A superblock that cannot be read [is no evidence](bugs/rolled-back-volume-opens-again.md). |
-| X5 | A restored etcd is believed. | mostly fixed | `a_replaced_owner_serves_with_a_new_mirror`, `a_restored_entry_does_not_pass_for_at_rest_while_the_hosts_that_know_are_down`. Open: `dropped_mirror_opens_restored_entry`, whose fix [was undone](bugs/second-history-goes-unreported.md), and `failover_omits_disk_of_restored_etcd`. |
+| X5 | A restored etcd is believed. | mostly fixed | `a_replaced_owner_serves_with_a_new_mirror`, `a_restored_entry_does_not_pass_for_at_rest_while_the_hosts_that_know_are_down`. Open: `dropped_mirror_opens_restored_entry`, whose fix [was undone](bugs/second-history-goes-unreported.md), `failover_omits_disk_of_restored_etcd`, and the cases in which a second history goes unreported or mixes with the first. [A snapshot of a later era](bugs/snapshot-of-a-later-era.md) has an account of its own. |
 | X6 | `disk add` misses a journal. | mostly fixed | `a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back`. [What is left](bugs/add-misses-journal-after-small-resize.md) is a disk that 0.2.0 laid out: `add_misses_journal_of_earlier_release`. |
 | X7 | A fence token is used twice. | fixed | It [can do no harm to data](bugs/fence-token-used-twice.md): `a_displaced_daemon_does_not_take_its_twins_opening_for_its_own`. A stop is open: `still_open_a_host_that_was_named_as_gone…`. |
-| X8 | etcd and every ledger lose a resize. | fixed | A recovery [takes the size from the volume](bugs/recovery-misses-resized-journal.md): `a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_journal`. On Ceph: `a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grown`. |
+| X8 | etcd and every ledger lose a resize. | mostly fixed | A recovery [takes the size from the volume](bugs/recovery-misses-resized-journal.md): `a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_journal`. On Ceph: `a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grown`. Open: `still_open_a_guests_superblock…`, and on Ceph `still_open_a_daemon_that_restarts…`. |
 | X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. |
 | X10 | Old or foreign data lands on an RBD image. | fixed for expiry | `no_fence_relies_on_a_short_ban_that_another_program_has_made`. No client can keep another from writing, or an administrator from lifting a ban. |
 | X11 | An RBD image is rolled back. | open | `rbd_rollback_goes_unnoticed`. All of the image is the guest's, so it has no stamp. One in an attribute of its first object [damaged snapshots](bugs/rbd-rollback-goes-unnoticed.md#attack), and was undone. |
@@ -24,13 +24,13 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X18 | A guest forges the old copy of the fence. | fixed | `a_copy_of_the_fence_admits_nobody_to_a_lun_that_has_forgotten_its_keys`. |
 | X19 | A disk waits for a host or an operator. | no fix | The silent host may have the last acknowledged write, and a restarted one [may have older flash](host-failover.md). Going on would break promise 2. A clean restart no longer causes it: `a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing`. |
 | X20 | Writes wait when nothing has room. | no fix | There is nowhere to put a second copy, and promise 4 forbids doing without. |
-| X21 | A flooded link drops, or a hung file stalls others. | mostly fixed | `lab/sim/tests/slow_links.rs`, `memory_in_a_file_that_could_hang_is_refused_unless_the_host_allows_it`. With `guest_memory_in_files` the file still can. [Long waits in a flood](bugs/slow-link-carries-only-late-replies.md#what-is-left) are left. |
+| X21 | A flooded link drops, or a hung file stalls others. | mostly fixed | `lab/sim/tests/slow_links.rs`, `memory_in_a_file_that_could_hang_is_refused_unless_the_host_allows_it`. With `guest_memory_in_files` the file still can. [Long waits in a flood](bugs/slow-link-carries-only-late-replies.md#what-is-left) are left, [for cold reads too](bugs/cold-reads-wait-in-a-flood.md). |
 | X22 | A guest gets errors after `recover` or `detach`. | mostly fixed | `a_guest_keeps_its_disk_although_a_claim_that_never_served_is_lost_with_the_registry`, `only_force_ends_an_attachment_whose_host_is_away`. After a further loss [no recovery could keep the guest](bugs/recover-brings-disk-back-detached.md). [Before Linux 6.9](bugs/detach-misses-guest-in-other-namespace.md#before-linux-69) `detach` now refuses where it cannot know: `one_unseen_client_does_not_pass_for_another`. |
-| X23 | A migration is refused after the relay is killed. | no fix | [QEMU has dropped its log of pages](bugs/killed-relay-fails-migration.md): `killed_relay_fails_migration`. |
+| X23 | A migration is refused after the relay is killed. | no fix | [QEMU has dropped its log of pages](bugs/killed-relay-fails-migration.md): `killed_relay_fails_migration`. A guest that has not used its disk is no longer refused. One that [resets its device](bugs/reset-device-loses-its-mark.md) can escape the refusal, which this exception never allowed: `reset_device_loses_its_mark`. |
 | X24 | Speed is a goal. | stands | It is no defect of safety, and [the fixes have cost some](cost-of-the-fixes.md). |
 | X25 | Four defects of changes. | fixed | `a_resize_goes_on_after_a_timeout_but_not_after_an_interrupt`, `a_resize_that_an_outage_stops_before_its_switch_lets_the_guest_go_on`, `a_recovery_keeps_the_settings_that_a_detached_disk_was_given`, `only_its_owner_grows_an_image…`. |
 
-One more gap was found only by reading, and has no test: after two restores of etcd [a recovery may not see that a disk has grown](resize.md#what-is-left).
+One more gap was found only by reading, and has no test. The README lists it: after two restores of etcd [a recovery may not see that a disk has grown](resize.md#what-is-left).
 
 ## Where the fixes have narrowed a promise
 
@@ -57,6 +57,35 @@ The README and `docs/` at 8b2a2c8d were compared with those of eb67427, line by 
 
 One change was no such cost, but broke D1: [an outage behind a target's cache failed reads](bugs/lio-bad-sector-hangs-disk.md#attack). That is fixed.
 Three passages admit what was always so: [a device's reset in a migration](bugs/reset-device-loses-its-mark.md), [silent callers at etcd's port](bugs/silent-callers-fill-etcds-port.md), and the memory that loading an index takes.
+
+### After 8b2a2c8d
+
+The same comparison was made between 8b2a2c8d and 05f398ff, together with the costs in the accounts of the bugs that were fixed in between. Again none of the five promises has a new exception.
+
+| promise | what is narrower | why |
+| --- | --- | --- |
+| D9 | A vhost-user read waits for a write in flight that it overlaps, even one that is held back. | [a write that took effect twice](bugs/unanswered-write-takes-effect-twice.md) |
+| D11 | A deep queue of large writes can take the flash to 88%, where its neighbours are slowed too. That is a known issue. | [a deep queue](bugs/deep-queue-fills-the-flash.md) |
+| F8 | A start waits a minute, and not 15 s, for flash that hangs its writes and answers its reads. | [a slow superblock](bugs/slow-bad-superblock-costs-device.md) |
+| F32 | A host says that its ledger is full for 10 s after it has room again. | [mirrors that changed without end](bugs/full-ledgers-swamp-etcd.md) |
+| M8 | A `virsh restore` that has given up must be repeated. | [a boot in its place](bugs/restore-is-followed-by-a-boot.md) |
+| M7, M10 | A guest that loads its driver while its host has no relay is held at its destination, although it may have lost nothing. | [a reset device](bugs/reset-device-loses-its-mark.md#cost) |
+| C2 | Before Linux 6.9, `detach` needs `--force` once a daemon has restarted under an NBD client in another PID namespace. | [an unseen client](bugs/detach-misses-guest-in-other-namespace.md#before-linux-69) |
+| C6 | A grown disk waits if a sector that its old journal had used cannot be written. At eb67427 any bad sector there closed it for good. | [a bad sector](bugs/resize-dies-on-bad-sector.md) |
+| C6, C7 | A change that has timed out, and still waits for its host to open the disk, is ended by the next of its kind. | [a late change](bugs/late-change-undoes-the-next.md) |
+| C8 | A host with another cluster's flash counts as silent. | [foreign flash](bugs/foreign-flash-passes-for-a-restore.md) |
+| C12 | A running guest is told of growth one takeover later. | [a size that was lost](bugs/guest-is-told-a-size-that-is-lost.md) |
+| A7 | Trims give no space back on a LUN that fails a trial of its unmaps, or after a resize that moves the journal's end by exactly 64 KiB. | [a page cache](bugs/trimmed-block-stays-in-page-cache.md), [a lost note](bugs/resize-forgets-ignored-unmaps.md) |
+| U1 | No host can go back to an unreleased build of 0.3, or run beside one. | [escaped records](bugs/earlier-build-misreads-escaped-records.md) |
+
+Four bugs had been written into the promises as if they were limits. Those words are gone again, the promises stand as at eb67427, and each bug is a known issue.
+
+| promise | what had been written | the known issue's test |
+| --- | --- | --- |
+| F11 | A small erasure is among the losses that Tandem may not notice. | `small_erasure_hides_last_write` |
+| M2 | `--finish` succeeds only if the disk is *known* to have moved. | `an_arrival_stands_only_if_no_later_intent_can_have_been_forgotten` |
+| M7, M10 | A guest that resets its device may run on incomplete memory. | `reset_device_loses_its_mark` |
+| D1, F6 | A snapshot from before the loss of every ledger may cost a guest its disk. | `still_open_a_snapshot_of_a_later_era…` |
 
 ## The promises that the audit does not check
 
