@@ -285,7 +285,7 @@ No seed showed a lost write, a wrong read or a stale owner. Two failed, and both
 
 **In seed 440688124 a guest's writes failed,** in space that [a recovery had taken back](bugs/guest-is-told-a-size-that-is-lost.md). That is fixed in cf162963.
 
-**In seed 440791433 a recovery left a disk out. This is open.** Its owner could not write its ledger, and was cut off just after its first claim. The only other host had just been replaced by a twin with a copy of its flash, while the first daemon ran on.
-That daemon has probably recorded the disk, on flash that no recovery asks. This was not proved.
+**In seed 440791433 a recovery left a disk out.** Its owner could not write its ledger, and was cut off just after its first claim. The only other host had just been replaced by a twin with a copy of its flash, while the first daemon ran on.
+That daemon had recorded the disk, on flash that no recovery asks, and [the checker overlooked that](bugs/displaced-ledger-is-not-counted.md).
 
 `scripts/storms` ran in full at 549be333, and exited with 0. Its results are in [docs/storms](../docs/storms). It took 68 minutes on a loaded machine, nearly all of them for the maintenance of 240 hosts.

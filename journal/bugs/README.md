@@ -93,6 +93,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [destination-reads-ask-again-and-again.md](destination-reads-ask-again-and-again.md): A destination's reads asked again every 20 ms.
 - [detach-misses-guest-in-other-namespace.md](detach-misses-guest-in-other-namespace.md): `detach` took the disk of an idle guest in another PID namespace.
 - [detach-under-restarting-host.md](detach-under-restarting-host.md): `disk detach` took a guest's disk while its daemon restarted.
+- [displaced-ledger-is-not-counted.md](displaced-ledger-is-not-counted.md): The simulator did not count a displaced daemon's ledger.
 - [drained-disk-needs-accept-loss.md](drained-disk-needs-accept-loss.md): A drained disk waits for `--accept-loss`. **It is open.**
 - [etcd-certificate-ends-unannounced.md](etcd-certificate-ends-unannounced.md): Nothing warned that etcd's certificate was about to end.
 - [excerpt-beyond-any-disk-stops-holder.md](excerpt-beyond-any-disk-stops-holder.md): A request for sectors beyond any disk stopped their holder.

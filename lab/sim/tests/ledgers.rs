@@ -45,6 +45,26 @@ fn a_host_without_flash_takes_a_new_disk_only_if_a_partner_records_it() -> Verdi
     world.write(OWNER, DISK, 0..8)
 }
 
+/// Which of the partner's two daemons is asked depends on the seed.
+#[test]
+fn a_disk_that_only_a_displaced_daemon_has_recorded_comes_back_with_its_writes() -> Verdict {
+    for seed in 1..=8 {
+        let mut world = World::new(Layout::plain(2), seed);
+        world.run_for(secs(1))?;
+        world.inject(Fault::FlashDies(OWNER));
+        world.inject(Fault::Twin(Node(1)));
+        world.require(OWNER, attach(DISK))?;
+        world.write(OWNER, DISK, 0..8)?;
+        world.inject(Fault::Down(OWNER));
+        world.inject(Fault::RegistryEmptied);
+        world.heal();
+        world.recover(true)?;
+        world.attach(OWNER, DISK)?;
+        world.read_back(OWNER, DISK)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_host_in_the_same_fault_domain_records_a_new_disk_if_no_other_can() -> Verdict {
     let mut layout = Layout::plain(2);

@@ -4,6 +4,7 @@
 //! own flash and guests. Some peers stay connected to it. A real twin waits for the first daemon's
 //! lease to lapse, but no promise may rest on that, so here it does not wait.
 
+use tandem_log::DiskId;
 use tandem_protocol::RegistryOp;
 
 use super::driver::{Daemon, Machine};
@@ -29,6 +30,12 @@ impl Machine {
             }
             _ => None,
         }
+    }
+
+    /// Whether a ledger has ever had this disk, on any flash that has served under this host's name.
+    pub(super) fn has_recorded(&self, disk: DiskId) -> bool {
+        let displaced = self.displaced.iter().map(|old| &old.flash);
+        displaced.chain([&self.flash]).any(|flash| flash.recorded.contains(&disk))
     }
 
     pub(super) fn displaced_process(&self) -> Option<Process> {
@@ -60,6 +67,7 @@ impl World {
     /// The displaced daemon learns what has happened, and stops for good.
     pub(super) fn stop_displaced(&mut self, node: Node) {
         if let Some(old) = self.machines[node.0].displaced.take() {
+            self.machines[node.0].flash.recorded.extend(old.flash.recorded);
             self.forget_process(old.daemon.process);
         }
     }
