@@ -33,17 +33,23 @@ The story's first form passed without the rule. It left a caretaker time to fenc
 
 None in ordinary use, and no format has changed. If a recovery went without a ledger whose epoch is more than 1,024 above all that it saw, that ledger now stops the disk on its host until the next recovery.
 
+## Snapshots of era 64 and later
+
+With epochs alone, such a snapshot still passed, if the disk had not been opened since the last recovery before it. A recovery in era *n* puts the epoch 1,024 *n* above the fence, and leaves the fence's epoch as it is.
+A longer skip of epochs would only have moved that limit, since a LUN's fence holds no more than 2^28 of them.
+
+Generations have no such bound, and every recovery puts them too above all that it has seen. So the rule now compares both, and `disk add --recover` skips 2^30 generations, which is more than any number of recoveries can before the epochs run out.
+`a_snapshot_of_no_era_passes_for_newer_than_a_disk_that_was_brought_back` in `recovery/finding.rs` fails at era 64 without that. The only cost is a longer number in the names of such a disk's sockets.
+
+Two other ways were weighed and not built. Comparing attachments misses a snapshot in which the disk is detached. Comparing logs could refuse a real recovery's entry for ever, since that may rightly give up a history with a later epoch.
+
 ## What is left
 
-Both cases need the same three steps: etcd and every ledger are lost, the disk is added again, and a snapshot from before that is restored. The runbook says to start etcd empty.
+This needs three steps: etcd and every ledger are lost, the disk is added again, and a snapshot from before that is restored. The runbook says to start etcd empty.
 
 A disk that was attached again comes out of the recovery from that snapshot detached, because its attachment is not of the last era. If it was detached in the snapshot, the recovery also reports two histories, and keeps the right one.
 Eras could be ordered by their epochs there too. But a ledger that a real recovery went without can look just the same, and then an attachment that had ended would come back. So the refusal stays.
 `still_open_a_snapshot_of_a_later_era…` in `lab/sim/tests/known_issues.rs` shows it, and that no write is lost.
-
-A snapshot still passes if its era is 64 or later, and the disk has not been opened since the last recovery before it. A recovery in era *n* puts the epoch 1,024 *n* above the fence, and leaves the fence's epoch as it is.
-A longer skip would only move that limit, and a LUN's fence holds 2^28 epochs. `still_open_a_snapshot_of_a_very_late_era…` in `recovery/finding.rs` shows the comparison. What follows from it was not played,
-because the simulator's operator knows the lost epochs.
 
 ## Attack
 

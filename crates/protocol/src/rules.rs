@@ -147,7 +147,7 @@ pub enum Rule {
     PeerRecordsRefusedOpening,
     /// Another run's opening of the same epoch is another history.
     OneOpeningOfAnEpoch,
-    /// An entry of a later era is no later than one that has a higher epoch.
+    /// An entry of a later era is no later than one that has a higher epoch or generation.
     EpochsOrderEras,
     /// An epoch is closed or handed over only once a login has checked it against the superblock.
     CheckBeforeClosing,

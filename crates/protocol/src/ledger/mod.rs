@@ -68,8 +68,10 @@ impl LedgerRecord {
     pub fn is_followed_by(&self, entry: &Entry, revision: Revision) -> bool {
         let position = (entry.era, revision);
         // A registry that was founded again counts its eras anew, so a snapshot of the old one may have
-        // a later era. Epochs go on from the volume's fence, and each recovery skips some.
-        let is_rebuilt_since = entry.epoch >= self.entry.epoch || !holds(Rule::EpochsOrderEras);
+        // a later era. Epochs and generations go on from the volume's, and each recovery skips some.
+        let has_gone_on =
+            entry.epoch >= self.entry.epoch && entry.generation >= self.entry.generation;
+        let is_rebuilt_since = has_gone_on || !holds(Rule::EpochsOrderEras);
         (entry.era > self.entry.era && is_rebuilt_since)
             || (position == self.position() && entry.has_same_known_fields(&self.entry))
             || (position > self.position() && entry.descends_from(&self.entry))

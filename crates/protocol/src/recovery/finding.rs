@@ -382,23 +382,27 @@ mod tests {
         assert!(brought_back.doubt.is_some_and(|it| it.floor.epoch > skipped.epoch));
     }
 
-    /// A known issue. One recovery is enough for that skip, since a fence counts as from the first era.
+    /// A fence counts as from the first era, so one recovery in a late one skips very many epochs.
     #[test]
-    fn still_open_a_snapshot_of_a_very_late_era_passes_for_newer() {
+    fn a_snapshot_of_no_era_passes_for_newer_than_a_disk_that_was_brought_back() {
         let found = attached_entry();
-        let rebuilt_at = |floor: Floor| Entry {
-            era: floor.era,
-            epoch: Epoch(floor.epoch.0 + 1),
+        let rebuilt_at = |Floor { era, epoch, generation }| Entry {
+            era,
+            epoch: Epoch(epoch.0 + 1),
+            generation,
             ..found.clone()
         };
-        let doubt = VolumeFacts::default().brought_back(&found, Era(1)).doubt.unwrap();
-        let (entry, owned) = (rebuilt_at(doubt.floor), Epoch(0));
+        let floor = VolumeFacts::default().brought_back(&found, Era(1)).doubt.unwrap().floor;
+        let (entry, owned) = (rebuilt_at(floor), Epoch(0));
         let known = LedgerRecord { revision: Revision(1), entry, owned, doubt: None };
-        let passes = |era| {
+        let follows = |era, seen| {
             let floor = Floor { era, ..Floor::default() }.above(Floor::of_fence(found.epoch));
-            known.is_followed_by(&rebuilt_at(floor), Revision(1))
+            known.is_followed_by(&rebuilt_at(floor.above(seen)), Revision(1))
         };
-        assert!(!passes(Era(63)));
-        assert!(passes(Era(64)), "the bug is fixed");
+        // After the last of these, no epoch fits into a LUN's fence.
+        for era in [2, 63, 64, 1000, 1 << 18].map(Era) {
+            assert!(!follows(era, Floor::of(&found)), "{era:?}");
+            assert!(follows(era, floor), "{era:?}");
+        }
     }
 }

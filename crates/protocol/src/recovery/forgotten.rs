@@ -18,6 +18,10 @@ const MOST_EPOCHS_PAST_FENCE: u64 = 1 << 20;
 /// this one still has a lower epoch than the disk that is brought back.
 const FORGOTTEN_ERAS: u64 = 64;
 
+/// A snapshot of a later one has a lower generation. This is more than recoveries can have skipped
+/// before they run out of the epochs that a LUN's fence holds.
+const FORGOTTEN_GENERATIONS: u64 = 1 << 30;
+
 impl VolumeFacts {
     /// For a volume that is being added as `new`: forgets the slots that no earlier disk can have
     /// written, and returns where they are. If the size is new, a guest had that place.
@@ -68,7 +72,7 @@ impl VolumeFacts {
         let floor = Floor {
             era,
             epoch: Epoch(found.epoch.max(self.fence.epoch).0 + SKIPPED * FORGOTTEN_ERAS),
-            generation: Generation(found.generation.0 + SKIPPED),
+            generation: Generation(found.generation.0 + FORGOTTEN_GENERATIONS),
         };
         let reasons = vec![Unproved::LedgersLost(found.holders.iter().map(|it| it.host).collect())];
         let doubt = Doubt { reasons, unheard: Vec::new(), found_in: found.era, floor };
