@@ -19,4 +19,8 @@ The [trial of an unmap](trimmed-block-stays-in-page-cache.md) came after every r
 
 ## Cost
 
-`disk add` lists the disks once more. Two commands that add one new LUN at the same moment, at different sizes, can both make their trials. A sector stays in the larger disk only if the smaller one's command loses, and is also cut off in mid-trial.
+`disk add` listed the disks once more.
+
+## Attack
+
+That check missed a disk that was added after it, [whose data could still get the sector](cut-off-add-writes-in-a-larger-disk.md). The trial now follows the insertion, and the check is gone. The test is as it was.

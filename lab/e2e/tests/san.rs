@@ -1,8 +1,11 @@
 //! Disks on real iSCSI targets.
 
 use std::fs::{self, OpenOptions};
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::thread;
 
 use anyhow::Result;
 use rustix::fs::{SeekFrom, seek};
@@ -12,6 +15,7 @@ use tandem_guest::{Client, Stamp};
 const DISK_BYTES: usize = 16 << 20;
 const LUN_BYTES: u64 = 96 << 20;
 const PIECE_BYTES: usize = 1 << 20;
+const TRIAL: &[u8] = b"TNDMTRY1";
 const WITHOUT_ABORT: &str = "--allow-preempt-without-abort";
 
 fn cluster() -> Result<Cluster> {
@@ -496,6 +500,59 @@ fn an_add_that_is_refused_for_another_disks_lun_tries_no_unmap_there() -> Result
     assert!(refusal.contains("vm"), "{refusal}");
     assert_eq!(modified()?, long_ago);
     Ok(())
+}
+
+/// A portal that passes nothing more on once it has passed the sector of an unmap's trial.
+fn portal_that_hangs_in_a_trial(target: SocketAddr) -> Result<SocketAddr> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let address = listener.local_addr()?;
+    let relay = move |mut initiator: TcpStream| -> io::Result<()> {
+        let mut target = TcpStream::connect(target)?;
+        initiator.set_nodelay(true).and(target.set_nodelay(true))?;
+        let (mut answers, mut back) = (target.try_clone()?, initiator.try_clone()?);
+        thread::spawn(move || io::copy(&mut answers, &mut back));
+        let mut pdu = vec![0; 48];
+        while !pdu[48..].starts_with(TRIAL) {
+            initiator.read_exact(&mut pdu[..48])?;
+            let data_bytes = u32::from_be_bytes([0, pdu[5], pdu[6], pdu[7]]) as usize;
+            pdu.resize(48 + data_bytes.next_multiple_of(4), 0);
+            initiator.read_exact(&mut pdu[48..])?;
+            target.write_all(&pdu)?;
+        }
+        io::copy(&mut initiator, &mut io::sink()).map(drop)
+    };
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || relay(it))))
+    });
+    Ok(address)
+}
+
+/// The place of its journal would be in the data of any larger disk.
+#[test]
+fn an_add_that_is_cut_off_in_its_trial_leaves_no_sector_in_a_larger_disk() -> Result<()> {
+    let (san, cluster) = (San::tgt(2 * LUN_BYTES)?, cluster()?);
+    let (uri, hanging) = (san.uri(), san.uri_at(portal_that_hangs_in_a_trial(san.portal())?));
+    let mut small = cluster.command(&add(&hanging, &[WITHOUT_ABORT])).spawn()?;
+    let (lun, mut end_of_ring) = (fs::File::open(san.lun_path())?, vec![0; PIECE_BYTES]);
+    wait_until("the trial's sector is on the LUN", || {
+        lun.read_exact_at(&mut end_of_ring, 79 << 20).is_ok()
+            && end_of_ring.chunks(512).any(|sector| sector.starts_with(TRIAL))
+    })?;
+    small.kill()?;
+    small.wait()?;
+
+    let large = ["disk", "add", "large", "--size", "100M", "--volume", &uri, WITHOUT_ABORT];
+    let refusal = cluster.refusal(&large)?;
+    assert!(refusal.contains("vm"), "{refusal}");
+    cluster.run(&add(&hanging, &[WITHOUT_ABORT]))?;
+    Ok(())
+}
+
+#[test]
+fn an_add_stores_what_its_trial_has_shown() -> Result<()> {
+    let (san, cluster) = (San::tgt(LUN_BYTES)?, cluster()?);
+    cluster.run(&add(&san.uri(), &[WITHOUT_ABORT]))?;
+    cluster.edit_entry("vm", |entry| assert!(entry.spec.volume.uri.contains("unmap=tried")))
 }
 
 #[test]

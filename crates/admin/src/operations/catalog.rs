@@ -164,6 +164,7 @@ impl Operator {
         if !portals.is_empty() {
             uri = uri.with_portals(portals)?;
         }
+        let mut prepared = None;
         let spec = self.register(new, &uri, size_bytes, async || {
             let entry =
                 new.entry(&uri, self.ask_array(|| array.inspect(&uri)).await?, size_bytes)?;
@@ -235,20 +236,37 @@ impl Operator {
                     return Err(Error::ForgottenSize);
                 }
             }
-            // The insertion will be refused, and this journal's place may be that disk's data.
-            if self.user_of(&spec.volume).await?.is_some() {
-                return Ok(Entry::above_fence(spec, epoch));
-            }
-            let try_unmapping = || array.try_unmapping(&spec);
-            let (volume, warning) = self.ask_array(try_unmapping).await?;
-            warnings.extend(warning);
-            Ok(Entry::above_fence(DiskSpec { volume, ..spec }, epoch))
+            Ok(prepared.insert(Entry::above_fence(spec, epoch)).clone())
         });
         let spec = spec.await?;
+        if let Some(entry) = prepared {
+            warnings.extend(self.try_unmapping(entry).await?);
+        }
         if self.set_login(&spec, &uri).await? {
             warnings.push("the disk was there already, and now has this user and password".into());
         }
         Ok((spec, warnings))
+    }
+
+    /// Tries whether a new disk's volume zeroes what it unmaps, and returns a warning if not.
+    ///
+    /// The trial writes in the journal's ring, which is a place in any larger disk's data. So it is made
+    /// only while etcd has the entry just as this command `prepared` it, and is not repeated. A volume
+    /// that stays untried is tried by its owner.
+    async fn try_unmapping(&self, prepared: Entry) -> Result<Option<String>> {
+        let is_as_prepared =
+            |it: &Disk| it.entry == Entry { era: it.entry.era, ..prepared.clone() };
+        let disk = self.find(&prepared.spec.name).await?.filter(is_as_prepared);
+        let Some(Disk { mut entry, revision }) = disk else { return Ok(None) };
+        self.note("the disk has been added, but the array has not answered");
+        let Ok((volume, warning)) = self.array().try_unmapping(&entry.spec).await else {
+            return Ok(None);
+        };
+        if volume != entry.spec.volume {
+            entry.spec.volume = volume;
+            let _ = self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?;
+        }
+        Ok(warning)
     }
 
     /// Nothing in a superblock tells an owner's from a guest's imitation. But a guest's space ends before
@@ -260,14 +278,10 @@ impl Operator {
         larger.map_or(Ok(()), |it| Err(Error::LargerDisk(it.size_bytes)))
     }
 
-    async fn user_of(&self, volume: &Volume) -> Result<Option<String>> {
+    async fn refuse_if_in_use(&self, volume: &Volume) -> Result<()> {
         let disks = self.believe(|| self.registry.disks()).await?;
         let user = disks.into_iter().find(|it| it.entry.spec.volume.identity == volume.identity);
-        Ok(user.map(|it| it.entry.spec.name))
-    }
-
-    async fn refuse_if_in_use(&self, volume: &Volume) -> Result<()> {
-        self.user_of(volume).await?.map_or(Ok(()), |user| Err(Error::VolumeInUse(user)))
+        user.map_or(Ok(()), |it| Err(Error::VolumeInUse(it.entry.spec.name)))
     }
 
     /// Ends a forgotten disk's reservation, but only once its journal has been found. At any other

@@ -1,0 +1,28 @@
+# A `disk add` that was cut off left a sector in a larger disk's data
+
+## How it showed
+
+On tgt, a command that added a new LUN at 32 MiB was held up, and another added it at 200 MiB. The first was then killed in its [trial of an unmap](trimmed-block-stays-in-page-cache.md).
+The larger disk's guest read `TNDMTRY1` just before 96 MiB, where it had had zeros. The commands need not overlap: an operator who interrupts one because its size is wrong, and runs it again, can do the same.
+
+## Cause
+
+The trial writes in the ring of the journal. It came before the insertion into etcd, so that place was not yet the journal's.
+
+## Fix
+
+Only the command whose entry has been inserted makes the trial, afterwards, and only if that entry has not changed since. From then on etcd refuses every other disk on that LUN, and a resize zeroes the old journal before
+a guest gets its place. The command stores the result with a compare-and-swap. If the disk has been attached or changed meanwhile, that fails, and the LUN stays untried, which is safe: its owner then tries it.
+An owner's reservation refuses whatever is left of the trial.
+
+The trial is not repeated after a broken connection, nor by a repeated command, since the disk may have grown over that place by then.
+
+A reservation for the length of the trial was rejected. The next command would preempt it, and could not tell the sector from data of its own disk.
+
+## Test
+
+`an_add_that_is_cut_off_in_its_trial_leaves_no_sector_in_a_larger_disk` in `lab/e2e/tests/san.rs`. The test after it shows that the result is still stored.
+
+## Cost
+
+`disk add` makes one more write to etcd for a thin LUN, and one listing less. A command that is interrupted in its trial, or loses its connection then, leaves the disk added and its LUN untried.
