@@ -154,6 +154,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [restarted-standby-strands-dirty-data.md](restarted-standby-strands-dirty-data.md): A clean restart beside a dead owner stranded dirty data.
 - [restore-is-followed-by-a-boot.md](restore-is-followed-by-a-boot.md): A `virsh restore` that gave up was followed by a boot.
 - [restored-ca-key-is-overwritten.md](restored-ca-key-is-overwritten.md): A restored `ca.key` was overwritten.
+- [late-ring-size-misplaces-the-mark.md](late-ring-size-misplaces-the-mark.md): A ring whose size followed its addresses had a migration's mark in the wrong place.
 - [ring-without-a-size.md](ring-without-a-size.md): A ring that had no size yet made the relay panic, and close that connection.
 - [second-preempt-locks-up-lio.md](second-preempt-locks-up-lio.md): A second PREEMPT AND ABORT locked up LIO.
 - [slow-bad-page-in-ledger-delays-start.md](slow-bad-page-in-ledger-delays-start.md): A bad page in the ledger delayed its host's start by minutes.

@@ -26,3 +26,5 @@ None.
 
 At cf162963, 1,961 connections each gave a ring its addresses before its size, and then up to twelve random steps: sizes from 0 to 65,536, logging, bases, kicks, stops, and rings at the end of memory. The daemon was killed a few times meanwhile.
 Nothing panicked, and another VMM's write to the same disk succeeded after each.
+
+Such a ring kept the size 0 in the relay, which [misplaced its mark](late-ring-size-misplaces-the-mark.md). That is fixed.

@@ -89,7 +89,7 @@ impl DirtyLog {
 /// The part that outlives a connection.
 pub struct Guest {
     pub memory: File,
-    kick: EventFd,
+    pub kick: EventFd,
     pub call: EventFd,
     pub inflight: Option<(VhostUserInflight, File)>,
     /// Whether a migration is under way as the VMM connects.

@@ -12,7 +12,7 @@ use tandem_protocol::Export;
 use tempfile::{TempDir, tempdir};
 use vhost::vhost_user::message::{FrontendReq, VhostUserConfigFlags};
 use vhost::vhost_user::{Frontend, VhostUserFrontend};
-use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
+use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::*;
 use virtio_bindings::virtio_config::VIRTIO_F_VERSION_1;
 use virtio_bindings::virtio_ring::VIRTIO_RING_F_EVENT_IDX;
@@ -396,6 +396,93 @@ fn a_marked_guest_runs_if_it_has_made_no_request_since_its_migration_began() {
 #[test]
 fn a_marked_guest_is_held_if_it_has_made_any_request_since_its_migration_began() {
     assert!(![1, 63, 64, 65].into_iter().any(|during| runs_after_unstopped_migration([1, during])));
+}
+
+fn give_addresses(guest: &Guest, vmm: &Frontend) {
+    for queue in 0..QUEUES {
+        let ring = VringConfigData {
+            desc_table_addr: VMM_ADDRESS + descriptors(queue),
+            avail_ring_addr: VMM_ADDRESS + available(queue),
+            used_ring_addr: VMM_ADDRESS + used(queue),
+            ..Default::default()
+        };
+        vmm.set_vring_base(queue, guest.completed(queue)).unwrap();
+        vmm.set_vring_addr(queue, &ring).unwrap();
+    }
+}
+
+fn give_sizes(vmm: &Frontend, size: u16) {
+    (0..QUEUES).for_each(|queue| vmm.set_vring_num(queue, size).unwrap());
+}
+
+fn start_named_rings(guest: &Guest, vmm: &mut Frontend) {
+    for queue in 0..QUEUES {
+        vmm.set_vring_kick(queue, &guest.kick).unwrap();
+        vmm.set_vring_enable(queue, true).unwrap();
+    }
+}
+
+/// Before that it may have no size, or that of the ring that was stopped, or one that is corrected.
+#[test]
+fn a_ring_that_is_given_its_size_after_its_addresses_is_marked_in_the_right_place() {
+    for (old_size, is_stopped) in [(0, false), (8, false), (128, true)] {
+        for is_migrating in [false, true] {
+            let dir = tempdir().unwrap();
+            let host = MemoryHost::start(dir.path());
+            let mut guest = Guest::new();
+            let mut vmm = guest.connect(&host, "a");
+            (old_size > 0).then(|| give_sizes(&vmm, old_size));
+            is_stopped.then(|| stop_rings(&vmm));
+            give_addresses(&guest, &vmm);
+            let log = is_migrating.then(|| Guest::begin_migration(&vmm));
+            give_sizes(&vmm, QUEUE_SIZE);
+            start_named_rings(&guest, &mut vmm);
+            let _log = log.unwrap_or_else(|| Guest::begin_migration(&vmm));
+
+            assert_ne!(guest.peek_u16(marker(0)), 0);
+            assert_eq!(guest.peek_u16(used(0) + 4 + 8 * u64::from(old_size)), 0);
+            assert_eq!(guest.peek(available(0) + 4 + 2 * u64::from(QUEUE_SIZE), 256), [0; 256]);
+            assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+            assert!(!lets_start(&guest.peek(0, DATA as usize), [1, 0]));
+            let bases = stop_rings(&vmm);
+            assert!(lets_start(&guest.peek(0, DATA as usize), bases));
+        }
+    }
+}
+
+#[test]
+fn a_ring_that_starts_again_without_being_given_its_size_is_marked() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let (guest, mut vmm) = Guest::boot(&host, "a");
+    stop_rings(&vmm);
+    give_addresses(&guest, &vmm);
+    start_named_rings(&guest, &mut vmm);
+    let _log = Guest::begin_migration(&vmm);
+    assert_ne!(guest.peek_u16(marker(0)), 0);
+}
+
+#[test]
+fn a_marked_guest_is_held_although_its_rings_are_given_their_sizes_last() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let [source, destination] = [0, 1].map(|it| MemoryHost::start(dirs[it].path()));
+    let (guest, vmm) = Guest::boot(&source, "a");
+    let _log = Guest::begin_migration(&vmm);
+    assert_eq!(read_into(&guest, DATA), VIRTIO_BLK_S_OK);
+
+    let mut arrival = Guest::new();
+    arrival.poke(0, &guest.peek(0, DATA as usize));
+    let mut vmm = arrival.connect(&destination, "a");
+    wait_for_client(&destination);
+    let start = thread::spawn(move || {
+        give_addresses(&arrival, &vmm);
+        give_sizes(&vmm, QUEUE_SIZE);
+        start_named_rings(&arrival, &mut vmm);
+        vmm
+    });
+    let count = || destination.with(|it| it.frontends.next_client_count().map(|it| it.count));
+    wait_until("the relay has decided", || start.is_finished() || count() == Some(0));
+    assert!(!start.is_finished());
 }
 
 #[test]

@@ -40,9 +40,12 @@ const INFLIGHT_BYTES: u64 = 4096;
 #[derive(Debug, Default)]
 struct Queue {
     size: u16,
+    /// The size is that of a ring that has stopped, and the next one may yet be given another.
+    is_size_old: bool,
     /// Where the ring stands while it is stopped.
     base: u32,
-    /// Until the ring is reported stopped. After that its memory may be anything.
+    /// Until the ring is reported stopped. After that its memory may be anything. While its size is
+    /// not known it is 0, and the ring has no place for a mark.
     rings: Option<Rings>,
 }
 
@@ -53,6 +56,10 @@ impl Queue {
         let used_index = self.rings.and_then(|rings| rings.used_index(memory).ok());
         used_index.map_or(self.base, u32::from)
     }
+}
+
+fn has_size(rings: &Rings) -> bool {
+    rings.size > 0
 }
 
 #[derive(Debug)]
@@ -169,7 +176,13 @@ impl<'a> VmmState<'a> {
             REM_MEM_REG => self.memory.remove(&message.field(FIRST_REGION_AT)?)?,
             SET_VRING_NUM => {
                 let VhostUserVringState { index, num } = message.field(0)?;
-                self.queue(index).size = num.clamp(1, MAX_QUEUE_SIZE.into()) as u16;
+                self.set_size(index, num.clamp(1, MAX_QUEUE_SIZE.into()) as u16)?;
+            }
+            // A ring that starts keeps the size that it has.
+            SET_VRING_KICK => {
+                let index = message.queue_index()?.unwrap_or(0);
+                let size = self.queue(index).size;
+                self.set_size(index, size)?;
             }
             SET_VRING_BASE => {
                 let VhostUserVringState { index, num } = message.field(0)?;
@@ -178,15 +191,33 @@ impl<'a> VmmState<'a> {
             SET_VRING_ADDR => {
                 let VhostUserVringAddr { index, available, used, .. } = message.field(0)?;
                 let addresses = self.memory.translate(available).zip(self.memory.translate(used));
-                let Queue { size, base, .. } = *self.queue(index);
+                let Queue { size, is_size_old, base, .. } = *self.queue(index);
+                let size = if is_size_old { 0 } else { size };
                 let rings = addresses.map(|(available, used)| Rings { available, used, size });
                 let is_new = std::mem::replace(&mut self.queue(index).rings, rings).is_none();
+                let rings = rings.filter(has_size);
                 rings.map_or(Ok(()), |rings| self.inspect_marker(rings, base, is_new))?;
             }
             RESET_OWNER => (0..MAX_QUEUES.into()).try_for_each(|index| self.stop(index))?,
             _ => {}
         }
         self.setup.record(message)
+    }
+
+    /// The places of the mark and the tags depend on a ring's size, which may follow its addresses.
+    fn set_size(&mut self, index: u32, size: u16) -> io::Result<()> {
+        let queue = self.queue(index);
+        (queue.size, queue.is_size_old) = (size, false);
+        let Some(old) = queue.rings.filter(|it| it.size != size) else { return Ok(()) };
+        let (rings, base) = (*queue.rings.insert(Rings { size, ..old }), queue.base);
+        self.inspect_marker(rings, base, true)?;
+        if self.memory.logging && !self.has_stale_memory {
+            if has_size(&old) {
+                self.marker(old).put(&self.memory, false).map_err(io::Error::other)?;
+            }
+            self.marker(rings).write(&self.memory, true).map_err(io::Error::other)?;
+        }
+        Ok(())
     }
 
     fn map(&mut self, region: &VhostUserMemoryRegion, file: File) -> io::Result<()> {
@@ -217,7 +248,8 @@ impl<'a> VmmState<'a> {
     fn stop(&mut self, index: u32) -> io::Result<()> {
         self.announced_bytes = 0;
         self.setup.stop(index);
-        let Some(rings) = self.queue(index).rings.take() else { return Ok(()) };
+        self.queue(index).is_size_old = true;
+        let Some(rings) = self.queue(index).rings.take().filter(has_size) else { return Ok(()) };
         // The VMM collects the log as soon as its rings have stopped.
         self.marker(rings).put(&self.memory, false).map_err(io::Error::other)
     }
@@ -281,7 +313,7 @@ impl<'a> VmmState<'a> {
     }
 
     fn rings(&self) -> impl Iterator<Item = Rings> {
-        self.queues.values().filter_map(|queue| queue.rings)
+        self.queues.values().filter_map(|queue| queue.rings).filter(has_size)
     }
 
     /// Logs what the daemon may have written and not logged. The buffers of its unfinished requests
