@@ -31,6 +31,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [hook-starts-guest-twice.md](hook-starts-guest-twice.md): The intent of a crashed destination let a guest start twice.
 - [interrupted-discard-leaves-no-fence.md](interrupted-discard-leaves-no-fence.md): A repeated `disk remove --discard` did not fence the volume.
 - [last-writes-never-stamped.md](last-writes-never-stamped.md): The last writes of a claim never got a stamp.
+- [late-attach-undoes-the-next.md](late-attach-undoes-the-next.md): An attach that waited at a host without etcd was made after a later one had taken it back.
 - [late-change-undoes-the-next.md](late-change-undoes-the-next.md): A resize that waited at a silent host was made after a later one had kept the old size.
 - [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md): A migration that moved nothing let a guest start twice.
 - [lost-superblock-still-counts.md](lost-superblock-still-counts.md): Flash that no start would accept still counted as a copy.

@@ -16,7 +16,7 @@ before the command began expects that revision or an earlier one. So it has land
 
 `detach`, `migrate --abort`, `resize` and `set` can end without asking any host. They begin with such a swap of their own (`Operator::overtake_late_swaps`).
 
-This covers what is on its way to etcd. A request that is still on its way to a host, or waits in the socket of a paused daemon, has not begun. That host drops it once it sees that the connection is closed.
+This covers what is on its way to etcd. A request that is still on its way to a host, or waits in the socket of a paused daemon, has not begun. That host drops it once it sees that the connection is closed. For one that does not see that, the entry [now counts these commands](late-attach-undoes-the-next.md).
 
 ## Test
 

@@ -34,6 +34,22 @@ impl Generation {
     pub const NONE: Self = Self(0);
 }
 
+/// Counts a disk's attaches, detaches, fail-overs and prepared or aborted migrations. It only ever
+/// matters whether two counts are equal. See [`Command::AsOf`](crate::Command::AsOf).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decisions(pub u32);
+
+impl Decisions {
+    /// Counts one more.
+    pub fn count(&mut self) {
+        self.0 = self.0.wrapping_add(1);
+    }
+
+    fn is_zero(&self) -> bool {
+        self.0 == 0
+    }
+}
+
 /// Counts the times that `tandem recover` has rebuilt the registry. The registry's revisions can
 /// be compared only within one era.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -245,6 +261,9 @@ pub struct Entry {
     /// The same for a change of copies or policy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_set: Option<Revision>,
+    /// Counts the commands that have decided where the disk is, even if they left it there.
+    #[serde(default, skip_serializing_if = "Decisions::is_zero")]
+    pub decisions: Decisions,
     /// The host that may serve the guest.
     pub attachment: Option<Attachment>,
     /// The attachment that a prepared migration will become.
@@ -358,6 +377,7 @@ impl Entry {
             settings_version: None,
             last_resize: None,
             last_set: None,
+            decisions: Decisions::default(),
             attachment: None,
             migration: None,
             arrived: None,
@@ -498,9 +518,9 @@ impl Entry {
             Self { spec, attachment, migration, arrived, generation, epoch, taker, ..self.clone() };
         let (failed_over_from, settings_version) =
             (other.failed_over_from.clone(), other.settings_version);
-        let Self { last_resize, last_set, .. } = *other;
+        let Self { last_resize, last_set, decisions, .. } = *other;
         let claimed = Self { failed_over_from, settings_version, last_resize, last_set, ..claimed };
-        Self { log, era, rebuilt, stopped, doubt, removed, unknown, ..claimed } == *other
+        Self { log, era, rebuilt, stopped, doubt, removed, unknown, decisions, ..claimed } == *other
     }
 
     /// Whether both can be copies of one version. A later release spells out its defaults in its ledger,

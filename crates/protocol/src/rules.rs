@@ -87,6 +87,8 @@ pub enum Rule {
     OvertakeLateSwaps,
     /// No owner begins a change for a command once a later one of its kind has begun.
     LastCommandDecides,
+    /// No command moves an attachment or an intent once a later one has decided where the disk is.
+    LastMoveDecides,
     /// A migration's destination hears of every write, write-throughs included.
     FollowWriteThroughs,
     /// Holders free records only below the registry's watermark.

@@ -1,8 +1,12 @@
 //! The operator's commands: what they print, what they refuse, and that no dead part hangs them.
 
+use std::process::Command;
+
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
-use tandem_cluster::harness::{Builder, Cluster, TIMEOUT, wait_for, wait_until};
+use tandem_cluster::harness::{
+    Builder, Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until,
+};
 use tandem_guest::{Client, Error};
 
 const DATA: [u8; 4096] = [7; 4096];
@@ -219,6 +223,38 @@ fn a_command_that_finds_nothing_to_do_lets_no_earlier_swap_land() -> Result<()> 
     overtakes("disk attach vm --host h1")?;
     cluster.migrate("vm", "h2")?;
     overtakes("disk migrate vm --to h2")
+}
+
+/// To a host, a caller that is stopped is like one whose hanging up has been lost in the network.
+#[test]
+fn a_command_that_waits_at_a_host_without_etcd_does_not_undo_a_later_one() -> Result<()> {
+    let cluster = cluster().netns().up()?;
+    let mut guest = dirty_disk(&cluster)?;
+    let signal = |name, pid: u32| run_tool(Command::new("kill").arg(name).arg(pid.to_string()));
+    let overtake = |earlier: &str, path: &str, later: &str| {
+        let logged = |word: &str| {
+            let log = cluster.log("h2").unwrap_or_default();
+            log.lines().filter(|it| it.contains(path) && it.contains(word)).count()
+        };
+        cluster.cut(&["h2"], &["etcd"])?;
+        let caller = KillOnDrop(cluster.command(&words(earlier)).spawn()?);
+        wait_until("h2 to be asked", || logged("access: asked") > 0)?;
+        signal("-STOP", caller.id())?;
+        run(&cluster, later)?;
+        cluster.heal()?;
+        wait_until("h2 to answer", || logged("access: ") >= 2 * logged("access: asked"))?;
+        let view = run(&cluster, "disk show vm")?;
+        ensure!(view["attached_to"] == "h1" && view["migrating_to"].is_null(), "{earlier}: {view}");
+        Ok(caller)
+    };
+    overtake("disk attach vm --host h2 --force", "/attach", "disk attach vm --host h1")?;
+    guest.write(0, &DATA)?;
+    let mut caller = overtake("disk migrate vm --to h2", "/prepare", "disk migrate vm --abort")?;
+
+    // A caller that is still there asks again.
+    signal("-CONT", caller.id())?;
+    ensure!(caller.wait()?.success() && run(&cluster, "disk show vm")?["migrating_to"] == "h2");
+    Ok(())
 }
 
 #[test]

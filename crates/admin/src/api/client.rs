@@ -10,13 +10,14 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Change, Doubt, Era, Revision, Witness};
+use tandem_protocol::{Change, Decisions, Doubt, Era, Revision, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
 use super::access::USER_HEADER;
 use super::{
-    HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Sockets, TraceReport, Verb,
+    AS_OF_HEADER, HostStatus, LatencyReport, LedgerAnswer, Overrides, Problem, Sockets,
+    TraceReport, Verb,
 };
 use crate::settings::Reload;
 
@@ -91,8 +92,14 @@ impl HostClient {
     }
 
     /// Has it take a disk that is attached to `from`, however long that takes.
-    pub async fn take_from(&self, disk: &str, from: HostId) -> Result<Sockets, CallError> {
-        self.call(Method::POST, &format!("/v1/disks/{disk}/take-from/{from}")).await
+    pub async fn take_from(
+        &self,
+        disk: &str,
+        from: HostId,
+        as_of: Decisions,
+    ) -> Result<Sockets, CallError> {
+        let path = format!("/v1/disks/{disk}/take-from/{from}");
+        self.send_as_of(Method::POST, &path, Bytes::new(), Some(as_of)).await
     }
 
     /// Has it change a disk's size, copies or policy, however long that takes.
@@ -134,6 +141,7 @@ impl HostClient {
         disk: &str,
         verb: Verb,
         Overrides { force, accept_loss, accept_restore, to_array, keep_for_seconds, job }: Overrides,
+        as_of: Option<Decisions>,
     ) -> Result<T, CallError> {
         let verb = serde_json::json!(verb);
         let verb = verb.as_str().unwrap_or_default();
@@ -144,7 +152,7 @@ impl HostClient {
         path.extend(to_array.then_some("&to_array=true"));
         path.extend(keep_for_seconds.map(|seconds| format!("&keep_for_seconds={seconds}")));
         path.extend(job.map(|name| format!("&job={}", String::from(name))));
-        self.call(Method::POST, &path).await
+        self.send_as_of(Method::POST, &path, Bytes::new(), as_of).await
     }
 
     async fn call<T: DeserializeOwned>(&self, method: Method, path: &str) -> Result<T, CallError> {
@@ -157,9 +165,19 @@ impl HostClient {
         path: &str,
         body: Bytes,
     ) -> Result<T, CallError> {
+        self.send_as_of(method, path, body, None).await
+    }
+
+    async fn send_as_of<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        as_of: Option<Decisions>,
+    ) -> Result<T, CallError> {
         let Self { host, address, .. } = self;
         let silent = |cause| format!("{host} does not answer at {address} ({cause})");
-        let answer = self.exchange(method, path, body).await;
+        let answer = self.exchange(method, path, body, as_of).await;
         answer
             .map_err(|cause| CallError::Silent(silent(root_cause(&*cause))))?
             .map_err(CallError::Answered)
@@ -170,13 +188,17 @@ impl HostClient {
         method: Method,
         path: &str,
         body: Bytes,
+        as_of: Option<Decisions>,
     ) -> Result<Result<T, Problem>, AnyError> {
         let role = Role::Host(self.host);
         let connecting = dial(&self.address, self.credentials.as_ref(), role, "http/1.1");
         let stream = timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| "timed out")??;
         let (mut sender, connection) =
             hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
-        let request = Request::builder().method(method).uri(path).header(USER_HEADER, &*USER);
+        let mut request = Request::builder().method(method).uri(path).header(USER_HEADER, &*USER);
+        if let Some(Decisions(count)) = as_of {
+            request = request.header(AS_OF_HEADER, count);
+        }
         let request = request.header(header::HOST, &self.address).body(Full::new(body))?;
         let conversation = async move {
             let (head, body) = sender.send_request(request).await?.into_parts();

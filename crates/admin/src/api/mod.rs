@@ -113,6 +113,9 @@ pub struct Overrides {
     pub job: Option<JobName>,
 }
 
+/// Carries the count of [`Command::AsOf`]. A host of an earlier release would refuse it in the query.
+const AS_OF_HEADER: &str = "tandem-as-of";
+
 /// How long a checkpoint is kept if nobody releases it, or says otherwise.
 pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json, Router};
 use serde::Serialize;
@@ -14,7 +14,7 @@ use tandem_frontend::{Addresses, until_next_tick};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{
-    Change, Command, Entry, Era, HostReport, Outcome, Refusal, Revision, Witness,
+    Change, Command, Decisions, Entry, Era, HostReport, Outcome, Refusal, Revision, Witness,
 };
 use tandem_registry::{Fleet, HostRecord, Registry};
 use tandem_runtime::{Handle, Stopped};
@@ -28,8 +28,8 @@ use utoipa_axum::routes;
 use super::access::{forbidden, guard, host_may_command};
 use super::openapi::Preamble;
 use super::{
-    HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, Overrides, Problem, ProblemCode,
-    Sockets, TraceReport, Verb, metrics,
+    AS_OF_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, Overrides, Problem,
+    ProblemCode, Sockets, TraceReport, Verb, metrics,
 };
 use crate::settings::{Reload, RunningConfig};
 
@@ -325,6 +325,7 @@ async fn command(
     Extension(caller): Extension<Role>,
     Path((name, verb)): Path<(String, Verb)>,
     Query(overrides): Query<Overrides>,
+    headers: HeaderMap,
 ) -> Answer<Response> {
     let entry = daemon.entry_of(&name).await?;
     if let Role::Host(host) = caller
@@ -340,7 +341,15 @@ async fn command(
         daemon.check_path_to(&entry.spec.volume).await?;
     }
     let disk = entry.spec.id;
-    daemon.carry_out(verb.command(disk, overrides), &name, disk).await
+    daemon.carry_out(as_of(&headers, verb.command(disk, overrides)), &name, disk).await
+}
+
+/// A caller that gives no count is not held to one, since it would not know to ask again.
+fn as_of(headers: &HeaderMap, command: Command) -> Command {
+    match headers.get(AS_OF_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()) {
+        Some(count) => Command::AsOf(Decisions(count), command.into()),
+        None => command,
+    }
 }
 
 /// Have this host change a disk's size, copies or policy
@@ -435,9 +444,10 @@ async fn witness(
 async fn take_from(
     State(daemon): State<Arc<Daemon>>,
     Path((name, from)): Path<(String, HostId)>,
+    headers: HeaderMap,
 ) -> Answer<Response> {
     let disk = daemon.entry_of(&name).await?.spec.id;
-    daemon.carry_out(Command::TakeFrom { disk, from }, &name, disk).await
+    daemon.carry_out(as_of(&headers, Command::TakeFrom { disk, from }), &name, disk).await
 }
 
 impl Daemon {
@@ -529,6 +539,11 @@ impl Daemon {
 impl Problem {
     pub(super) fn new(code: ProblemCode, message: impl ToString) -> Self {
         Self { code, reason: None, message: message.to_string() }
+    }
+
+    /// Whether the command was refused only because another has come since its caller read the entry.
+    pub(crate) fn is_overtaken(&self) -> bool {
+        self.reason.as_deref() == Some((&Refusal::ChangedMeanwhile).into())
     }
 
     fn unavailable(message: impl ToString) -> Self {

@@ -89,10 +89,16 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<Sockets> {
-        self.disk(name).await?;
-        tokio::select! {
-            answer = self.retry(host, name, verb, overrides) => answer,
-            error = self.until_not_worth_waiting_for(host, verb) => Err(error),
+        loop {
+            let as_of = self.disk(name).await?.entry.decisions;
+            let answer = tokio::select! {
+                answer = self.retry(host, name, verb, overrides, Some(as_of)) => answer,
+                error = self.until_not_worth_waiting_for(host, verb) => Err(error),
+            };
+            // Another command has come while this one still runs, so either may be the last.
+            if !matches!(&answer, Err(Error::Refused { problem, .. }) if problem.is_overtaken()) {
+                return answer;
+            }
         }
     }
 

@@ -28,7 +28,7 @@ impl Operator {
             Some(_) => Ok(ask_the_owner(entry)),
             None => Err(Error::NothingToCheckpoint(name.to_owned())),
         };
-        let ask = async |host| self.retry::<Sockets>(host, name, Verb::Checkpoint, how).await;
+        let ask = async |host| self.retry::<Sockets>(host, name, Verb::Checkpoint, how, None).await;
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it").nbd)
     }
 

@@ -224,7 +224,7 @@ impl Operator {
         let name = &entry.spec.name;
         let asking = async {
             let client = self.client(host).await.map_err(|it| CallError::Silent(it.to_string()))?;
-            client.take_from(name, dead).await
+            client.take_from(name, dead, entry.decisions).await
         };
         tokio::select! {
             answer = asking => match answer {

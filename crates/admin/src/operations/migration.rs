@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::owner_routing::Step;
 use super::{Operator, POLL};
 use crate::Error;
-use crate::api::{Overrides, Sockets, Verb};
+use crate::api::{CallError, Overrides, Sockets, Verb};
 use crate::error::Result;
 
 /// An abort is one compare-and-swap. A host that takes longer is passed over, and asked again last.
@@ -51,8 +51,12 @@ impl Operator {
                     self.note(format!("{host} has not answered"));
                     let client = self.client(host).await?;
                     let (verb, overrides) = (Verb::AbortMigration, Overrides::default());
-                    let call = client.command::<IgnoredAny>(name, verb, overrides);
+                    let call =
+                        client.command::<IgnoredAny>(name, verb, overrides, Some(entry.decisions));
                     if let Ok(Err(error)) = timeout(ABORT_TIMEOUT, call).await {
+                        if matches!(&error, CallError::Answered(it) if it.is_overtaken()) {
+                            tried.remove(&host);
+                        }
                         self.note(error);
                     }
                 }

@@ -160,12 +160,18 @@ impl Operator {
         self.believe(|| self.registry.find(name)).await
     }
 
-    /// Comes first in a command that may find nothing to do. A swap of an interrupted command can still be
-    /// on its way to etcd. After this one, whether or not it succeeds, that has landed or never will.
+    /// Comes first in a command that may find nothing to do. An interrupted command can still wait at a
+    /// host, or its swap be on the way to etcd. Once the count has moved, that has landed or never will.
     async fn overtake_late_swaps(&self, name: &str) -> Result<()> {
-        let Disk { entry, revision } = self.disk(name).await?;
-        if entry.why_stopped().is_none() && entry.spec.has_journal() {
-            let _ = self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?;
+        let Disk { mut entry, mut revision } = self.disk(name).await?;
+        let read = entry.decisions;
+        while entry.decisions == read && entry.why_stopped().is_none() && entry.spec.has_journal() {
+            entry.decisions.count();
+            let swap = self.with_retries(|| self.registry.compare_and_swap(revision, &entry));
+            if swap.await?.is_err() {
+                sleep(POLL).await;
+                Disk { entry, revision } = self.disk(name).await?;
+            }
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tandem_log::HostId;
-use tandem_protocol::{DiskState, Entry, Refusal};
+use tandem_protocol::{Decisions, DiskState, Entry, Refusal};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
@@ -41,7 +41,7 @@ impl Operator {
         overrides: Overrides,
         route: impl AsyncFn(&Disk) -> Result<Step>,
     ) -> Result<()> {
-        let ask = async |host| self.retry::<IgnoredAny>(host, name, verb, overrides).await;
+        let ask = async |host| self.retry::<IgnoredAny>(host, name, verb, overrides, None).await;
         self.route(name, route, ask).await.map(drop)
     }
 
@@ -91,9 +91,10 @@ impl Operator {
         name: &str,
         verb: Verb,
         overrides: Overrides,
+        as_of: Option<Decisions>,
     ) -> Result<T> {
         let for_the_owner = matches!(verb, Verb::Drain | Verb::Detach);
-        let call = async |client: &HostClient| client.command(name, verb, overrides).await;
+        let call = async |client: &HostClient| client.command(name, verb, overrides, as_of).await;
         self.retry_call(host, name, for_the_owner, call).await
     }
 

@@ -45,6 +45,9 @@ pub enum Command {
     /// if the disk is attached here, it is served again. If it has the name that it was
     /// [announced](Change::announce_in) by, it gives way to a later command of its kind.
     Change(DiskId, Box<Change>, Option<crate::Revision>),
+    /// An attach, a take or a step of a migration, whose caller found this count in the entry. It moves
+    /// nothing once another command has been counted, since that may have come after the caller gave up.
+    AsOf(crate::Decisions, Box<Command>),
     /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
     NoteRemoval(DiskId),
     /// For any host: done when its ledger has the disk's present entry.
@@ -84,6 +87,7 @@ impl Command {
             | Self::ReleaseCheckpoint(disk, _)
             | Self::Change(disk, ..)
             | Self::Detach { disk, .. } => Some(*disk),
+            Self::AsOf(_, command) => command.disk(),
             Self::ProbeReplicas
             | Self::Witness(_)
             | Self::Report
@@ -196,7 +200,7 @@ pub enum Refusal {
     /// The new superblock would overlap the old.
     #[error("the disk cannot grow by so little: choose a size that is at least 2M larger")]
     TooLittleGrowth,
-    /// Another command has changed the disk's volume since this one looked at it.
+    /// Another command has changed the disk's volume, or decided where it is, since this one looked.
     #[error("another command changed the disk meanwhile: repeat this one")]
     ChangedMeanwhile,
     /// The array failed, or kept waiting, a request that the change needs.

@@ -16,7 +16,12 @@ use crate::task::{OnDrop, unless};
 use crate::*;
 
 pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refusal> {
+    let (mut command, mut as_of) = (command, None);
+    while let Command::AsOf(count, inner) = command {
+        (command, as_of) = (*inner, Some(count));
+    }
     let id = match command {
+        Command::AsOf(..) => unreachable!("unwrapped above"),
         Command::ProbeReplicas => {
             node.probe_replicas().await;
             return Ok(Outcome::Done);
@@ -65,19 +70,19 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
     }
     match command {
         Command::Attach { force, accept_loss, .. } => {
-            attach(&disk, force, accept_loss).await?;
+            attach(&disk, as_of, force, accept_loss).await?;
             return exported(&disk);
         }
         Command::AttachRestored { force, .. } => {
-            attach_restored(&disk, force).await?;
+            attach_restored(&disk, as_of, force).await?;
             return exported(&disk);
         }
         Command::TakeFrom { from, .. } => {
-            take_from(&disk, from).await?;
+            take_from(&disk, as_of, from).await?;
             return exported(&disk);
         }
         Command::PrepareMigration(_) => {
-            prepare_migration(&disk).await?;
+            prepare_migration(&disk, as_of).await?;
             return exported(&disk);
         }
         Command::Checkpoint { keep_for_seconds, to_array, job, .. } => {
@@ -89,12 +94,13 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         Command::ReleaseCheckpoint(_, job) => checkpoints::release(&disk, job).await,
         Command::FinishMigration(_) => finish_migration(&disk).await,
         Command::AbortMigration(_) => {
-            disk.decide(|entry| Ok(entry.migration.take())).await.map(drop)
+            disk.decide(as_of, |entry| Ok(entry.migration.take())).await.map(drop)
         }
         Command::Drain(_) => drain(&disk).await,
         Command::Record(_) => disk.record().await,
         Command::Detach { force, .. } => detach(&disk, force).await,
-        Command::ProbeReplicas
+        Command::AsOf(..)
+        | Command::ProbeReplicas
         | Command::Witness(_)
         | Command::Report
         | Command::ReadLedger { .. }
@@ -162,9 +168,9 @@ fn refuse_if_leaving(entry: &Entry, host: HostId) -> Result<(), Refusal> {
     destination_from(entry, host).map_or(Ok(()), |to| Err(Refusal::Migrating(to)))
 }
 
-async fn take_from(disk: &Rc<Disk>, from: HostId) -> Result<(), Refusal> {
+async fn take_from(disk: &Rc<Disk>, as_of: Option<Decisions>, from: HostId) -> Result<(), Refusal> {
     let me = disk.node.me.host;
-    disk.decide(|entry| match entry.attachment.ok_or(Refusal::NotAttached)?.host {
+    disk.decide(as_of, |entry| match entry.attachment.ok_or(Refusal::NotAttached)?.host {
         host if host == me => Ok(()),
         host if host == from => {
             entry.note_failover(from);
@@ -177,13 +183,18 @@ async fn take_from(disk: &Rc<Disk>, from: HostId) -> Result<(), Refusal> {
     served_here(disk).await
 }
 
-async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), Refusal> {
+async fn attach(
+    disk: &Rc<Disk>,
+    as_of: Option<Decisions>,
+    force: bool,
+    accept_loss: bool,
+) -> Result<(), Refusal> {
     let me = disk.node.me.host;
     let accepted = &disk.loss_accepted;
     accepted.set(accepted.get() + u32::from(accept_loss));
     let _only_for_now = OnDrop(|| accepted.set(accepted.get() - u32::from(accept_loss)));
 
-    disk.decide(|entry| {
+    disk.decide(as_of, |entry| {
         let last_generation = disk.former_export.get().max(disk.last_generation());
         if force && destination_from(entry, me).is_some() {
             // The attachment stays as it is, so that repeating this costs its guest nothing.
@@ -219,9 +230,13 @@ async fn attach(disk: &Rc<Disk>, force: bool, accept_loss: bool) -> Result<(), R
     served_here(disk).await
 }
 
-async fn attach_restored(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
+async fn attach_restored(
+    disk: &Rc<Disk>,
+    as_of: Option<Decisions>,
+    force: bool,
+) -> Result<(), Refusal> {
     loop {
-        let attached = attach(disk, force, false).await;
+        let attached = attach(disk, as_of, force, false).await;
         let (Err(Refusal::VolumeRolledBack { .. }), Some(owner)) = (&attached, disk.claim()) else {
             return attached;
         };
@@ -229,9 +244,9 @@ async fn attach_restored(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
     }
 }
 
-async fn prepare_migration(disk: &Rc<Disk>) -> Result<(), Refusal> {
+async fn prepare_migration(disk: &Rc<Disk>, as_of: Option<Decisions>) -> Result<(), Refusal> {
     let me = disk.node.me.host;
-    disk.decide(|entry| {
+    disk.decide(as_of, |entry| {
         refuse_if_leaving(entry, me)?;
         match (entry.attachment.ok_or(Refusal::NotAttached)?, entry.migration) {
             (attachment, _) if attachment.host == me => entry.record_arrival(),
@@ -299,7 +314,7 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
         }
         Ok(entry.is_at_rest())
     };
-    let mut is_released = disk.decide(release).await?;
+    let mut is_released = disk.decide(None, release).await?;
     while !is_released {
         let owner = owner(disk).await?;
         // Drain twice. The first drain may be long, and the guest goes on writing during it.

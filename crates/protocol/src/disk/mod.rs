@@ -231,19 +231,27 @@ impl Disk {
     }
 
     /// The same for an operator's command, which has just read the entry. A swap that an interrupted
-    /// command has sent may still be on its way, and lands for as long as the revision stays. So if
-    /// there is nothing to change, the entry is swapped for itself.
+    /// command has sent may still be on its way, and lands for as long as the revision stays. Or that
+    /// command may still wait at a host which has not heard that it is over. So this one is counted
+    /// even if there is nothing to change, and it changes nothing unless the count is still `as_of`.
     async fn decide<T>(
         self: &Rc<Self>,
+        as_of: Option<Decisions>,
         mut change: impl FnMut(&mut Entry) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let read = self.revision();
-        loop {
-            let result = self.update(&mut change).await?;
-            if self.revision() != read || !holds(Rule::OvertakeLateSwaps) {
-                return Ok(result);
+        let read = self.usable_entry()?.decisions;
+        self.update(|entry| {
+            let old = entry.clone();
+            let result = change(entry)?;
+            let is_overtaken = as_of.is_some_and(|count| count != old.decisions);
+            if *entry != old && is_overtaken && holds(Rule::LastMoveDecides) {
+                return Err(Refusal::ChangedMeanwhile);
             }
-            self.swap_if_sound(Entry::clone(&*self.usable_entry()?)).await?;
-        }
+            if *entry != old || (old.decisions == read && holds(Rule::OvertakeLateSwaps)) {
+                entry.decisions.count();
+            }
+            Ok(result)
+        })
+        .await
     }
 }

@@ -101,6 +101,8 @@ needed! {
         GuestMayHaveLeft, a_disk_is_forced_back_to_its_source => Drain;
     an_interrupted_attach_undoes_the_next:
         OvertakeLateSwaps, an_interrupted_attach_lands_late => Drain;
+    an_attach_that_was_taken_back_is_made:
+        LastMoveDecides, an_attach_waits_at_a_host_that_is_cut_off => Drain;
     a_change_that_was_taken_back_is_made:
         LastCommandDecides, a_change_waits_at_a_host_that_is_paused => Drain;
     a_destination_keeps_stale_warm_data:

@@ -504,6 +504,20 @@ pub fn an_interrupted_attach_lands_late(seed: u64) -> Verdict {
     world.write(OWNER, DISK, 0..8)
 }
 
+/// That host never hears that the caller has given up, and the operator takes the attach back.
+pub fn an_attach_waits_at_a_host_that_is_cut_off(seed: u64) -> Verdict {
+    let Scene { mut world, third, .. } = scene(seed, 0)?;
+    let attach = Command::Attach { disk: DISK, force: true, accept_loss: false };
+    let earlier = Command::AsOf(world.entry(DISK).decisions, attach.clone().into());
+    world.inject(Fault::RegistryCut(third));
+    world.command(third, earlier).expect("it runs");
+    world.run_for(secs(1))?;
+    world.require(OWNER, attach)?;
+    world.heal();
+    world.run_for(secs(10))?;
+    world.write(OWNER, DISK, 0..8)
+}
+
 /// The command that takes it back finds nothing to do. Under the other policy, the last write would wait.
 pub fn a_change_waits_at_a_host_that_is_paused(seed: u64) -> Verdict {
     let mut world = World::new(Layout::plain(3), seed);
