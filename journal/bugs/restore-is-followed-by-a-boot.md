@@ -19,4 +19,9 @@ The hook now takes libvirt's `restore` call too, and leaves a note of it. No sta
 ## Cost
 
 The restore must be repeated. The hook looks for a managed save in `/var/lib/libvirt/qemu/save`, and where libvirt keeps them elsewhere, that guest must be started again by hand.
-The note needs the daemon's socket folder, so the boot can still follow on a machine whose daemon has not run since it came up. A `virsh start --paused` that gives up is still followed by a plain start. In both cases the error says that a start will follow, and how to prevent it.
+A `virsh start --paused` that gives up is [still followed by a plain start](paused-start-is-followed-by-a-boot.md).
+
+## Attack
+
+The note needs the daemon's socket folder, which is missing on a machine whose daemon has not run since it came up. The hook passed over that failure, and a boot was promised after all. It now refuses at once to restore a marked guest if it cannot leave the note.
+The test is `a_restore_that_cannot_be_noted_is_refused_if_a_boot_could_follow`.

@@ -65,10 +65,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
         ("migrate", _) => announce(&xml, guest, socket_dir),
-        ("restore", _) => {
-            Note::Restoring.leave(socket_dir, guest).ok();
-            Ok(())
-        }
+        ("restore", _) => match Note::Restoring.leave(socket_dir, guest) {
+            // Without the note, a restore that gave up would be followed by a boot.
+            Err(error) if autostart::is_wanted(guest) && !autostart::would_be_resumed(guest) => {
+                Err(error).context(cannot_note(socket_dir))
+            }
+            _ => Ok(()),
+        },
         ("prepare", Some(note)) if note.announces(guest, domain.mark.as_deref()) => {
             follow(Moment::Arriving)
         }
@@ -96,10 +99,14 @@ fn announce(xml: &str, guest: &str, socket_dir: &Path) -> anyhow::Result<()> {
     let mark = note::new_mark();
     let marked = domain::with_mark(xml, &mark)?;
     let (mark, has_tripwire) = (marked.is_some().then_some(mark), note::lay_tripwire(guest));
-    Note::Announced { mark, has_tripwire }.leave(socket_dir, guest).with_context(|| {
-        format!("cannot write to {}: check that the daemon runs", socket_dir.display())
-    })?;
+    Note::Announced { mark, has_tripwire }
+        .leave(socket_dir, guest)
+        .with_context(|| cannot_note(socket_dir))?;
     Ok(std::io::stdout().write_all(marked.unwrap_or_default().as_bytes())?)
+}
+
+fn cannot_note(socket_dir: &Path) -> String {
+    format!("cannot write to {}: check that the daemon runs", socket_dir.display())
 }
 
 #[derive(Clone, Copy)]

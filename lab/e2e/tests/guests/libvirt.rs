@@ -229,6 +229,25 @@ fn a_restore_that_gives_up_is_not_followed_by_a_boot() -> Result<()> {
 }
 
 #[test]
+fn a_restore_that_cannot_be_noted_is_refused_if_a_boot_could_follow() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let h1 = Libvirtd::start(&cluster, "h1")?;
+    h1.virsh(&format!("define {domain}"))?;
+    for line in ["autostart example", "start example --paused", "save example /run/saved"] {
+        h1.virsh(line)?;
+    }
+    // The socket folder is a mount here, and cannot go missing. This keeps the note out just as well.
+    fs::create_dir(cluster.dir().join("sockets/h1/example.hook"))?;
+    cluster.kill("etcd")?;
+    let refusal = h1.virsh("restore /run/saved").err().context("it needed no etcd")?.to_string();
+    assert!(refusal.contains("cannot write") && !refusal.contains("will be started"), "{refusal}");
+    cluster.start("etcd")?;
+    h1.virsh("autostart example --disable")?;
+    wait_for("the guest to be restored", || h1.virsh("restore /run/saved")).map(drop)
+}
+
+#[test]
 fn the_nbd_example_migrates_and_outlives_its_daemon() -> Result<()> {
     let cluster = cluster_with_disk()?;
     let domain = write_domain(&Image::build(cluster.dir())?, NBD_EXAMPLE)?;
