@@ -153,6 +153,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [resize-cannot-be-called-off.md](resize-cannot-be-called-off.md): An interrupted resize went on.
 - [resize-dies-on-bad-sector.md](resize-dies-on-bad-sector.md): After a resize over a harmless bad sector, the disk never opened again.
 - [restarted-standby-strands-dirty-data.md](restarted-standby-strands-dirty-data.md): A clean restart beside a dead owner stranded dirty data.
+- [paused-start-is-followed-by-a-boot.md](paused-start-is-followed-by-a-boot.md): A `virsh start --paused` that gave up is followed by a plain start. **It is still open.**
 - [restore-is-followed-by-a-boot.md](restore-is-followed-by-a-boot.md): A `virsh restore` that gave up was followed by a boot.
 - [restored-ca-key-is-overwritten.md](restored-ca-key-is-overwritten.md): A restored `ca.key` was overwritten.
 - [late-ring-size-misplaces-the-mark.md](late-ring-size-misplaces-the-mark.md): A ring whose size followed its addresses had a migration's mark in the wrong place.
