@@ -42,5 +42,21 @@ A refusal was looked for once more, and each of these fails:
 | a second `checkpoint` with no name | That is how one job renews its checkpoint, goes on to `--to-array`, or gets a URI after a migration. It is promised the same checkpoint. |
 | a second release | A job whose release was cut short must be able to repeat it, and would throw a good backup away. It would not close the case either. If A and B begin, A releases, and A's next run begins, then B's release is that checkpoint's first. One job that renews once and then runs again sends just those commands. |
 | a command from another user, machine or parent process | Two jobs of one scheduler can share all three, and one job's commands over `ssh` have different parents. It would refuse good jobs and still pass bad ones. |
+| to end a checkpoint until it has had as many releases as requests | One job that renews it, or goes on to `--to-array`, releases once. Its checkpoint would stay, and hold up the volume until it expired. |
 
-Only the callers know whether they are one job or two, and `--job` is how they say so.
+## What is left, and why
+
+No fix is possible while a job may leave out `--job`. Take these five commands, with the same guest's writes at the same times:
+
+| step | command | as one job | as two jobs |
+| --- | --- | --- | --- |
+| 1 | `checkpoint --to-array` | begins | A begins |
+| 2 | `checkpoint --to-array` | repeats that, having lost the answer | B begins |
+| 3 | `checkpoint --release` | ends, with its snapshot taken | A ends, and B takes its snapshot too late |
+| 4 | `checkpoint --to-array` | begins its next run | A begins its next run |
+| 5 | `checkpoint --release` | ends, with its snapshot taken | B ends |
+
+Tandem is sent the same in both cases, and does not see when the array takes a snapshot. So it must give the same answers. For the one job all five must succeed, and step 3 must let the volume move on, since every command may be repeated and a release ends a checkpoint.
+For the two, step 2 or step 5 must fail, or step 3 must keep the volume as it is. Nothing does both.
+
+Only the callers know whether they are one job or two, and `--job` is how they say so. Making it compulsory would close this, and would break every script that has been written for the plain command.
