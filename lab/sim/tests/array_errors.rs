@@ -377,6 +377,45 @@ fn a_full_volume_keeps_its_dirty_data_says_why_and_is_not_hammered() -> Verdict 
     world.check_drain()
 }
 
+/// The owner is alone for a moment, so two writes go through to its volume, which is full.
+fn refused_writes_go_to_the_log(mut world: World) -> Verdict {
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(2))?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    let writes = [4..12, 1024..1280].map(|sectors| world.ask(guest, Ask::Write(sectors)));
+    world.run_for(secs(5))?;
+    assert!(writes.iter().all(|write| world.answer(*write).is_none()));
+    world.lift(Fault::Isolated(OWNER));
+    for write in writes {
+        assert!(world.succeeds(write, TIMEOUT)?);
+    }
+    world.inject(Fault::Destroyed(OWNER));
+    world.lift(Fault::VolumeFull(DISK));
+    world.attach(HEIR, DISK)?;
+    world.read_back(HEIR, DISK)?;
+    world.check_drain()
+}
+
+#[test]
+fn writes_that_a_full_volume_refuses_go_to_the_log_once_a_mirror_is_back() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.inject(Fault::VolumeFull(DISK));
+    world.write(OWNER, DISK, 0..8)?;
+    refused_writes_go_to_the_log(world)
+}
+
+#[test]
+fn they_do_so_while_their_disk_is_being_slowed_too() -> Verdict {
+    let mut world = attached(|_| {})?;
+    world.inject(Fault::VolumeFull(DISK));
+    let mut starts = (0..DISK_SECTORS).step_by(64);
+    while report(&mut world)?.state != DiskState::Throttled {
+        let start = starts.next().expect("the disk is larger than its share of the flash");
+        world.write(OWNER, DISK, start..start + 64)?;
+    }
+    refused_writes_go_to_the_log(world)
+}
+
 /// The owner is alone for one write, whose invalidation record is the journal's only frame, and
 /// then dies.
 fn owner_dies_after_one_frame() -> Verdict<World> {

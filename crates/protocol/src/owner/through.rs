@@ -8,6 +8,7 @@
 //! If the array cannot write some sector, the data goes into the log after all, and stays dirty. The
 //! array's cache may show what it has failed to write, so that holds even where the write cannot be
 //! acknowledged from there: if this host died, its successor would read the write, and later lose it.
+//! A write that the array refuses, as when its pool is full, goes into the log once write-back works again.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -110,10 +111,12 @@ impl Owner {
             let has_room = self.can_commit()
                 || (self.is_logged(&payload.range)
                     && self.journal.borrow().has_room_to_log_again());
-            if failure == Failure::Medium && !is_in_log && has_room {
+            let is_write_back = self.entry().spec.policy == Policy::WriteBack;
+            let belongs_in_log = failure == Failure::Medium
+                || (is_write_back && self.write_path().check_write_back().is_ok());
+            if belongs_in_log && !is_in_log && has_room {
                 // A disk with the write-through policy promises that the volume has what it
                 // acknowledges, so it goes on trying. It must leave room for its invalidation records.
-                let is_write_back = self.entry().spec.policy == Policy::WriteBack;
                 let may_log = || {
                     is_write_back
                         || (!self.journal.borrow().is_filling() && holds(Rule::LogFailedWrite))

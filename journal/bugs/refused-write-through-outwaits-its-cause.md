@@ -1,0 +1,32 @@
+# A write that a full volume refused went on waiting when the log would have taken it
+
+## How it showed
+
+[The audit's `full-volume`](../audits.md#why-full-volume-did-not-always-fill-the-flash) sometimes left a disk saying `throttled` while its log stood still. Its guests got no answer to any write for as long as the volume was full.
+
+It needs no full flash. On real processes, a disk's volume was full, and its owner was cut off from its mirrors for 4 s. A guest's writes of that time were still unanswered 90 s later, while the disk said `write-back`, with 5 MB dirty on 256 MiB of flash.
+
+## Cause
+
+After 15 ms without a mirror or without room, all of a disk's waiting writes go through to the array. They stayed on that path until the array took them, and only a medium error could bring one back to the log.
+The cache works on 32 small writes and 4 MiB of large ones for each disk, so those writes also kept all later ones out.
+
+## Fix
+
+After each refusal the write goes into the log, if the disk's policy is write-back and it has mirrors and room again. This is the way that a medium error already takes.
+The array has answered the command, so it cannot land later. The write keeps its lock until its record has committed, and that record hides whatever part of it the volume has.
+
+The first attempt also required that the disk was not being slowed, so that old writes could not get round the throttle. That left the audit's case as it was.
+
+## Test
+
+`writes_that_a_full_volume_refuses_go_to_the_log…` and `they_do_so_while_their_disk_is_being_slowed_too` in `lab/sim/tests/array_errors.rs`. On real processes, the guest was served about a second after each of four such cuts.
+
+## Cost
+
+Those writes get round the throttle. Each time that write-back returns, a disk can so log what the cache was working on: 4.5 MiB, and one request more. On flash that is nearly 90% full, that can end write-back again for its neighbours.
+
+## What is left
+
+If the array is away and gives no answer, a write that has gone through waits for it even after a mirror has returned. It may be on its way, or waiting for a login, and nothing calls it back from there. No fix was tried.
+`still_open_a_write_through_waits_for_the_array…` in `lab/sim/tests/known_issues.rs` shows it.
