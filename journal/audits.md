@@ -31,6 +31,9 @@ A round that fails once has found a bug, even if it then passes.
 | cf162963 | 513010101 | 1 | 1 | 0 | 463,516 | 6 | 2 | 11 | none |
 | 810b9825 | 513010101 | 1 | 1 | 0 | 427,037 | 4 | 2 | 12 | none, but it was vacuous |
 | cf162963 | 513010200 | 1 | 4 | 0 | 1,291,688 | 24 | 6 | 12 | none |
+| 05f398ff | 513011000 | 35 | 35 | 0 | 13,763,839 | 823 | 741 | 55 | none |
+| 05f398ff | 513011100 | 10 | 10 | 0 | 2,005,881 | 323 | 35 | 40 | none |
+| 05f398ff with the fix of refused writes | 513011240 | 1 | 8 | 0 | 2,770,380 | 45 | 10 | 12 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -277,7 +280,7 @@ No round of either broke a promise.
 
 To find the cause, six rounds were run of a copy of that scenario that also prints the disk's state: that seed at cf162963 and at 810b9825, and four new seeds. They do not replace the first.
 In three of them a disk said `throttled` for the whole 60 s, with 23 to 25 MB of log on a flash of 32 MiB. The log either stood still or grew by some 40 KB a second.
-One of the three was at 810b9825, and was vacuous too, so this is older than the last fixes. The five others filled the flash in at least one episode. Why the log stops short in some episodes was not found out.
+One of the three was at 810b9825, and was vacuous too, so this is older than the last fixes. The five others filled the flash in at least one episode. [The causes](#why-full-volume-did-not-always-fill-the-flash) were found later.
 
 ## The seeds and the storms from 549be333 to cf162963
 
@@ -289,3 +292,28 @@ No seed showed a lost write, a wrong read or a stale owner. Two failed, and both
 That daemon had recorded the disk, on flash that no recovery asks, and [the checker overlooked that](bugs/displaced-ledger-is-not-counted.md).
 
 `scripts/storms` ran in full at 549be333, and exited with 0. Its results are in [docs/storms](../docs/storms). It took 68 minutes on a loaded machine, nearly all of them for the maintenance of 240 hosts.
+
+## The runs at 05f398ff
+
+These were on a release build, at load averages of up to about 120 on 32 cores. The first was of the audit as it had been at eb67427, unchanged. The second, beside it, was of the ten newer scenarios. Both exited with 0.
+
+## Why `full-volume` did not always fill the flash
+
+Ten rounds at 05f398ff, from the seeds 513011200 and 513011210, were of a copy of that scenario that also logs its guests' progress. They broke none of its checks. In 4 of their 18 episodes the disk said `throttled` for the whole 60 s. There were two causes.
+
+**In three, the throttle was working as it should.** A disk whose log is never freed is slowed to one record in 0.4 s by the time that flash is 85% full. Its guests got 2.5 answers a second, and its log grew by some 20 KB a second.
+At that pace the last 5% of 32 MiB take 80 s, so the scenario was wrong to expect them in 60 s.
+
+**In the fourth, the guests were hung.** The flash had been 90% full for a moment, and their writes had gone through to the full volume, where they stayed. [That bug](bugs/refused-write-through-outwaits-its-cause.md) is fixed.
+
+The episode now has a second half. The first is as it was, with the same load, wait and checks. Then the neighbours rest until their logs are empty, and one more guest writes large records until the disk says `write-through`, for 300 s at most.
+The neighbours go on, and are checked again. The flash counts as having been full only if the disk says so both before and after those checks. One sighting used to be enough, although it could last for just a moment.
+
+| build | rounds of the new episode | result |
+| --- | --- | --- |
+| eb67427 | two, and one of the second half alone | All failed, with A9, as they should. |
+| 05f398ff | four | Passed. |
+| with the first attempt at that fix | six, stopped early | In one, the disk's writes hung and the flash never filled. The fix was changed for that. |
+| with the fix | eight | Passed. All 13 episodes filled the flash, their second halves within 41 s. Two had not done so in the first 60 s. |
+
+With the fix, one round each of `bad-lun` and `full` passed too, as did the seeds 471,100,000 to 471,102,999.

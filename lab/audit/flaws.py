@@ -42,16 +42,17 @@ def _some_sectors(r, disk, count):
 
 @episode("A9 B4")
 def volume_full(r, disk):
-    """Its log fills the flash. The other disks of its host, whose volumes have room, are still served and drained."""
-    others = _gather(r, disk)
-    r.strike()
-    with r.rig.flawed(disk.name, "full", _all_data(disk)):
-        disk.vary("surges and large")
-        end = time.time() + 60
-        while time.time() < end and disk.show().get("state") != "write-through":
+    """Its log fills the flash. The other disks of its host, whose volumes have room, are still served and drained: both while their
+    own logs take the flash past its limit now and then, and once this disk's log holds it there alone."""
+    def is_full():
+        return disk.show().get("state") == "write-through"
+
+    def fill(seconds):
+        end = time.time() + seconds
+        while time.time() < end and not is_full():
             r.rig.sleep(0.3)
-        if time.time() < end:
-            r.rig.count("times that flash was full")
+
+    def check_others():
         r.rig.sleep(2)
         for _ in range(2):
             r.served("A9 D2", others, despite_faults=True)
@@ -60,6 +61,28 @@ def volume_full(r, disk):
                 other.spare_evidence()
             r.rig.sleep(1)
         r.census("B4")
+    others = _gather(r, disk)
+    r.strike()
+    with r.rig.flawed(disk.name, "full", _all_data(disk)):
+        disk.vary("surges and large")
+        fill(60)
+        check_others()
+        # The throttle admits only one record in 0.4 s by now, so a guest with large ones does the rest, while the other logs are empty.
+        for other in others:
+            for guest in other.guests():
+                guest.set(depth=0)
+            other.wait(lambda: other.show().get("log_bytes") == 0, "A9 B5", f"{other.name}'s log to be freed", despite_faults=True, every=0.3)
+        filler = disk.boot(disk.attachment, "nbd", depth=6, writes=100, large=1000, zeros=0)
+        fill(300)
+        for other in others:
+            for guest in other.guests():
+                guest.set(**other.load)
+        was_full = is_full()
+        check_others()
+        if was_full and is_full():
+            r.rig.count("times that flash was full")
+    disk.served()
+    filler.stop()
 
 
 @episode("A6")
