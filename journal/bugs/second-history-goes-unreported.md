@@ -71,9 +71,21 @@ reported two histories.
 The longer notes were then tried for false reports. In 3,252 simulated stories, a quarter to a half of all requests to etcd had an unknown outcome, while disks were taken over, migrated and detached, mostly with a harmed superblock.
 etcd was emptied three times in each. No recovery had a doubt, and every disk opened with its data.
 
+## A history that a handover began
+
+A handover opens its epoch before its first login, so its swap cannot note that the superblock is unreadable. The first history may have opened the same epoch, and `tandem recover` then passed over it in silence.
+
+`Rule::NoteUncheckedHandover`: the note is made later. If the first login cannot read the whole superblock, the new owner notes its opening before it uses that connection, and so before it overwrites the evidence. It may die first, so
+a takeover that cannot read the whole superblock also notes the opening of the epoch that it closes.
+
+A ledger from before such a note lacks it, but still names the opening: its owner's incarnation, and the count. So an entry of the noted epoch now passes if it has the note, or is open with that very opening. That is how it was judged
+while the epoch was open. And two notes of one epoch must now agree, unless a recovery has joined them, since otherwise the new note would pass for one that the other history had made.
+
+Tests: `a_second_history_that_a_handover_began_goes_unreported` and `a_second_history_is_reported_if_the_handover_that_began_it_never_logged_in`.
+
+The cost is one more swap and one more note for a migration whose superblock is harmed, and that guest waits for etcd to take it. Other migrations cost nothing more.
+
 ## What is left, and why
 
 - **Eight more notes push out the one that mattered.** No list of a fixed length can do better. To doubt every ledger that is older than the list would stop a disk, and halt etcd, whenever a former mirror came back after a
   long absence. Test: `still_open_a_second_history_goes_unreported_after_eight_more_noted_openings`.
-- **A handover opens its epoch before its first login,** so it cannot note an unreadable superblock in that swap. A later note would not do: the first history has opened the same epoch, and its entry looks like the second's from
-  before the note. Noting every handover would use up the list in ordinary life, and has not been built. Test: `still_open_a_second_history_goes_unreported_if_a_handover_began_it`.

@@ -322,8 +322,8 @@ pub struct Entry {
     pub journal_has_moved: bool,
     /// The last few openings at which a restored registry may have let two histories part, the latest
     /// first: those made without a word from the old owner or from the superblock, and those that the
-    /// superblock has refused. One that was noted by the swap that made it says which opening it was,
-    /// until a recovery has joined the histories.
+    /// superblock has refused. One of the first kind says which opening it was, until a recovery has joined
+    /// the histories.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub possible_forks: Vec<(Epoch, Option<Opening>)>,
     /// Who has records of a history that a recovery has given up, until the next epoch opens. Both histories
@@ -553,19 +553,22 @@ impl Entry {
 
     /// A second history outgrows the first in every count, so each is judged at its possible forks. Either
     /// `earlier` had gone further than this one had at one of those, or it had another opening of that
-    /// epoch, or it has one that this never had.
+    /// epoch, or it has a note that this never had.
     fn has_parted_from(&self, earlier: &Self) -> bool {
         let (forks, log) = (&self.possible_forks, earlier.log);
         let was_behind = |fork @ (epoch, opening): &(Epoch, Option<Opening>)| {
             opening.is_some_and(|Opening(at, _)| match log.opened.cmp(epoch) {
                 Ordering::Less => log.changes >= at,
-                Ordering::Equal => !earlier.possible_forks.contains(fork),
+                Ordering::Equal => {
+                    !earlier.possible_forks.contains(fork) && earlier.opening() != *opening
+                }
                 Ordering::Greater => false,
             })
         };
         let forgotten_below = forks.get(Self::MOST_POSSIBLE_FORKS - 1).map(|it| it.0);
-        let is_missing = |(epoch, _): &(Epoch, _)| {
-            Some(*epoch) > forgotten_below && forks.iter().all(|it| it.0 != *epoch)
+        let is_missing = |fork @ &(epoch, _): &(Epoch, _)| {
+            let is_kept = forks.contains(fork) || forks.contains(&(epoch, None));
+            Some(epoch) > forgotten_below && !is_kept
         };
         forks.iter().any(was_behind) || earlier.possible_forks.iter().any(is_missing)
     }
@@ -646,6 +649,20 @@ impl Entry {
         if let Err(place) = self.possible_forks.binary_search_by(|it| epoch.cmp(&it.0)) {
             self.possible_forks.insert(place, (epoch, opening));
             self.possible_forks.truncate(Self::MOST_POSSIBLE_FORKS);
+        }
+    }
+
+    /// Which opening of its epoch this entry has, if that is still open and no recovery has counted anew.
+    fn opening(&self) -> Option<Opening> {
+        let owner = self.write_set.first().filter(|_| !self.rebuilt)?;
+        Some(Opening(self.log.opened_at, owner.incarnation.0 as u16))
+    }
+
+    /// Notes the opening of the epoch that is open. A handover makes that before any login, and so cannot
+    /// know that the superblock will not vouch for it.
+    pub(crate) fn note_own_opening(&mut self) {
+        if let Some(opening) = self.opening().filter(|_| holds(Rule::NoteUncheckedHandover)) {
+            self.note_possible_fork(self.log.opened, Some(opening));
         }
     }
 

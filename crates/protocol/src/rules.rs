@@ -156,6 +156,8 @@ pub enum Rule {
     /// An entry remembers the openings that had no word from the old owner or the superblock, or that the
     /// superblock refused. So two histories that parted at one can be told apart, even after further epochs.
     RememberUnheardOwners,
+    /// A handover's opening is among those, if the first login after it cannot read the whole superblock.
+    NoteUncheckedHandover,
     /// After a recovery has given up one of two histories, its records count for nothing, and the log is
     /// destaged before an epoch opens.
     IgnoreOtherHistory,

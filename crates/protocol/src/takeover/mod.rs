@@ -193,6 +193,10 @@ async fn attempt(
             return Err(Refusal::NotOwner);
         }
         if entry.owner.is_none_or(|tenure| tenure.epoch != owner.epoch) {
+            if owner.is_superblock_unheard() {
+                // The epoch that ends here may be a handover's that never logged in.
+                entry.note_own_opening();
+            }
             if evidence.is_owner_unheard(entry) || owner.is_superblock_unheard() {
                 let opening = Opening(entry.log.changes + 1, node.me.incarnation.0 as u16);
                 entry.note_possible_fork(owner.epoch, Some(opening));

@@ -890,14 +890,49 @@ fn still_open_a_second_history_goes_unreported_after_eight_more_noted_openings()
     goes_unreported(world, mirror, 8)
 }
 
-/// A handover opens its epoch before its first login, and so cannot note that the superblock is unreadable.
-#[test]
-fn still_open_a_second_history_goes_unreported_if_a_handover_began_it() -> Verdict {
-    let (mut world, destination) = a_handover_ends_late(469000000, |world| {
+/// A handover opens its epoch before its first login, which then cannot read the superblock.
+pub fn a_handover_begins_a_second_history(seed: u64) -> Verdict {
+    let (mut world, destination) = a_handover_ends_late(469000000 + seed, |world| {
         spoil_superblock(world, Fault::UnreadableJournal);
     })?;
     world.run_for(secs(5))?;
-    goes_unreported(world, destination, 3)
+    match restart_and_recover(&mut world, destination, 3)?[..] {
+        [(DISK, Unproved::TwoHistories(..))] => Ok(()),
+        _ => world.read_back(destination, DISK),
+    }
+}
+
+/// The destination dies before it has reached the array, so its next run must make the note.
+#[test]
+fn a_second_history_is_reported_if_the_handover_that_began_it_never_logged_in() -> Verdict {
+    let (mut world, mirror) = scene(471600000, 4)?;
+    let [destination, spare] = strangers(mirror);
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.require(destination, Command::PrepareMigration(DISK))?;
+    world.snapshot_registry();
+    [Fault::RegistryCut, Fault::WatchStalls]
+        .into_iter()
+        .for_each(|it| world.inject(it(destination)));
+    try_at(&mut world, destination, Ask::Arrive)?;
+    world.write(OWNER, DISK, 8..16)?;
+    [OWNER, mirror, spare].into_iter().for_each(|node| world.inject(Fault::Down(node)));
+    world.inject(Fault::RegistryRestored);
+    spoil_superblock(&mut world, Fault::UnreadableJournal);
+    world.inject(Fault::ArrayCut(destination));
+    world.lift(Fault::RegistryCut(destination));
+    world.run_for(secs(10))?;
+    assert!(world.entry(DISK).owner.is_some_and(|owner| owner.host == destination.id()));
+    world.inject(Fault::Down(destination));
+    // It had dropped its mirrors, in more changes than the first history has made, so no count tells.
+    world.edit_entry(DISK, |entry| {
+        entry.write_set.truncate(1);
+        entry.log.changes += 10;
+    });
+    [Fault::ArrayCut, Fault::Down].into_iter().for_each(|it| world.lift(it(destination)));
+    world.run_for(secs(10))?;
+    let doubts = restart_and_recover(&mut world, destination, 3)?;
+    assert!(matches!(doubts[..], [(DISK, Unproved::TwoHistories(..))]), "{doubts:?}");
+    Ok(())
 }
 
 /// The disk has used half of all positions, as it has after some 13,000 deaths of its owner.

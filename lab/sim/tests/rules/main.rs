@@ -153,6 +153,8 @@ needed! {
         CheckBeforeClosing, a_second_opening_is_shut_down_before_it_reaches_the_array => LatestRead;
     a_second_history_hides_behind_its_later_epochs:
         RememberUnheardOwners, a_dropped_mirror_takes_a_restored_entry => LatestRead;
+    a_second_history_that_a_handover_began_goes_unreported:
+        NoteUncheckedHandover, a_handover_begins_a_second_history => LatestRead;
     the_records_of_two_histories_mix:
         IgnoreOtherHistory, two_histories_begin_at_one_position => LatestRead;
     a_mirror_whose_ledger_fits_both_histories_mixes_them:
