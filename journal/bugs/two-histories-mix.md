@@ -59,7 +59,7 @@ That covered the old story of `Rule::IgnoreOtherHistory` too, which is now an or
 
 **The skips stopped after about a thousand,** so that a disk would not run out of positions. Each now takes at most a 512th of what is left of the first half. That is 32 TiB for the first 500 deaths of a disk's owner,
 over 4 TiB after 1,500, and over 4 GiB after 5,000. A skip fails only if the other history has logged more than it, without the superblock's hearing of its members. No fixed size can do for ever, since positions have 47 bits.
-Test: `skips_past_unknown_mirrors_become_shorter_and_leave_half_of_all_positions`.
+The skips have [a floor](#the-skips-no-longer-end) now.
 
 **A false `lost`.** Two strays had opened the same epoch as the kept history, which then listed them. They counted as lost flash, and after their owner's restart the disk said `lost`. A host that has another host's opening
 of an epoch acknowledges nothing in it, so the recovery now takes it off the list. A stray with a later epoch stays, because it may have acknowledged writes before it strayed.
@@ -80,9 +80,20 @@ Test: `the_log_goes_on_past_a_history_that_had_skipped_further`.
 On real processes, one disk outlived 30 owners, and another 20 behind an array so slow that its log had 15 long voids at once. Reads, repair, checkpoints, the figures in `status`, a drain and two recoveries from an empty etcd were
 right for each. The entry grew to 2 KB. A sweep's backlog does count a void as log, so the first sweep after a takeover does not wait for its turn at etcd.
 
+## The skips no longer end
+
+They used to shrink to nothing as a disk neared half of its positions, after some 13,000 deaths of its owner. From then on 4 MiB of writes were enough to mix two histories.
+
+A skip is now never shorter than 256 GiB, and may use the second half. An entry that has no room for one is not sound, so the takeover's swap is refused, and no position is used again. The disk then waits for its owner, which needs no long
+skip and can drain it. That is the cost, and it comes after more than 130,000 deaths of one disk's owner.
+
+Tests: `two_histories_do_not_mix_once_half_of_all_positions_are_used`, `a_disk_with_no_room_for_a_skip_waits_for_its_owner`, and `skips_past_unknown_mirrors_become_shorter_but_never_end`, which has replaced the test that half of all
+positions are left.
+
 ## What is left, and why
 
-- **The skips end** once a disk has used half of its positions, after some 13,000 deaths of its owner. Positions have 47 bits, so any skip must end some time, and a disk with none left could not be opened.
-  Test: `still_open_two_histories_mix_once_the_skips_are_used_up`.
+- **A late skip is shorter than a large flash.** A takeover cannot know how much an unheard owner has logged, and that owner may go on until its flash is full. So a skip that is always enough is as long as the largest flash. Positions
+  have 47 bits, which is room for some 2,000 skips of 32 TiB, and after those the disk could never again outlive its owner. Any rule must either shorten the skips or refuse that early. The records mix only if the history that is given up has
+  logged more than the skip, with mirrors that the superblock had not heard of. Test: `still_open_a_late_skip_is_shorter_than_a_large_flash`.
 - **A stray with a later epoch stays in the write set,** because it may have acknowledged writes before it strayed, and its records cannot be told from the other history's. Two of those make the disk say `lost`, although the owner
   may have everything. Test: `still_open_strays_with_a_later_epoch_make_a_disk_say_lost`.

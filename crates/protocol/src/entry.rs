@@ -13,7 +13,10 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 use utoipa::ToSchema;
 
-use crate::limits::{JOURNAL_SUPERBLOCK_BYTES, SKIP_AFTER_LOSS_SECTORS, UNCOMMITTED_LIMIT_SECTORS};
+use crate::limits::{
+    JOURNAL_SUPERBLOCK_BYTES, SHORTEST_SKIP_SECTORS, SKIP_AFTER_LOSS_SECTORS,
+    UNCOMMITTED_LIMIT_SECTORS,
+};
 use crate::rules::{Rule, holds};
 use crate::stamp::Stamp;
 use crate::{Checkpoint, Doubt, Revision};
@@ -673,13 +676,12 @@ impl Entry {
         self.void(void);
     }
 
-    /// Skips what mirrors of another history may have. Half of all positions are kept for the skips that
-    /// cannot be done without, so after the first 500 these become shorter, by half with every 355.
+    /// Skips what mirrors of another history may have. So that the positions last, these skips become shorter
+    /// after the first 500, by half with every 355. They never end: an entry with no room for one is not sound.
     pub(crate) fn skip_past_unknown_mirrors(&mut self) {
         let left = (Seq::FIRST_FILL.0 / 2).saturating_sub(self.committed.0);
-        let sectors = SKIP_AFTER_LOSS_SECTORS.min(left / 512);
-        if sectors > 0 && holds(Rule::VoidPastEnd) {
-            self.skip(sectors);
+        if holds(Rule::VoidPastEnd) {
+            self.skip((left / 512).clamp(SHORTEST_SKIP_SECTORS, SKIP_AFTER_LOSS_SECTORS));
         }
     }
 
@@ -799,15 +801,26 @@ fn later_settings_are_taken_but_never_the_uri_of_another_size() {
 }
 
 #[test]
-fn skips_past_unknown_mirrors_become_shorter_and_leave_half_of_all_positions() {
+fn skips_past_unknown_mirrors_become_shorter_but_never_end() {
     let mut entry = Entry::for_tests();
     let skip = |_| {
         let before = entry.committed;
         entry.skip_past_unknown_mirrors();
         (entry.committed - before) * tandem_log::SECTOR_BYTES
     };
-    let bytes: Vec<_> = (0..20_000).map(skip).collect();
+    let bytes: Vec<_> = (0..130_000).map(skip).collect();
     assert_eq!(bytes[500], 32 << 40);
-    assert!(bytes[1500] > 4 << 40 && bytes[5000] > 4 << 30);
-    assert!(entry.committed.0 <= Seq::FIRST_FILL.0 / 2 && entry.check().is_ok());
+    assert!(bytes[1500] > 4 << 40 && bytes.iter().all(|it| *it >= 256 << 30));
+    assert!(bytes[..3000].iter().sum::<u64>() / tandem_log::SECTOR_BYTES <= Seq::FIRST_FILL.0 / 2);
+    assert!(entry.check().is_ok());
+}
+
+/// A known issue. The other history can have logged as much as its hosts' flash holds.
+#[test]
+fn still_open_a_late_skip_is_shorter_than_a_large_flash() {
+    let mut entry = Entry::for_tests();
+    (0..3000).for_each(|_| entry.skip_past_unknown_mirrors());
+    let before = entry.committed;
+    entry.skip_past_unknown_mirrors();
+    assert!((entry.committed - before) * tandem_log::SECTOR_BYTES < 1 << 40, "the bug is fixed");
 }

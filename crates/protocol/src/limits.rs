@@ -63,6 +63,9 @@ pub const UNCOMMITTED_LIMIT_SECTORS: u64 = 8192;
 /// How far the next epoch skips when nobody knows where the old log ended, after an accepted loss
 /// or a recovery of the registry. It is 32 TiB, which is more than any flash holds.
 pub const SKIP_AFTER_LOSS_SECTORS: u64 = 1 << 36;
+/// The least that a takeover skips if it has not heard the old owner: 256 GiB. Half of all positions are
+/// enough for 130,000 such skips.
+pub const SHORTEST_SKIP_SECTORS: u64 = 1 << 29;
 /// The size of the array journal, which every disk has.
 pub const JOURNAL_BYTES: u64 = 64 << 20;
 /// The end of the journal is its superblock, and the rest is the ring. The superblock has two slots,

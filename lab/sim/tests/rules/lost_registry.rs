@@ -935,11 +935,28 @@ fn a_second_history_is_reported_if_the_handover_that_began_it_never_logged_in() 
     Ok(())
 }
 
-/// The disk has used half of all positions, as it has after some 13,000 deaths of its owner.
+/// A disk has used that many after some 3,500 deaths of its owner, or 32 PiB of writes.
 #[test]
-fn still_open_two_histories_mix_once_the_skips_are_used_up() {
-    let verdict = a_mirror_hears_nothing_in_a_log_from(Seq(Seq::FIRST_FILL.0 / 2), 469000001);
-    assert_eq!(verdict.map_err(|it| it.promise), Err(Promise::OneOwner), "the bug is fixed");
+fn two_histories_do_not_mix_once_half_of_all_positions_are_used() -> Verdict {
+    let half = Seq(Seq::FIRST_FILL.0 / 2);
+    (469000000..469000003).try_for_each(|seed| a_mirror_hears_nothing_in_a_log_from(half, seed))
+}
+
+/// Its owner needs no long skip, and so can still drain it.
+#[test]
+fn a_disk_with_no_room_for_a_skip_waits_for_its_owner() -> Verdict {
+    // This is 128 GiB before the last position that an entry may have.
+    let start = Seq(Seq::FIRST_FILL.0 - (1 << 38) - (1 << 28));
+    let (mut world, mirror) = scene_from(start, Layout::plain(3), 469000000)?;
+    let opened = world.entry(DISK).log.opened;
+    world.inject(Fault::Down(OWNER));
+    world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(30))?;
+    assert_eq!(world.entry(DISK).log.opened, opened);
+    world.heal();
+    world.attach(OWNER, DISK)?;
+    world.read_back(OWNER, DISK)?;
+    world.require(OWNER, Command::Drain(DISK))
 }
 
 /// Both mirrors open a later epoch while the superblock is out of reach, and the recovery keeps the entry in
