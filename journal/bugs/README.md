@@ -72,6 +72,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [target-failure-counts-as-success.md](target-failure-counts-as-success.md): iSCSI's "Target Failure" counted as success.
 - [trimmed-block-stays-in-page-cache.md](trimmed-block-stays-in-page-cache.md): A trimmed block read as its old data, from LIO's page cache.
 - [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's.
+- [unseen-history-shares-positions.md](unseen-history-shares-positions.md): Flash that had missed a recovery had records where the log went on.
 - [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client of its disk still can.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
 - [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **It is open.**

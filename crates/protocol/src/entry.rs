@@ -333,8 +333,8 @@ pub struct Entry {
     /// use the same positions, and their entries do not show where they parted, so none of those records count.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub strays: Vec<HostId>,
-    /// How far a history that a recovery has given up had got, if that is past `committed`. The next epoch
-    /// skips from there.
+    /// How far a history that a recovery has given up, or could not see, may have got, if that is past
+    /// `committed`. The next epoch skips from there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub strays_reached: Option<Seq>,
     /// The last checkpoint that was made.

@@ -163,6 +163,8 @@ pub enum Rule {
     IgnoreOtherHistory,
     /// A takeover that has not heard the owner skips more than any flash holds.
     SkipPastSilentMirror,
+    /// After a recovery, the log also skips what the takeovers that only the fence shows may have skipped.
+    SkipPastForgottenOpenings,
     /// On a new connection to the registry, an owner changes its write set only once the present
     /// members or the array have given it a lease.
     LeaseBeforeListing,

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tandem_log::{DiskId, Epoch, FlashId, HostId};
+use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 
 use super::survey::Survey;
 use super::{JournalSuperblock, VolumeFacts};
-use crate::limits::EPOCHS_SKIPPED_BY_GROWTH;
+use crate::limits::{EPOCHS_SKIPPED_BY_GROWTH, SKIP_AFTER_LOSS_SECTORS};
 use crate::rules::{Rule, holds};
 use crate::{
     Attachment, Breakage, DiskSpec, Doubt, Entry, Era, Floor, Generation, Holder, Identity,
@@ -251,6 +251,7 @@ impl<'a> Survey<'a> {
             // That history may have made long skips which this one has not.
             let histories = all.iter().filter(|it| !it.removed);
             let reached = histories.map(|it| it.strays_reached.unwrap_or(it.committed)).max();
+            let reached = reached.map(|it| past_forgotten_openings(it, newest, fence));
             entry.strays_reached = reached.filter(|it| *it > entry.committed);
             let records = self.records(entry.spec.id);
             for (stray, record) in records.filter(|(_, it)| is_other_history(newest, &it.entry)) {
@@ -355,6 +356,16 @@ impl<'a> Survey<'a> {
     }
 }
 
+/// How far a history that no ledger or superblock shows can have skipped from `reached`. Its flash may yet come
+/// back. Each of its takeovers has fenced the volume with a later epoch, and has made two long skips at most.
+/// Epochs also rise by leaps, so this takes no more than a 32nd of what is left of the first half of all positions.
+fn past_forgotten_openings(reached: Seq, newest: &Entry, fence: Epoch) -> Seq {
+    let takeovers = fence.0.saturating_sub(newest.log.opened.0);
+    let spare = (Seq::FIRST_FILL.0 / 2).saturating_sub(reached.0) / 32;
+    let skipped = takeovers.saturating_mul(2 * SKIP_AFTER_LOSS_SECTORS).min(spare);
+    if holds(Rule::SkipPastForgottenOpenings) { reached + skipped } else { reached }
+}
+
 fn second_history(newest: &Entry, all: &[Entry]) -> Option<Unproved> {
     let other = all.iter().find(|it| is_other_history(newest, it))?;
     Some(Unproved::TwoHistories(other.log.opened, newest.log.opened))
@@ -380,6 +391,16 @@ mod tests {
         }
         let brought_back = VolumeFacts::default().brought_back(&found, Era(1));
         assert!(brought_back.doubt.is_some_and(|it| it.floor.epoch > skipped.epoch));
+    }
+
+    /// A known issue. Each of those takeovers followed the death of an owner.
+    #[test]
+    fn still_open_forty_forgotten_takeovers_get_past_a_recoverys_skip() {
+        let (found, mut unseen) = (attached_entry(), attached_entry());
+        (0..40).for_each(|_| unseen.skip_past_unknown_mirrors());
+        let fence = Epoch(found.log.opened.0 + 40);
+        let reached = past_forgotten_openings(found.committed, &found, fence);
+        assert!(reached + SKIP_AFTER_LOSS_SECTORS < unseen.committed, "the bug is fixed");
     }
 
     /// A fence counts as from the first era, so one recovery in a late one skips very many epochs.

@@ -242,7 +242,11 @@ mod entries {
             Scene::new(&[(1, &old), (2, &restored), (3, &new)]).restored(&restored).fence(6);
         assert_eq!(scene.verdict(), PROVED);
         let rebuilt = scene.written();
-        assert!(rebuilt.has_same_log(&new));
+        // Any claim that the fence shows may have opened a history that nobody has seen.
+        let skips = 2 * (6 - new.log.opened.0) * crate::limits::SKIP_AFTER_LOSS_SECTORS;
+        assert!(
+            rebuilt.has_same_log(&Entry { strays_reached: Some(new.committed + skips), ..new })
+        );
         assert_eq!(rebuilt.attachment, restored.attachment);
         assert!(rebuilt.epoch > restored.epoch && rebuilt.generation > restored.generation);
     }

@@ -1036,3 +1036,43 @@ fn the_log_goes_on_past_a_history_that_had_skipped_further() -> Verdict {
     world.attach(stray, DISK)?;
     world.read_back(stray, DISK)
 }
+
+/// The mirror outlives the owner, and the superblock refuses its openings. It and its own mirror have other
+/// flash during the recovery, so only the fence shows that history. Its old flash is then put back.
+fn an_unseen_history(seed: u64, meanwhile: fn(&mut World)) -> Verdict {
+    let (mut world, mirror) = scene(seed, 3)?;
+    let third = Node(3 - mirror.0);
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
+    world.inject(Fault::Down(OWNER));
+    world.attach(mirror, DISK)?;
+    world.write(mirror, DISK, 8..16)?;
+    world.inject(Fault::Down(mirror));
+    world.snapshot(mirror);
+    for fault in [Fault::Wiped(mirror), Fault::Wiped(third), Fault::RegistryEmptied] {
+        world.inject(fault);
+    }
+    meanwhile(&mut world);
+    world.heal();
+    world.recover(true)?;
+    // The simulator takes an attachment that the other history had ended for a stale one.
+    world.drop_attachment(DISK);
+    world.attach(OWNER, DISK)?;
+    // The other history's second opening has skipped as much.
+    world.inject_for(Fault::Down(OWNER), ms(1));
+    world.run_for(secs(5))?;
+    world.write(OWNER, DISK, 8..16)?;
+    world.inject_for(Fault::RolledBack(mirror), ms(1));
+    world.run_for(secs(5))?;
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
+pub fn the_flash_of_an_unseen_history_comes_back(seed: u64) -> Verdict {
+    an_unseen_history(seed, |_| {})
+}
+
+#[test]
+fn still_open_an_unseen_history_mixes_with_the_log_if_the_fence_is_lost_too() {
+    let verdict = an_unseen_history(471600000, |world| world.forget_fence(DISK));
+    assert_eq!(verdict.map_err(|it| it.promise), Err(Promise::LatestRead), "the bug is fixed");
+}

@@ -159,6 +159,8 @@ needed! {
         IgnoreOtherHistory, two_histories_begin_at_one_position => LatestRead;
     a_mirror_whose_ledger_fits_both_histories_mixes_them:
         SkipPastSilentMirror, a_mirror_hears_nothing_from_the_registry => OneOwner;
+    flash_that_missed_a_recovery_mixes_its_records_with_the_log:
+        SkipPastForgottenOpenings, the_flash_of_an_unseen_history_comes_back => LatestRead;
     a_replaced_owner_serves_with_a_new_mirror:
         LeaseBeforeListing, a_replaced_owner_meets_a_restored_registry => OneOwner;
     a_takeover_overwrites_a_version_that_it_has_not_seen:

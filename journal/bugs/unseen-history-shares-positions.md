@@ -1,0 +1,34 @@
+# Flash that had missed a recovery had records where the log went on
+
+## How it showed
+
+It was found by reading, and then shown in the simulator. A mirror outlived its owner while the superblock could not be written, and acknowledged a write. etcd was emptied, and that host and its own mirror had other flash during the
+recovery. The old owner went on with the disk. When the mirror's old flash was put back and the disk moved there, a guest read the forgotten write in place of one that was acknowledged after the recovery.
+
+Flash that `--gone` or `host retire` has named cannot do this, because it cannot join again.
+
+## Cause
+
+A takeover without the old owner skips 32 TiB of positions, and so does the first opening after a recovery. Both started from the same place. A recovery went past such a skip only if some ledger or superblock showed it.
+
+## Fix
+
+`Rule::SkipPastForgottenOpenings`. Every takeover fences the volume with its own epoch before it opens, and makes two long skips at most. So the recovery adds two to `strays_reached` for each epoch by which the fence is past the newest
+opening that it has found. Whatever the returning flash has then lies in a void. This only ever makes a void longer.
+
+Epochs also rise by leaps, at a resize or a recovery, so the addition is limited to a 32nd of what is left of the first half of all positions. That is enough for 16 takeovers.
+
+## Test
+
+`flash_that_missed_a_recovery_mixes_its_records_with_the_log` in `lab/sim/tests/rules`.
+
+## Cost
+
+A recovery uses more of a disk's positions if its fence is past its last opening, as it is when a takeover was under way. Nothing else changes.
+
+## What is left, and why
+
+If the volume has lost its fence too, the recovery sees exactly what it would if no takeover had happened. It could only skip as far as any number of takeovers might have, and positions are finite. The same limits the number of takeovers.
+Tests: `still_open_an_unseen_history_mixes_with_the_log_if_the_fence_is_lost_too` and `still_open_forty_forgotten_takeovers_get_past_a_recoverys_skip`.
+
+**Skipping the most whenever the fence is behind was tried.** The story still failed: a recovery fences the volume itself and then decides again, and so does one that is repeated, so the loss no longer shows.
