@@ -18,7 +18,7 @@ This detects one trick. What a thief wrote to etcd stays, and `docs/security.md`
 
 ## Test
 
-`a_member_that_a_thief_gave_etcd_fails_the_revocation_and_the_check` in `lab/e2e/tests/keys.rs`.
+`a_member_that_a_thief_gave_etcd_fails_the_revocation_and_the_check` in `lab/e2e/tests/keys.rs`. `revoked_key_keeps_etcd` in `lab/known-issues` shows what is left: the thief reads and writes etcd until the operator removes its member.
 
 ## Cost
 
