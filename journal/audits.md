@@ -139,7 +139,7 @@ It now writes version 2, with guards and marks. `journal_frame` has gained the s
 
 These runs were on a release build, at load averages of 25 to 200 on 32 cores. The first was of the audit as it had been at eb67427, unchanged. The second gave ten rounds each to `stranded`, `untimely` and `storm-without-etcd`,
 which had failed there. The third gave one to each of the ten newer scenarios, and `full-volume` and `slow-volume` now passed. No run found a lost write or a wrong read.
-[The bugs' scripts](bugs/README.md#the-hangs-crashes-and-security-holes-that-were-open-at-7dcb682d) were run on the same build.
+[The bugs' scripts](bugs/README.md#the-scripts-run-again) were run on the same build.
 
 **`half-connected-513006206` broke B5 and F1.** A dead host's disk did not drain, because the only hosts that had heard of it had no path to the array. [That bug](bugs/pathless-caretakers-tell-nobody.md) was new, and is fixed in 647778aa.
 

@@ -189,7 +189,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [monitor-key-stops-hosts.md](monitor-key-stops-hosts.md): The monitor's key shut the admin out, and cut a host off from etcd.
 - [password-with-question-mark.md](password-with-question-mark.md): A password reached etcd's keys and the logs.
 - [revocation-is-undone.md](revocation-is-undone.md): An old bundle, or an older copy of the certificates, undid a revocation.
-- [revoked-key-keeps-etcd.md](revoked-key-keeps-etcd.md): A thief kept etcd after a revocation that was checked. **The check now finds the thief, whom the operator must remove.**
+- [revoked-key-keeps-etcd.md](revoked-key-keeps-etcd.md): A thief kept etcd after a revocation that was checked. **It is still open until the operator removes the member that the check now finds.**
 - [rewrapped-list-shuts-etcd.md](rewrapped-list-shuts-etcd.md): A thief could rewrap the revocation list, and shut everyone out of etcd for good.
 - [silent-callers-fill-etcds-port.md](silent-callers-fill-etcds-port.md): Callers with no key can fill etcd's client port. **It is open.**
 - [unread-replies-stop-all-guests.md](unread-replies-stop-all-guests.md): A VMM that read no replies took vhost-user away from its host.
@@ -220,127 +220,139 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## The scripts, run again
 
-Somebody who wrote none of the fixes ran these scripts unchanged on real processes, once on each of two release builds, and read their output. They are all the scripts that showed lost data or a wrong answer at eb67427,
-and those of the other bugs that had a file here at 82d1a02c. They are not kept in the project, where each fix has a test of its own.
+At eb67427, 103 scripts showed bugs on real processes. They are not kept in the project, where each fix has a test of its own. Somebody who wrote none of the fixes ran all of them unchanged, once each, and read their output.
+That was on a release build of 05f398ff, six at a time, at load averages of 60 to 120 on 32 cores. Guests ran on QEMU 7.2, unless their script asks for 10.
 
-- **fixed:** the script set its case up, and the bug was absent.
-- **refused:** Tandem refused a step that the case needs, or made it wait, so the rest was not tried.
-- **not set up:** the script's fault no longer happens, so its success proves nothing.
+- **fixed** (92): the script set its case up, and the bug was absent. Two scripts did not reach all of their case, and their rows say what was run in their place.
+- **refused** (8): Tandem refuses a step that the case needs, makes it wait, or no longer takes it, so the rest was not tried. The row names the step, and the test that shows this.
+- **open** (3): the bug, or a part of it, is still there, and is a [known issue](../../README.md#known-issues).
 
-| script | at 82d1a02c | at 03e211f3 | what happened |
-| --- | --- | --- | --- |
-| [`failed_fua_write_hides_lost_destage`](failed-fua-write-hides-lost-destage.md) | fixed | fixed | The drain waits while the sector is bad, and the write is then on the volume. |
-| [`neighbour_takes_writes_error`](neighbour-takes-writes-error.md) | fixed | fixed | The write or the drain waits, and the write is then on the volume. |
-| [`deferred_error_misses_flush`](deferred-error-misses-flush.md) | fixed | fixed | The drain waits through the deferred errors, and the write is then on the volume. |
-| [`repeated_trim_trusts_cached_zeros`](repeated-trim-trusts-cached-zeros.md) | fixed | fixed | The drain waits, and the zeros are then on the volume. |
-| [`resize_zeroes_only_copy_in_journal`](resize-zeroes-only-copy-in-journal.md) | fixed | fixed | The resize succeeds, and the write is there. |
-| [`lost_superblock_still_counts`](lost-superblock-still-counts.md) | fixed | fixed | `status` reports the flash, and the write survives the restart. |
-| [`erased_segment_hides_new_write`](erased-segment-hides-new-write.md) | fixed | fixed | The guest reads the new write. |
-| [`forced_attach_spares_destination`](forced-attach-spares-destination.md) | fixed | fixed | The old guest's write fails, and the disk keeps the new guest's. |
-| [`hook_starts_guest_twice`](hook-starts-guest-twice.md) | fixed | fixed | The second start fails. A guest that is stopped after its destination has crashed still finds its disk attached there, and cannot start at home. |
-| [`libvirt_leftover_intent_steals_disk`](libvirt-leftover-intent-steals-disk.md) | fixed | fixed | The second start fails, and the first guest works. |
-| [`start_right_after_offline_migration`](start-right-after-offline-migration.md) | fixed | fixed | Both second starts fail, and three live migrations succeed. |
-| [`migrate_back_kills_guest`](migrate-back-kills-guest.md) | refused | refused | The second `migrate --to`, until the first has been finished. The guest works. |
-| [`dead_guests_write_lands_late`](dead-guests-write-lands-late.md) | fixed | fixed | Both reads give the same data. |
-| [`retire_takes_a_running_host`](retire-takes-a-running-host.md) | fixed | fixed | `host retire` leaves both hosts running. |
-| [`failover_takes_a_live_host`](failover-takes-a-live-host.md) | fixed | fixed | The guest keeps its disk in all three cases. |
-| [`poison_entry_kills_every_host`](poison-entry-kills-every-host.md) | refused | refused | The requests for one copy and for none. No daemon dies. |
-| [`guest_forges_superblock_kills_fleet`](guest-forges-superblock-kills-fleet.md) | refused | refused | `disk add` over the forged superblock. No daemon dies. |
-| [`guest_forges_superblock_for_add`](guest-forges-superblock-for-add.md) | refused | refused | `disk add` over the forged superblock. No daemon dies. |
-| [`guest_forges_record_and_kills_hosts`](guest-forges-record-and-kills-hosts.md) | fixed | fixed | The guest learns the id, no daemon dies, and its neighbour can write. |
-| [`stranger_freezes_control_thread`](stranger-freezes-control-thread.md) | fixed | fixed | The long chain costs no measurable time, and the lease stays current. |
-| [`restored_etcd_revives_stale_owner`](restored-etcd-revives-stale-owner.md) | fixed | fixed | The stale owner answers neither a read nor a write. |
-| [`second_history_corrupts_the_first`](second-history-corrupts-the-first.md) | fixed | fixed | The stale guest gets no acknowledgement, and the rightful writes reach the volume. |
-| [`unfenced_handover_forks_history`](unfenced-handover-forks-history.md) | refused | refused | The first write at a destination that cannot reach the array waits, so the script ends before it restores etcd. |
-| [`evacuate_believes_halted_etcd`](evacuate-believes-halted-etcd.md) | fixed | fixed | `host evacuate` fails for all three hosts, and says why. |
-| [`drain_believes_restored_etcd`](drain-believes-restored-etcd.md) | fixed | fixed | All three commands fail, and say why. |
-| [`remove_believes_empty_etcd`](remove-believes-empty-etcd.md) | fixed | fixed | `disk remove` fails, and says why. |
-| [`bad_sector_hides_ledger_from_recovery`](bad-sector-hides-ledger-from-recovery.md) | fixed | fixed | The guest reads the write. |
-| [`add_recover_recovers_nothing`](add-recover-recovers-nothing.md) | fixed | fixed | At the wrong size the command fails, and adds no disk. |
-| [`recover_wedges_grown_rbd_disk`](recover-wedges-grown-rbd-disk.md) | fixed | fixed | The disk opens, with the write in its new space. |
-| [`recovered_disk_has_its_old_size`](recovered-disk-has-its-old-size.md) | fixed | fixed | The disk has its new size and its data. |
-| [`restart_forgets_unreadable_record`](restart-forgets-unreadable-record.md) | fixed | fixed | The disk still says `lost` after the restart. |
-| [`rotted_newest_record_is_silent`](rotted-newest-record-is-silent.md) | fixed | fixed | The disk says `lost`, and no read is answered. |
-| [`accept_loss_drops_a_rebooting_hosts_data`](accept-loss-drops-a-rebooting-hosts-data.md) | not set up | fixed | The disk waits for the rebooting host, and keeps all of its 8 MiB. In the first run that host had ceased to be a holder before it was killed. |
-| [`last_writes_never_stamped`](last-writes-never-stamped.md) | fixed | fixed | All four disks stop. |
-| [`set_portal_accepts_unfenced_path`](set-portal-accepts-unfenced-path.md) | fixed | fixed | `disk set --portal` fails in both cases. |
-| [`slow_write_outlives_plain_preempt`](slow-write-outlives-plain-preempt.md) | fixed | fixed | The detach waits for the slow write, and the guest reads the later one. |
-| [`forged_fence_lets_stale_owner_in`](forged-fence-lets-stale-owner-in.md) | fixed | fixed | The stale owner writes nothing. |
-| [`stale_owner_takes_removed_lun`](stale-owner-takes-removed-lun.md) | fixed | fixed | The LUN's next disk drains and reads its own data. |
-| [`smaller_rbd_image_kills_daemon`](smaller-rbd-image-kills-daemon.md) | fixed | fixed | The drain fails, the daemon lives, and the write is kept. |
-| [`rbd_resize_shrinks_image`](rbd-resize-shrinks-image.md) | not set up | not set up | The command no longer resizes the image itself, so the script's stall never happens. No image was cut short. |
-| [`rbd_new_space_is_not_zeros`](rbd-new-space-is-not-zeros.md) | fixed | fixed | All of the new space reads as zeros. |
-| [`backup_outlives_its_checkpoint`](backup-outlives-its-checkpoint.md) | **still shows** | **still shows** | Two jobs without names still share a checkpoint. The renewal is fixed. A copy of the script whose jobs give `--job` passed at 82d1a02c. |
-| [`target_failure_counts_as_success`](target-failure-counts-as-success.md) | fixed | fixed | The guest reads the right data. |
-| [`second_preempt_locks_up_lio`](second-preempt-locks-up-lio.md) | fixed | fixed | The write is answered, and the target does not lock up. |
-| [`lio_bad_sector_hangs_disk`](lio-bad-sector-hangs-disk.md) | fixed | fixed | The read fails, the fail-over succeeds, and writes go on. |
-| [`lio_without_write_cache_is_unusable`](lio-without-write-cache-is-unusable.md) | fixed | fixed | The disk drains, and a new one attaches. |
-| [`restarted_standby_strands_dirty_data`](restarted-standby-strands-dirty-data.md) | fixed | fixed | A caretaker drains the disk. |
-| [`mirror_without_etcd_still_counts`](mirror-without-etcd-still-counts.md) | fixed | fixed | The guest is served after its owner has restarted. |
-| [`stuck_caretaker_is_never_relieved`](stuck-caretaker-is-never-relieved.md) | fixed | fixed | Another caretaker drains the disk. |
-| [`late_flash_is_never_opened`](late-flash-is-never-opened.md) | fixed | fixed | The guest is served. |
-| [`stuck_write_keeps_daemon_down`](stuck-write-keeps-daemon-down.md) | fixed | fixed | The first start succeeds in all three cases. |
-| [`hook_error_kills_running_guests`](hook-error-kills-running-guests.md) | fixed | fixed | The guest works after libvirt has restarted. |
-| [`resize_dies_on_bad_sector`](resize-dies-on-bad-sector.md) | fixed | fixed | The disk opens, and the guest reads its data. That took 6 s in the first run. In the second it took 24 s, and the command gave up after its 20 s. Run side by side on an idler machine, both builds took 10 s. |
-| [`concurrent_adds_misjudge_target`](concurrent-adds-misjudge-target.md) | fixed | fixed | No pair of commands misjudges the target in 70 s. |
-| [`recover_trips_over_its_own_fence`](recover-trips-over-its-own-fence.md) | fixed | fixed | `recover` succeeds after the dropped connection. |
-| [`failed_unmap_stops_destage`](failed-unmap-stops-destage.md) | fixed | fixed | The disk drains, and stays in write-back. |
-| [`detach_under_restarting_host`](detach-under-restarting-host.md) | fixed | fixed | The detach fails, and the guest works. |
-| [`clean_index_ends_write_back`](clean-index-ends-write-back.md) | fixed | fixed | The disk is in write-back. |
-| [`slow_bad_sector_blocks_start`](slow-bad-sector-blocks-start.md) | fixed | fixed | The host starts, and the guest reads its data. |
-| [`slow_bad_sector_flaps_device`](slow-bad-sector-flaps-device.md) | fixed | fixed | The flash stays in service. The first two reads over a sector that takes 4 s to fail wait 16 s and 12 s. |
-| [`dead_superblock_sector_costs_device`](dead-superblock-sector-costs-device.md) | fixed | fixed | The host starts, and the guest reads its data. |
-| [`lost_summary_makes_reads_wait`](lost-summary-makes-reads-wait.md) | fixed | fixed | The read is answered. |
-| [`new_portal_waits_for_a_hung_login`](new-portal-waits-for-a-hung-login.md) | fixed | fixed | The write is answered through the new portal. |
-| [`deleted_volume_pins_its_disk`](deleted-volume-pins-its-disk.md) | fixed | fixed | `disk remove --discard` succeeds, and the mirror is evacuated. |
-| [`recover_omits_disks_of_full_ledger`](recover-omits-disks-of-full-ledger.md) | refused | refused | The attach that a full ledger could not record. `recover` finds all 152 disks that were attached. |
-| [`attach_succeeds_without_sockets`](attach-succeeds-without-sockets.md) | fixed | fixed | `attach` fails, and `status` warns. |
-| [`finish_fails_after_recover`](finish-fails-after-recover.md) | fixed | fixed | `--finish` succeeds. |
-| [`finish_denies_move_after_recovery`](finish-denies-move-after-recovery.md) | fixed | fixed | `--finish` says that the disk has moved. |
-| [`halted_etcd_raises_no_alert`](halted-etcd-raises-no-alert.md) | fixed | fixed | Every host reports `tandem_host_etcd_halted`. |
-| [`monitor_key_stops_hosts`](monitor-key-stops-hosts.md) | fixed | fixed | The admin's command succeeds, and the lease stays current. |
-| [`password_with_question_mark`](password-with-question-mark.md) | fixed | fixed | The second LUN is added, and no log has the password. |
+As a control, all were also run in the same way on eb67427, where 100 showed their bugs. The other three depend on timing. In three runs there, `second_history_corrupts_the_first` and `accept_loss_drops_a_rebooting_hosts_data`
+each showed its bug once, and `resize_zeroes_only_copy_in_journal` never did. So their rows rest on what they printed, and not on their verdicts.
 
-### The hangs, crashes and security holes that were open at 7dcb682d
+Each script had been run before, at 82d1a02c and 03e211f3 or else at 988c4a26, and none has got worse since. At 03e211f3 the resize in `resize_dies_on_bad_sector` once took 24 s, and so outlasted its command.
 
-These were run in the same way, once each, on a release build of 988c4a26, with QEMU 7.2 and at load averages of 50 to 200 on 32 cores. The first table has the scripts that showed the bugs at eb67427.
+### Scripts of lost data and wrong answers
 
-| script | at 988c4a26 | what happened |
+| script | at 05f398ff | what happened |
 | --- | --- | --- |
+| [`failed_fua_write_hides_lost_destage`](failed-fua-write-hides-lost-destage.md) | fixed | The drain waits while the sector is bad, and the write is then on the volume. |
+| [`neighbour_takes_writes_error`](neighbour-takes-writes-error.md) | fixed | The write or the drain waits, and the write is then on the volume. |
+| [`deferred_error_misses_flush`](deferred-error-misses-flush.md) | fixed | The drain waits through the deferred errors, and the write is then on the volume. |
+| [`repeated_trim_trusts_cached_zeros`](repeated-trim-trusts-cached-zeros.md) | fixed | The drain waits, and the zeros are then on the volume. |
+| [`resize_zeroes_only_copy_in_journal`](resize-zeroes-only-copy-in-journal.md) | fixed | The write is there, but it had been destaged before the read error, so this proves nothing. In a copy of the script that sets the error before the takeover, the resize waits and the write is kept. That copy loses it at eb67427. |
+| [`lost_superblock_still_counts`](lost-superblock-still-counts.md) | fixed | `status` reports the flash, and the write survives the restart. |
+| [`erased_segment_hides_new_write`](erased-segment-hides-new-write.md) | fixed | The owner notices the erasure, and writes through. The guest reads the new write. |
+| [`forced_attach_spares_destination`](forced-attach-spares-destination.md) | fixed | The old guest's write fails, and the disk keeps the new guest's. |
+| [`hook_starts_guest_twice`](hook-starts-guest-twice.md) | fixed | The second start fails. [A stopped guest that cannot start at home](stopped-guest-follows-dead-migration.md), which the script also shows but does not judge, is open. |
+| [`libvirt_leftover_intent_steals_disk`](libvirt-leftover-intent-steals-disk.md) | fixed | The second start fails, and the first guest works. |
+| [`start_right_after_offline_migration`](start-right-after-offline-migration.md) | fixed | Both second starts fail, and three live migrations succeed. |
+| [`migrate_back_kills_guest`](migrate-back-kills-guest.md) | refused | The second `migrate --to`, until the first has been finished. The guest works. The test is `the_source_takes_no_guest_until_the_migration_is_settled`. |
+| [`dead_guests_write_lands_late`](dead-guests-write-lands-late.md) | fixed | Both reads give the same data. |
+| [`retire_takes_a_running_host`](retire-takes-a-running-host.md) | fixed | `host retire` leaves both hosts running. |
+| [`failover_takes_a_live_host`](failover-takes-a-live-host.md) | fixed | The guest keeps its disk in all three cases. |
+| [`poison_entry_kills_every_host`](poison-entry-kills-every-host.md) | refused | The requests for one copy and for none. No daemon dies. The test is `a_change_that_no_disk_can_bear_is_refused`. |
+| [`guest_forges_superblock_kills_fleet`](guest-forges-superblock-kills-fleet.md) | refused | `disk add` over the forged superblock. No daemon dies. The test is `a_superblock_that_a_guest_made_up_is_data_and_gives_a_smaller_disk_no_epoch`. |
+| [`guest_forges_superblock_for_add`](guest-forges-superblock-for-add.md) | refused | `disk add` over the forged superblock. No daemon dies. The test is `a_superblock_that_a_guest_made_up_is_data_and_gives_a_smaller_disk_no_epoch`. |
+| [`guest_forges_record_and_kills_hosts`](guest-forges-record-and-kills-hosts.md) | fixed | The guest learns the id, no daemon dies, and its neighbour can write. |
+| [`stranger_freezes_control_thread`](stranger-freezes-control-thread.md) | fixed | The long chain costs no measurable time, and the lease stays current. |
+| [`restored_etcd_revives_stale_owner`](restored-etcd-revives-stale-owner.md) | fixed | The stale owner answers neither a read nor a write. |
+| [`second_history_corrupts_the_first`](second-history-corrupts-the-first.md) | fixed | The stale guest gets no acknowledgement, and the rightful writes reach the volume. |
+| [`unfenced_handover_forks_history`](unfenced-handover-forks-history.md) | refused | The first write at a destination that cannot reach the array waits, so the script ends before it restores etcd. The test is `a_handover_waits_for_the_array_and_says_so`. |
+| [`evacuate_believes_halted_etcd`](evacuate-believes-halted-etcd.md) | fixed | `host evacuate` fails for all three hosts, and says why. |
+| [`drain_believes_restored_etcd`](drain-believes-restored-etcd.md) | fixed | All three commands fail, and say why. |
+| [`remove_believes_empty_etcd`](remove-believes-empty-etcd.md) | fixed | `disk remove` fails, and says why. |
+| [`bad_sector_hides_ledger_from_recovery`](bad-sector-hides-ledger-from-recovery.md) | fixed | The guest reads the write. |
+| [`add_recover_recovers_nothing`](add-recover-recovers-nothing.md) | fixed | At the wrong size the command fails, and adds no disk. |
+| [`recover_wedges_grown_rbd_disk`](recover-wedges-grown-rbd-disk.md) | fixed | The disk opens, with the write in its new space. |
+| [`recovered_disk_has_its_old_size`](recovered-disk-has-its-old-size.md) | fixed | The disk has its new size and its data. |
+| [`restart_forgets_unreadable_record`](restart-forgets-unreadable-record.md) | fixed | The disk still says `lost` after the restart. |
+| [`rotted_newest_record_is_silent`](rotted-newest-record-is-silent.md) | fixed | The disk says `lost`, and no read is answered. |
+| [`accept_loss_drops_a_rebooting_hosts_data`](accept-loss-drops-a-rebooting-hosts-data.md) | fixed | The disk waits for the rebooting host, and keeps all of its 8 MiB. |
+| [`last_writes_never_stamped`](last-writes-never-stamped.md) | fixed | All four disks stop. |
+| [`set_portal_accepts_unfenced_path`](set-portal-accepts-unfenced-path.md) | fixed | `disk set --portal` fails in both cases. |
+| [`slow_write_outlives_plain_preempt`](slow-write-outlives-plain-preempt.md) | fixed | The detach waits for the slow write, and the guest reads the later one. |
+| [`forged_fence_lets_stale_owner_in`](forged-fence-lets-stale-owner-in.md) | fixed | The stale owner writes nothing. |
+| [`stale_owner_takes_removed_lun`](stale-owner-takes-removed-lun.md) | fixed | The LUN's next disk drains and reads its own data. |
+| [`smaller_rbd_image_kills_daemon`](smaller-rbd-image-kills-daemon.md) | fixed | The drain fails, the daemon lives, and the write is kept. |
+| [`rbd_resize_shrinks_image`](rbd-resize-shrinks-image.md) | refused | The command no longer grows the image itself, but leaves that to the owner, so the script's stall never happens. No image is cut short. The bug's file says what a stalled owner does. The test is `only_its_owner_grows_an_image_and_the_new_space_is_zeros_whatever_the_image_had`. |
+| [`rbd_new_space_is_not_zeros`](rbd-new-space-is-not-zeros.md) | fixed | All of the new space reads as zeros. |
+| [`backup_outlives_its_checkpoint`](backup-outlives-its-checkpoint.md) | **open** | Two jobs without names still share a checkpoint. The renewal is fixed. A copy of the script whose jobs give `--job` passed at 82d1a02c. |
+| [`target_failure_counts_as_success`](target-failure-counts-as-success.md) | fixed | The guest reads the right data. |
+
+### Scripts of hangs, crashes and slowness
+
+| script | at 05f398ff | what happened |
+| --- | --- | --- |
+| [`second_preempt_locks_up_lio`](second-preempt-locks-up-lio.md) | fixed | The write is answered, and the target does not lock up. |
+| [`lio_bad_sector_hangs_disk`](lio-bad-sector-hangs-disk.md) | fixed | The read fails, the fail-over succeeds, and writes go on. |
+| [`lio_without_write_cache_is_unusable`](lio-without-write-cache-is-unusable.md) | fixed | The disk drains, and a new one attaches. |
 | [`full_volume_stops_its_neighbours`](full-volume-stops-its-neighbours.md) | fixed | The healthy disk is written and drained. It writes through, since the full volume's disk has filled the flash. |
-| [`slow_volume_starves_destage`](slow-volume-starves-destage.md) | fixed | The drain beside the slow volume takes 9.6 s, and the control 4.0 s. |
-| [`slow_link_carries_only_late_replies`](slow-link-carries-only-late-replies.md) | fixed | At 10 Mbit/s repair gains all 34 MiB that the link carries. With six owners at 100 Mbit/s it gains 83 of 346 MiB while guests read, and the oldest read is 15 s old. No connection is dropped. |
+| [`slow_volume_starves_destage`](slow-volume-starves-destage.md) | fixed | The drain beside the slow volume takes 10.5 s, and the control 3.8 s. |
+| [`restarted_standby_strands_dirty_data`](restarted-standby-strands-dirty-data.md) | fixed | A caretaker drains the disk. |
+| [`mirror_without_etcd_still_counts`](mirror-without-etcd-still-counts.md) | fixed | The guest is served after its owner has restarted. |
+| [`stuck_caretaker_is_never_relieved`](stuck-caretaker-is-never-relieved.md) | fixed | Another caretaker drains the disk. |
+| [`late_flash_is_never_opened`](late-flash-is-never-opened.md) | fixed | The guest is served. |
+| [`stuck_write_keeps_daemon_down`](stuck-write-keeps-daemon-down.md) | fixed | The first start succeeds in all three cases. |
+| [`slow_link_carries_only_late_replies`](slow-link-carries-only-late-replies.md) | fixed | At 10 Mbit/s repair gains 33 of the 34 MiB that the link carries. With six owners at 100 Mbit/s it gains 73 of 345 MiB while guests read, and the oldest read is 9 s old. No connection is dropped. |
 | [`memory_map_change_hangs_disk`](memory-map-change-hangs-disk.md) | fixed | The disk works. |
 | [`memory_map_changes_under_io`](memory-map-changes-under-io.md) | fixed | The disk works, and gives no wrong data. |
-| [`going_back_halts_cluster`](going-back-halts-cluster.md) | fixed | Nothing halts. The script wrote the next release's record itself. |
+| [`hook_error_kills_running_guests`](hook-error-kills-running-guests.md) | fixed | The guest works after libvirt has restarted. |
+| [`going_back_halts_cluster`](going-back-halts-cluster.md) | fixed | Nothing halts. The script writes the next release's record itself. The host does read that: a copy that changes a known field halts etcd. |
+| [`resize_dies_on_bad_sector`](resize-dies-on-bad-sector.md) | fixed | The resize succeeds in 10 s, and the guest reads its data. |
+| [`concurrent_adds_misjudge_target`](concurrent-adds-misjudge-target.md) | fixed | None of 240 pairs of commands misjudges the target. |
+| [`recover_trips_over_its_own_fence`](recover-trips-over-its-own-fence.md) | fixed | `recover` succeeds after the dropped connection. |
+| [`failed_unmap_stops_destage`](failed-unmap-stops-destage.md) | fixed | The disk drains, and stays in write-back. |
 | [`journaled_rbd_image_stays_full`](journaled-rbd-image-stays-full.md) | fixed | Both drains fail while the pool is full, and succeed once it has room. |
 | [`new_san_password_strands_disks`](new-san-password-strands-disks.md) | fixed | A repeated `disk add` stores the password, and the fail-over succeeds. |
 | [`restored_ca_key_is_overwritten`](restored-ca-key-is-overwritten.md) | fixed | The bundle is refused, and the key is kept. |
+| [`detach_under_restarting_host`](detach-under-restarting-host.md) | fixed | The detach fails, and the guest works. |
 | [`late_swap_undoes_next_command`](late-swap-undoes-next-command.md) | fixed | In all three cases the disk stays where the later command put it. |
-| [`full_journal_freezes_a_guest`](full-journal-freezes-a-guest.md) | fixed | The longest pause in 3,440 writes is 0.5 s. |
-| [`change_stops_guest_for_outage`](change-stops-guest-for-outage.md) | fixed, and half not set up | The guest works while etcd is away. In the second half the resize times out before it holds the guest's writes. In a copy that allows 120 s, the resize is given up and the guest works. |
-| [`index_load_outgrows_memory_budget`](index-load-outgrows-memory-budget.md) | fixed | The takeover after 2,150,000 trims takes 3 MiB. |
+| [`full_journal_freezes_a_guest`](full-journal-freezes-a-guest.md) | fixed | The longest pause in the writes is 0.5 s. |
+| [`clean_index_ends_write_back`](clean-index-ends-write-back.md) | fixed | The disk is in write-back. |
+| [`change_stops_guest_for_outage`](change-stops-guest-for-outage.md) | fixed | The guest works while etcd is away. The second half gives a resize only 20 s, and that takes over 30 s to hold the guest's writes. In a copy that allows 120 s, the resize is given up and the guest works. |
+| [`slow_bad_sector_blocks_start`](slow-bad-sector-blocks-start.md) | fixed | The host starts, and the guest reads its data. |
+| [`slow_bad_sector_flaps_device`](slow-bad-sector-flaps-device.md) | fixed | The flash stays in service. The first two reads over a sector that takes 4 s to fail wait 16 s and 12 s. |
+| [`dead_superblock_sector_costs_device`](dead-superblock-sector-costs-device.md) | fixed | The host starts, and the guest reads its data. |
+| [`lost_summary_makes_reads_wait`](lost-summary-makes-reads-wait.md) | fixed | The read is answered. |
+| [`index_load_outgrows_memory_budget`](index-load-outgrows-memory-budget.md) | fixed | The takeover after 2,150,000 trims takes 2 MiB. |
 | [`repeated_trims_stall_a_shard`](repeated-trims-stall-a-shard.md) | fixed | The first read takes 0.5 s, after one trim or 30,000. |
-| [`random_reads_outgrow_memory_budget`](random-reads-outgrow-memory-budget.md) | fixed | A block takes 18 bytes, and `index_bytes` counts 30. |
-| [`guest_exit_stalls_shard`](guest-exit-stalls-shard.md) | fixed | The neighbour waits 12 ms as a guest of 6 GiB ends, and 13 ms in the control. |
-| [`checkpoint_export_never_finishes`](checkpoint-export-never-finishes.md) | fixed | The export makes 6.19 MiB/s, and the disk's own socket 6.24. |
+| [`random_reads_outgrow_memory_budget`](random-reads-outgrow-memory-budget.md) | fixed | A block takes 14 bytes, and `index_bytes` counts 28. |
+| [`guest_exit_stalls_shard`](guest-exit-stalls-shard.md) | fixed | The neighbour waits 8 ms as a guest of 6 GiB ends, and 5 ms in the control. |
+| [`checkpoint_export_never_finishes`](checkpoint-export-never-finishes.md) | fixed | The export makes 6.19 MiB/s, and the disk's own socket 6.25. |
+| [`new_portal_waits_for_a_hung_login`](new-portal-waits-for-a-hung-login.md) | fixed | The write is answered through the new portal. |
+| [`deleted_volume_pins_its_disk`](deleted-volume-pins-its-disk.md) | fixed | `disk remove --discard` succeeds, and the mirror is evacuated. |
+| [`recover_omits_disks_of_full_ledger`](recover-omits-disks-of-full-ledger.md) | refused | The attach that a full ledger could not record. `recover` finds all 152 disks that were attached. The test is `a_host_whose_ledger_is_full_refuses_disks_and_a_recovery_finds_all_that_it_took`. |
 | [`recover_undoes_disk_set`](recover-undoes-disk-set.md) | fixed | The limit, the weight and the portal survive. |
 | [`paused_guest_is_held_by_false_mark`](paused-guest-is-held-by-false-mark.md) | fixed | The guest works. |
+| [`attach_succeeds_without_sockets`](attach-succeeds-without-sockets.md) | fixed | `attach` fails, and `status` warns. |
+| [`finish_fails_after_recover`](finish-fails-after-recover.md) | fixed | `--finish` succeeds. |
+| [`finish_denies_move_after_recovery`](finish-denies-move-after-recovery.md) | fixed | `--finish` says that the disk has moved. |
 | [`paused_guest_misses_resize`](paused-guest-misses-resize.md) | fixed | The guest sees the new size. |
 | [`resize_cannot_be_called_off`](resize-cannot-be-called-off.md) | fixed | The size stays, and the next change succeeds at once. |
 | [`many_changes_stall_guest`](many-changes-stall-guest.md) | fixed | Each of 18 resizes holds the guest for 0.1 s. |
+| [`halted_etcd_raises_no_alert`](halted-etcd-raises-no-alert.md) | fixed | Every host reports `tandem_host_etcd_halted`. |
 | [`etcd_certificate_ends_unannounced`](etcd-certificate-ends-unannounced.md) | fixed | `status --check`, `certs check` and the metric all warn. |
+| [`fast_volume_slows_destage_for_good`](../../lab/known-issues/fast_volume_slows_destage_for_good.py) | **open** | The drain is 9 times as slow. No data is at risk. |
+
+### Scripts of security holes
+
+| script | at 05f398ff | what happened |
+| --- | --- | --- |
 | [`vmm_kills_relay`](vmm-kills-relay.md) | fixed | The relay lives, and the neighbour's disk works. |
 | [`unread_replies_stop_all_guests`](unread-replies-stop-all-guests.md) | fixed | A new guest is served, and a resumed one works. |
-| [`lingering_socket_stops_relay`](lingering-socket-stops-relay.md) | fixed | After 1,696 attempts by the hostile VMM, a new guest is served. |
-| [`hung_guest_memory_stops_shard`](hung-guest-memory-stops-shard.md) | refused | The file, as guest memory. The neighbour's write is answered. |
-| [`core_dump_holds_guests_memory`](core-dump-holds-guests-memory.md) | fixed | The dump lacks the guest's memory, and the daemon dies in 0.4 s. |
-| [`revoked_key_keeps_etcd`](revoked-key-keeps-etcd.md) | **only detected** | `host retire` and `certs check` fail, and name the thief's member. The thief still reads and writes etcd, until the operator removes it. |
+| [`lingering_socket_stops_relay`](lingering-socket-stops-relay.md) | fixed | After 2,402 attempts by the hostile VMM, a new guest is served. |
+| [`hung_guest_memory_stops_shard`](hung-guest-memory-stops-shard.md) | refused | The file, as guest memory. The neighbour's write is answered. The test is `memory_in_a_file_that_could_hang_is_refused_unless_the_host_allows_it`. |
+| [`core_dump_holds_guests_memory`](core-dump-holds-guests-memory.md) | fixed | The dump lacks the guest's memory, and the daemon dies in 0.3 s. |
+| [`revoked_key_keeps_etcd`](revoked-key-keeps-etcd.md) | **open** | The script passes, because `host retire` and `certs check` now fail and name the thief's member. But the thief reads and writes etcd until the operator removes that. |
 | [`revocation_is_undone`](revocation-is-undone.md) | fixed | The key stays refused in both cases. |
+| [`monitor_key_stops_hosts`](monitor-key-stops-hosts.md) | fixed | The admin's command succeeds, and the lease stays current. |
 | [`local_user_blocks_certificates`](local-user-blocks-certificates.md) | fixed | The host stores the revocation, and takes up the certificate. |
-| [`fast_volume_slows_destage_for_good`](../../lab/known-issues/fast_volume_slows_destage_for_good.py) | **still shows** | The drain is 13 times as slow. It is only slow, and no fix was tried. |
+| [`password_with_question_mark`](password-with-question-mark.md) | fixed | The second LUN is added, and no log has the password. |
 
-The other bugs had their first scripts in `lab/known-issues`, and those were run as they were at 7dcb682d.
+### Scripts that were written later
+
+These bugs had their first scripts in `lab/known-issues`. Those were run as they were at 7dcb682d, once each, on a release build of 988c4a26, at load averages of 50 to 200.
 
 | script | at 988c4a26 | what happened |
 | --- | --- | --- |

@@ -12,6 +12,7 @@ its host, and then each host that came to take care of the disk.
 ## Fix
 
 Those two fixes together. The bound for a slot that `disk add` believes is far below that for an entry, so no slot can leave a new disk short of epochs.
+The `disk add` of this case is refused, since the journal would overwrite data. With `--force` it takes no epoch from that sector.
 
 ## Test
 

@@ -13,6 +13,7 @@ Only the command line checked what the operator chose. Hosts believed any entry 
 
 `Entry::check` bounds every number that anything adds to, far below 2^64, and relates them: the watermark and the voids are not past the commit point, for
 example. It runs on a change, before each of a host's swaps, and on each entry from etcd or a volume.
+So the admin API refuses a change to 0 copies or to 1, which was the first step of this case.
 
 A host does not accept an entry that fails. It stops that disk, without halting etcd, and its ledger keeps the entry before. `tandem recover` treats the
 impossible entry as missing, and so rebuilds it from the ledgers. `disk remove` takes one that names no attachment and no holder. A tombstone always passes.

@@ -23,6 +23,8 @@ opens the image. The next owner shuts it out like any other holder. A resize to 
 `only_its_owner_grows_an_image_and_the_new_space_is_zeros_whatever_the_image_had` in `lab/e2e/tests/resize.rs`. In `crates/array/tests/rbd.rs`, several owners, and several commands, grow one image at once.
 The simulator now grows a disk on Ceph by the same steps, where it had treated it as a LUN.
 
+The first script stalls the command as it grows the image, which it no longer does. The end of the first test shows that: while the owner is paused, a resize fails and the image keeps its size.
+
 ## Cost
 
 If the owner cannot reach Ceph, the image does not grow either. A command that is killed as it restores an image leaves an entry in the blocklist.

@@ -26,6 +26,7 @@ If that is lost too, `tandem recover` names the host, and says that its disks ar
 ## Test
 
 `a_disk_that_no_ledger_has_is_used_and_left_out` and `a_disk_that_one_ledger_has_is_lost_with_it` in `lab/sim/tests/rules`, and `lab/sim/tests/ledgers.rs`.
+The first case now ends at the attach that is refused: `a_host_whose_ledger_is_full_refuses_disks_and_a_recovery_finds_all_that_it_took`.
 
 `flash_that_was_away_during_a_recovery_is_named_and_halts_nothing` in `lab/e2e/tests/recover.rs` relied on the third way to get a disk that only one ledger has.
 It now attaches that disk while the other hosts are down. Its checks are the same.

@@ -18,6 +18,9 @@ That list is made from every frame, readable or not (`Owner::short_without_journ
 
 `a_resize_keeps_a_journal_that_has_the_only_copy_of_a_write_and_cannot_be_read` in `lab/sim/tests/changes.rs`.
 
+The first script sets its read error after the takeover, and so races with the destage of that write. On a busy machine it lost that race at eb67427 too. A copy set the error first, and let only the takeovers' scans of the journal through.
+At eb67427 the write was gone in both of its runs. At 05f398ff the disk said `lost` and the resize waited. Once the error had passed, the guest read the write.
+
 ## Cost
 
 A disk cannot grow while its journal has the only copy of a write and cannot be read.
