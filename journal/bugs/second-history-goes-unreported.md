@@ -24,8 +24,16 @@ three of them a guest's write got no answer while the array stalled, although a 
 leaving member that still answers could stand in for the superblock, but a dead one cannot. So the fix breaks "running disks write until flash is full" after two faults, to close a case that takes four, and a restore that the runbook
 advises against.
 
-A takeover could instead wait if, beside the owner, some other host fell silent while the members were without etcd. That was not built, because it cannot be complete: the owner may recruit a host that came up after its members were cut off.
-Waiting for every silent host would be, and would let any second dead host of the fleet keep a disk closed.
+**Two rules for the takeover were built too, and not kept.** A restore breaks every connection to etcd, so both start from a taker that has connected anew since it last heard the owner.
+
+- *It waits for that owner.* No dropped mirror opened a restored entry in the two stories that were made for this. But a disk whose owner died while etcd was briefly away then stayed closed, although its mirror had everything. One host's
+  death would need `host retire` whenever it met a restart of etcd. The fault test `a_resize_that_an_outage_stops_before_its_switch_lets_the_guest_go_on` failed that way, and so does `a_disk_outlives_an_owner_that_dies_as_the_registry_restarts`.
+- *It waits only if some other host is silent too.* That stopped the script's case, in the simulator. The only tests that failed were six that need a second history to begin. But the wrong answer remained with just the owner down, since a
+  former mirror takes records without hearing that it is listed again: `still_open_a_dropped_mirror_opens_a_restored_entry_while_only_the_owner_is_down`. And a disk stayed closed when its owner and any unrelated host were down as etcd
+  restarted. That is what the loss of a rack with a member of etcd can look like, and a fleet often has some host down.
+
+Asking every host that is up would not complete the second rule. The owner may recruit a host that first joined after the snapshot and after the old mirror was cut off, and both may die. The old mirror, etcd, the volume and every host that
+is left are then exactly as if only the owner had died while that mirror was cut off. So a taker must be wrong in one of those runs or wait in both, and an owner can prevent it only by waiting for the array.
 
 ## Test
 
@@ -87,5 +95,11 @@ The cost is one more swap and one more note for a migration whose superblock is 
 
 ## What is left, and why
 
-- **Eight more notes push out the one that mattered.** No list of a fixed length can do better. To doubt every ledger that is older than the list would stop a disk, and halt etcd, whenever a former mirror came back after a
-  long absence. Test: `still_open_a_second_history_goes_unreported_after_eight_more_noted_openings`.
+**Eight more notes push out the one that mattered.** Test: `still_open_a_second_history_goes_unreported_after_eight_more_noted_openings`.
+
+Doubting what the list has forgotten was built, in its narrowest form: only the ledger of an owner whose epoch was open, and is older than a full list, counted as another history's. That story's second history was then reported. But so was
+one that had never existed. An owner died, its disk went through eight restarts with an unwritable superblock, and the owner returned. It halted etcd for the whole cluster, and the recovery asked for `--accept-loss`, in the very words of the
+true report. That needs no restore and no lost write, so it is far likelier than the bug. It was not kept, and `an_owner_that_was_away_for_eight_more_noted_openings_is_not_from_another_history` holds that.
+
+No list of a fixed length can do better. Whether a ledger is from another history depends on the count at which its epoch was closed, and any of the closed epochs may be the one. Once the entry has forgotten that count, the same entry and
+the same ledger can come from a run in which the ledger's last change was lost in a restore, and from one in which it was not. A longer list only moves the limit, and every entry must fit in the ledgers and in a slot of the superblock.

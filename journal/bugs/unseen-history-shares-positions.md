@@ -32,3 +32,7 @@ If the volume has lost its fence too, the recovery sees exactly what it would if
 Tests: `still_open_an_unseen_history_mixes_with_the_log_if_the_fence_is_lost_too` and `still_open_forty_forgotten_takeovers_get_past_a_recoverys_skip`.
 
 **Skipping the most whenever the fence is behind was tried.** The story still failed: a recovery fences the volume itself and then decides again, and so does one that is repeated, so the loss no longer shows.
+
+**Letting the returning host refuse was tried too.** It took an entry of a later era only if that had a long void, or its watermark, well past the commit point in its own ledger. In that story the host then stopped the disk, and a second
+recovery reported two histories and kept the right data. But if one more owner had died before the flash came back, that takeover's void passed for the recovery's, and the guest read the forgotten write again, in four runs of six. The entry
+would have to keep for good where each recovery's skip began. The rule also changed which entries every host accepts after any recovery, so it was not kept for a part of this case.

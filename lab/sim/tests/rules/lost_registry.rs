@@ -890,6 +890,51 @@ fn still_open_a_second_history_goes_unreported_after_eight_more_noted_openings()
     goes_unreported(world, mirror, 8)
 }
 
+/// The same without a restore. The owner's ledger is as far behind the list of forks, and must not be doubted.
+#[test]
+fn an_owner_that_was_away_for_eight_more_noted_openings_is_not_from_another_history() -> Verdict {
+    let (mut world, mirror) = scene(471600000, 3)?;
+    world.inject(Fault::Down(OWNER));
+    world.attach(mirror, DISK)?;
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
+    assert_eq!(restart_and_recover(&mut world, mirror, 8)?, []);
+    world.read_back(mirror, DISK)
+}
+
+/// The new mirror was a member before, so it takes records without hearing that it is listed again.
+#[test]
+fn still_open_a_dropped_mirror_opens_a_restored_entry_while_only_the_owner_is_down() -> Verdict {
+    let (mut world, former) = scene(463000000, 3)?;
+    let mirror = Node(3 - former.0);
+    world.inject(Fault::WatchStalls(former));
+    world.inject_for(Fault::Isolated(former), secs(2));
+    world.write(OWNER, DISK, 8..16)?;
+    world.run_for(secs(5))?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.run_for(secs(15))?;
+    world.snapshot_registry();
+    let apart = [Fault::WatchStalls, Fault::RegistryCut, Fault::Isolated].map(|it| it(mirror));
+    apart.into_iter().chain([Fault::ArrayCut(OWNER)]).for_each(|fault| world.inject(fault));
+    world.write(OWNER, DISK, 8..16)?;
+    [Fault::Down(OWNER), Fault::RegistryRestored].into_iter().for_each(|it| world.inject(it));
+    apart[1..].iter().for_each(|fault| world.lift(*fault));
+    world.attach(mirror, DISK)?;
+    let read = world.read_back(mirror, DISK);
+    assert_eq!(read.map_err(|it| it.promise), Err(Promise::LatestRead), "the bug is fixed");
+    Ok(())
+}
+
+/// To the mirror this looks the same, and here it must go on.
+#[test]
+fn a_disk_outlives_an_owner_that_dies_as_the_registry_restarts() -> Verdict {
+    let (mut world, mirror) = scene(471600000, 3)?;
+    world.inject(Fault::Down(OWNER));
+    world.inject_for(Fault::RegistryDown, secs(3));
+    world.run_for(secs(10))?;
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
+
 /// A handover opens its epoch before its first login, which then cannot read the superblock.
 pub fn a_handover_begins_a_second_history(seed: u64) -> Verdict {
     let (mut world, destination) = a_handover_ends_late(469000000 + seed, |world| {
