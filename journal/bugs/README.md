@@ -165,6 +165,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [slow-bad-sector-flaps-device.md](slow-bad-sector-flaps-device.md): A sector that was slow to fail took the device out of service at every read.
 - [slow-bad-superblock-costs-device.md](slow-bad-superblock-costs-device.md): A superblock's sector that took 8 s to fail cost the whole device.
 - [slow-link-carries-only-late-replies.md](slow-link-carries-only-late-replies.md): A slow link filled with replies that nobody waited for.
+- [slow-sector-stops-recovery.md](slow-sector-stops-recovery.md): A LUN's sector that was slow to fail kept its disk stopped after a recovery. **It is still open for a superblock's sector, and for one that takes over four minutes.**
 - [slow-volume-starves-destage.md](slow-volume-starves-destage.md): One slow volume all but stopped the destage of the others.
 - [stale-client-blocks-fixed-address.md](stale-client-blocks-fixed-address.md): A stale client kept the rightful guest from the fixed address.
 - [stopped-device-never-reconnects.md](stopped-device-never-reconnects.md): On QEMU 7.2, a stopped device that loses its relay never gets its disk back.

@@ -42,8 +42,8 @@ It misses a disk of an odd size from 0.2.0 that [grew by a little](add-misses-jo
 
 **The reads further on had no time limit.** So a LUN with one portal that stopped answering after its superblock was read kept the whole recovery waiting, with every other disk. And a login that failed once was not tried again, as a recovery's others are.
 The search now gives a LUN up after a minute without an answer, which leaves only that disk stopped, and shares the others' second tries. Test: `a_search_for_fences_further_on_gives_up_a_lun_that_stops_answering` in `crates/array/tests/iscsi_errors.rs`.
-That limit was first 10 s. A sector in the LUN's spare space that took 12 s to fail then kept its disk stopped: `a_search_for_fences_further_on_waits_for_a_sector_that_is_slow_to_fail`. One that takes over a minute still does.
-The second tries have no test. The full search, which only a fence of a late epoch starts, still waits for as long as its LUN does, and names the disk meanwhile.
+That limit was first 10 s. A sector in the LUN's spare space that took 12 s to fail then kept its disk stopped: `a_search_for_fences_further_on_waits_for_a_sector_that_is_slow_to_fail`. [Slower ones, and LUNs with several portals,](slow-sector-stops-recovery.md) needed more.
+The second tries have no test.
 
 That time limit was then tried with a whole `recover` at cf162963. A LUN that stalled in the search left only its own disk stopped, after 10 s, and a later run opened it with its data. A connection that was dropped in the search was tried again.
 **But the limit also gives up a LUN with one sector that takes 12 s to fail,** at a searched place past the disk's journal. Every run then left that disk stopped, with `--accept-loss` too, and said that the array could not be reached.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tandem_log::{Epoch, SECTOR_BYTES};
@@ -15,6 +16,9 @@ use crate::{ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo, VolumeUr
 
 /// How much of a volume a search for superblocks reads at once.
 const SEARCH_BYTES: u64 = 32 << 20;
+/// How long a recovery's searches wait for a LUN's next answer. Every other disk waits with them. But a
+/// bad sector can take as long to fail as its target waits for the drive, which is usually 30 s.
+pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 
 /// Makes and examines volumes. Calls need a tokio runtime, and wait for as long as the array lives.
 #[derive(Clone, Debug)]
@@ -116,12 +120,21 @@ impl ArrayAdmin {
     /// The fences that earlier disks of other sizes have left on a LUN, which outlast its reservation. A
     /// guest can have written any of them. It changes nothing.
     pub async fn search_for_fences(&self, volume: &Volume) -> Result<Vec<Token>, AdminError> {
-        self.of(volume)?.search_for_fences(false).await
+        self.of(volume)?.search_for_fences(None).await
     }
 
     /// The same, in the few places to which a resize can have moved this disk's own.
     pub async fn fences_further_on(&self, volume: &Volume) -> Result<Vec<Token>, AdminError> {
-        self.of(volume)?.search_for_fences(true).await
+        self.fences_further_on_within(volume, LONGEST_SILENCE).await
+    }
+
+    /// The same, with another limit on the time for which no read may end.
+    pub async fn fences_further_on_within(
+        &self,
+        volume: &Volume,
+        silence: Duration,
+    ) -> Result<Vec<Token>, AdminError> {
+        self.of(volume)?.search_for_fences(Some(silence)).await
     }
 
     /// Checks that each portal that `volume` adds to the entry's leads to the same LUN, and is under
@@ -193,7 +206,8 @@ impl ArrayAdmin {
         let uri = self.of(&spec.volume)?.with_journal_end(found.spec.journal_end());
         let journal_bytes = found.spec.volume.journal_bytes;
         let volume = Volume { uri: uri.clone(), journal_bytes, ..spec.volume.clone() };
-        let facts = self.read_facts(&DiskSpec { volume, ..found.spec }).await?;
+        let grown = DiskSpec { volume, ..found.spec };
+        let facts = in_time(&*self.of(&grown.volume)?, self.read_facts(&grown)).await?;
         Ok(Some(VolumeFacts { later_uri: Some(uri), ..facts }))
     }
 
@@ -219,7 +233,8 @@ impl ArrayAdmin {
         if backend.keeps_journal_apart() {
             return Ok(None);
         }
-        let volume_end = backend.inspect().await?.size_bytes / SECTOR_BYTES * SECTOR_BYTES;
+        let volume_bytes = in_time(&*backend, backend.inspect()).await?.size_bytes;
+        let volume_end = volume_bytes / SECTOR_BYTES * SECTOR_BYTES;
         let mut end = volume_end.min(within.end);
         while end > within.start {
             let start = end.saturating_sub(SEARCH_BYTES).max(within.start);
@@ -299,4 +314,13 @@ impl ArrayAdmin {
     fn of(&self, volume: &Volume) -> Result<Box<dyn Backend>, BadUri> {
         backend::of(volume, &self.options)
     }
+}
+
+async fn in_time<T>(
+    backend: &dyn Backend,
+    look: impl Future<Output = Result<T, AdminError>>,
+) -> Result<T, AdminError> {
+    tokio::time::timeout(LONGEST_SILENCE, look).await.unwrap_or_else(|elapsed| {
+        Err(AdminError::Unreachable { address: backend.to_string(), source: elapsed.into() })
+    })
 }

@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -91,7 +92,10 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
 
     /// The fences that earlier disks may have left in places that depend on their sizes. A guest can
     /// have written any of them. It changes nothing.
-    async fn search_for_fences(&self, _only_further_on: bool) -> Result<Vec<Token>, AdminError> {
+    async fn search_for_fences(
+        &self,
+        _only_further_on: Option<Duration>,
+    ) -> Result<Vec<Token>, AdminError> {
         Ok(Vec::new())
     }
 

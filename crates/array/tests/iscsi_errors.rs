@@ -41,6 +41,8 @@ enum Answer {
     SlowDeferredError,
     /// The response code for a [`RESET`].
     Refusal(u8),
+    /// Nothing, while other commands are answered.
+    Silence,
 }
 
 const DEFERRED_ERROR: Answer = Answer::Sense(0x71, 3, 0x0c00);
@@ -55,6 +57,7 @@ impl Answer {
             Self::Good => pdu[1..8].copy_from_slice(&[0x80, 0, 0, 0, 0, 0, 0]),
             Self::SlowDeferredError => DEFERRED_ERROR.replace(pdu),
             Self::Refusal(code) => pdu[2] = code,
+            Self::Silence => pdu.clear(),
             Self::Sense(response_code, key, code) => {
                 pdu[1..8].copy_from_slice(&[0x80, 0, 2, 0, 0, 0, 20]);
                 pdu.extend([0, 18, response_code, 0, key, 0, 0, 0, 0, 10, 0, 0, 0, 0]);
@@ -845,4 +848,27 @@ fn a_search_for_fences_further_on_waits_for_a_sector_that_is_slow_to_fail() {
     });
     let admin = ArrayAdmin::new(ClientOptions::default());
     assert_eq!(block_on(admin.fences_further_on(&scene.volume)).unwrap(), []);
+}
+
+/// A known issue, which the README lists.
+#[test]
+fn still_open_one_sector_that_never_answers_fails_the_search_for_fences_further_on() {
+    let scene = Scene::with_room(8 << 20);
+    scene.answer_once(READ, Answer::Silence);
+    let admin = ArrayAdmin::new(ClientOptions::default());
+    let found = block_on(admin.fences_further_on_within(&scene.volume, Duration::from_secs(2)));
+    assert!(matches!(found, Err(AdminError::Unreachable { .. })), "the bug is fixed: {found:?}");
+}
+
+#[test]
+fn a_search_for_a_lost_resize_gives_up_a_lun_that_stops_answering() {
+    let scene = Scene::with_room(8 << 20);
+    scene.answer_once(READ, Answer::Silence);
+    let (spec, (done, result)) = (scene.spec(), mpsc::channel());
+    thread::spawn(move || {
+        let admin = ArrayAdmin::new(ClientOptions::default());
+        done.send(block_on(admin.read_facts_after_growth(&spec, tandem_log::Epoch(0))).map(drop))
+    });
+    let result = result.recv_timeout(Duration::from_secs(150)).expect("the search ends");
+    assert!(matches!(result, Err(AdminError::Unreachable { .. })), "{result:?}");
 }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde_json::Value;
 use tandem_cluster::harness::{
-    Builder, Ceph, Cluster, San, TIMEOUT, Valve, VolumeFault, wait_for, wait_until,
+    Builder, Ceph, Cluster, FaultyFile, FileMode, San, TIMEOUT, Valve, VolumeFault, wait_for,
+    wait_until,
 };
 use tandem_guest::{Client, Stamp};
 
@@ -335,6 +336,62 @@ fn still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too() -> R
     wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
     assert_eq!(cluster.show("vm")?.size, 8 * MIB, "the bug is fixed");
     Ok(())
+}
+
+/// A disk on a LUN with two portals, whose hosts have started again with an empty etcd.
+fn before_recovery(san: &mut San) -> Result<(Cluster, FaultyFile, Valve, Disk)> {
+    let cluster = builder().hosts(2).up()?;
+    let (drive, valve) = (san.restart_on_faulty_drive()?, Valve::new(san.portal())?);
+    let (uri, portal) = (san.uri(), valve.address().to_string());
+    let add = ["disk", "add", "vm", "--size", "8M", "--volume", &uri, "--portal", &portal];
+    cluster.run(&[&add[..], &["--allow-preempt-without-abort"]].concat())?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    disk.write_end()?;
+    cluster.kill_together(&["h1", "h2", "etcd"])?;
+    cluster.replace_etcd_data(None)?;
+    ["etcd", "h1", "h2"].into_iter().try_for_each(|name| cluster.start(name))?;
+    Ok((cluster, drive, valve, disk))
+}
+
+fn recovery_leaves_it_stopped(cluster: &Cluster, flags: &[&str]) -> Result<()> {
+    wait_for("the recovery", || {
+        let refusal = cluster.refusal(&[&["recover", "--yes"], flags].concat())?;
+        ensure!(refusal.contains("1 disk(s) stay stopped"), "{refusal}");
+        Ok(())
+    })
+}
+
+/// A known issue, which the README lists.
+#[test]
+fn still_open_a_superblock_sector_that_is_slow_to_fail_keeps_its_disk_stopped() -> Result<()> {
+    let (mut san, slot) = (San::tgt(200 * MIB)?, 8 * MIB + JOURNAL - (64 << 10));
+    let (cluster, drive, _valve, _) = before_recovery(&mut san)?;
+    drive.set(FileMode::SectorHung(slot));
+    recovery_leaves_it_stopped(&cluster, &[])?;
+    recovery_leaves_it_stopped(&cluster, &["--accept-loss", "vm"])?;
+    drive.set(FileMode::BadSector(slot));
+    wait_for("the disk to open", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
+    Ok(())
+}
+
+/// The first run waits a minute for such a sector. With a second portal, a path has only 4 s.
+#[test]
+fn a_second_recovery_waits_for_a_spare_sector_that_takes_over_a_minute_to_fail() -> Result<()> {
+    let mut san = San::tgt(200 * MIB)?;
+    let (cluster, drive, _valve, mut disk) = before_recovery(&mut san)?;
+    // This leaves the disk stopped as well, and sooner.
+    drive.set(FileMode::Failing);
+    recovery_leaves_it_stopped(&cluster, &[])?;
+
+    drive.set(FileMode::SectorHung(150 * MIB));
+    let mut second = cluster.command(&["recover", "--yes", "--timeout", "10m"]);
+    let mut second = second.stdout(Stdio::null()).spawn()?;
+    wait_until("the search", || drive.hung_operations() > 0)?;
+    std::thread::sleep(Duration::from_secs(70));
+    drive.set(FileMode::BadSector(150 * MIB));
+    ensure!(second.wait()?.success(), "the disk stays stopped");
+    disk.uri = cluster.attach("vm", "h1")?.nbd;
+    disk.check(8 * MIB)
 }
 
 fn grow_on_a_lun(mut san: San, flags: &[&str]) -> Result<()> {

@@ -28,6 +28,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const HOST_PATIENCE: Duration = Duration::from_secs(30);
 /// How long volumes that cannot be reached are tried again, in all. A SAN may be gone for good.
 const ARRAY_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a sector may take to fail, once only stopped disks wait for it. A target may give its drive
+/// six tries of 30 s, and the whole command has five minutes by default.
+const SECTOR_PATIENCE: Duration = Duration::from_secs(240);
 const VOLUMES_AT_ONCE: usize = 16;
 
 impl Operator {
@@ -59,12 +62,14 @@ struct Site<'a> {
     clients: RefCell<BTreeMap<HostId, HostClient>>,
     /// The last epoch of each disk that etcd or a ledger knows to have been opened.
     opened: RefCell<BTreeMap<DiskId, Epoch>>,
+    /// The disks that an earlier run has left stopped, if etcd is open.
+    left_stopped: RefCell<BTreeSet<DiskId>>,
 }
 
 impl<'a> Site<'a> {
     fn new(operator: &'a Operator) -> Self {
-        let (records, clients, opened) = Default::default();
-        Self { operator, records, clients, opened }
+        let (records, clients, opened, left_stopped) = Default::default();
+        Self { operator, records, clients, opened, left_stopped }
     }
 
     fn note_openings<'e>(&self, entries: impl Iterator<Item = &'e Entry>) {
@@ -215,6 +220,9 @@ impl Deployment for Site<'_> {
     async fn read_registry(&self) -> Result<RegistryFacts> {
         let facts = self.operator.with_retries(|| self.operator.registry.facts()).await?;
         self.note_openings(facts.entries.values().map(|(_, entry)| entry));
+        let is_open = matches!(facts.admission, Some(Ok(_)));
+        let stopped = facts.entries.iter().filter(|(_, (_, it))| is_open && it.stopped.is_some());
+        self.left_stopped.replace(stopped.map(|(disk, _)| *disk).collect());
         Ok(facts)
     }
 
@@ -227,7 +235,13 @@ impl Deployment for Site<'_> {
         let mut volumes =
             self.at_volumes(disks.iter().map(|spec| (spec, ())), CALL_TIMEOUT, read).await;
         // This takes as long as a LUN has space to spare, so only each of its answers has a time limit.
-        let search = async |spec: &DiskSpec, (): &()| array.fences_further_on(&spec.volume).await;
+        let search = async |spec: &DiskSpec, (): &()| {
+            let is_left_stopped = self.left_stopped.borrow().contains(&spec.id);
+            match is_left_stopped {
+                true => array.fences_further_on_within(&spec.volume, SECTOR_PATIENCE).await,
+                false => array.fences_further_on(&spec.volume).await,
+            }
+        };
         let readable = disks.iter().filter(|spec| volumes[&spec.id].is_ok());
         let searches =
             self.at_volumes(readable.map(|spec| (spec, ())), Duration::MAX, search).await;

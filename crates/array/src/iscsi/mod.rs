@@ -23,6 +23,7 @@ mod uri;
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -88,7 +89,10 @@ impl Backend for Lun {
         probe::lay_out_if_reserved(self.clone(), journal).await
     }
 
-    async fn search_for_fences(&self, only_further_on: bool) -> Result<Vec<Token>, AdminError> {
+    async fn search_for_fences(
+        &self,
+        only_further_on: Option<Duration>,
+    ) -> Result<Vec<Token>, AdminError> {
         probe::search_for_marks(self.clone(), only_further_on).await
     }
 

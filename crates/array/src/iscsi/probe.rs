@@ -22,6 +22,7 @@ use super::session::{LOOK_EVERY, Session};
 use super::tenure::{Limits, Tenure};
 use super::uri::Lun;
 use super::{identity, mark, unmapping};
+use crate::admin::LONGEST_SILENCE;
 use crate::journal_area::is_zeros;
 use crate::{AdminError, Adopted, VolumeInfo};
 
@@ -34,9 +35,8 @@ const MOST_UNITS: u64 = 2048;
 /// The journal of a disk of any other size is shortened, so that its mark is at a multiple of this.
 const MARK_STRIDE_BYTES: u64 = JOURNAL_BYTES / 2;
 const READS_AT_ONCE: usize = 64;
-/// How long a recovery's search waits for a LUN's next answer. Every other disk waits with it. But a
-/// bad sector can take as long to fail as its target waits for the drive, which is usually 30 s.
-const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// How long a recovery's search waits for an answer that needs no sector. Every other disk waits with it.
+const SHORT_SILENCE: Duration = Duration::from_secs(10);
 /// Version 0.2.0 could leave a mark in any sector. All are read this near to where one is most likely.
 const NEAR_BYTES: u64 = 2 * JOURNAL_BYTES;
 
@@ -131,22 +131,21 @@ pub(super) async fn end_reservation(lun: Lun) -> Result<(), AdminError> {
 
 /// Reads each place where [`place_mark`] can have put a mark, and all where a disk of about this one's
 /// size has it, or one that about fills the LUN. With `only_further_on`, it reads only those of the first
-/// kind that are past this disk's own, and gives up if the LUN stops answering.
+/// kind that are past this disk's own, and gives up once no read has ended for that long.
 pub(super) async fn search_for_marks(
     lun: Lun,
-    only_further_on: bool,
+    only_further_on: Option<Duration>,
 ) -> Result<Vec<Token>, AdminError> {
     on_own_thread(lun, async move |lun| {
-        let patience = if only_further_on { LONGEST_SILENCE } else { Duration::MAX };
-        let silent = |_| Fault::Lost("it does not answer".into());
-        let session = timeout(patience, login(lun)).await.map_err(silent)??;
+        let [short, long] = only_further_on.map_or([Duration::MAX; 2], |it| [SHORT_SILENCE, it]);
+        let session = unless_silent(short, login(lun)).await?;
         let Limits { size_bytes: lun_bytes, transfer_bytes, .. } =
-            timeout(patience, Limits::read(&session)).await.map_err(silent)??;
+            unless_silent(short, Limits::read(&session)).await?;
         let strides = (0..lun_bytes.min(MAX_DISK_BYTES + JOURNAL_BYTES + 1))
             .step_by(MARK_STRIDE_BYTES as usize)
             .skip(1);
         let places = round_places().chain(strides);
-        let within = if only_further_on { mark_offset(lun) + 1 } else { 0 }..lun_bytes;
+        let within = if only_further_on.is_some() { mark_offset(lun) + 1 } else { 0 }..lun_bytes;
         let places: BTreeSet<_> = places.filter(|place| within.contains(place)).collect();
         let sectors = places.into_iter().map(|place| (place, SECTOR_BYTES));
         let read = async |(offset, len)| match session.retry(&Command::read(offset, len)).await {
@@ -156,10 +155,12 @@ pub(super) async fn search_for_marks(
         };
         let mut reads = stream::iter(sectors).map(&read).buffer_unordered(READS_AT_ONCE);
         let mut tokens = Vec::new();
-        while let Some(found) = timeout(patience, reads.try_next()).await.map_err(silent)?? {
+        while let Some(found) =
+            unless_silent(long, keeping_path(&session, reads.try_next())).await?
+        {
             tokens.extend(found);
         }
-        if only_further_on {
+        if only_further_on.is_some() {
             return Ok(tokens);
         }
 
@@ -170,12 +171,37 @@ pub(super) async fn search_for_marks(
         let last = before(lun_bytes).max(near.end)..lun_bytes;
         for Range { start, end } in [near, last] {
             for offset in (start..end).step_by(transfer_bytes as usize) {
-                tokens.extend(read((offset, transfer_bytes.min(end - offset))).await?);
+                let read = read((offset, transfer_bytes.min(end - offset)));
+                tokens.extend(keeping_path(&session, read).await?);
             }
         }
         Ok(tokens)
     })
     .await
+}
+
+async fn unless_silent<T>(
+    limit: Duration,
+    work: impl Future<Output = Result<T, Fault>>,
+) -> Result<T, Fault> {
+    timeout(limit, work)
+        .await
+        .unwrap_or_else(|_| Err(Fault::Lost(format!("it has not answered for {limit:?}"))))
+}
+
+/// Does `work`, and reads the keys while that waits. On a LUN with several portals, a slow sector
+/// would otherwise pass for a dead path.
+async fn keeping_path<T>(session: &Session, work: impl Future<Output = T>) -> T {
+    let ask = async {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let _ = Registrar { session, abort: false }.keys().await;
+        }
+    };
+    tokio::select! {
+        done = work => done,
+        never = ask => never,
+    }
 }
 
 /// It registers no key, so any reservation stops it. It makes no flush, which could take an owner's error.
@@ -225,18 +251,20 @@ fn last_epoch(keys: &[Key]) -> Result<Epoch, Fault> {
     keys.iter().try_fold(Epoch(0), |last, key| Ok(last.max(key.token()?.epoch)))
 }
 
-/// Reads the journal's place. It also returns the offset of the mark's, if that holds other data.
+/// Reads the journal's place. It also returns the offset of the mark's, if that holds other data. A recovery
+/// searches with this, so it gives up if the LUN stops answering.
 pub(super) async fn read_spare(
     lun: Lun,
     journal: Range<u64>,
 ) -> Result<(Vec<u8>, Option<u64>), AdminError> {
     on_own_thread(lun, async move |lun| {
-        let session = login(lun).await?;
-        let most = Limits::read(&session).await?.transfer_bytes;
+        let session = unless_silent(LONGEST_SILENCE, login(lun)).await?;
+        let most = unless_silent(LONGEST_SILENCE, Limits::read(&session)).await?.transfer_bytes;
         let mut ring = Vec::new();
         for offset in journal.clone().step_by(most as usize) {
-            let len = most.min(journal.end - offset);
-            ring.extend_from_slice(&session.retry(&Command::read(offset, len)).await?);
+            let read = Command::read(offset, most.min(journal.end - offset));
+            let read = keeping_path(&session, session.retry(&read));
+            ring.extend_from_slice(&unless_silent(LONGEST_SILENCE, read).await?);
         }
         if ring.len() as u64 != journal.end - journal.start {
             return Err(Fault::Short);
@@ -244,8 +272,11 @@ pub(super) async fn read_spare(
         let Some(offset) = lun.mark_sector.map(|sector| sector * SECTOR_BYTES) else {
             return Ok((ring, None));
         };
-        let is_free = is_zeros(&session.retry(&Command::read(offset, SECTOR_BYTES)).await?)
-            || mark::read(&session, offset).await?.is_some();
+        let is_free = async {
+            Ok(is_zeros(&session.retry(&Command::read(offset, SECTOR_BYTES)).await?)
+                || mark::read(&session, offset).await?.is_some())
+        };
+        let is_free = unless_silent(LONGEST_SILENCE, is_free).await?;
         Ok((ring, (!is_free).then_some(offset)))
     })
     .await

@@ -4,6 +4,7 @@
 use std::ffi::CString;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -43,6 +44,8 @@ pub enum FileMode {
     SyncsHung,
     /// The same, but only for writes.
     WritesHung,
+    /// The same, but only for reads that include this byte.
+    SectorHung(u64),
     /// Reads that include this byte fail with `EIO`.
     BadSector(u64),
     /// Now and then a sync fails with `EIO`, and the cache is lost as in a power cut.
@@ -125,7 +128,10 @@ impl FaultyFile {
     pub fn set(&self, new: FileMode) {
         let Some(mode) = &mut *self.0.mode.write() else { return };
         *mode = new;
-        if !matches!(new, FileMode::Hung | FileMode::SyncsHung | FileMode::WritesHung) {
+        if !matches!(
+            new,
+            FileMode::Hung | FileMode::SyncsHung | FileMode::WritesHung | FileMode::SectorHung(_)
+        ) {
             self.0.held.lock().drain(..).for_each(|operation| operation(&self.0.medium, Some(new)));
         }
     }
@@ -221,13 +227,15 @@ impl Server {
         &self,
         is_write: bool,
         is_sync: bool,
+        reads: Range<u64>,
         operation: impl FnOnce(&Medium, Option<FileMode>) + Send + 'static,
     ) {
         match *self.0.mode.read() {
             Some(mode)
                 if mode == FileMode::Hung
                     || (is_sync && mode == FileMode::SyncsHung)
-                    || (is_write && mode == FileMode::WritesHung) =>
+                    || (is_write && mode == FileMode::WritesHung)
+                    || matches!(mode, FileMode::SectorHung(at) if reads.contains(&at)) =>
             {
                 self.0.held.lock().push(Box::new(operation))
             }
@@ -302,9 +310,9 @@ impl Filesystem for Server {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.submit(false, false, move |Medium { file, .. }, mode| {
-            let (mode, bytes) =
-                (mode.unwrap_or(FileMode::Failing), offset..offset + u64::from(size));
+        let bytes = offset..offset + u64::from(size);
+        self.submit(false, false, bytes.clone(), move |Medium { file, .. }, mode| {
+            let mode = mode.unwrap_or(FileMode::Failing);
             let is_bad = matches!(mode, FileMode::BadSector(at) if bytes.contains(&at));
             if is_bad || mode == FileMode::Failing {
                 return reply.error(Errno::EIO);
@@ -330,7 +338,7 @@ impl Filesystem for Server {
         reply: ReplyWrite,
     ) {
         let (data, syncs_itself) = (data.to_vec(), flags.0 & libc::O_DSYNC != 0);
-        self.submit(true, syncs_itself, move |medium, mode| {
+        self.submit(true, syncs_itself, 0..0, move |medium, mode| {
             if mode == Some(FileMode::Failing) {
                 return reply.error(Errno::EIO);
             }
@@ -349,7 +357,7 @@ impl Filesystem for Server {
     fn fsync(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         let writes = self.0.medium.cache.lock().writes();
         std::thread::sleep(SYNC_TIME);
-        self.submit(false, true, move |medium, mode| match medium.sync(writes, mode) {
+        self.submit(false, true, 0..0, move |medium, mode| match medium.sync(writes, mode) {
             Ok(()) => reply.ok(),
             Err(error) => reply.error(error.into()),
         });
