@@ -19,3 +19,10 @@ A segment that ends in its label is read through as well.
 ## Cost
 
 None.
+
+## Attack
+
+Under three writers, all of a mirror's 53 summaries were put back to their labels, and the owner was killed. Every block was read, whether the mirror was restarted first or not.
+
+With another segment's summary in each place, all reads still waited. A sector has such a summary if the drive drops both of its writes, or misdirects one. So a summary from flash is now used only if it lists
+the position for which it is read, and otherwise the segment is read through (`a_segment_that_ends_in_a_summary_of_other_records_is_read_through`). A start already made such a check.

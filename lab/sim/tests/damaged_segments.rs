@@ -127,6 +127,22 @@ fn a_segment_with_both_ends_unreadable_may_have_held_any_disks_last_write() -> V
     Ok(())
 }
 
+/// So it would be if the drive had dropped both writes of that sector since the segment's last use.
+#[test]
+fn a_segment_that_ends_in_a_summary_of_other_records_is_read_through() -> Verdict {
+    let mut world = dirty_world(80)?;
+    world.run_for(secs(1))?;
+    let records = world.record_offsets(MIRROR, DISK);
+    let [first, second] = [0, SEGMENT_BYTES / RECORD_BYTES]
+        .map(|record| records[record as usize] + SEGMENT_BYTES - 512);
+    let mut summary = Vec::new();
+    world.alter_flash(MIRROR, first, |sector| summary = sector.to_vec());
+    world.alter_flash(MIRROR, second, |sector| sector.copy_from_slice(&summary));
+    world.inject(Fault::Down(OWNER));
+    world.attach(MIRROR, DISK)?;
+    world.read_back(MIRROR, DISK)
+}
+
 #[test]
 fn a_segment_whose_summary_never_replaced_its_label_is_read_through() -> Verdict {
     let mut world = dirty_world(1)?;

@@ -122,7 +122,14 @@ impl Node {
     }
 
     /// What a segment holds, from RAM, from its summary or, if that is damaged, from its records.
-    async fn summary_of(&self, id: SegmentId, disk: DiskId, urgency: Urgency) -> Option<Summary> {
+    /// The store has the disk's position `seq` in it.
+    async fn summary_of(
+        &self,
+        id: SegmentId,
+        disk: DiskId,
+        seq: Seq,
+        urgency: Urgency,
+    ) -> Option<Summary> {
         let life = {
             let mut store = self.store.borrow_mut();
             let segment = Some(store.segment(id)).filter(|segment| segment.disk == disk)?;
@@ -131,9 +138,10 @@ impl Node {
             }
             segment.life
         };
+        let has_seq = |summary: &Summary| summary.runs.iter().any(|run| run.seqs.contains(&seq));
         let summary = match self.read_summary(id, self.usual_summary_bytes(), urgency).await {
-            // The label is still there if the drive has dropped the write of the summary.
-            Ok(Some(summary)) if summary.disk == disk && !summary.is_label() => summary,
+            // If the drive has dropped the write of the summary, the label or an older one is there.
+            Ok(Some(summary)) if summary.disk == disk && has_seq(&summary) => summary,
             _ => self.scan(id, disk, None).await.ok()?.intact,
         };
         (self.store.borrow_mut().segment(id).life == life).then_some(summary)
@@ -149,7 +157,8 @@ impl Node {
         let locate = |from: Seq| self.store.borrow().locate(disk, from).filter(|_| from < seqs.end);
         let runs = std::iter::successors(locate(seqs.start), |(run, _)| locate(run.end));
         let read = async |(run, at): (Range<Seq>, Location)| {
-            (run.end.min(seqs.end), at.segment, self.summary_of(at.segment, disk, urgency).await)
+            let summary = self.summary_of(at.segment, disk, run.start, urgency).await;
+            (run.end.min(seqs.end), at.segment, summary)
         };
         let mut runs =
             stream::iter(runs.take(RUNS_PER_OUTLINE)).map(read).buffered(SUMMARIES_AT_ONCE);
