@@ -15,13 +15,15 @@ Linux keeps a page that it has failed to write, and reports that once, which was
 `Rule::LogFailedWrite`: a write-through that meets a bad sector is logged, whatever its disk's policy. The next owner then has it as dirty data, and writes it until that works. A disk with the `write-through` policy still
 acknowledges it only from the volume. So a guest that hangs on a bad sector, and is then restarted elsewhere, sees one value.
 
-**What is left** is a host that dies between the drive's failure and the commit of that record, or whose journal has no room for it. To close that, the next owner must learn of a write before it is sent.
+**What is left** is a host that dies between the drive's failure and the commit of that record, or whose journal has no room for it. The same goes for zeros that are written through. To close that, the next owner must learn of a write before it is sent, or write back all that it reads:
+the target answers it just as if the write had worked.
 
 | option | outcome |
 | --- | --- |
 | Log every write-through before it is sent | **Built, and undone.** Each write then takes three round trips to the array, and needs room in the journal. Of 43 stories about a failing array and scarce room, 5 failed, among them the one in which a disk without a mirror must go on writing. Hosts write through exactly when they have nowhere to log, so this trades a rare wrong read for common hangs. Logging only the range would need the same room. |
+| Note the range of each write-through in the fence's sector first, and have the next login write those ranges back | **Built, and not kept.** It needs no room, and the script below then reads the same data twice. But where the sector stayed bad, the login failed and the whole disk stayed closed. Zeros were not covered, since writing back a large trim would allocate it. A write-through took 5.9 ms instead of 3.6, on tgt over a drive that takes 2 ms. It also changes the fence's format, and rewrites the one sector that a disk cannot open without at every write-through. A complete version would have to carry the ranges that it cannot write from owner to owner, and fail their reads. That was not built. |
 | Write back whatever is read after a takeover | Not built. Nothing says how long the target keeps the page, so every miss would be a write for ever, and would allocate space. |
-| Have the target drop its cache | SCSI has no command for that, and the page is the kernel's, beneath the target. |
+| Have the target drop its cache | **Tried on tgt.** Reads with FUA, with DPO and with both showed the failed write, and VERIFY confirmed it. So it stayed after a new login, SYNCHRONIZE CACHE, PRE-FETCH, START STOP UNIT and LOGICAL UNIT RESET. The page is the kernel's, beneath the target. |
 
 A target whose backing store has no page cache does not have the bug.
 

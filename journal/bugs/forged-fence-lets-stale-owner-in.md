@@ -28,3 +28,9 @@ The simulator's story for `ConfirmFirstFence` covers the owner's part.
 ## Cost
 
 A disk's first login, and the first after a target has forgotten its reservations, read etcd twice. If etcd is away then, the disk waits for the array until it is back.
+
+## Attack
+
+Four clients wrote, trimmed and read against a model, on tgt and on LIO with `iblock` and with `fileio`, for two to four minutes each. Half of their blocks were forged fences or the starts of slots, and many lay where the
+disk's journal had ended before. Again and again an owner was paused, the disk was taken over and grown, the target was restarted, and the old owner woke. It could reach etcd. Owners were also killed, some while the target stood still for 6 s.
+No read was wrong, and every block was right at the end.

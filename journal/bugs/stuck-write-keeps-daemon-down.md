@@ -22,3 +22,8 @@ ends, it [stops to be started with the flash](late-flash-is-never-opened.md). A 
 ## Cost
 
 A holder in another container cannot be seen, so a second daemon on its flash starts without flash, and is then refused by etcd or for its ports.
+
+## Attack
+
+Under three writers that checked their reads, one write to an owner's flash hung. The daemon was stopped, and then killed, and served without its flash after each start. The write then landed, and the daemon was started with the flash.
+Every block was right after a takeover, and in another run after the loss of a mirror's flash. The flash was a file.

@@ -40,3 +40,6 @@ all that its guest trims until then.
 Nothing else was found. On tgt, an owner was killed between its trial's write and its unmap, in the ring and in new space. After the takeover and each of the resizes that followed, every byte of the disk was right.
 A forgotten disk's LUN was not written by `disk add` at its own size or at two others, nor with `--recover`, and its journal's data came back.
 On LIO, with `iblock` and with `fileio`, the stored option outlived a new portal, a new password, two resizes and a recovery. `disk add --recover` drops it, and the owner's own trial then stood in for it.
+
+[The runs under load](forged-fence-lets-stale-owner-in.md#attack) used LUNs that `disk add` could not try, with old data all over their spare space. On tgt, owners were also killed or paused in a resize's trial, and the disk was then
+grown to another size. Every block was right. A `disk add` that was cut off could still [leave its sector in a larger disk](cut-off-add-writes-in-a-larger-disk.md), which is fixed.
