@@ -17,6 +17,7 @@ use super::array::{Backoff, Failure, MediumError};
 use crate::ArrayOp;
 use crate::journal::one_frame;
 use crate::rules::{Rule, holds};
+use crate::takeover::write_superblock_or_find_room;
 
 /// How often a takeover tries again to read a bad sector.
 const REREAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -146,7 +147,7 @@ impl Owner {
         while !records.is_empty() {
             let room = self.journal.borrow().takers_room_bytes();
             let frame = one_frame(records.iter(), room);
-            if frame.is_empty() {
+            if frame.is_empty() || !write_superblock_or_find_room(self).await {
                 return false;
             }
             self.append_frame(&frame).await;

@@ -26,6 +26,7 @@ use tandem_log::{HostId, Seq};
 pub use self::claim_rate::ClaimRate;
 pub use self::last_commit::LastCommit;
 use self::no_space::destage_instead;
+pub use self::no_space::write_superblock_or_find_room;
 pub use self::restore::give_up_log;
 pub use self::verdict::BlockedReason;
 use self::verdict::{Adoption, Evidence};

@@ -23,6 +23,17 @@ fn there_is_room(owner: &Owner) -> bool {
     here + node.recruits(&entry, &[], &[]).len() >= entry.spec.copies
 }
 
+/// The journal takes the tail only once the superblock has the entry. Returns whether it has. If the array
+/// fails that write, this gives up as soon as enough hosts have room, so that the tail can go there.
+pub async fn write_superblock_or_find_room(owner: &Owner) -> bool {
+    let room = async {
+        while !(owner.has_superblock_write_failed() && there_is_room(owner)) {
+            owner.node.clock.tick(LOOK_FOR_ROOM_EVERY).await;
+        }
+    };
+    owner.is_entry_recoverable() || unless(room, owner.write_superblock()).await.is_some()
+}
+
 /// Destages the adopted log, which ends at `end`, and returns whether the array has flushed all of
 /// it. That can take hours, so it gives up as soon as enough hosts have space for the tail.
 pub async fn destage_instead(owner: &Rc<Owner>, end: Seq) -> bool {

@@ -1121,3 +1121,21 @@ fn still_open_an_unseen_history_mixes_with_the_log_if_the_fence_is_lost_too() {
     let verdict = an_unseen_history(471600000, |world| world.forget_fence(DISK));
     assert_eq!(verdict.map_err(|it| it.promise), Err(Promise::LatestRead), "the bug is fixed");
 }
+
+/// The taker's first write set lacks a mirror, so it turns to the journal, which needs the superblock.
+#[test]
+fn a_takeover_leaves_a_superblock_that_cannot_be_written_for_a_mirror_that_has_room() -> Verdict {
+    let (mut world, mirror) = scene(471600000, 3)?;
+    let third = Node(3 - mirror.0);
+    world.inject(Fault::Down(third));
+    world.run_for(secs(5))?;
+    world.write(OWNER, DISK, 8..16)?;
+    spoil_superblock(&mut world, Fault::UnwritableSectors);
+    world.inject(Fault::Down(OWNER));
+    world.command(mirror, Command::Attach { disk: DISK, force: true, accept_loss: false });
+    world.run_for(secs(10))?;
+    assert_eq!(world.entry(DISK).owner.map(|it| it.host), Some(OWNER.id()));
+    world.lift(Fault::Down(third));
+    world.attach(mirror, DISK)?;
+    world.read_back(mirror, DISK)
+}
