@@ -33,6 +33,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [last-writes-never-stamped.md](last-writes-never-stamped.md): The last writes of a claim never got a stamp.
 - [late-attach-undoes-the-next.md](late-attach-undoes-the-next.md): An attach that waited at a host without etcd was made after a later one had taken it back.
 - [late-change-undoes-the-next.md](late-change-undoes-the-next.md): A resize that waited at a silent host was made after a later one had kept the old size.
+- [late-detach-undoes-the-next.md](late-detach-undoes-the-next.md): A detach that was draining ended an attachment which a later attach had confirmed.
 - [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md): A migration that moved nothing let a guest start twice.
 - [lost-superblock-still-counts.md](lost-superblock-still-counts.md): Flash that no start would accept still counted as a copy.
 - [migrate-back-kills-guest.md](migrate-back-kills-guest.md): A guest that was migrated there and back lost its disk.

@@ -28,4 +28,11 @@ Sending the entry's revision would have needed no new field. But a busy owner ra
 
 The entry has a new optional field. No command makes more requests to etcd than before, unless it meets another. The count travels in the header `tandem-as-of`, because a host of an earlier release refuses a query that it does not know. Such a host has no guard, and nor has a caller of the API that sends no count.
 
-A `detach` is counted, but sends no count: once its host has begun to drain, it goes on until that host hears that the caller has gone. The count is in etcd, and goes back if that is restored.
+The count is in etcd, and goes back if that is restored.
+
+## Attack
+
+A `detach` sent no count, and [undid a later attach](late-detach-undoes-the-next.md). That is fixed.
+
+On real processes, up to eight equal or rival commands ran at once: attaches with and without `--force`, `migrate --to` and `--abort`, `detach`, `resize`, `set`, and three runs of `host failover`. Forced attaches also ran
+beside two loops of `disk set`, and after a restore of etcd and a recovery. None was refused as overtaken, went round for long or timed out. A lone attach or `migrate --to` that has nothing to do makes one write to etcd, as before.

@@ -257,6 +257,32 @@ fn a_command_that_waits_at_a_host_without_etcd_does_not_undo_a_later_one() -> Re
     Ok(())
 }
 
+/// The detach waits for the array. Its caller is stopped, as above.
+#[test]
+fn a_detach_that_is_draining_does_not_undo_a_later_attach() -> Result<()> {
+    let cluster = cluster().up()?;
+    let mut guest = dirty_disk(&cluster)?;
+    let signal = |name, pid: u32| run_tool(Command::new("kill").arg(name).arg(pid.to_string()));
+    let logged = |word: &str| {
+        let log = cluster.log("h1").unwrap_or_default();
+        log.lines().filter(|it| it.contains("/detach") && it.contains(word)).count()
+    };
+    cluster.pause("array")?;
+    let mut caller = KillOnDrop(cluster.command(&words("disk detach vm --force")).spawn()?);
+    wait_until("h1 to be asked", || logged("access: asked") > 0)?;
+    signal("-STOP", caller.id())?;
+    run(&cluster, "disk attach vm --host h1")?;
+    cluster.resume("array")?;
+    wait_until("h1 to answer", || logged("access: ") >= 2 * logged("access: asked"))?;
+    ensure!(run(&cluster, "disk show vm")?["attached_to"] == "h1");
+    guest.write(0, &DATA)?;
+
+    // A caller that is still there asks again.
+    signal("-CONT", caller.id())?;
+    ensure!(caller.wait()?.success() && run(&cluster, "disk show vm")?["attached_to"].is_null());
+    Ok(())
+}
+
 #[test]
 fn a_discard_that_is_interrupted_fences_its_volume_when_it_is_repeated() -> Result<()> {
     let cluster = cluster().up()?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tandem_log::HostId;
 use tandem_protocol::Entry;
 use tandem_protocol::recovery::VolumeFacts;
@@ -72,8 +73,9 @@ impl Operator {
                 Ok(host.map_or(Step::Wait, Step::Ask))
             }
         };
-        self.route_to_owner(name, Verb::Detach, Overrides { force, ..Overrides::default() }, route)
-            .await
+        let how = Overrides { force, ..Overrides::default() };
+        let ask = async |host| self.insist::<IgnoredAny>(host, name, Verb::Detach, how).await;
+        self.route(name, route, ask).await.map(drop)
     }
 
     pub(super) async fn is_live(&self, host: HostId) -> Result<bool> {
@@ -89,12 +91,23 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<Sockets> {
+        tokio::select! {
+            answer = self.insist(host, name, verb, overrides) => answer,
+            error = self.until_not_worth_waiting_for(host, verb) => Err(error),
+        }
+    }
+
+    /// Asks for something that decides where a disk is, and that only a caller who is still there gets.
+    async fn insist<T: DeserializeOwned>(
+        &self,
+        host: HostId,
+        name: &str,
+        verb: Verb,
+        overrides: Overrides,
+    ) -> Result<T> {
         loop {
             let as_of = self.disk(name).await?.entry.decisions;
-            let answer = tokio::select! {
-                answer = self.retry(host, name, verb, overrides, Some(as_of)) => answer,
-                error = self.until_not_worth_waiting_for(host, verb) => Err(error),
-            };
+            let answer = self.retry(host, name, verb, overrides, Some(as_of)).await;
             // Another command has come while this one still runs, so either may be the last.
             if !matches!(&answer, Err(Error::Refused { problem, .. }) if problem.is_overtaken()) {
                 return answer;

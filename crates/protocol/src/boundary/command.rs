@@ -45,8 +45,8 @@ pub enum Command {
     /// if the disk is attached here, it is served again. If it has the name that it was
     /// [announced](Change::announce_in) by, it gives way to a later command of its kind.
     Change(DiskId, Box<Change>, Option<crate::Revision>),
-    /// An attach, a take or a step of a migration, whose caller found this count in the entry. It moves
-    /// nothing once another command has been counted, since that may have come after the caller gave up.
+    /// An attach, a take, a detach or a step of a migration, whose caller found this count in the entry. It
+    /// moves nothing once another command has been counted, since that may have come after the caller gave up.
     AsOf(crate::Decisions, Box<Command>),
     /// The disk has been removed: take its tombstone into the ledger, if that has the disk.
     NoteRemoval(DiskId),

@@ -98,7 +98,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         }
         Command::Drain(_) => drain(&disk).await,
         Command::Record(_) => disk.record().await,
-        Command::Detach { force, .. } => detach(&disk, force).await,
+        Command::Detach { force, .. } => detach(&disk, as_of, force).await,
         Command::AsOf(..)
         | Command::ProbeReplicas
         | Command::Witness(_)
@@ -285,12 +285,15 @@ async fn drain(disk: &Disk) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// A client can connect at any point of a long drain, so each step looks for one again.
-async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
+/// A client can connect at any point of a long drain, so each step looks for one again. So it does for a
+/// later command.
+async fn detach(disk: &Rc<Disk>, as_of: Option<Decisions>, force: bool) -> Result<(), Refusal> {
     if !force {
         disk.let_clients_return().await;
     }
+    let is_overtaken = || as_of.zip(disk.entry()).is_some_and(|(count, it)| count != it.decisions);
     let unused = || match disk.connected_clients() {
+        _ if is_overtaken() && holds(Rule::LastMoveDecides) => Err(Refusal::ChangedMeanwhile),
         count @ 1.. if !force => Err(Refusal::ClientsConnected(count)),
         _ if !force && disk.entry().is_some_and(|it| it.held_checkpoint().is_some()) => {
             Err(Refusal::CheckpointHeld)
@@ -314,7 +317,11 @@ async fn detach(disk: &Rc<Disk>, force: bool) -> Result<(), Refusal> {
         }
         Ok(entry.is_at_rest())
     };
-    let mut is_released = disk.decide(None, release).await?;
+    let mut is_released = match as_of {
+        // Its caller has counted it. If each try were counted, two could overtake each other for ever.
+        Some(_) => disk.update(release).await?,
+        None => disk.decide(None, release).await?,
+    };
     while !is_released {
         let owner = owner(disk).await?;
         // Drain twice. The first drain may be long, and the guest goes on writing during it.

@@ -1,0 +1,26 @@
+# A detach that was draining ended an attachment which a later attach had confirmed
+
+## How it showed
+
+`disk detach` was interrupted while the array held up its drain, and the closing of its connection was lost. `disk attach` to the same host then exited with 0. When the array went on, the disk was detached.
+After `detach --force`, the guest that had connected meanwhile got errors. Both showed on real processes, with [the count of decisions](late-attach-undoes-the-next.md) in place.
+
+## Cause
+
+A detach sent no count. It went on for as long as its host believed that the caller was there, and the later attach found nothing to change.
+
+## Fix
+
+`disk detach` now sends the count that it has read. Its host compares that wherever it looks for clients: at the start, after the first drain, and in the swap that ends the attachment (`Rule::LastMoveDecides`).
+A caller that is still there asks again.
+
+The command is counted once, by its caller. If the host counted each try too, two detaches of a disk could overtake each other for ever.
+
+## Test
+
+`a_detach_that_is_draining_does_not_undo_a_later_attach` in `lab/e2e/tests/commands.rs`.
+
+## Cost
+
+A detach of a dirty disk makes one write to etcd fewer, and reads the entry once more. It drains again if an attach, a resize, a `disk set` or another detach of its disk begins meanwhile, so a stream of those can keep it from ending.
+If one comes during the last drain, the host opens a new epoch first. A caller of the API that sends no count has no guard.
