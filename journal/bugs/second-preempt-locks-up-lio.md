@@ -27,3 +27,8 @@ on which the second PREEMPT would return at once, with the first owner's write s
 ## Cost
 
 Each login reads one more sector. A login that follows one which was cut short takes a second longer, and other readers of the LUN see a reset.
+
+## Attack
+
+Under three writers, LIO's drive stalled for about 20 s, three times for writes only and once for everything. Meanwhile the owner was killed, two hosts in turn were paused or killed 5 s into their takeovers, and a fourth took the disk.
+Each time the disk had drained a second after the stall, and every block was right.
