@@ -293,6 +293,15 @@ That daemon had recorded the disk, on flash that no recovery asks, and [the chec
 
 `scripts/storms` ran in full at 549be333, and exited with 0. Its results are in [docs/storms](../docs/storms). It took 68 minutes on a loaded machine, nearly all of them for the maintenance of 240 hosts.
 
+## Seeds that grow a disk into its journal
+
+The random runs grow a disk only together with its volume. So they were changed for a trial: larger journals, resizes in nearly every run, and three in four of those taken from the start of the journal where that has room. The change was not kept, since it alters what every seed does.
+
+Of the first 4,000 such seeds, 467003810 failed, and the fault was the checker's. etcd and the only ledger that knew of several resizes were lost. The first `recover` took the size from the superblock and left the disk stopped, as it should, and asked for a second run.
+The simulator's operator never makes that run, and its excuse for a lost size did not apply, because the entry had the size by then. With an operator who runs the command twice, the seed opens the disk, and keeps every promise to its end.
+
+At 05f398ff, 8,000 more passed with the first operator, from 471300000, and 8,000 with the second, from 471310000. None of them ended early for a lost size.
+
 ## The runs at 05f398ff
 
 These were on a release build, at load averages of up to about 120 on 32 cores. The first was of the audit as it had been at eb67427, unchanged. The second, beside it, was of the ten newer scenarios. Both exited with 0.

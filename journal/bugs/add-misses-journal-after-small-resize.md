@@ -50,3 +50,6 @@ Two needless refusals were found. Both are of a disk that fills its LUN, and so 
 - **A disk could not grow to fill its LUN if that had less than 1 MiB to spare.** The copy of its fence now stays where it is.
 
 `a_disk_that_fills_its_lun_is_brought_back_even_if_the_lun_has_grown_since` in `lab/e2e/tests/san.rs` has both.
+
+Those two fixes were then tried on six forgotten disks with a write in the journal, on LUNs that they had filled or nearly, and that had since grown and lost their reservations. Each was added again at up to five sizes near its own.
+That was refused, or with `--recover` brought the disk back at its real size, with that write.

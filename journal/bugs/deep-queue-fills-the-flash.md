@@ -19,11 +19,16 @@ A request then took 250 s, and the benchmark failed. Beside it, the same flood p
 
 ## Test
 
-`a_deep_queue_of_writes_does_not_end_write_back…` in `lab/sim/tests/credit/shares.rs`. The bug itself was not played on real processes.
+`a_deep_queue_of_writes_does_not_end_write_back…` in `lab/sim/tests/credit/shares.rs`.
 
 ## Cost
 
 From 88%, a deep queue gets only the pace of its destage again, and can wait for minutes.
+
+## Attack
+
+On real processes, a guest kept 32 MiB in flight for seven minutes, on an array that took four writes a second. Its host's flash stayed at 88%. A light neighbour stayed in write-back, and none of its writes took 30 ms.
+The deep queue's longest write took 134 s. The test fails without the fix. Nothing was found.
 
 ## What is left
 

@@ -20,3 +20,8 @@ It now leaves out the ledgers that a recovery would. To leave out every cluster 
 ## Cost
 
 Such a host counts as silent, because its own flash may know more. So these commands wait if a host of another fault domain is silent too.
+
+## Attack
+
+The danger is that a cluster's own flash passes for another's. So etcd and the flash of one or two hosts were lost in real clusters of two and three, and the blank hosts founded a cluster before the others started, with a new disk or without.
+In all six cases `disk remove` of the old disk, `host evacuate` of its owner and `host failover` of a blank host refused. Nothing was found.

@@ -27,3 +27,8 @@ The first attempt kept a part of each ledger for guests that arrive, so that the
 ## Cost
 
 A host whose ledger has room again is passed over as a mirror for up to 10 s more, and its own disks write through for as long.
+
+## Attack
+
+Three real hosts with 32 MiB of flash took 134 disks before they refused more. With all of those written to, etcd made 18 changes a second, also after one host was killed, and no write took 50 ms.
+After a fail-over every disk had its last write. Once most were detached, the rest were in write-back. The test fails without the fix. Nothing was found.

@@ -30,3 +30,7 @@ and the VMM was told, and could write there.
 
 A source on Ceph was also cut off from the array just after the switch. Its QEMU guest was not told of the size, as it was at 810b9825. `disk migrate --to` then waited for the disk to be served, and timed out, so the guest was not moved with the old size.
 Nothing was found.
+
+In the simulator, the owner was later cut off from the array, etcd or its peers, or paused or killed, at eight moments after the switch. Its guest was always told in the end: `a_guest_is_told_its_new_size_whatever_holds_up…`.
+A host at which the disk is attached by force in that moment, or to which a migration is prepared, offers the new size before anybody has served it. With the old owner's flash and etcd then lost, that host's ledger kept the size.
+By reading, it is lost if that ledger is too, as after a restart.

@@ -35,6 +35,9 @@ and requests that are in flight together have no order. The tests are `nor_do_re
 **That starved large requests on a flaky volume.** With 64 small write-throughs in flight inside its megabyte, and one command in five failing, some newer write was nearly always stuck. In sixteen simulated stories
 the large read or write waited from 106 s to over ten minutes. Now a waiter stands aside only until the lock that turned it away is gone, and then keeps its place through one more failure than before. The same stories
 took 8 to 75 s. The cost is that a write which fails for good can be queued behind for those few tries. The tests are `newer_writes_to_a_flaky_volume_do_not_starve_a_large_request`, which fails without that,
-and `a_request_that_has_waited_before…`, both in `lab/sim/tests/array_errors.rs`. This was not played on real processes.
+and `a_request_that_has_waited_before…`, both in `lab/sim/tests/array_errors.rs`.
 
 Every user of the locks was read for one that relied on a waiter's place: direct reads, fetching ahead, checkpoints, closing, and the pruning of the index. None does.
+
+That fix was then tried on tgt, with one write in five failed, under both policies. Among 64 small writers, none of 383 reads of their whole megabyte took 2 s, and each had the right data.
+With a write that failed for good and a large read waiting behind it, every small writer went on. Nothing was found.
