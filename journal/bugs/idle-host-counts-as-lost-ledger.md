@@ -22,3 +22,8 @@ The first idea was to look for the idle host's flash in other hosts' views of th
 ## Cost
 
 A new record in the ledger of such a host, and a new field in its answer to a recovery. Earlier builds pass over both.
+
+## Attack
+
+On real processes, the owner's flash was wiped under dirty data, or the mirror's too, or that of all three holders. Those hosts and two idle ones then went through up to six etcds in a row, each emptied or restored from a copy that had the disk or lacked it, before the others returned.
+With only the owner wiped, all eight orders recovered with the last write, and needed no `--accept-loss`. In the other sixteen cases the disk stayed stopped, was refused as lost, or was unknown because no ledger had it. None opened with older data. Nothing was found.

@@ -27,3 +27,10 @@ Its first form, which let mirrors rotate, passed without the fix too, and so pro
 ## Cost
 
 While the array is away for all of 24 hosts, an orphan used 18 epochs in the first ten minutes, where it had used 12. If nearly all hosts lack a path, it takes long to find one that has it, since patience doubles.
+
+## Attack
+
+On six real hosts, the owner was killed while its holders and monitors lacked the array. etcd was then restored or emptied: as the first caretaker gave way, once a reminded host had claimed the disk, or once that had drained it. In some cases the reminded hosts were restarted too.
+In all ten cases a forced attach before the recovery failed, and every write was read back after it.
+
+With a path on only one of the five survivors, that one had the disk after 31, 45 and 151 s. In another such run it did not have it when the script gave up, after 150 s. That is the cost above: each of the others may have two turns first.

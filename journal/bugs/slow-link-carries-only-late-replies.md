@@ -89,3 +89,6 @@ sent, and in the other 0.2 s. The cause of that was not sought.
 In the simulator, a holder first answered so slowly that the limits stretched. It was then destroyed, paused, cut off in either direction, or its flash hung. A guest's read had its data from the other holder
 within 2 s each time (`a_holder_that_was_slow…`), since a peer that is found to be down ends all calls to it, and every holder of a disk that is served here is pinged. By reading, seals, the handover and
 the steps of a shutdown keep their fixed limits. A holder that answers pings, and whose drive takes many seconds over one sector, does teach its callers to wait that long. That was not run.
+
+The drafts were also run on real processes with writes of 4 KiB to 1 MiB, whose blocks were checked on reading and at last on the volume. In each of 110 rounds a mirror was killed, paused or cut off, or the owner was restarted or replaced.
+etcd was then emptied or restored, some of the time with `etcdctl snapshot restore`, and most rounds wiped one host's flash too. Every recovery succeeded, and no block was wrong. The links were not slowed for this.
