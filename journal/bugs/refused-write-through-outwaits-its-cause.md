@@ -28,5 +28,7 @@ Those writes get round the throttle. Each time that write-back returns, a disk c
 
 ## What is left
 
-If the array is away and gives no answer, a write that has gone through waits for it even after a mirror has returned. It may be on its way, or waiting for a login, and nothing calls it back from there. No fix was tried.
+If the array is away and gives no answer, a write that has gone through waits for it even after a mirror has returned. It may be on its way, or waiting for a login, and nothing calls it back from there.
+An attempt sent it to the log from both of those waits. Its story still failed, because the write had not got so far: it waited for the lock on its range, just after an earlier write nearby. Logging it without that lock
+would need a new argument for the order of overlapping writes, and a mistake there would lose data where this only waits. So the attempt was not kept.
 `still_open_a_write_through_waits_for_the_array…` in `lab/sim/tests/known_issues.rs` shows it.
