@@ -50,5 +50,5 @@ With one 4 KiB write at a time, flash in RAM and the test array, the longest wri
 
 - NBD cannot tell a client of a new size.
 - The read cache does not survive a change.
-- A recovery cannot see growth if no entry that it finds knows of a superblock, and an earlier recovery has raised one of them above the fence. That takes two restores of etcd and the loss of every ledger that had the resize.
+- The fence alone does not show growth if no entry that a recovery finds knows of a superblock, and an earlier recovery has raised one of them above the fence. The [search of the volume](bugs/second-resize-hides-the-first.md) then does, unless the real superblock is destroyed.
 - The opposite mistake is still possible, and safe. It takes a disk that has grown before or is not its volume's first, a LUN larger than it needs, no superblock, and a recovery that every ledger has forgotten. The disk is then stopped as if it had grown, and the simulator counts that as a failure.

@@ -51,7 +51,16 @@ Nothing was lost, and the disk opened once the sector answered. 810b9825 waited 
 
 ## What is left
 
-If the real superblock is gone as well, a guest's imitation of the old one is believed, and the disk opens at its old size: `still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too`.
-The guest must know its disk's id, and harms only that disk. Both slots must be destroyed, or a second resize's takeover must have just zeroed them. By reading, the same holds for an odd-sized disk of 0.2.0 that grew by a little, if its LUN has lost its reservation.
+If the array has lost both slots of the real superblock, a guest's imitation of the old one is believed, and the disk opens at its old size: `still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too`.
+The guest must know its disk's id, and harms only that disk. By reading, the same holds for an odd-sized disk of 0.2.0 that grew by a little, if its LUN has lost its reservation.
+A second resize that has just zeroed those slots [no longer has that effect](second-resize-hides-the-first.md).
 
-Only the fence then hints at growth. It says the same of a disk that has once grown, and whose later epochs every ledger has lost. Refusing on that alone would make such disks unrecoverable, and was not tried.
+No imitation is needed if the entries that are found know of no superblock, and an earlier recovery has raised one above the fence: `still_open_two_restores_of_etcd_hide_growth_if_the_real_superblock_is_gone`.
+
+Only the fence then hints at growth. **Refusing on that alone was tried:** a disk stayed stopped if its fence was marked and over 64 epochs above every entry, and its volume had room, whatever superblock was there.
+The first test's recovery then no longer succeeded. But a disk that had grown once, long before, stayed stopped too, after a claim that every ledger had forgotten had fenced it without writing the superblock.
+The only way on was `--discard`, which gives up its dirty data. `a_disk_that_has_grown_is_recovered_although_a_forgotten_claim_has_left_only_its_fence` in `lab/sim/tests/changes.rs` failed with that rule, and now guards against it.
+
+The two runs leave the same evidence: old entries, a marked fence far above them, an old superblock in their place, and none further on. The guest chooses every other byte that differs, since it can write all of the old journal's place, and any epoch in its imitation.
+For a disk that had never grown, the sound run is a resize into the journal whose takeover fenced the volume and died. The sound runs need no fault of the array and no hostile guest, so the rule was not kept.
+Telling them apart needs the journal's place in the fence itself, which is a new format of a reservation's key.

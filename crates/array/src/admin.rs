@@ -188,6 +188,21 @@ impl ArrayAdmin {
         Ok(found.await?.map(|it| it.spec))
     }
 
+    /// Whether a disk has opened a later epoch than `after` with its journal further on than `spec` has it.
+    /// The superblock that a further resize has written ahead shows that too, even if it was given up.
+    pub async fn has_moved_journal(
+        &self,
+        spec: &DiskSpec,
+        after: Epoch,
+    ) -> Result<bool, AdminError> {
+        let shows_it = |it: &Entry| {
+            let end = it.old_journal.as_ref().map_or(it.spec.journal_end(), |old| old.end);
+            it.spec.id == spec.id && it.log.opened > after && end > spec.journal_end()
+        };
+        let found = self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, shows_it);
+        Ok(found.await?.is_some())
+    }
+
     /// Reads a disk's volume as it is laid out now, if the disk has grown since `spec` and has opened a later
     /// epoch than `after`. Only the volume's last superblock is believed, since no guest reaches that. Those
     /// that earlier disks have left further on do not count.

@@ -308,6 +308,114 @@ fn a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation() -> Re
     Ok(())
 }
 
+fn zero_superblock_of_80_mib(cluster: &Cluster) -> Result<()> {
+    let volume = OpenOptions::new().write(true).open(cluster.array_path("vm"))?;
+    Ok(volume.write_all_at(&[0; 64 << 10], 80 * MIB + JOURNAL - (64 << 10))?)
+}
+
+fn recovery_must_suspect_growth(cluster: &Cluster) -> Result<()> {
+    wait_for("the recovery to refuse", || {
+        let accept = ["recover", "--yes", "--restored", "--accept-loss", "vm"];
+        let output = cluster.command(&accept).output()?;
+        let said = String::from_utf8([output.stdout, output.stderr].concat())?;
+        assert!(!output.status.success(), "{said}");
+        ensure!(said.contains("may have been resized"), "{said}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_guests_superblock_is_not_believed_when_a_second_resize_has_zeroed_the_real_one() -> Result<()>
+{
+    let cluster = builder().hosts(2).up()?;
+    cluster.create_disk("vm", "8M")?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    disk.write_end()?;
+    cluster.drain("vm")?;
+    let place = 8 * MIB + JOURNAL - (64 << 10);
+    let superblock = fs::read(cluster.array_path("vm"))?.split_off(place as usize);
+    let old_flash = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
+    resize(&cluster, 80 * MIB)?;
+    disk.check(80 * MIB)?;
+    disk.connect()?.write(place, &superblock)?;
+    cluster.drain("vm")?;
+
+    cluster.kill_together(&["h1", "h2", "etcd"])?;
+    // That resize has written its superblock ahead, and its takeover has zeroed the one before.
+    leave_superblock_of_resize(&cluster, 80 * MIB, 160 * MIB)?;
+    zero_superblock_of_80_mib(&cluster)?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    for (host, flash) in ["h1", "h2"].into_iter().zip(old_flash) {
+        cluster.roll_back_flash(host, &flash?)?;
+        cluster.start(host)?;
+    }
+    recovery_must_suspect_growth(&cluster)?;
+    recovery_must_suspect_growth(&cluster)
+}
+
+/// The disk grows to 80 MiB between two restores of etcd. The entry that comes back knows of no
+/// superblock, and an earlier recovery has raised it above the fence.
+fn restore_twice(at_last: impl FnOnce(&Cluster) -> Result<()>) -> Result<(Cluster, Disk)> {
+    let cluster = builder().hosts(2).up()?;
+    cluster.create_disk("vm", "8M")?;
+    let snapshot = || -> Result<_> {
+        let [first, second] = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
+        Ok((cluster.snapshot_etcd()?, [first?, second?]))
+    };
+    let go_back_to = |(etcd, flashes): (_, [_; 2])| -> Result<()> {
+        cluster.replace_etcd_data(Some(&etcd))?;
+        cluster.start("etcd")?;
+        for (host, flash) in ["h1", "h2"].into_iter().zip(flashes) {
+            cluster.roll_back_flash(host, &flash)?;
+            cluster.start(host)?;
+        }
+        Ok(())
+    };
+    let before = snapshot()?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
+    let (after, raised) = (snapshot()?, cluster.show("vm")?.epoch);
+    cluster.kill_together(&["h1", "h2", "etcd"])?;
+    go_back_to(before)?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    resize(&cluster, 80 * MIB)?;
+    disk.check(80 * MIB)?;
+    disk.write_end()?;
+    cluster.drain("vm")?;
+    assert!(cluster.show("vm")?.epoch < raised);
+
+    cluster.kill_together(&["h1", "h2", "etcd"])?;
+    at_last(&cluster)?;
+    go_back_to(after)?;
+    Ok((cluster, disk))
+}
+
+#[test]
+fn a_recovery_finds_the_new_size_after_two_restores_of_etcd() -> Result<()> {
+    let (cluster, mut disk) = restore_twice(|_| Ok(()))?;
+    recovery_must_suspect_growth(&cluster)?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
+    cluster.run(&["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"])?;
+    disk.uri = cluster.attach("vm", "h1")?.nbd;
+    disk.check(80 * MIB)
+}
+
+#[test]
+fn a_resize_that_was_given_up_hides_no_growth_after_two_restores_of_etcd() -> Result<()> {
+    let (cluster, _) = restore_twice(|it| leave_superblock_of_resize(it, 80 * MIB, 160 * MIB))?;
+    recovery_must_suspect_growth(&cluster)?;
+    recovery_must_suspect_growth(&cluster)
+}
+
+/// A known issue, which the README lists.
+#[test]
+fn still_open_two_restores_of_etcd_hide_growth_if_the_real_superblock_is_gone() -> Result<()> {
+    let (cluster, _) = restore_twice(zero_superblock_of_80_mib)?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
+    assert_eq!(cluster.show("vm")?.size, 8 * MIB, "the bug is fixed");
+    Ok(())
+}
+
 /// A known issue, which the README lists.
 #[test]
 fn still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too() -> Result<()> {

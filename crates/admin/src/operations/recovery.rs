@@ -102,13 +102,17 @@ impl<'a> Site<'a> {
             }
             self.operator.note(format!("the volume of {} is being searched", spec.name));
             let search = async {
-                if let Some(later) = array.read_facts_after_growth(spec, known).await? {
-                    *facts = later;
-                } else if facts.superblock.entry(spec).is_some()
-                    && let Some(larger) = array.find_larger_disk(spec, known).await?
-                    // An earlier disk's guest can have made up both a copy and a superblock.
-                    && (is_fenced_later || larger.id == spec.id)
+                let has_moved = array.has_moved_journal(spec, known).await?;
+                if has_moved && let Some(later) = array.read_facts_after_growth(spec, known).await?
                 {
+                    *facts = later;
+                } else if has_moved
+                    // An earlier disk's guest can have made up both a copy and a superblock.
+                    || is_fenced_later
+                        && facts.superblock.entry(spec).is_some()
+                        && array.find_larger_disk(spec, known).await?.is_some()
+                {
+                    facts.has_journal_further_on = has_moved;
                     let zeros = vec![0; JournalSuperblock::BYTES as usize];
                     facts.superblock = JournalSuperblock::decode(&zeros);
                     // The copy of the fence that was read is the guest's too.

@@ -94,6 +94,8 @@ pub struct VolumeFacts {
     pub keeps_journal_apart: bool,
     /// The disk's URI, if the journal was found further on than the entry has it, and was read there.
     pub later_uri: Option<String>,
+    /// A superblock shows that the journal has moved, but none that can be believed shows where to.
+    pub has_journal_further_on: bool,
 }
 
 impl VolumeFacts {
@@ -107,6 +109,7 @@ impl VolumeFacts {
             has_bad_sector: slots.contains(&None),
             keeps_journal_apart: false,
             later_uri: None,
+            has_journal_further_on: false,
         }
     }
 

@@ -105,6 +105,9 @@ fn may_have_grown(spec: &DiskSpec, all: &[Entry], volume: &VolumeFacts) -> bool 
     if volume.keeps_journal_apart {
         return false;
     }
+    if volume.has_journal_further_on {
+        return true;
+    }
     if let Some(found) = volume.superblock.entry(spec) {
         return found.spec.size_bytes > spec.size_bytes;
     }
