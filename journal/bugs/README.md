@@ -116,7 +116,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [garbled-inventory-stops-taker.md](garbled-inventory-stops-taker.md): A garbled inventory stops the host that takes over.
 - [going-back-halts-cluster.md](going-back-halts-cluster.md): A host that went back from the next release halted the cluster.
 - [guest-exit-stalls-shard.md](guest-exit-stalls-shard.md): A large guest's end stopped its shard.
-- [guest-is-told-a-size-that-is-lost.md](guest-is-told-a-size-that-is-lost.md): A guest on Ceph was told of a size that a recovery then took back. **It is still open after a restart at that moment.**
+- [guest-is-told-a-size-that-is-lost.md](guest-is-told-a-size-that-is-lost.md): A guest on Ceph was told of a size that a recovery then took back.
 - [guest-printed-no-progress-once.md](guest-printed-no-progress-once.md): An emulated guest once printed no progress after its first boot. **The cause is not known.**
 - [halted-etcd-raises-no-alert.md](halted-etcd-raises-no-alert.md): No metric said that etcd was halted.
 - [hook-error-kills-running-guests.md](hook-error-kills-running-guests.md): A comment in Tandem's settings made libvirt kill every guest.

@@ -10,19 +10,23 @@ On a LUN, the volume has the new size before the guest is told. On Ceph it has t
 
 ## Fix
 
-A running guest is told of a new size when its host serves the disk again. The superblock has the opening by then, or else another host's ledger does.
+The switch leaves the old size in the entry, as `old_size_bytes`, and guests are told that. The next takeover writes the superblock before it opens, and the swap that opens removes the field. So an entry offers a size only once the volume has it,
+as on a LUN. The owner writes the superblock before the switch too, so that one which cannot be written calls the resize off.
 
-It is still open for a daemon that restarts between the switch and that opening, since it knows of no size but the entry's. Closing that would need the old size in the entry until the superblock has the new, and one more swap to remove it. That was not tried.
+The first fix told a running guest only when its host served the disk again. That left out a daemon that restarted before then, since it knew of no size but the entry's.
 
 ## Test
 
-`a_guest_is_told_no_size_that_only_the_registry_and_its_own_host_know` in `lab/sim/tests/changes.rs`. The test after it shows what is left.
+`a_guest_is_told_no_size_that_only_the_registry_and_its_own_host_know` and `a_daemon_that_restarts_after_the_switch_tells_no_size_that_can_be_lost` in `lab/sim/tests/changes.rs`. The second fails without the field, and also without the takeover's write.
 
 ## Cost
 
-A guest hears of the new space a takeover later. It could not have used it before.
+A guest hears of the new space a takeover later. It could not have used it before. A resize on Ceph holds its guest for up to two more writes of the superblock, and its takeover waits for as long as the array refuses that.
+An entry has one more field during a resize. If an earlier build of 0.3 finishes that resize, it keeps the field, and a later build offers the old size until it has opened the disk.
 
 ## Attack
+
+This was of the first fix.
 
 A disk under a made-up vhost-user VMM was grown 596 times on real processes: on Ceph, on tgt and on the test array. Most resizes had one other event: a kill or a pause of the owner, a kill of another host, a pause of etcd, a checkpoint, a `disk set`,
 or a migration that was finished or aborted. In 313 the command was still running at that point. Eight commands failed, and succeeded when repeated. After each success a new NBD connection had the new size at once and read zeros there,

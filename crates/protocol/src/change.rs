@@ -94,6 +94,6 @@ impl Change {
 
     /// Whether nothing is left to do for it.
     pub fn is_complete_in(&self, entry: &Entry) -> Result<bool, Refusal> {
-        Ok(self.applied_to(&entry.spec)? == entry.spec && entry.old_journal.is_none())
+        Ok(self.applied_to(&entry.spec)? == entry.spec && !entry.is_growing())
     }
 }

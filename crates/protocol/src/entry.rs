@@ -319,6 +319,10 @@ pub struct Entry {
     /// Where the journal was before the disk grew. The next takeover zeroes that before it opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub old_journal: Option<Range<u64>>,
+    /// The size before the disk grew, if its journal is kept apart. The next takeover puts the new one in
+    /// the superblock before it opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub old_size_bytes: Option<u64>,
     /// The volume may once have had a journal in another place: the disk has grown, or is not the
     /// volume's first. Its owners say so in their fences.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -401,6 +405,7 @@ impl Entry {
             rolled_back_to: None,
             saved_cache: None,
             old_journal: None,
+            old_size_bytes: None,
             journal_has_moved: false,
             possible_forks: Vec::new(),
             strays: Vec::new(),
@@ -438,12 +443,19 @@ impl Entry {
 
     /// Whether no epoch is open and all data is in place on the volume.
     pub(crate) fn is_closed_and_drained(&self) -> bool {
-        self.owner.is_none() && self.watermark >= self.committed && self.old_journal.is_none()
+        self.owner.is_none() && self.watermark >= self.committed && !self.is_growing()
     }
 
-    /// The size that guests are told. It has the new space only once that reads as zeros.
+    /// Whether a resize has been switched, and no takeover has finished it.
+    pub(crate) fn is_growing(&self) -> bool {
+        self.old_journal.is_some() || self.old_size_bytes.is_some()
+    }
+
+    /// The size that guests are told. It has the new space only once that reads as zeros, and the volume
+    /// shows the new size.
     pub fn usable_bytes(&self) -> u64 {
-        self.old_journal.as_ref().map_or(self.spec.size_bytes, |old| old.start)
+        let old_bytes = self.old_journal.as_ref().map(|old| old.start).or(self.old_size_bytes);
+        old_bytes.unwrap_or(self.spec.size_bytes)
     }
 
     /// The saved cache, if nothing can have changed the disk's data since it was saved.
@@ -702,7 +714,7 @@ impl Entry {
         }
         self.saved_cache = None;
         self.strays.clear();
-        self.old_journal = None;
+        (self.old_journal, self.old_size_bytes) = (None, None);
         self.owes_stamp = false;
         self.pass_on_checkpoint();
         self.owner = write_set.first().map(|owner| Tenure { host: owner.host, epoch: self.epoch });

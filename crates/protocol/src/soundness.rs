@@ -69,6 +69,8 @@ impl Entry {
                     || end + JOURNAL_SUPERBLOCK_BYTES <= self.spec.journal_end())
         };
         require(self.old_journal.iter().all(is_old_place), "place for its old journal")?;
+        let is_old_size = |bytes: &u64| is_in_sectors(*bytes, self.spec.size_bytes);
+        require(self.old_size_bytes.iter().all(is_old_size), "old size")?;
         let mut checkpoints = self.checkpoint.iter();
         let fits = checkpoints.all(|it| {
             it.position <= MAX_POSITION && is_in_sectors(it.size_bytes, self.spec.size_bytes)

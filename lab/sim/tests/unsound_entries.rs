@@ -70,6 +70,7 @@ fn an_unsound_entry_stops_its_disk_alone_and_a_recovery_mends_it_without_loss() 
         |it| it.journal_head = MAX,
         |it| it.voids.push(Seq(0)..Seq(0)),
         |it| it.old_journal = Some(0..0),
+        |it| it.old_size_bytes = Some(MAX),
         |it| it.write_set.push(it.write_set[0]),
     ];
     for (number, edit) in edits.iter().enumerate() {

@@ -170,9 +170,7 @@ impl Disk {
         if let Some(export) = &mut *self.export.borrow_mut()
             && export.generation == right.generation
         {
-            // On Ceph, only the registry and ledgers have a new size until an epoch serves with it.
-            let is_on_volume = self.serving().is_some() || self.attached().is_none();
-            if export.size_bytes < size_bytes && is_on_volume {
+            if export.size_bytes < size_bytes {
                 export.size_bytes = size_bytes;
                 self.node.act(Action::Export(export.clone()));
             }

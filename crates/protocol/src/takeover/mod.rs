@@ -78,6 +78,10 @@ async fn take_over(owner: Rc<Owner>) {
 
     // Step 2, at the array: read its journal. No command goes there before the fence.
     owner.zero_old_journal().await;
+    if owner.entry().old_size_bytes.is_some() {
+        // Guests are told of the new size once the epoch is open, so no recovery may then miss it.
+        owner.write_superblock().await;
+    }
     let (journaled, journal_committed) = owner.load_journal().await;
 
     let (mut no_space, has_grown) = (false, owner.entry().old_journal.is_some());
