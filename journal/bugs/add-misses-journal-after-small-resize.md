@@ -25,6 +25,26 @@ Version 0.2.0 ended a journal 64 MiB past its disk, whatever the size. Such a di
 Nothing on such a LUN is in a known place, and nothing tells it from a LUN that holds a plain image. So only a read of every LUN that is added, from end to end, could find it. That is 300 GiB from the shared array for each disk.
 [`add_misses_journal_of_earlier_release`](../../lab/known-issues/add_misses_journal_of_earlier_release.py) shows it.
 
+Two more fixes were tried, and neither was kept.
+
+**Reading the whole LUN,** eight of its largest transfers at a time, made `disk add` refuse in that script. But every LUN pays for it. These times are for empty, sparse LUNs on tgt over loopback, on a busy machine:
+
+| LUN | search | `disk add` |
+| --- | --- | --- |
+| 300 GiB | as it is | 1.3 s |
+| 16 GiB | whole | 26 s |
+| 300 GiB | whole | gave up at its default limit of 5 minutes, and added no disk |
+
+The LUN's guest is stopped meanwhile, and a shared array is slower than that. The only way round would be `--accept-loss`, which also turns off every other check for a forgotten disk.
+
+No shorter search can be sure. Take a LUN with a plain image, and any stretch of 65 MiB in it that is over 128 MiB from the new journal and from the end. A forgotten disk's journal can lie in that stretch, and change only its frames,
+its superblock and the copy of its fence. With one write in the journal those are a few sectors, and the disk's size shifts them to any sector. `disk add` must take the first LUN and refuse the second, so it can leave no long run of sectors unread.
+
+**Refusing to attach such a disk** while it is at rest, until it has grown to a searched place, keeps this release from ever journalling where `disk add` does not look. The script then could not attach its disk.
+But it breaks the [upgrade from 0.2](../../docs/upgrades.md#from-02-to-03) for every disk of an odd size, whose LUN may first have to grow. `a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence` failed, and so did the test of such a disk that grew by a little.
+
+Shortening such a journal at its first attach was not built. A snapshot of etcd from before would then lead a takeover to the wrong place for the superblock, which by reading is another way to lose the same writes.
+
 ## Test
 
 `a_disk_that_grew_into_its_journal_is_noticed_at_any_size_and_comes_back_at_its_own` in `lab/e2e/tests/san.rs`. The two tests of growth into the journal in `lab/sim/tests/changes.rs` strike each of its steps.

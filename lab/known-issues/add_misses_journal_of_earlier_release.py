@@ -3,7 +3,7 @@ that is not round. The operator adds the LUN at a far larger size, without `--re
 
 Cause: 0.2.0 ended a journal 64 MiB past its disk, in any sector. `disk add` reads all sectors only near the given size and the LUN's end (`search_for_marks` in crates/array/src/iscsi/probe.rs).
 
-Remedy: None, short of reading every LUN whole (journal/bugs/add-misses-journal-after-small-resize.md)."""
+Remedy: Reading every LUN whole, and refusing to attach such a disk, were tried and cost too much (journal/bugs/add-misses-journal-after-small-resize.md)."""
 from etcd_tools import *
 import struct
 
