@@ -72,6 +72,11 @@ pub struct ArraySection {
     #[serde(default = "default_array_latency", with = "humantime_serde")]
     pub latency: Duration,
     /// Start each write on its way to the disk at once, for a disk that also holds flash.
+    // Off by default. With the array and the flash on one disk, it cut the worst host's p99 from
+    // 12.9-20.9 ms to 2.3-2.6 ms, in three runs each at 2,000 writes a second a host. It is off
+    // because a power cut would then lose fewer unflushed writes, which could hide a missing flush
+    // from a test. Turn it on when the array shares a disk with flash, as `tandem-lab local up`
+    // does. See journal/real-disk.md.
     #[serde(default)]
     pub write_early: bool,
 }
@@ -81,6 +86,11 @@ pub struct ArraySection {
 #[serde(deny_unknown_fields)]
 pub struct HostSection {
     /// Its fault domain, such as a rack. By default it is alone in its own.
+    // Unset by default. With it, a write's copies are in different racks, so they survive the loss
+    // of one. That gain was not measured against hosts without domains. It is unset because only
+    // the operator knows which hosts fail together. Set it wherever hosts share power or a switch,
+    // and there are enough domains (docs/sizing.md). No journal entry covers the default;
+    // journal/separate-machines.md has the death of a rack.
     pub domain: Option<String>,
     /// Where other hosts reach it.
     pub peer: String,
@@ -100,6 +110,10 @@ pub struct HostSection {
     #[serde(default = "default_flash_sector_size")]
     pub flash_sector_size: u64,
     /// Added to every flash operation, so that a file in RAM can stand in for a device.
+    // Off by default. It gains no speed, and there is no gain to measure: it lets a test on a file
+    // in RAM wait as it would for a device. It is off because it only slows real flash. Set it for
+    // tests and benchmarks, as a local cluster does with 20 µs. No journal entry covers the
+    // default; journal/event-loop.md says how the wait is kept.
     #[serde(default, with = "humantime_serde")]
     pub flash_latency: Duration,
     /// The folder for its disks' NBD and vhost-user sockets.
@@ -107,6 +121,12 @@ pub struct HostSection {
     pub socket_dir: PathBuf,
     /// Whether a vhost-user guest's memory may be any regular file. Otherwise it must be a memfd, or on
     /// tmpfs or hugetlbfs. A file that hangs stops other guests' disks, so set this only if you trust every QEMU.
+    // Off by default. It admits a guest whose shared memory is an ordinary file, as libvirt's is
+    // unless it is told to use a memfd. No gain in speed was measured. It is off because a page
+    // fault in a file that hangs stops every disk of that shard. Turn it on only while such guests
+    // cannot be given a memfd, and then on every host that they may migrate to. See
+    // journal/bugs/hung-guest-memory-stops-shard.md and
+    // journal/bugs/file-backed-guest-arrives-without-disk.md.
     #[serde(default)]
     pub guest_memory_in_files: bool,
     /// How its data path waits for work: `"always"` spins on a whole core, `"never"` sleeps, and
@@ -115,6 +135,12 @@ pub struct HostSection {
     pub polling: Polling,
     /// The cores that the daemon runs on, by the kernel's numbers. Each but the first gets a thread of
     /// the data path to itself. With none, there are up to three such threads, which may use any core.
+    // Unset by default. It pins each shard to a core, which guests can then be kept off. The runs
+    // show no clear gain: under `mixed`, small writes' median p99 was 348 µs on four cores and
+    // 351 µs without the setting, and the worst runs took 436 and 2,168 µs. Those were not run in
+    // turn, and two cores took 9,314 µs (docs/benchmarks.md). It is unset because only the operator
+    // knows which cores are free of guests. Set it where cores can be reserved, four if possible
+    // (docs/sizing.md). See journal/shards.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cores: Vec<usize>,
 }

@@ -33,6 +33,10 @@ pub struct Tuning {
     /// How long a takeover waits before it asks for each batch of summaries. Each later step of a
     /// load, and each page of a migration's index, waits for a 64th of it. Only tests set this, so
     /// that their small indexes take as long as real ones.
+    // Off by default. It lets a test's faults and requests arrive while an index loads, which
+    // otherwise takes microseconds in the simulator. What the pause alone adds to the bugs found
+    // was not measured. It is off because it only delays a takeover. Set it in tests, and never in
+    // production. See journal/lazy-index.md.
     #[serde(with = "humantime_serde")]
     pub index_load_pause: Duration,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.

@@ -53,8 +53,18 @@ pub struct FlashSettings {
 #[serde(rename_all = "kebab-case")]
 pub enum Polling {
     /// Never sleep, and so use a whole core.
+    // Not the default. On two shared cores at 2,000 writes a second, its p99 was 535-596 µs against
+    // 869-1,904 for `Adaptive`. On free cores it gained nothing: 250 against 238 µs. It is off
+    // because at 8,333 writes a second on shared cores it fell over a second behind, and it takes
+    // time from other work. Choose it only for a light load on cores that nothing else needs. The
+    // figures are of a stub of the protocol on a busy machine, and good only for comparison. See
+    // journal/event-loop.md.
     Always,
     /// Sleep whenever there is nothing to do, unless a timer is only microseconds away.
+    // Not the default. It saves processor time: 1.0 cores against 2.0 on `peak`, in an early build.
+    // It is off because p99 then rose from 300 to 906 µs (journal/write-path.md). Choose it where
+    // cores matter more than latency. `Adaptive` already gives way on a contended core, and left
+    // its neighbours 4.8 core-seconds against this mode's 5.1 (journal/event-loop.md).
     Never,
     /// Poll while guests are active and nothing else wants the core.
     #[default]

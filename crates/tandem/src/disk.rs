@@ -32,12 +32,22 @@ pub enum Command {
         #[arg(long, value_name = "URI")]
         volume: String,
         /// A further path to the LUN; give it once for each
+        // None by default, since Tandem does not discover portals. With a second one, a disk
+        // outlives a controller: through twenty failures of the active portal no request failed,
+        // and the longest wait was 4.98 s. It adds no bandwidth. Give one for each further
+        // controller that serves the LUN. See journal/iscsi-paths.md.
         #[arg(long, value_name = "HOST:PORT")]
         portal: Vec<String>,
         /// How much of the volume is the disk. The 64M after that become its journal. Required, except for an RBD image
         #[arg(long, value_parser = parse_size)]
         size: Option<u64>,
         /// Accept a target on which a fenced owner's writes in flight can still land
+        // Off by default. It admits a target that lacks PREEMPT AND ABORT, such as tgt. No gain in
+        // speed was measured. It is off because the fence then relies on a LOGICAL UNIT RESET
+        // waiting for running writes, which `disk add` cannot test. If it does not wait, an old
+        // write can land on newer data. Turn it on only for a target that is known to wait, and
+        // only tgt is. See journal/iscsi-fencing.md and
+        // journal/bugs/slow-write-outlives-plain-preempt.md.
         #[arg(long)]
         allow_preempt_without_abort: bool,
         /// Let the journal overwrite data that lies past --size. With --recover, believe it although the volume has had a larger disk
@@ -84,6 +94,10 @@ pub enum Command {
         /// The disk
         name: String,
         /// Return only when the volume is exactly that image, as it then stays until --release
+        // Off by default. It makes the volume itself the image, for the array to snapshot or
+        // replicate. Its gain over copying the export was not measured. It is off because it waits
+        // until all that was dirty has been destaged, which a backup from the export does not need.
+        // Give it before a snapshot on the array. See journal/checkpoints.md.
         #[arg(long)]
         to_array: bool,
         /// Let the checkpoint go. This fails if it had broken
@@ -93,6 +107,10 @@ pub enum Command {
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         keep_for: Option<Duration>,
         /// The backup job's name, if a disk has several. Only that name renews or releases the checkpoint
+        // Unset by default, since a disk's only backup job needs no name. A name keeps one job from
+        // renewing or releasing another's checkpoint; there is no gain to measure. Give one with
+        // every command if a disk has several jobs. See
+        // journal/bugs/backup-outlives-its-checkpoint.md.
         #[arg(long, value_name = "NAME", value_parser = |text: &str| JobName::try_from(text.to_owned()))]
         job: Option<JobName>,
     },
@@ -125,18 +143,27 @@ pub enum Command {
         /// The disk
         name: String,
         /// The most writes a second, counting one for each started 32 KiB; 0 for no limit
+        // Off by default. It lets the operator choose which disk is slowed, and so spare its
+        // neighbours. Their gain was not measured. It is off because it holds a guest back even
+        // when there is room, and a host that fills up slows its heaviest writers anyway
+        // (journal/credit.md). Set it for a noisy disk, as on `TandemFlashFillingUp`. No journal
+        // entry covers the limit's default; journal/slow-disks.md tells how a forgotten one is
+        // shown.
         #[arg(long, group = "changes", value_name = "IOPS")]
         write_limit: Option<u32>,
         /// Its share of flash and of the array, against other disks on its host
         #[arg(long, group = "changes", value_parser = clap::value_parser!(u32).range(1..=10_000))]
         weight: Option<u32>,
         /// On how many hosts each write must be: 2 or 3
+        // For when to choose 3, see `Choices::copies`.
         #[arg(long, group = "changes")]
         copies: Option<usize>,
         /// Whether writes are acknowledged from flash or from the array
+        // For when to choose write-through, see `Choices::policy`.
         #[arg(long, group = "changes", value_parser = policy_parser())]
         policy: Option<Policy>,
         /// A further path to the LUN, once for each, in place of all that it has. The URI's own stays
+        // For what further portals gain, see `portal` in `Add`.
         #[arg(long, group = "changes", value_name = "HOST:PORT")]
         portal: Vec<String>,
     },
@@ -158,9 +185,19 @@ pub struct Choices {
     /// The disk's name
     name: String,
     /// On how many hosts each write must be: 2 or 3
+    // A third copy is off by default. With it, dirty data survives the loss of two fault domains at
+    // once, and not just one. It is off because each write then takes a third host's flash and
+    // crosses the network twice, and repair needs four domains (docs/sizing.md). Neither its gain
+    // in durability nor its cost in latency was measured. Choose it for a disk that must survive a
+    // second loss before repair has ended. No journal entry covers this choice.
     #[arg(long, default_value_t = 2)]
     copies: usize,
     /// Whether writes are acknowledged from flash or from the array
+    // Write-through is off by default. With it, every acknowledged write is in place on the array,
+    // so no loss of flash can lose one. That gain was not measured. It is off because every write
+    // then waits for the array, which is what Tandem is there to avoid, and the disk gets no
+    // checkpoints. Choose it for a disk whose volume must always be complete. No journal entry
+    // covers this choice.
     #[arg(long, default_value = "write-back", value_parser = policy_parser())]
     policy: Policy,
 }

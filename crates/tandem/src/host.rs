@@ -35,6 +35,11 @@ pub enum Command {
         names: Vec<HostId>,
     },
     /// Watch a host's writes for a while, and say where the slowest waited
+    // A daemon traces only while this command runs. A trace says in which stage slow writes waited,
+    // which the histograms cannot. It gains no speed, and its cost in latency was not measured. It
+    // is off otherwise, so that writes do not pay for it, and it takes about a megabyte for each
+    // data thread (docs/runbook.md). Run it when writes are slow and `disk show` names no cause.
+    // See journal/trace.md.
     Trace {
         /// The host
         name: HostId,

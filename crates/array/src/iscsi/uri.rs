@@ -16,14 +16,24 @@ const PASSWORD_VARIABLE: &str = "LIBISCSI_CHAP_PASSWORD";
 /// A LUN on an iSCSI target. Neither `Display` nor `Debug` shows its password.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Lun {
+    // CHAP is off unless the URI names a user, since only the operator has the secret. It gains a
+    // login to a target that demands it, and encrypts nothing; no gain or cost was measured. Use it
+    // when the target asks for it. No journal entry covers the default;
+    // journal/bugs/new-san-password-strands-disks.md tells how a password is changed.
     pub(super) chap: Option<Chap>,
     /// The one in the URI's authority, and then one for each `portal=HOST[:PORT]`.
     pub(super) portals: Vec<String>,
     pub(super) target: String,
     pub(super) number: u16,
     /// `abort=no` turns it off, for a target that has only plain PREEMPT.
+    // For when that is safe, see `--allow-preempt-without-abort` in crates/tandem/src/disk.rs.
     pub(super) abort: bool,
     /// `unmap=no` turns it off, for a target whose unmapped sectors may not read as zeros.
+    // `unmap=no` is not the default. With it a trim writes zeros, and so reads as zeros whatever
+    // the target does with an unmap; no gain or cost was measured. It is off because trims then
+    // give no space back, and fill a thin LUN. `disk add` sets it if its trial of an unmap fails.
+    // Set it yourself if you do not trust the target's promise of zeros. See
+    // journal/giving-space-back.md.
     pub(super) unmap: bool,
     /// `unmap=tried`: `disk add` has seen an unmap turn data into zeros.
     pub(super) has_unmapped_data: bool,

@@ -13,6 +13,10 @@ const LOG_QUEUE_LINES: usize = 4096;
 /// Starts logging to stderr: `key=value` lines, or JSON with `--json`. `TANDEM_LOG` sets the level,
 /// as in `debug` or `info,tandem_protocol=debug`. Dropping the guard writes out what is queued.
 pub fn prepare_process(global: &Global) -> anyhow::Result<WorkerGuard> {
+    // Levels below `info` are off by default. They tell more of what a daemon does; neither that
+    // gain nor their cost was measured. They are off because more lines fill the queue sooner, and
+    // a full queue drops warnings too. Turn them on while you look into a fault, for one crate if
+    // you can. No journal entry covers this.
     let levels = std::env::var("TANDEM_LOG").unwrap_or_else(|_| "info".into());
     let levels: Targets = levels.parse().context("set TANDEM_LOG to a level, such as debug")?;
     let queue = NonBlockingBuilder::default().buffered_lines_limit(LOG_QUEUE_LINES);

@@ -31,16 +31,21 @@ pub(super) struct Shape {
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub array_latency: Option<Duration>,
     /// Give each process a network namespace, so that a firewall can cut it off. Needs root
+    // Off by default, because it needs root. It gains faults of the network, and no speed; nothing
+    // was measured. Turn it on to cut a process off. See journal/local-cluster.md.
     #[arg(long)]
     pub netns: bool,
     /// Give each host N cores of its own: the highest of those that this command may use
     /// [default: hosts share them all]
+    // For what this gains, see `HostSection::cores` in crates/admin/src/config.rs.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub cores: Option<u16>,
     /// Deal the hosts out to this many fault domains [default: one for each host]
+    // For what this gains, see `HostSection::domain` in crates/admin/src/config.rs.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub racks: Option<u16>,
     /// How hosts wait for work: adaptive, always or never
+    // For what each mode gains, see `Polling` in crates/runtime/src/settings.rs.
     #[arg(long, value_name = "MODE")]
     pub polling: Option<String>,
     /// Turn off mutual TLS
