@@ -225,7 +225,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## The scripts, run again
 
-At eb67427, 103 scripts showed bugs on real processes. They are not kept in the project, where each fix has a test of its own. Somebody who wrote none of the fixes ran all of them unchanged, once each, and read their output.
+A review of eb67427 left 103 scripts that showed bugs on real processes. They are not kept in the project, where each fix has a test of its own. Somebody who wrote none of the fixes ran all of them unchanged, once each, and read their output.
 That was on a release build of 05f398ff, six at a time, at load averages of 60 to 120 on 32 cores. Guests ran on QEMU 7.2, unless their script asks for 10.
 
 - **fixed** (92): the script set its case up, and the bug was absent. Two scripts did not reach all of their case, and their rows say what was run in their place.

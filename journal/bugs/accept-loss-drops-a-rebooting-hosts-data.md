@@ -5,6 +5,8 @@
 A disk's owner and mirror both lost their flash, and it rightly said `lost`. An earlier owner had all of its older dirty data, and was merely rebooting. `status` did not name that host,
 and `attach --force --accept-loss` voided its data too.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The first reason that a takeover found decided whom it waited for. The one about the last writes looks only at the write set.

@@ -4,6 +4,8 @@
 
 By reading, and then in the test. A bundle's revocation list was cut short, as by a full disk. `tandem certs accept` exited 0 and said that etcd's file had every revocation that a bundle had brought. It lacked that one.
 
+Who found it was not recorded.
+
 ## Cause
 
 The command read the bundles' lists as a daemon does, which passes over one that is half unpacked and looks again half a second later. The command does not look again.

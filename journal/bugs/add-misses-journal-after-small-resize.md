@@ -4,6 +4,8 @@
 
 A disk of 16 MiB had grown by 68 KiB. etcd and every ledger had lost it, the target had lost its reservation, and an acknowledged write was in its journal. `disk add --size 100M` made a new disk, and its guest read old data.
 
+Who found it was not recorded.
+
 ## Cause
 
 A resize always moved the journal's end, and a small one [reached no place that `disk add` searches](add-misses-journal-of-odd-size.md#attack). The copy of the fence could then be in any sector.

@@ -5,6 +5,8 @@
 etcd and every ledger had lost a disk of 16 MiB and one sector, the target had lost its reservation, and an acknowledged write was in the LUN's journal.
 `disk add --size 100M` made a new disk, and its guest read old data.
 
+Found by a tester of [the fix for `disk add --recover`](add-recover-recovers-nothing.md#attack).
+
 ## Cause
 
 All that shows such a disk is the copy of its fence, at the end of its journal. That place followed from the size, so it could be any sector, and `disk add`

@@ -5,6 +5,8 @@
 etcd and every ledger were lost, and an acknowledged write was in a LUN's journal. The operator cleared the reservation, as the runbook said, and ran
 `disk add --recover` with too large a size. It made a new disk and exited 0, and the guest read old data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The place of the journal follows from the size. Finding nothing there, the command chose to add a new disk before it had looked at the flag.

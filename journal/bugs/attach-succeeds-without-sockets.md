@@ -4,6 +4,8 @@
 
 A host's socket folder was full. `disk attach` exited 0 and printed addresses at which nobody listened, and `status --check` found nothing wrong.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The runtime logged a failed export and tried it again, but the command had been answered already.

@@ -5,6 +5,8 @@
 The release exited 0 for an array snapshot that was not the checkpoint's image, in two ways. Two jobs on one disk were given the same checkpoint, and
 the first release ended it for both. Or one job renewed its checkpoint in time, it expired all the same, and the next renewal silently made another.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A release named no checkpoint. The owner's timer restarted only if a renewal changed the entry. A checkpoint that had expired was replaced without a

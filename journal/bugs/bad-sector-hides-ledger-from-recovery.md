@@ -5,6 +5,8 @@
 An owner changed its mirror while the array was away. Then etcd and the owner's flash were lost. The new mirror had the last write, and its ledger
 had the change twice, but one of the two copies was on a bad sector. `tandem recover` dropped the write without a word.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A host that waits for etcd answers a recovery from what the daemon read as it opened the flash. That reading went through the page cache, and

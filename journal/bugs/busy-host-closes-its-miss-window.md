@@ -4,6 +4,8 @@
 
 One round of the audit's `zeroed-flash`, seed 455352000, waited 90 s in vain for a read of a whole disk of 24 MiB. The machine's load average was over 70. Every read was answered, and rightly, but misses took 10 to 25 s each.
 
+Found by the audit.
+
 ## Cause
 
 The zeroed flash was a mirror's, and had no part in it. The owner had one shard and had just lost its cache, and two disks each had two guests with 240 requests in flight. Their histories show some 484 reads waiting on each of those disks

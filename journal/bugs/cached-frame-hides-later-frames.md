@@ -5,6 +5,8 @@
 It was found by reading, after [the trim that trusted the cache](repeated-trim-trusts-cached-zeros.md), and then shown in the simulator. An owner dies while a frame keeps failing on a bad sector. The next owner
 reads that frame, and acknowledges a write that only its flash and the next frame have. The target forgets the page, and that owner dies too. The third finds the journal ending before both frames, and the write is lost.
 
+Who found it was not recorded.
+
 ## Cause
 
 A takeover flushes and then believes what it reads. But Linux keeps a page that it has failed to write, and the error had already gone to the old owner.

@@ -5,6 +5,8 @@
 On tgt, a resize by exactly 64 KiB was interrupted as its new superblock was written. The guest went on, and the sector that had held the copy of the fence still held that superblock.
 Had the target then forgotten its reservations, that sector would not have stopped an old owner. No data was seen to be lost.
 
+Found by a tester of [the fix for changes that are given up](change-stops-guest-for-outage.md#attack).
+
 ## Cause
 
 The least growth puts the new superblock on that copy, and each login writes the copy again. A change that was given up used to end its claim, so a login followed.

@@ -4,6 +4,8 @@
 
 A `disk set` was pending while etcd was away. It stopped the guest, whose reads and writes then hung until etcd was back. So they did if the array went just after a resize had stopped the guest, although the command said that nothing had changed.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A change began its last steps by closing the claim, which never serves again. The only way on was a takeover, and that needs both etcd and the array.

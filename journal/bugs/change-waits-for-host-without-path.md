@@ -4,6 +4,8 @@
 
 The first of three hosts was cut off from the array. `disk resize` of a detached disk waited until it timed out, after 80 s, although both other hosts could have made the change.
 
+Found by a tester of [the fix for resizes that time out](command-overtakes-timed-out-resize.md#attack).
+
 ## Cause
 
 The command asks the first live host to open such a disk. That host gives its claim up when it cannot log in, and the command then asked the same host again.

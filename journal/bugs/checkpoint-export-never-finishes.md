@@ -4,6 +4,8 @@
 
 `nbdcopy` of a checkpoint all but stopped if the array gave it less than about 13 MB/s. Meanwhile the array was flooded, and the guest's own misses took many seconds.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Each slice had 5 s, which included its wait in the host's own queue. Once that queue was 5 s long, each slice was cancelled just after it had been sent, and began again at the back. It gave back its place in every window,

@@ -4,6 +4,8 @@
 
 Two disks that only read migrated to one host, with the indexes of their read caches. Together those were over the host's budget, and every disk there wrote through for good.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Short memory made a disk drop its clean entries only after its own watermark had risen. A disk that logs nothing never has that happen, and once the host writes through, none logs anything.

@@ -4,6 +4,8 @@
 
 In `bench flood`, a guest that kept 32 MiB of cold reads in flight waited for up to 28 s, although the array was nearly idle.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 No read was stuck. A log of every miss showed that the shard's window for misses had closed to its least, which is one read at a time with a rest after each. The window shrinks whenever reads take 2% longer than

@@ -5,6 +5,8 @@
 The audit's first round on Ceph, `ceph-514010000`, broke D5. Twice a `disk resize` that had been given 30 ms printed that it gave up, and then died of a signal.
 On eb67427 a `recover` also printed bytes that were not text. Of 150 resizes with timeouts from 10 to 160 ms, 33 ended with SIGSEGV and 30 with SIGABRT. No disk was harmed.
 
+Found by the audit.
+
 ## Cause
 
 A command reaches an image from a thread of its own, and librbd starts more. At its timeout the command returns without them. `exit` then runs the destructors of Ceph's libraries,

@@ -4,6 +4,8 @@
 
 By reading, and then in the simulator. A resize was waiting for its host to open the disk again. A later command asked for what the disk had already, and succeeded. The disk then grew.
 
+Who found it was not recorded.
+
 ## Cause
 
 A resize that times out goes on, under each new claim of its host. The next command waited only for a change that an owner was making at that moment, and between two claims there is none.

@@ -4,6 +4,8 @@
 
 Two commands for one LUN on tgt overlapped. One recorded that the target has PREEMPT AND ABORT, which it has not. At the disk's first takeover, no host could log in.
 
+Found by the review of eb67427.
+
 ## Cause
 
 One trial removed the other's key. The other's second session then took the LUN without preempting anybody, and its success passed for that of a PREEMPT AND ABORT.

@@ -5,6 +5,8 @@
 A VMM sent its own end of its socket to where nobody reads it, and exited. The daemon and the relay kept its memory mapped, and `disk detach` refused. After `--force` the relay still had the memory.
 So a tenant could keep all of a guest's RAM from the host after that guest had been killed.
 
+Who found it was not recorded.
+
 ## Cause
 
 A connection ended only when its socket closed, and a socket stays open while it waits in another's queue. The back end's channel is never read. Nor is the VMM's socket while a reply's descriptor is unread, or while the guest is held.

@@ -5,6 +5,8 @@
 A daemon with one idle guest of 1 GiB aborted. Its core dump had a secret that no request had gone near, and the guest's untouched pages were allocated to write it.
 On a real host that takes minutes, and the daemon cannot be restarted meanwhile.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The kernel dumps a memfd's mappings by default.

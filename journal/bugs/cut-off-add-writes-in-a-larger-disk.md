@@ -5,6 +5,8 @@
 On tgt, a command that added a new LUN at 32 MiB was held up, and another added it at 200 MiB. The first was then killed in its [trial of an unmap](trimmed-block-stays-in-page-cache.md).
 The larger disk's guest read `TNDMTRY1` just before 96 MiB, where it had had zeros. The commands need not overlap: an operator who interrupts one because its size is wrong, and runs it again, can do the same.
 
+Found by a tester of [the fix for a refused `disk add`](refused-add-writes-in-another-disk.md#attack).
+
 ## Cause
 
 The trial writes in the ring of the journal. It came before the insertion into etcd, so that place was not yet the journal's.

@@ -4,6 +4,8 @@
 
 A VM was killed while a write limit held its writes in the daemon. A new VM read a block, read it again seconds later, and got other data, although it had written nothing.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Only writes waited for the writes that a closed connection had left behind. Reads passed them.

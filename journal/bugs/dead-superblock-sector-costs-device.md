@@ -5,6 +5,8 @@
 One sector of a host's flash could be neither read nor written, and it held the spare superblock. After a power cut the host ran without its
 flash, and a disk whose copies were both intact waited for it.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A start mends a superblock that is damaged, and gave up on the device if that write failed.

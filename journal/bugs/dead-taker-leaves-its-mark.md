@@ -8,6 +8,8 @@ A taker was killed in the two seconds in which it [replaces another program's on
 
 A second fault was found beside it. The mark's name held the machine's name, and an OSD refuses a name of over 100 bytes. On a machine with a name of 42 characters, the takeover waited with "File name too long".
 
+Who found it was not recorded.
+
 ## Cause
 
 The mark says that its maker may yet remove the entry, and nothing but the maker took it away.

@@ -5,6 +5,8 @@
 In the simulator, a guest kept 32 MiB of writes in flight, and the array took three to six operations a second. Its host's flash reached 90% within three minutes, and again every few minutes. Each time a neighbour with one
 dirty block had to write through, and waited 2 to 5 s in place of 63 µs. The guest itself waited for up to 309 s. With 4 MiB in flight, the flash stayed at 84%.
 
+Who found it was not recorded.
+
 ## Cause
 
 A disk whose next large write has [waited for a minute](slow-link-carries-only-late-replies.md#a-deep-queue-waited-for-minutes) may log 512 KiB a second. With over 30 MiB in flight it stays overdue at that pace,

@@ -4,6 +4,8 @@
 
 A target reported a lost write as a deferred error to a guest's read, or to a check of the reservation. The flush that was on its way succeeded, the drain ended, and the guest later read old data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A deferred error failed only the command that met it. The session went on for at least another round trip, in which the flush and its check of the reservation could finish.

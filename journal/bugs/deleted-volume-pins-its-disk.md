@@ -5,6 +5,8 @@
 A volume was deleted on the array while its disk was attached. `disk detach --force` waited for ever, `disk remove` refused, and no host that the
 entry listed could be evacuated.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Only a disk at rest could be removed, and only the array can bring a disk to rest.

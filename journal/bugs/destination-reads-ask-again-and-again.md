@@ -5,6 +5,8 @@
 The simulator's seeds 310096952 and 90409932 used up their steps, and reported that the hosts never came to rest. A migration was prepared,
 its guest was reading at the destination, and for minutes no host served the disk. No answer was wrong. It cost only processor time.
 
+Found by the simulator, before the review of eb67427 listed it.
+
 ## Cause
 
 A destination forwards each read to the disk's owner. If that failed, it slept for 20 ms and asked again, without end.

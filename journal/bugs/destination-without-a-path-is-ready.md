@@ -4,6 +4,8 @@
 
 `disk migrate --to` exited with 0 for a host that could not reach the volume. libvirt moved the guest there and ended the source, and the guest's disk waited until the path came back.
 
+Found by a tester of [the fix for an unfenced hand-over](unfenced-handover-forks-history.md#attack).
+
 ## Cause
 
 A migration's switch-over [now needs the array](unfenced-handover-forks-history.md), and its preparation did not look. Before, such a guest could write, and only its misses and its destage waited.

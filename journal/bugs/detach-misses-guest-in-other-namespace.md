@@ -4,6 +4,8 @@
 
 A daemon ran in a PID namespace of its own, and restarted under an idle NBD guest. `disk detach` without `--force` succeeded, and the guest could not go on.
 
+The documents admitted it at eb67427 ([X22](../exceptions.md)); who first found it was not recorded.
+
 ## Cause
 
 An NBD client reconnects only at its next request, so a daemon counts the processes that were connected before its restart. It had no pid for one outside its namespace, and recorded nothing.

@@ -5,6 +5,8 @@
 A daemon was stopped for a moment, as in an upgrade, while its guest waited. `disk detach` succeeded without `--force`, and when the daemon was back
 the guest got errors for good.
 
+Found by the review of eb67427.
+
 ## Cause
 
 If the attached host had no lease, the command asked a caretaker or any other host. Only the attached host sees clients, so the others counted none.

@@ -4,6 +4,8 @@
 
 In seed 440791433 a recovery left out a disk, and the simulator found no excuse for that. No write was lost.
 
+Found by the simulator.
+
 ## Cause
 
 The owner's flash did not work, so its only peer recorded the disk before its first claim. That peer had just been replaced by a twin, and the request went to the first daemon, which ran on with flash that no recovery asks.

@@ -5,6 +5,8 @@
 etcd was restored to a snapshot in which a disk was detached. It had been attached and written since, and the hosts that knew were down, so nobody
 halted etcd. All three commands succeeded while an acknowledged write was only on flash.
 
+Found by the review of eb67427.
+
 ## Cause
 
 For a disk at rest, `drain` compared only the stamp, and the other two read nothing.

@@ -6,6 +6,8 @@
 
 A disk was drained, and stayed attached. etcd was then lost together with the flash of every holder. The disk came back, but could not be attached until a loss was accepted, although its volume had every write.
 
+The documents admitted it at eb67427 ([X16](../exceptions.md)); who first found it was not recorded.
+
 ## Cause
 
 A drain does not close the epoch. The entry that is left names an open one, and nobody is left who could say where its log ended.

@@ -5,6 +5,8 @@
 A cluster of a build from before [escaping](guest-forges-record-and-kills-hosts.md) was upgraded under a guest. Half of the guest's blocks began with `TD`. When the owner went back with its dirty data, 733 of 1,833 blocks
 read wrongly, and nothing said so. The same followed when a host that had not been upgraded took the disk over. In random data, such as an encrypted disk's, one sector in 32 MiB begins so.
 
+Found by a tester of [upgrades from an earlier build](flash-without-guards-loses-its-id.md#attack).
+
 ## Cause
 
 Records, summaries and messages had changed while 0.3 was unreleased, and no version had been raised. The earlier build knew nothing of the bits that mark escaped sectors, and gave the guest zeros in place of those two bytes.

@@ -4,6 +4,8 @@
 
 In the audit's round `etcd-lost-371679001`, etcd was emptied and one host's flash was wiped. That host founded a new cluster. Another host, which had never seen a disk, then exited.
 
+Found by the audit.
+
 ## Cause
 
 Such a host has nothing to keep, and joins whichever cluster etcd holds. It can do that only as it starts, so it exited and relied on systemd to start it again. Under no supervisor it stayed down.

@@ -6,6 +6,8 @@ The owner's segments turned to zeros under its daemon while nothing was dirty. A
 mirror's flash did not come back. The write was intact on the owner's flash, but the guest read the old data, and nothing said `lost`.
 The simulator first showed it as seed 90508462.
 
+The review of eb67427 traced that seed to this bug.
+
 ## Cause
 
 A start knows an open segment by its first record or by its label, and takes one that is blank at both ends for empty. The label was written

@@ -5,6 +5,8 @@
 A write was acknowledged, and its owner's flash was lost. Half of the mirror's flash was overwritten from its start, as by a `dd` that somebody interrupts. The disk opened with the data from before that write,
 and did not say `lost`. Random bytes, an erasure from the other end, and a flash file that was cut short did the same.
 
+Found by a tester of [the fix for lost superblocks](lost-superblock-still-counts.md#attack).
+
 ## Cause
 
 Either superblock was enough for flash to keep its id. Segments that have been erased look empty, and a takeover believes a member that has restarted with its own flash. Only the entry's commit point could show that

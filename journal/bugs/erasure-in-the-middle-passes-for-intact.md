@@ -5,6 +5,8 @@
 A write was acknowledged, the power failed, and its owner's flash was lost. Half of the mirror's segments were zeroed, but not its superblocks, guards or ledger. The disk opened with the data from before that write,
 and did not say `lost`.
 
+Who found it was not recorded.
+
 ## Cause
 
 A segment that had been zeroed looked like one that was never used. [The guards](erasure-cut-short-passes-for-intact.md) show only an erasure that starts at one end of the flash.

@@ -4,6 +4,8 @@
 
 A caller that had a key could speak TLS 1.2 to etcd, although `docs/security.md` says that every port uses TLS 1.3.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Nothing set a lowest version, and Debian 12's etcd, 3.4.23, has no setting for one.

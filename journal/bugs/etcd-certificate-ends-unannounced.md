@@ -4,6 +4,8 @@
 
 etcd's certificate ended with no word from `status --check`, `certs check` or any metric. Daemons lived on their open connections, and a dead host could not be failed over.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Only a host's own certificate was looked at. Any bundle in the last year renews that, so the hosts' alert need never fire while a machine that runs only etcd keeps its old one.

@@ -5,6 +5,8 @@
 etcd had been restored from a snapshot, and the hosts had halted it. The old entries gave a host no role, so the command said that it could be
 switched off, although it had one of the two copies of acknowledged writes. `disk migrate --abort` named the wrong host in the same way.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Each command checked for a halt by itself, once, and these two did not.

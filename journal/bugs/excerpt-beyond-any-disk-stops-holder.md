@@ -4,6 +4,8 @@
 
 By fuzzing. The new target `peer_numbers` changes the numbers in true messages, and stopped a host within a few hundred runs.
 
+Found by a fuzzer.
+
 ## Cause
 
 A peer asks for an excerpt of a record by the disk's sectors. The holder worked out their place in the record before it had seen that the record has them, and for an address of 2^55 or more that overflowed.

@@ -4,6 +4,8 @@
 
 One sector of a LUN on tgt could not be written. A drain succeeded without the block, and the guest later read old data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 tgt keeps a destaged write in the page cache, and Linux reports its failure once, to the next `fdatasync`. tgt makes one for each FUA write, so a stamp, a frame or a write-through got

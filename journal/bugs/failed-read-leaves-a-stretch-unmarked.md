@@ -4,6 +4,8 @@
 
 By reading, and then in a test. One read of a segment's end failed while the flash was formatted, and worked afterwards. The next start gave the flash a new id, and a running daemon would have stopped counting it.
 
+Found by a tester of [the fix for erased flash](erasure-in-the-middle-passes-for-intact.md#attack).
+
 ## Cause
 
 Formatting [marks](erasure-in-the-middle-passes-for-intact.md) the stretches that it finds to have no magic. A read that fails gives no verdict, so that stretch was left as zeros, which is the sign of an erasure.

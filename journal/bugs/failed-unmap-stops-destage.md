@@ -4,6 +4,8 @@
 
 tgt had `thin_provisioning` over a file system that cannot punch holes. One trim held the log for good, and the host ended up writing through.
 
+Found by the review of eb67427.
+
 ## Cause
 
 tgt answers HARDWARE ERROR then. The host fell back to plain zeros only after ILLEGAL REQUEST, and repeated any other refusal without end.

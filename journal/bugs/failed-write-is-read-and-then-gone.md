@@ -6,6 +6,8 @@
 
 A write-through kept failing on tgt over a loop device, and its host was killed. The next owner's guest read that write, which had never been acknowledged. Once the target had dropped its cache, the guest read the data from before it.
 
+Found by a tester of [the fix for a target's errors](neighbour-takes-writes-error.md#attack).
+
 ## Cause
 
 Linux keeps a page that it has failed to write, and reports that once, which was to the dead host. The next owner's flush succeeds, and it cannot know which blocks were being written through.

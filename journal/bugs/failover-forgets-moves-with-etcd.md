@@ -4,6 +4,8 @@
 
 A dead host's disks were failed over, and etcd was then lost and recovered. The same command exited 0 and listed none of them.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 The command finds those disks by a list in the host's record. No ledger has that record, so `tandem recover` could not rebuild the list.

@@ -6,6 +6,8 @@ Without `--force`, the command took a running guest's disks, and the guest got e
 also did so if the operator had no route to a host that had just started, or was being evacuated. That made
 `a_host_that_is_alive_keeps_its_disks_unless_they_are_taken_by_force` fail about once in 200 runs.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The host had 250 ms to answer, and the command never looked at its lease in etcd. And a peer that did not take the host to be up said that it did not

@@ -5,6 +5,8 @@
 About once in a million seeds of a harsher simulator, a recovery repeated one that etcd and every ledger had forgotten. Two hosts then claimed the same epoch, and tried the same token. No seed lost a write by that, but nothing
 showed that none could.
 
+Found by the simulator, before the review of eb67427 listed it.
+
 ## Cause
 
 A recovery that leaves no trace cannot be told from none, so the numbers can still repeat. What matters is that the first claimant can do nothing with them:

@@ -7,6 +7,8 @@ This is still open, and no fix has been built.
 On QEMU 7.2, a guest with its memory in a file migrated from a host with `guest_memory_in_files` to one without. The migration completed and the guest ran, but its write waited. The destination's log named the setting.
 When that was set and the daemon was restarted, the write completed. Nothing was lost.
 
+Who found it was not recorded.
+
 ## Cause
 
 It came with [the refusal of such memory](hung-guest-memory-stops-shard.md). QEMU shares memory only as it starts the guest, after the switch-over, and runs the guest even if its back end hangs up.

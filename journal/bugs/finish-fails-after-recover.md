@@ -4,6 +4,8 @@
 
 A migration was prepared, etcd was lost and recovered, and the guest's first write then moved the disk. `--finish` failed for good with `not-migrating`, as it does after an abort.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The command inferred an abort from a generation that no attachment had. A recovery skips generations too.

@@ -4,6 +4,8 @@
 
 By reading, and then in a test. Flash that was last opened by a build of 0.3 without [guards](erasure-cut-short-passes-for-intact.md), and that has one damaged superblock, joins as new flash at its first start.
 
+Who found it was not recorded.
+
 ## Cause
 
 One end has neither a superblock nor a guard, which is the sign of an erasure from that end.

@@ -5,6 +5,8 @@
 A guest migrated from h1 to h2, which was cut off just before the switch-over. The operator ran `disk attach --host h1 --force` and started
 the guest again there. When h2 came back, the old guest's write took the disk and landed on an acknowledged one. The new guest got I/O errors.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The disk was still attached to h1, so `attach` changed nothing, and left the intent for h2 in the entry.

@@ -5,6 +5,8 @@
 One host ran with flash from another cluster. `host evacuate` of a host that was off then failed with "etcd lacks changes that h3 has in its ledger", and advised `tandem recover`, which leaves such flash out.
 `disk remove` and `host failover` make the same check when they find nothing to do.
 
+Who found it was not recorded.
+
 ## Cause
 
 The check compared etcd with every ledger that it was given, and etcd has none of another cluster's disks.

@@ -5,6 +5,8 @@
 After a resize, the old place of the fence's copy is the guest's. A guest wrote a low fence there. An owner that had slept through the resize woke after the target had
 restarted, took the LUN, destaged old data over new, and wrote its superblock into the guest's space.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A login asked etcd only if it found no copy of the fence, and anybody can make a copy.

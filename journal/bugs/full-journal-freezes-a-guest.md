@@ -4,6 +4,8 @@
 
 A disk with much dirty data lost its mirrors. After about 4,000 overwrites, none was answered until all of its log had reached the array.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Each write-through over a dirty block needs a record in the journal. The journal's room comes back only when the watermark passes its frames, and those are at the end of the log.

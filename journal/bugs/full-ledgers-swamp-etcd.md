@@ -4,6 +4,8 @@
 
 The maintenance storm of `make storms` did not end. On 12 simulated hosts, etcd took 3,000 swaps a second. At eb67427 it had not ended after 18 minutes of processor time on 48 hosts, and since ledgers refuse migrations it failed.
 
+Found by the simulator's storms.
+
 ## Cause
 
 There were two.

@@ -5,6 +5,8 @@
 A host took write-through disks until its ledger was full, which filled its one partner's too. The partner then took disks of its own, and dropped some of the host's records for room.
 The host's flash was lost with etcd, and `tandem recover` left those disks out. No write was lost.
 
+Found by a tester of [the fix for full ledgers](recover-omits-disks-of-full-ledger.md#attack).
+
 ## Cause
 
 A partner has no role in such a disk, so its ledger could drop the record that it had just vouched for. The owner never heard of that.

@@ -5,6 +5,8 @@
 By reading, and then on LIO over a full dm-thin pool. A trim that began or ended inside an unallocated granule stayed dirty, so a drain waited, and so did a write-through guest.
 [The fix for cached zeros](repeated-trim-trusts-cached-zeros.md) had brought this about.
 
+Who found it was not recorded.
+
 ## Cause
 
 A ragged end is always written, which allocates its granule. An unmap of the whole granule stood in for that write only after "out of space", and LIO says NOT READY, as it does for a bad sector.

@@ -4,6 +4,8 @@
 
 One volume refused writes, so its log filled the flash and every disk wrote through. The shard's other disks then finished no write and no drain, although their volumes were well.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A write-through took one of the shard's permits, and kept it through every retry. A guest with a deep queue so took them all for good.

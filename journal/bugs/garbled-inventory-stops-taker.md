@@ -4,6 +4,8 @@
 
 The fuzz target `peer_message` crashed at c8d57e35, after 6,986 runs. A takeover panicked with "attempt to multiply with overflow". It takes a peer that has a host's key and lies, or whose memory is faulty.
 
+Found by a fuzzer.
+
 ## Cause
 
 A takeover believed any commit point in a holder's inventory. It found the log far shorter than that, and overflowed as it counted the missing bytes for its message.

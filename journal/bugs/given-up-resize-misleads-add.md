@@ -5,6 +5,8 @@
 By reading, and then in the test. A resize from 8 to 80 MiB is given up just before its switch, and one to 10 MiB is made. etcd and every ledger are lost. `disk add --recover --size 80M` took the disk, with an entry
 that told its takeover to zero the journal's old place. The guest had 2 MiB of data there by then.
 
+Who found it was not recorded.
+
 ## Cause
 
 A resize writes its new superblock before the switch. `disk add` took it for proof of the switch once the old superblock was gone, but the smaller resize had zeroed that.

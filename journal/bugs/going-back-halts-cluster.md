@@ -4,6 +4,8 @@
 
 A host's ledger had an entry as a later release would write it, with one more field at its default. Back on this release, the host halted etcd for the whole cluster, although etcd had lost nothing.
 
+Found by the review of eb67427.
+
 ## Cause
 
 An older host had stored that revision without the field. Two copies of one revision that differed in any way counted as proof of a restore.

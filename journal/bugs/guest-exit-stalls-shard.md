@@ -4,6 +4,8 @@
 
 A guest of 6 GiB was killed, and a neighbour's write waited while its memory was freed. The wait grew with the guest, so a large one would have had the watchdog kill the daemon.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The data thread unmapped the guest's memory, and held the last reference to its file. The same happened when a VMM removed a region, replaced its table or its log, attached a file to

@@ -6,6 +6,8 @@ A guest read its disk's id from the old journal in a larger copy of its volume, 
 were destaged and reused. The next start read through an open segment, found the imitation past the last record, and every takeover aborted. With other numbers
 the imitation would have replaced acknowledged records of any disk whose id the guest knew. A frame for the journal's next lap could be forged in the same way.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A start looks for a header in every sector of an open segment, to find the records behind a damaged one. Only the disk's id told a header from data, and it is no secret.

@@ -5,6 +5,8 @@
 A disk was removed, and its LUN was added again with a smaller size. Its guest had left a made-up superblock at the new journal's place, with an epoch of 2^64 - 2.
 `disk add` asked for no flag, and started the new disk at that epoch. The attach then aborted the daemon, which aborted again at every start.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A slot needed only its checksum. A new disk starts at the epoch in the slots, because a copy of a volume may have its superblock without its fence.

@@ -5,6 +5,8 @@
 As in [the forged superblock for `disk add`](guest-forges-superblock-for-add.md), but with an epoch of 2^64 - 3. The attach took the last epoch there is. The next takeover aborted
 its host, and then each host that came to take care of the disk.
 
+Found by the review of eb67427.
+
 ## Cause
 
 `disk add` took the epoch from the guest's sector, and nothing [bounded an entry's numbers](poison-entry-kills-every-host.md).

@@ -4,6 +4,8 @@
 
 The simulator's seed 440688124. A disk on Ceph grew, and its host stopped before it had opened the next epoch. etcd was restored, and that host's ledger could not be read. The recovery brought back the old size, and the guest's writes to the new space failed. No acknowledged write was lost.
 
+Found by the simulator.
+
 ## Cause
 
 On a LUN, the volume has the new size before the guest is told. On Ceph it has that only when the next epoch writes the superblock, and the guest was told at the switch.

@@ -7,6 +7,8 @@
 `libvirt::a_migration_that_moves_no_guest_lets_none_start_at_its_destination` in `lab/e2e/tests/guests` failed with `QEMU=backports`, which is QEMU 10, at a load average of over 100. Its guest printed no progress in the 180 s after its first boot, before any migration.
 The hook had attached the disk, and the daemon logged nothing after that. The guest's console was not kept.
 
+Found by that test; who ran it was not recorded.
+
 ## Cause
 
 Not known. An emulated guest on QEMU 10 has also been seen to hang with QEMU's own virtio-blk on a plain file, in a test that changed its memory map. That does not show that this was the same fault, so Tandem's part cannot be ruled out.

@@ -5,6 +5,8 @@
 etcd was restored from a snapshot, and the hosts halted it. No disk could be taken over, and `status` called that critical, but every gauge was as on
 a healthy cluster.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The only gauge for etcd knew of a lost connection and of a full etcd.

@@ -4,6 +4,8 @@
 
 `/etc/default/tandem` had a comment that began with `;`, which systemd allows. At libvirtd's next restart the hook failed for `reconnect`, and libvirt killed every guest on the host.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The hook ran that file as a shell script, before anything had looked at the operation.

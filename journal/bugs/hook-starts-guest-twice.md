@@ -4,6 +4,8 @@
 
 A migration's destination crashed, so its `release` hook never ran. When it was back, the hook let the guest start there although it still ran at the source. The second guest took the disk.
 
+Found by the review of eb67427.
+
 ## Cause
 
 `prepare` took an intent for this host as proof that the guest was arriving.

@@ -4,6 +4,8 @@
 
 A VMM shared a file on a frozen file system, and offered one read into it. The data thread waited in that page fault, and every other disk of its shard with it.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The relay had a list of file systems to refuse, with only FUSE on it.

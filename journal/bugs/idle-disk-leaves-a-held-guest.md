@@ -7,6 +7,8 @@ When the source was resumed, that disk gave it errors. So the guest could run on
 
 With a VMM that enables each ring before it names the next, a guest whose first ring was idle was not held at all, and ran on incomplete memory. QEMU names all rings first.
 
+Found by a tester of [the fix for a false mark](paused-guest-is-held-by-false-mark.md#attack).
+
 ## Cause
 
 Both came with [the idle tag](paused-guest-is-held-by-false-mark.md). Before it, the first ring of the first disk always held the guest, so nothing after that ring mattered. Now an idle ring passes.

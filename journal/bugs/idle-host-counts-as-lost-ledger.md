@@ -4,6 +4,8 @@
 
 Under load, etcd was emptied and an owner's flash was wiped. `tandem recover` said that two ledgers were gone, and left two disks stopped, although their mirrors had every write.
 
+Found by the audit.
+
 ## Cause
 
 The wiped host founded a cluster in the empty etcd. A host that had never had a disk left the old cluster to join it. A recovery took all flash of such a cluster for new, and so for a ledger that is lost.

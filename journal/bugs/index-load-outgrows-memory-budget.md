@@ -5,6 +5,8 @@
 A guest trimmed single sectors of one MiB two million times, while a backlog kept its log long. Its index was tiny, so nothing slowed it. The host that took the disk over needed about 90 bytes for each record,
 which no budget counted. For a log of 400 GB that would have been 35 to 70 GB.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A replay sorts whole blocks by themselves. Every other record (zeros, invalidations, parts of blocks) waited in a list until the whole log had been read.

@@ -4,6 +4,8 @@
 
 The command was interrupted while it waited for the array. A repeat exited with 0, and the fence was still the last owner's. An owner that was cut off from etcd could go on writing to the volume.
 
+Who found it was not recorded.
+
 ## Cause
 
 The tombstone came first, and the fence second. A tombstone has no URI, since that may hold a password, so the repeat could not find the volume.

@@ -4,6 +4,8 @@
 
 An image had the `journaling` feature, and its pool was full for a few seconds. Every later write failed as "out of space", and no drain ended until the daemon was restarted.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A client of librbd that has failed to append to an image's journal gives that error to every later write. Tandem takes a lack of space for an error that leaves the client usable, and so never replaced it.

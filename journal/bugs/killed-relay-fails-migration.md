@@ -6,6 +6,8 @@ This is still open for a guest that uses its disk during the migration, on QEMU 
 
 A host's daemon and its relay were both killed while a guest migrated away. The source's QEMU said `completed`, and the destination refused to run the guest. The source can go on, unless somebody has quit it on that word.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 When its socket closes, QEMU throws away the part of the dirty log that it has not collected, and completes the migration without those pages. They hold what the guest has read from its disk. The refusal is right: the memory is wrong.

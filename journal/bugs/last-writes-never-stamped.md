@@ -5,6 +5,8 @@
 A guest's writes reached the volume, and within the stamp's interval its daemon restarted or it migrated. However long the disk then idled, a roll-back of the volume to before those writes
 went unnoticed, and the guest read old data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The count of writes without a stamp lived in one claim, and the next began at zero. Neither a shutdown nor a handover stamped.

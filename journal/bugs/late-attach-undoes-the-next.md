@@ -5,6 +5,8 @@
 h2 was cut off from etcd, and `disk attach --host h2 --force` was interrupted. The closing of its connection was lost too. `disk attach --host h1 --force` then exited with 0. h2 got etcd back and took the disk, and the guest at h1 got errors.
 In the same way an intent appeared after `disk migrate --abort` had succeeded. Both showed on real processes when the cut healed at once, and neither when it lasted 3 s more, because a host gives its first look at etcd 2 s. Its later looks have no such limit.
 
+Who found it was not recorded.
+
 ## Cause
 
 A command that finds nothing to do [makes every swap fail that has been sent](late-swap-undoes-next-command.md). But a host that has not heard that its caller is gone reads the entry again, and sends another. Nothing in the entry told it that a later command had come.

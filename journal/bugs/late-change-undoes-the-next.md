@@ -5,6 +5,8 @@
 An attached disk's host could not reach the array, and a resize to 16 MiB timed out there. The host was then paused, and a caretaker drained and closed the disk. `disk resize --size 8M` exited 0.
 The host woke, took its disk back, and grew it. By reading, the same could happen to a detached disk, and to a change of copies or policy whose host had not heard that its caller was gone.
 
+Found by a tester of [the fix for resizes that time out](command-overtakes-timed-out-resize.md#attack).
+
 ## Cause
 
 The commands for one disk [take turns](command-overtakes-timed-out-resize.md) only within a host. Nothing in etcd told a host that its command had been overtaken elsewhere, or by one that asked no host.

@@ -5,6 +5,8 @@
 `disk detach` was interrupted while the array held up its drain, and the closing of its connection was lost. `disk attach` to the same host then exited with 0. When the array went on, the disk was detached.
 After `detach --force`, the guest that had connected meanwhile got errors. Both showed on real processes, with [the count of decisions](late-attach-undoes-the-next.md) in place.
 
+Found by a tester of [the fix for a late attach](late-attach-undoes-the-next.md#attack).
+
 ## Cause
 
 A detach sent no count. It went on for as long as its host believed that the caller was there, and the later attach found nothing to change.

@@ -5,6 +5,8 @@
 After a power cut, the daemons started two seconds before udev had made their devices' links. Each ran without flash from then on. The guest waited, and its
 dirty data never reached the array, until somebody restarted the daemons.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A path under `/dev` that does not exist is an absent device, and nothing looked at it again.

@@ -5,6 +5,8 @@
 By reading, and then in a test. A VMM gave its rings their addresses first, and then their sizes, which QEMU never does. As a migration's source, its relay put the mark in the used ring's first entry. As a destination,
 its relay looked there, and let a guest run whose memory was incomplete.
 
+Found by a tester of [the fix for a ring without a size](ring-without-a-size.md#attack).
+
 ## Cause
 
 The places of the mark and the tags depend on a ring's size. The relay copied that when it was given the addresses, and kept 0, or the size of the ring before.

@@ -5,6 +5,8 @@
 `disk attach --host h2 --force` was interrupted while its compare-and-swap was held up in the network. `disk attach --host h1 --force` then exited with 0, the swap landed, and the guest at h1
 got errors. In the same way an intent appeared after `disk migrate --abort` had said that there was none.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A command that found the entry as it wanted it wrote nothing. So the revision that the earlier swap expected still held.

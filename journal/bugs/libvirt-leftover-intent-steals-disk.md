@@ -5,6 +5,8 @@
 `virsh migrate --offline --persistent` copied a running guest's definition to h2, and left its disk migrating there for ever. `virsh start` on h2 was then allowed. The second
 guest took the disk, and the first got I/O errors. Any migration that libvirt gave up before it started QEMU left the same.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The hook made the intent at `migrate`, and libvirt calls `release`, which would undo it, only after `prepare`. And `prepare` took any intent for proof that the guest was arriving.

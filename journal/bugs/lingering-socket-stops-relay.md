@@ -4,6 +4,8 @@
 
 A VMM filled its 16 places in the relay, and opened more connections in bursts. One in each burst had a lingering TCP socket attached to an unread byte. The relay's main thread stopped, and no guest could start or arrive.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The main thread closes a connection that it has no place for. That is safe while the daemon has a copy. But the daemon may already have closed its copy to make room for a newer connection.

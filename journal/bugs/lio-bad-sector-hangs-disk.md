@@ -4,6 +4,8 @@
 
 A guest's read of a bad sector never ended, one in the superblock blocked a fail-over, and one unwritable block held the whole log.
 
+Found by the review of eb67427.
+
 ## Cause
 
 LIO answers NOT READY, 0800h, for any failure of a block device. Only MEDIUM ERROR counted as a bad sector, and any other refusal was repeated whole and without end.

@@ -5,6 +5,8 @@
 Destage had just learnt to [repeat writes durably after a failed flush](failed-fua-write-hides-lost-destage.md). On LIO with `fileio` and `write_back`, a drain then succeeded over an unwritable sector,
 and the guest later read old data. Write-throughs, frames and stamps had always been written in the same way.
 
+Found while [a failed FUA write](failed-fua-write-hides-lost-destage.md) was being fixed; by whom was not recorded.
+
 ## Cause
 
 For such a write LIO syncs the range in its file, and ignores the result. Linux reports a failure only once, so the error is gone, whether it was this write's or another's.

@@ -4,6 +4,8 @@
 
 `disk add` accepted such a LUN, and no attach succeeded. Turning the cache off under a disk stranded its dirty data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 LIO rejects the FUA bit if its device has no volatile cache. Every durable write had that bit, and each login makes one.

@@ -4,6 +4,8 @@
 
 `flock /etc/tandem/certs/revoked sleep infinity`, run as `nobody`, kept the daemon from storing the next revocation, and from taking up any certificate after that. The same lock on `certs` hung the operator's commands.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Both locks were on folders, which everybody can open and so lock. Neither wait had a limit.

@@ -9,6 +9,8 @@ The simulator excused these in `is_only_unprovable`, and forgave no write for th
 1. The owner's flash is lost. The mirror restarts with an unreadable sector just after its last record.
 2. The owner lists a new mirror, and both lose their flash before that has acknowledged anything. An earlier holder has every record.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 Each looks exactly like a real loss. In the first, the sector may hold a write that was acknowledged an instant before the owner's flash went. In the second, the two may have acknowledged one between the swap and their loss. Only

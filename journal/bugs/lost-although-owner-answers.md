@@ -4,6 +4,8 @@
 
 Seed 430029514. A disk was taken from a live owner just after its mirror and its standby had both lost their flash.
 
+Found by the simulator.
+
 ## Cause
 
 A write can commit on two mirrors without the owner's flash. So with two members lost, the takeover could not tell that the owner's records were all there were.

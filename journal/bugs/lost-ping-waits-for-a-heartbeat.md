@@ -4,6 +4,8 @@
 
 `fragmented_reads_that_a_destination_forwards_over_lossy_links_all_finish` failed after an unrelated change had shifted the simulator's random draws. With 39 other seeds, a read missed its 3 s in 7.
 
+Found by that test; who ran it was not recorded.
+
 ## Cause
 
 A peer whose link breaks is pinged at once. If that ping was lost too, the peer counted as down until the next heartbeat, and reads of what only it has waited.

@@ -4,6 +4,8 @@
 
 A drive dropped the write of one segment's summary, so the label was still in its place. When that mirror took the disk over, all reads waited.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The label was taken for a summary with no records. A summary that was garbage did better, since the segment was then read through.

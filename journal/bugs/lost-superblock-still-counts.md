@@ -5,6 +5,8 @@
 Both ends of each host's device were zeroed under the daemons, as a partitioning tool does, or the flash files were deleted. Twenty seconds later a
 write was acknowledged as having two copies, and `tandem status` was content. A mere restart then lost it.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Only a start read the superblocks or looked at the path. The protocol's offsets begin behind the first superblock, so no probe or scrub reached them.

@@ -4,6 +4,8 @@
 
 A script grew a disk in steps. From the seventeenth on, the guest's writes waited for about 10 s in each.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A change closes the epoch, and the takeover that follows paid the limit on claims. That limit is meant for hosts that keep superseding one another, and only a new attachment refilled it.

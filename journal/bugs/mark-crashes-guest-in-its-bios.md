@@ -4,6 +4,8 @@
 
 A guest with `queue-size=256` was migrated while a boot sector read its disk through SeaBIOS. The guest reset itself, on QEMU 7.2 and 10.0. No daemon or relay had failed.
 
+Found by a tester of [the fix for a resumed guest's mark](resumed-guest-loses-its-mark.md#attack).
+
 ## Cause
 
 For a driver without event indexes, the relay put the migration's mark in the two bytes that end the used ring. The virtio specification gives those to the device.

@@ -5,6 +5,8 @@
 A guest unmapped 16 KiB of shadow RAM in its chipset, which splits the region that holds its rings. Its disk never answered again, and the guest saw no error.
 QEMU does the same whenever anything is laid over RAM.
 
+Found by the review of eb67427.
+
 ## Cause
 
 QEMU removes the old regions and then adds the new ones, with one message for each and none to mark the end. The daemon read the rings in between, found them outside

@@ -4,6 +4,8 @@
 
 A guest split and merged its RAM 300 times while it wrote and verified its disk, and its daemon was killed and started once meanwhile. The disk hung.
 
+Found by the review of eb67427.
+
 ## Cause
 
 That of [memory-map-change-hangs-disk](memory-map-change-hangs-disk.md). With I/O, requests are also taken and answered between QEMU's messages.

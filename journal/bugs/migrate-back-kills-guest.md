@@ -5,6 +5,8 @@
 An NBD guest migrated from h1 to h2 and did not write there. `disk migrate --to h1` then succeeded, and printed the old attachment's addresses.
 On its way back the guest wrote once, which moved the disk to h2 and ended that attachment. On h1 it got I/O errors for good.
 
+Found by the review of eb67427.
+
 ## Cause
 
 `migrate --to` was done at once if the disk was attached to that host, even if it was on its way elsewhere.

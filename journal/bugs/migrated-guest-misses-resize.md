@@ -6,6 +6,8 @@ This is still open on QEMU before 9.0.
 
 A disk grew while its vhost-user guest was paused. The guest was migrated, and resumed at the destination. It kept the old size.
 
+Found by a tester of [the fix for a paused guest's resize](paused-guest-misses-resize.md#attack).
+
 ## Cause
 
 The source's relay [owed it a notice](paused-guest-misses-resize.md), which it could not give to a stopped device. The destination's QEMU read the new size as it started, so the relay there took the size for told.

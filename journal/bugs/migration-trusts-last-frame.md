@@ -4,6 +4,8 @@
 
 By reading. An owner that cannot write the journal's last frame again counts it as no copy, since it may be only in the target's cache. After a migration the frame counted again, so repair did not replace lost copies of its records.
 
+Who found it was not recorded.
+
 ## Cause
 
 The handover lists the frames, and not the doubt.

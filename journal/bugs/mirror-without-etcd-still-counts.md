@@ -4,6 +4,8 @@
 
 A mirror lost its way to etcd, and nothing else. It stayed in its write sets, and nothing was underprotected. When an owner then merely restarted, its disk waited for that mirror.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A holder is sealed by the claim that it reads in etcd. Owners judged their members only by pings.

@@ -4,6 +4,8 @@
 
 With GETs alone, the monitor's key held all 256 places of a host's admin API, so that nothing could be attached there. With pipelined requests it kept the control thread so busy that the host lost its lease.
 
+Found by the review of eb67427.
+
 ## Cause
 
 All keys shared the places, a connection could stay for ever, and requests ran on the thread that renews the lease.

@@ -4,6 +4,8 @@
 
 On LIO, with a guest that kept writing, a bad sector that kept moving and connections that broke, no drain finished for about 100 s. On tgt, dozens did. It shows at will once LIO's guest is given a ninth of its time.
 
+Who found it was not recorded.
+
 ## Cause
 
 A drain needed one whole pass in which nothing failed, and each pass also took on all that the guest had written since. After a failure each write is flushed by itself, so on a slow target a pass takes longer,

@@ -4,6 +4,8 @@
 
 On tgt, a write-through to an unwritable sector was acknowledged while other writes were in flight. With the target's write cache off, a sweep lost a block although no flush had failed.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The error goes to whichever of tgt's threads syncs first. The write to the bad sector got GOOD, and that was believed.

@@ -5,6 +5,8 @@
 A LUN's only portal stopped answering during its owner's login. `disk set --portal` added one that worked, but the guest waited until that login's deadline, which
 can have grown to 16 minutes.
 
+Found by the review of eb67427.
+
 ## Cause
 
 `follow_portals` acted only on a connection that was fenced already, and a login that began with one portal has no limit on silence.

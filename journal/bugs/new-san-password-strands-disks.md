@@ -5,6 +5,8 @@
 After a key's theft, [security.md](../../docs/security.md) says to change the SAN's secrets. Each disk's next login then failed for ever, so none could be taken over or drained.
 `disk add` with the new password exited 0, and changed nothing.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A repeated `disk add` compared the URI without its password, and kept the old one. No other command could change it.

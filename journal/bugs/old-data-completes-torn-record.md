@@ -5,6 +5,8 @@
 A guest wrote a block that was mostly zeros, and both hosts were killed. One sector of that record on the owner's flash was then given other bytes with the same CRC, as a torn write
 would have left it. After the start, the record passed, and the wrong bytes took the place of the mirror's right ones.
 
+Who found it was not recorded.
+
 ## Cause
 
 A write that power cuts short leaves some sectors as they were, and in a reused segment those were any guest's. CRC-32C is linear, so a guest can fill its disk with sectors that sum as zeros do.

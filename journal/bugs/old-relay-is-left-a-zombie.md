@@ -4,6 +4,8 @@
 
 It was found by reading. After a daemon had [replaced itself to join another cluster](empty-host-exits-to-rejoin.md), it had two children: its relay, and a zombie.
 
+Who found it was not recorded.
+
 ## Cause
 
 The new run keeps the pid, and so the old relay is still its child, but it did not know of it. A relay that had been killed could stay a zombie too, if it had not quite ended when the daemon looked, because the daemon looked only once.

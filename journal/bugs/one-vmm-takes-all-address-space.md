@@ -4,6 +4,8 @@
 
 A VMM offered 4 TiB of memory, which it never touched, with each of its disks. Another tenant's guest of 512 GiB was then refused.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 The daemon and the relay map a guest's memory once for each disk, and a process has 128 TiB of addresses. Each disk was sure of 256 GiB, and 64 TiB more went to whoever asked first.

@@ -5,6 +5,8 @@
 With a `?` in the SAN's password, a second LUN was refused as belonging to the first disk, and the start of the password was the name of a key in etcd. A URI that was
 mistyped as `iscsi:/` had its password written to three hosts' logs.
 
+Found by the review of eb67427.
+
 ## Cause
 
 `Volume::place` cut the URI at the first `?` before it cut at the last `@`, while the parser does the reverse. The record of a command hid passwords only in words with `://`.

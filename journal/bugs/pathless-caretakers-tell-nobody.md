@@ -5,6 +5,8 @@
 The audit's `half-connected`, seed 513006206, at 988c4a26. h2 died, and its disk's other holders, h3 and h4, could not reach the array. They took turns as its caretaker for the 90 s that the audit waits.
 h1 and h5 had a path, and never tried. Nothing was lost, but the dirty data was neither drained nor given another copy.
 
+Found by the audit.
+
 ## Cause
 
 A caretaker [gives way](stuck-caretaker-is-never-relieved.md) to whoever is next in line, but only hosts that watch the disk's entry stand in it. Those are its holders, and the two hosts that follow the dead one by name, which scan etcd for its disks.

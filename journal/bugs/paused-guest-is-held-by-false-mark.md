@@ -4,6 +4,8 @@
 
 On QEMU 10, a guest was paused and its host's relay was killed. Later the guest was migrated, still paused, and the source was quit. The destination's relay took its memory for incomplete, and held it for good.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The relay marks each running ring as a migration begins, and clears the mark when QEMU stops the ring and so collects the dirty log. When QEMU 10 reconnects it starts the rings, although the guest is paused.

@@ -4,6 +4,8 @@
 
 A disk grew while its vhost-user guest was paused. The guest saw the old size when it resumed, after the command was repeated, and after a reboot.
 
+Found by the review of eb67427.
+
 ## Cause
 
 QEMU reads the size when it creates the device, and when the back end sends a notice. It drops the notice while the device is stopped. The relay counted the size as told once it had sent the notice.

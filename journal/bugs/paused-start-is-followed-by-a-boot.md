@@ -7,6 +7,8 @@
 A guest that is marked for autostart was started with `--paused` while etcd was away. After 30 s the start failed, with an error that said that another would follow. When etcd was back the guest was started, and ran.
 It ran once, on the host that had its disks, so no data is at risk.
 
+Who found it was not recorded.
+
 ## Cause
 
 A hook that gives up on such a guest [leaves a process](virsh-list-hangs-behind-a-boot.md) that runs `virsh start` later. libvirt does not tell a hook how a guest is to be started.

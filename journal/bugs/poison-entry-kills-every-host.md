@@ -5,6 +5,8 @@
 The admin API took a change to 0 copies. The owner stored it and aborted, as did each caretaker, and each again at every start. With 1 copy, writes were
 acknowledged from one host's flash. A size, a journal or an epoch of 2^64 - 1 that was written straight to etcd also aborted daemons.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Only the command line checked what the operator chose. Hosts believed any entry that could be parsed.

@@ -4,6 +4,8 @@
 
 The steps for a new password on the SAN were followed on a disk that had been given a portal. The repeated `disk add` was refused for "another set of portals", and no command said which the disk had.
 
+Found by a tester of the runbook's steps.
+
 ## Cause
 
 A disk's view had only the address in its URI.

@@ -4,6 +4,8 @@
 
 A guest read 4 KiB blocks at random from a cold disk. The daemon kept 30 to 100 bytes for each cached block that `index_bytes` did not show: about 50 GB for 3 TB of flash.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The store keeps one entry for each run of records that follow one another both in number and on flash. A miss and what it fetches ahead go to different segments, but took their numbers in turn from one counter.

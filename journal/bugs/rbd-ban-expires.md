@@ -5,6 +5,8 @@
 By reading. `rbd snap create` breaks a silent owner's exclusive lock, and blocklists it for an hour. A new owner then relied on that entry. If the old one woke after the hour, the writes that
 its librbd already had could land on newer data.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 Ceph keeps the expiry of an entry that exists, so the new owner's ban of ten years changed nothing, and nobody looked.

@@ -5,6 +5,8 @@
 Seed 420245737. An owner died with a write-through in flight. The next one fenced the image and made a checkpoint, which was on the array at once. 1.6 s after the fence the old write landed, and changed
 that checkpoint. The same could follow `disk drain` and `disk detach`.
 
+Found by the simulator.
+
 ## Cause
 
 A placement group checks each request against the blocklist in its own OSD map. It must catch up only when a request comes from a client with a later map. So a group that the new owner had not

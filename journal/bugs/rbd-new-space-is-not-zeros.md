@@ -4,6 +4,8 @@
 
 An RBD image was larger than its disk, and had data there, as after a larger backup has been restored over it. After `disk resize` the guest read that data, and not zeros.
 
+Found by the review of eb67427.
+
 ## Cause
 
 An image's new space was taken never to have been written.

@@ -5,6 +5,8 @@
 A `disk resize` stalled for over 30 s just before it grew an image. Another grew the disk further, and exited 0. The first then woke, and cut the image back to its own size.
 `disk drain` still exited 0, so an export of the image lacked the end of the disk.
 
+Found by the review of eb67427.
+
 ## Cause
 
 librbd refuses a shrink only by the size that a handle has cached. The command grew the image under an advisory lock, which lapsed after 30 s.

@@ -6,6 +6,8 @@
 
 `rbd snap rollback` put an image back under its attached disk. The next owner served the older data, and nothing said so.
 
+The documents admitted it at eb67427 ([X11](../exceptions.md)); who first found it was not recorded.
+
 ## Cause
 
 All of the image is the guest's, so the superblock and its stamp are in an object of Tandem's own. A roll-back leaves that as it is.

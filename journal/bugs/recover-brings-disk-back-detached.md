@@ -5,6 +5,8 @@
 A host claimed a disk and fenced its volume, and waited for holders that were down. Its flash was then lost with etcd. `tandem recover` brought the disk back detached, and the guest
 that had been running on it got errors.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 The fence was above every epoch that was found, so some claim had been forgotten. It might have been a forced attach whose guest had been served, and the guest that it had forced

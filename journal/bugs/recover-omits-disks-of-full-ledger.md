@@ -8,6 +8,8 @@ etcd was lost, and `tandem recover` succeeded without some disks, whose guests t
 2. A host took a new disk while its flash was too slow to write or read the ledger, and then restarted. These were the simulator's seeds 310077508, 90616792, 90712244 and 90929939. In another the disk was only claimed, and never opened.
 3. A write-through disk has no mirror, so only its owner's ledger had it, and that flash was lost with etcd. The promises cover the loss of one host's flash. The simulator's excuse had hidden this.
 
+Found by the review of eb67427.
+
 ## Cause
 
 When a ledger refuses an entry, the volume's superblock stands in for it. But a recovery learns of volumes only from ledgers, and nothing saw to it that any ledger had a disk, let alone two.

@@ -4,6 +4,8 @@
 
 One connection to the SAN dropped just after a recovery had fenced a LUN. Every later try failed with "another session has used this token", and the disk stayed stopped.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Each recovery of an era fences with the same token, and a LUN refuses a key that it has already. The fence also took any higher key for success, though a key that is

@@ -5,6 +5,8 @@
 A detached disk was given a new portal, a write limit and a weight. etcd was lost, with every ledger intact. `tandem recover` exited 0 and put the old settings back.
 Once the old portal was gone, the disk could not be attached.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The command swaps those settings into etcd itself, and no host follows a detached disk, so no ledger heard of them. Nor did anything order two entries with the same log.

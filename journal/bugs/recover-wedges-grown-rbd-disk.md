@@ -5,6 +5,8 @@
 An RBD disk grew, and etcd was then lost with every ledger that knew of that. `tandem recover` said that the journal could not be found, although an image's journal never moves.
 Run again with `--accept-loss`, it exited 0, and left a disk that no command could open or remove.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The disk's size was stored twice: in its entry, and as `journal=` in its URI, where it told the back end which offsets are the journal's. The superblock holds no URI,

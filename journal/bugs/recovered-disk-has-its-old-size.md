@@ -6,6 +6,8 @@ A disk's hosts lost their flash in the last step of a resize, and etcd was lost 
 `tandem recover` then looked for the journal in the old place, which had been zeroed, and the disk could only be discarded. In the simulator, a disk that was added again stopped
 with "the volume has a later entry".
 
+Found by the simulator, and traced to its cause by the review of eb67427.
+
 ## Cause
 
 The superblock that a resize wrote at the new place held the entry as it was before the switch.

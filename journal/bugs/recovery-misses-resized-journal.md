@@ -4,6 +4,8 @@
 
 A disk had grown, and etcd lost that together with every ledger that knew of it. `tandem recover` left the disk stopped, whatever loss was accepted. It had to be discarded, with any writes in its journal, and added again.
 
+The documents admitted it at eb67427 ([X8](../exceptions.md)); who first found it was not recorded.
+
 ## Cause
 
 The journal had moved to the new end, and a recovery read the volume only at the size that it knew.

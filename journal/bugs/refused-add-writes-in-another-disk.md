@@ -5,6 +5,8 @@
 A disk of 200 MiB was detached, and its tgt restarted, which ended the reservation. A disk of 32 MiB was then added on the same LUN by mistake. That was refused, but only after it had written and unmapped a sector
 at 96 MiB. When the command was killed between the two, the first disk's guest read `TNDMTRY1` where it had had zeros.
 
+Found by a tester of [the fix for trims in a page cache](trimmed-block-stays-in-page-cache.md#attack).
+
 ## Cause
 
 The [trial of an unmap](trimmed-block-stays-in-page-cache.md) came after every refusal but one. Only the insertion into etcd, which is last, noticed that the volume was another disk's.

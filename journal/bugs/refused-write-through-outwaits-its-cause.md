@@ -6,6 +6,8 @@
 
 It needs no full flash. On real processes, a disk's volume was full, and its owner was cut off from its mirrors for 4 s. A guest's writes of that time were still unanswered 90 s later, while the disk said `write-back`, with 5 MB dirty on 256 MiB of flash.
 
+Found by the audit.
+
 ## Cause
 
 After 15 ms without a mirror or without room, all of a disk's waiting writes go through to the array. They stayed on that path until the array took them, and only a medium error could bring one back to the log.

@@ -5,6 +5,8 @@
 In a harsher seed of the simulator, a volume was full for a while, and the array then lost power. Later the volume went back in time, and was put right. The disk stayed stopped for good, and said that
 its volume had gone back in time. Nothing was lost, but only `--accept-restore` would have opened it, which gives up the dirty data.
 
+Found by the simulator.
+
 ## Cause
 
 The owner writes the slot that has the lower stamp, so that a torn write leaves the other. But a write that the array refuses can be whole in its cache. That slot then read as the newer one, and the

@@ -4,6 +4,8 @@
 
 By reading the package's scripts.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A removal disabled the unit, and only a first installation enabled it. dpkg calls an installation after a removal an upgrade.

@@ -4,6 +4,8 @@
 
 While etcd was empty, the command exited 0 for a disk that was attached and dirty, and called its volume a plain image.
 
+Found by the review of eb67427.
+
 ## Cause
 
 It took a missing name for a removal that was already done.

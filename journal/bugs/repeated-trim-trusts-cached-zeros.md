@@ -4,6 +4,8 @@
 
 A guest zeroed 4 KiB on a thin LUN of LIO with larger granules. The zeros were written, and the flush failed. The second try wrote nothing, its flush succeeded, and the guest later read its old data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The ragged ends of a trim were skipped if they read as zeros. The target's page cache still showed the zeros that it had failed to write.

@@ -4,6 +4,8 @@
 
 A guest trimmed the same GiB 30,000 times, and then wrote scattered blocks there. After a restart its reads waited for minutes, and the shard's other disks got one turn in seconds.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A replay applied each trim after the blocks, and walked all the later blocks in its range to spare them. A step was 64 records, whatever they covered.

@@ -8,6 +8,8 @@ A guest read its disk in mid-migration, lost its relay, and reset the device. Th
 It was found by reading. A Linux guest then showed it on QEMU 7.2 and 10.0, by unbinding the disk's driver, whether or not it bound it again.
 A reboot is harmless, since the guest then relies on nothing in its memory.
 
+Who found it was not recorded.
+
 ## Cause
 
 The mark is in the rings, and a reset replaces them. If QEMU reconnected, the new relay asked for all memory to be sent again, but tagged the new rings as idle. If that relay was killed too, they passed.

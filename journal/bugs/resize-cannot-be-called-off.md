@@ -4,6 +4,8 @@
 
 A resize to a mistyped 300 GiB was interrupted while the owner zeroed the new space. The disk, which can never shrink, got that size all the same. Until then every other change waited.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A change runs in a task of the claim, so that no write of zeros is left on its way. That task never looked for its caller once it had begun.

@@ -5,6 +5,8 @@
 A LUN had one unwritable sector in the unused part of its journal, where it did no harm. `disk resize` switched to the new size, and the disk then opened on no host. No flag helped, and its dirty data
 could never reach the array.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The takeover after a resize zeroes the old journal before anything else, and it tried a medium error for ever.

@@ -4,6 +4,8 @@
 
 By reading, and then on tgt behind a relay. After a resize, an owner believed an unmap on a LUN that had been seen to ignore one. That can [lose a trim](repeated-trim-trusts-cached-zeros.md).
 
+Who found it was not recorded.
+
 ## Cause
 
 One byte in the copy of the fence says so. A resize zeroed the old copy with the new space, and the first login at the new size began a fresh one.

@@ -5,6 +5,8 @@
 A write was acknowledged from the array journal, and its owner was then destroyed. The array failed one read of that frame, for a moment. `disk resize` went on to
 switch to the new journal, and zeroed the old one. The write was gone for good, and the disk said `lost`.
 
+Found by the simulator, and traced to its cause by the review of eb67427.
+
 ## Cause
 
 A frame that has failed a read no longer counts as a copy. The list of records that must be copied or destaged before the journal moves was made from the frames that

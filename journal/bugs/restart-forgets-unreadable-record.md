@@ -5,6 +5,8 @@
 After a power cut the owner's flash was gone, and the mirror could not read one sector of the newest record. The disk rightly said `lost`.
 Another disk then wrote to the mirror's flash, and the mirror restarted. The disk opened by itself, and served old data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The doubt is only in memory, and each start learns it afresh from the bad sector. But nothing kept that segment. With no record that was

@@ -5,6 +5,8 @@
 A host died, and a moment later a rolling upgrade restarted the standby of its disk. The mirror had every write, but the disk was never repaired or drained: it waited for the dead host. The audit's
 `stranded` failed in 10 rounds of 12.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A member that has restarted may be on an old copy of its flash, so a takeover cannot believe it while the owner is silent too.

@@ -4,6 +4,8 @@
 
 A guest that is marked for autostart was saved with `virsh save`. Its `virsh restore` failed, because etcd was away. When etcd was back, the guest was booted, and so its disks no longer matched the saved memory.
 
+Who found it was not recorded.
+
 ## Cause
 
 A hook that gives up on such a guest [leaves a process](virsh-list-hangs-behind-a-boot.md) that runs `virsh start` later. `prepare` looks the same for a restore and for a boot.

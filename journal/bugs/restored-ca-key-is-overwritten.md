@@ -4,6 +4,8 @@
 
 The operator restored `tandem.toml` and `ca.key`, as `docs/backups.md` said, and renewed a host. `host bundle` replaced the key with a new authority's, and the bundle cut the host off. With no `certs` folder at all, the bundle did the same harm.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Any command that opened the authority founded one if `ca.crt` and the revocation list were missing. A lone `ca.key` was taken for the remains of an interrupted founding.

@@ -5,6 +5,8 @@
 A disk was made and attached after a snapshot of etcd, under a name that had been removed before it. etcd was restored while both hosts were off, so nobody
 halted it. `host failover` exited 0 and listed no disk, and `disk remove` said that the disk was removed already.
 
+Found by a tester of [the fix for a restored etcd](unhalted-etcd-is-believed.md#attack).
+
 ## Cause
 
 Both believed an etcd that was open. They had no entry whose volume could contradict it.

@@ -6,6 +6,8 @@ An owner was cut off and replaced. etcd was then restored to before that, while 
 mirror, acknowledged writes, and answered reads with old data. `tandem recover` dropped those writes without a word. The audit's
 `restored-etcd` failed in this way in every round.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A new member counted, for commits and for leases, on etcd's word alone. It believed the restored entry just as the owner did.

@@ -4,6 +4,8 @@
 
 With a made-up VMM. A guest was paused in its migration, and its rings were sent without the relay's mark. It was resumed, read its disk, and lost its relay before the dirty log was collected again. The destination let it run without the data that it had read.
 
+Found by a tester of [the fix for a false mark](paused-guest-is-held-by-false-mark.md#attack).
+
 ## Cause
 
 The mark that is set when a ring starts in mid-migration was recorded only in the dirty log, and so was lost with it.

@@ -5,6 +5,8 @@
 The operator's machine had lost its route to one rack. `host retire` exited 0 for hosts there whose leases were current, and whose peers heard them.
 Each daemon stopped under its guests. After the second host, acknowledged writes were lost.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The command asked only the host's admin port, and took any failure for death.

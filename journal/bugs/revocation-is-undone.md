@@ -7,6 +7,8 @@
 
 That copy's `host bundle` and `certs check` also knew nothing of the first revocation, even while etcd was up.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A bundle had the list at the path that etcd reads. And a daemon chose between two lists, which admits a stolen key if each has one that the other lacks.

@@ -4,6 +4,8 @@
 
 With a stolen key, a thief added a learner to etcd at a plain `http` address. After the revocation and etcd's restart, etcd still sent it every change, and took its proposals. `host retire` and `certs check` said that all was well.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The trials knocked only at the ports that the config names. Nothing looked at etcd's list of members, and etcd calls each of those itself.

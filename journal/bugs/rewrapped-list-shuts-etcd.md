@@ -4,6 +4,8 @@
 
 A host was down while a key was revoked. Its thief, whose connection to etcd was still open, put the new list back with one byte added, or with a length padded. The host started, believed those bytes, and stored them. An etcd that read that file refused every key, the admin's too. A new bundle did not mend it.
 
+Found by a tester of [the fix for revocations that were undone](revocation-is-undone.md#attack).
+
 ## Cause
 
 A list's signature does not cover the DER around it. Tandem's parser forgave what etcd's does not, and of two lists with the same keys a host keeps the one that it has.

@@ -5,6 +5,8 @@
 The audit's round `hostile-513009107` broke D5 at 810b9825. In `random_messages` the relay logged "attempt to subtract with overflow" four times. Each time it caught the panic,
 and closed only that VMM's connection. No other guest saw an error. QEMU gives a ring's size before its addresses, so it does not meet this.
 
+Found by the audit.
+
 ## Cause
 
 The relay takes a ring's size to be 0 until the VMM has given it. Since it [signs every ring](reset-device-loses-its-mark.md), it looks for the used ring's first entry as soon as it has the addresses.

@@ -5,6 +5,8 @@
 In seed 14000000030 of the harsher simulator, a disk had stopped because its volume had gone back in time. Its next login met passing medium errors in both slots of the superblock, and it opened and
 wrote to that volume. In 11000402251 the volume had gone back to before its first superblock: one slot was blank, and the other could not be read.
 
+Found by the review of eb67427, with the simulator.
+
 ## Cause
 
 Each login judged afresh, and an unreadable slot is no evidence. A blank slot beside an unreadable one was none either.

@@ -5,6 +5,8 @@
 A disk had been idle for 15 s with dirty data. The power failed, the owner's flash did not come back, and one bit of the newest record had rotted at the mirror. The disk opened with the
 older data, and did not say `lost`. The same followed from rot at both ends of a segment.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Only a later record, or a swap that was made for another reason, told a takeover how far the log was committed.

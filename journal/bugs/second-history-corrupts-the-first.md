@@ -5,6 +5,8 @@
 A stale owner went on after etcd was restored, and wrote so much that its new mirror had records at the same log positions as the rightful history. When the disk later came
 to that host, the guest read the stale guest's writes in place of its own. Nobody had accepted a loss.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A holder knows records by their position alone, so it offered the other history's as this one's.

@@ -5,6 +5,8 @@
 An owner could not reach the array. It replaced a mirror that was cut off, and acknowledged a write with the new one. Both went down, and etcd was restored to before the change. The old mirror became
 the caretaker, and the disk was then attached there. When the others came back they accepted that entry, `tandem recover` exited with 0, and the write was gone without a word.
 
+Found by a tester of [the fix for a stale owner after a restore](restored-etcd-revives-stale-owner.md#attack).
+
 ## Cause
 
 An entry showed only how many changes had been made when its own epoch was opened. So a fork showed in the first epoch after it, and no longer once the second history had made more changes than the first.

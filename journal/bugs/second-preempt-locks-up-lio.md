@@ -5,6 +5,8 @@
 The drive behind a LUN stalled for 7 s, and the owner's connection closed meanwhile. The target's kernel then took no login on any portal until it was
 reset, and all of its guests hung.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A new login's PREEMPT AND ABORT waits for the old session's slow command, and LIO answers nothing else on that session meanwhile. After 4 s the owner took

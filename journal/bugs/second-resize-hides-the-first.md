@@ -9,6 +9,8 @@ A disk had grown from 8 to 80 MiB, and etcd and every ledger had lost that. A fu
 
 Two restores alone, which were [feared to be enough](../resize.md#what-is-left), are not. The search of the volume finds the size.
 
+Who found it was not recorded.
+
 ## Cause
 
 The search believes only a volume's last superblock, and only if it has served. Otherwise it left the matter to the fence, which a raised entry explains, or to the superblock in the old place.

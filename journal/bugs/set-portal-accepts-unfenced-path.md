@@ -5,6 +5,8 @@
 Two controllers exported one LUN without sharing reservations. The second was accepted as a portal before the first attach, and while the first was down.
 After a fail-over, the old owner destaged old data over new through it.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The check only compared the holders that it read. It skipped a first portal that was down, as `disk add` did too, and took "no holder" on both for agreement.

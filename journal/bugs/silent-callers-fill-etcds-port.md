@@ -8,6 +8,8 @@ On the packages' containers, a local user opened 22,000 connections to one membe
 
 The same did nothing at etcd's peer port. All five ports were also flooded for 45 s with garbage, half handshakes, TLS 1.2, and missing, foreign, revoked and monitor's keys. Only the monitor was answered, at the admin port. No process restarted, commands worked, and the daemon stayed under 450 descriptors.
 
+Who found it was not recorded.
+
 ## Cause
 
 etcd 3.4 sets no time limit on a handshake at its client port, and has no setting for one.

@@ -4,6 +4,8 @@
 
 One page of 4 KiB in a ledger took 4 s to fail each read. Its host's start, and its guests, waited for over three minutes.
 
+Found by a tester of [the fix for a slow bad sector](slow-bad-sector-blocks-start.md#attack).
+
 ## Cause
 
 The start waited for 54 failures, one after another. The daemon reads the ledger in two passes as it opens the flash, and each met one failure for a large read and eight for the sectors. The host then made two passes of its own,

@@ -5,6 +5,8 @@
 One unused sector took 4 s to fail a read, as on a drive that retries. After a power cut its host never finished reading its flash, and a disk whose
 copies were both intact waited for it for ever.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Any operation that took 3 s failed the whole device. The sector's own error came later, when nobody waited for it, so nothing learnt that the place was

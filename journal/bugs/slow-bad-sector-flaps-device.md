@@ -4,6 +4,8 @@
 
 One sector under a cached block took 4 s to fail a read. Each time that the guest read the block, the host's whole flash was given up, and repair copied all its data again.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The read was given up after 3 s, with the device. The check that records damage starts only after a read's own error, so the sector was never recorded.

@@ -5,6 +5,8 @@
 The sector under one of a host's superblocks took 8 s to fail each read, as on a drive that retries. At every start the daemon said that its flash had not answered for 15 s, and ran without it.
 A disk whose only copy was there did not open. With failures of 4 s the start had only been late.
 
+Found by a tester of [the fix for a dead sector under a superblock](dead-superblock-sector-costs-device.md#attack).
+
 ## Cause
 
 One step of opening the flash had 15 s. The page cache asks the drive twice before it fails a read, so a single read outlasted that. A running host already gave a read 30 s.

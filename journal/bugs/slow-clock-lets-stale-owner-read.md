@@ -4,6 +4,8 @@
 
 In `still_open_a_stale_owner_with_a_slow_clock_answers_a_read`, an owner's clock runs at a tenth of the others' rate. It is cut off and replaced, and then answers its old guest's read from its cache.
 
+The documents admitted it at eb67427 ([X14](../exceptions.md)); who first found it was not recorded.
+
 ## Cause
 
 An owner answers reads for 400 ms of its own time after a mirror or the array last accepted a request. A taker waits for 500 ms of another clock's time.

@@ -5,6 +5,8 @@
 A dead host's only surviving copies lay behind a link of 10 or 100 Mbit/s. That link stayed full, while repair and guests' reads got almost nowhere, and connections were dropped as "too far behind".
 `bench flood --link 0.1 --set shards=3` logged 26 lost connections in a run of 150 s.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A call was given up 1 or 2 s after it was sent, which freed its room in the window, and was made again while its reply was still queued. Once all askers' windows together held more than the link carried

@@ -6,6 +6,8 @@ A recovery [reads some sectors of each LUN's spare space](recovery-misses-resize
 
 The full search for a lost resize had the opposite fault. It waited for as long as its LUN did, and every other disk waited with it.
 
+Found by a tester of [the fix for a lost resize](recovery-misses-resized-journal.md#attack).
+
 ## Cause
 
 A session that has other paths ends after 4 s without any answer. An owner reads the LUN's keys each second while it waits, to show that its path is alive. The searches did not.

@@ -4,6 +4,8 @@
 
 One LUN took two seconds for each answer. Every other disk of its shard then destaged one write in two seconds, to an array that was idle.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The slow volume's latency shrank the shard's window to one. The queue for that permit was fair in requests, not in time, and a write kept it however long it took.

@@ -4,6 +4,8 @@
 
 On tgt, one write was held up in the target for 20 s. The owner gave up on it after 15 s, fenced its own session and went on. The write then landed on newer data.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A plain PREEMPT stops the loser's later commands, and nothing waited for those that were running.

@@ -5,6 +5,8 @@
 An RBD image was made smaller than its disk, with `rbd resize --allow-shrink`. If the owner held librbd's lock, a later write across the new end was cut short, and the drain exited 0 without
 the rest. If it did not, librbd aborted the daemon, and with it every other disk on the host.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The image's size was checked only at a login. librbd cuts a request short at the end that it last heard of, and reports success. It looks for news of a smaller image only after that, and then

@@ -4,6 +4,8 @@
 
 The simulator's seed 440531473, at 8b2a2c8d. A recovery brought back an attachment that an earlier one had ended, and whose guest had already had an error. No data was lost in that run.
 
+Found by the simulator.
+
 ## Cause
 
 etcd and every ledger were lost in era 5. The recovery had no disk, so it read no volume, and opened era 1. The disk was added again there, detached. Then etcd was restored from a snapshot of era 4.

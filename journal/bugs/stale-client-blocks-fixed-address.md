@@ -4,6 +4,8 @@
 
 A client whose attachment had ended sent a socket that lingers to the disk's fixed address, and then connected 600 times. The rightful guest was no longer answered there.
 
+The review of eb67427 listed it from the project's own documents; who first found it was not recorded.
+
 ## Cause
 
 An address has one thread that closes descriptors, and stops accepting while 256 wait for it. Stale and rightful clients shared the fixed address's.

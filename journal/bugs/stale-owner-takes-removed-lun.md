@@ -4,6 +4,8 @@
 
 A host was cut off while it owned a disk, which was failed over and removed. When the host reached the SAN again, it preempted the owner of the LUN's next disk, and that disk stopped.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A login took the reservation first, and read the copy of the fence or asked etcd only afterwards. A new disk of another size does not find the old copy, so its epochs began

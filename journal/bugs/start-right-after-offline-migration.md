@@ -4,6 +4,8 @@
 
 As in [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md), but with no pause before `virsh start`, and also when the destination had a definition already.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The same. This form rules out any fix that only waits for the migration's traces to grow old.

@@ -5,6 +5,8 @@
 The operator's machine had lost its route to two hosts. `status` said that they were down, and that a caretaker would take their disks in seconds, while
 their guests ran on. That invites a forced fail-over.
 
+Found by a tester of [the fix for `host failover`](failover-takes-a-live-host.md#attack).
+
 ## Cause
 
 A host's state followed only from its answer to the command.

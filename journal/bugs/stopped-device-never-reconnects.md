@@ -7,6 +7,8 @@ This is still open on QEMU before 9.1.
 A destination's daemon and relay were both killed while its QEMU waited for a guest. The guest arrived, the daemon was started again, and the guest's requests were never answered.
 A paused guest shows the same, as it did at eb67427. [front-ends.md](../../docs/front-ends.md#versions-of-qemu) described it, but no test showed it.
 
+The documents described it already; who first found it was not recorded.
+
 ## Cause
 
 That QEMU [takes its handlers off a socket that closes](../vhost-migration.md), and puts them back only if the device was running. It connects again, but sends nothing, and does not notice another hang-up.

@@ -6,6 +6,8 @@ This is open.
 
 A migration's destination crashes, so its hook never takes the intent back. The guest runs on at the source, and is later stopped. Its next start there is refused, because the disk is migrating. If the destination is up again by then, the disk has moved there.
 
+The review of eb67427 had a script that shows it; who first took it for a bug was not recorded.
+
 ## Cause
 
 The source's hook is told only `release`. libvirt 9 says the same, with the same arguments, of a guest that has moved and of one that has stopped.

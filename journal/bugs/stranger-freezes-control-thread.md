@@ -4,6 +4,8 @@
 
 A stranger sent a chain of its own making, with six levels and many copies of each. Each handshake took about 8 s of the thread that renews the lease, or of the one that connects to peers.
 
+Found by the review of eb67427.
+
 ## Cause
 
 webpki tries up to 200,000 paths through the certificates that it is shown before it checks any signature. And the admin API shared the lease's thread.

@@ -4,6 +4,8 @@
 
 A host died. The first in line to be its disk's caretaker could not reach the volume, and waited at its login for ever. Every other host could, but the dirty data kept one copy and never drained.
 
+Found by the review of eb67427.
+
 ## Cause
 
 A claim by any live host keeps all others away, and a takeover never gave up.

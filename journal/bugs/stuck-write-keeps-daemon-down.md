@@ -5,6 +5,8 @@
 One write to flash never finished, while reads still worked. The daemon gave the flash up, and its guest carried on. After a restart, every start failed with "another
 process is using it", and the host's guests hung for as long as the write did.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The kernel keeps the old daemon's claim on the device until its last write has finished. A start took a claim that lasted 3 s for a mistake of the operator's, unless

@@ -7,6 +7,8 @@ In the simulator, in two ways.
 - A disk had no mirror and a full journal, and its guest wrote to a bad sector within 64 KiB after a dirty block. That write was never answered, and the watermark never rose again.
 - A disk with the `write-through` policy had [logged a failed write](failed-write-is-read-and-then-gone.md). No write to the healthy sectors in the next 64 KiB was answered.
 
+Found by a tester of [the fix for a full journal](full-journal-freezes-a-guest.md#attack).
+
 ## Cause
 
 A write-through keeps its lock until it has succeeded or is in the log, and destage waited for that lock. But the write waited for room in the journal, which only destage frees. And locks are granted in order, so

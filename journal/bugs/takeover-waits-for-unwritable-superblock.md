@@ -4,6 +4,8 @@
 
 In the simulator, an owner died while neither slot of its superblock could be written. In 2 runs of 40 the mirror's takeover never ended, although a third host was up. Nothing was lost.
 
+Who found it was not recorded.
+
 ## Cause
 
 A takeover that cannot put the tail on enough hosts turns to the journal, and a frame is written only once the superblock has the entry. That wait had no end, so no other mirror was ever tried.

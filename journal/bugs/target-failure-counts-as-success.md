@@ -4,6 +4,8 @@
 
 A portal answered one command with the response code 01h and a status byte of zero. A read then gave the guest zeros, and a write was taken for done. Neither tgt nor LIO was seen to send this.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The status means nothing unless the response code is zero. libiscsi 1.19 passes the status on, and keeps no trace of the code.

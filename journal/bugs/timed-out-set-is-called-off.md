@@ -7,6 +7,8 @@ it kept two, although a command that times out is promised to have only stopped 
 
 On eb67427 the change could also come too late. Its owner was paused until its registration had expired. `disk set --copies 2` then exited 0, the owner woke, and the disk got three copies.
 
+Found by a tester of [the fix for calling off a resize](resize-cannot-be-called-off.md#attack).
+
 ## Cause
 
 Every change ended with its caller's connection, and the host kept only a resize alive past a timeout.

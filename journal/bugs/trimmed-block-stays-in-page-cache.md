@@ -4,6 +4,8 @@
 
 LIO served a block device with `fileio`. A guest wrote a block, trimmed 16 MiB around it, and read that block's data again after a drain and a move.
 
+Who found it was not recorded.
+
 ## Cause
 
 Such a LUN promises that unmapped sectors read as zeros. But LIO passes the unmap to the device, and leaves its own page cache as it was. The host reads back only 64 KiB at each end, and those were not in the cache.

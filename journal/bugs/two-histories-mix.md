@@ -4,6 +4,8 @@
 
 An owner without the array took a new mirror and wrote over 4 MiB. Both died, etcd was restored, and the old mirror went on with the disk. After `recover --accept-loss`, reads waited for ever for a summary. Where both histories had a record at the same position, a guest could read the wrong one.
 
+Who found it was not recorded.
+
 ## Cause
 
 Both histories number their records from the same point, and a takeover skips only 4 MiB. Holders know records by position alone.

@@ -4,6 +4,8 @@
 
 In the simulator, writes to both slots of the superblock failed and tore them. The disk then stopped for a roll-back, and stayed stopped when the right volume was back.
 
+Who found it was not recorded.
+
 ## Cause
 
 A roll-back stands until some slot shows a better stamp, and no slot was intact.

@@ -4,6 +4,8 @@
 
 A vhost-user guest had a write of 4 MiB of A in flight. It read A in the first block, wrote B there, and read B. Its daemon was killed and started again, and the block was then A.
 
+The documents admitted it at eb67427 ([X17](../exceptions.md)); who first found it was not recorded.
+
 ## Cause
 
 A large write commits record by record, and each record can be read at once. The request stays unfinished in its ring until the last one, and the next daemon does all of it again.

@@ -5,6 +5,8 @@
 A migration's destination could not reach the array, and acknowledged a write. The power failed, etcd was restored to before the move, and the old hosts came up first.
 The source took the disk over under the same epoch, and served old data. `tandem recover` saw one history, and kept writes of both. Seed 139000101229 did the same after a takeover.
 
+Found by the review of eb67427.
+
 ## Cause
 
 An epoch served as soon as its host's ledger had it, so it could exist in etcd and two ledgers alone. And two openings of one epoch passed for one history.

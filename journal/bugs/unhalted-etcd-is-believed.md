@@ -5,6 +5,8 @@
 etcd was restored while the hosts that knew better were off, or cut off from it. `host evacuate` of such a host exited 0, although it had one of the two
 copies of acknowledged writes. With the array away too, `disk remove --keep-fence` removed a disk that was attached and dirty.
 
+Found by a tester of [the fix for `disk remove`](remove-believes-empty-etcd.md#attack).
+
 ## Cause
 
 Only a host that reaches a restored etcd halts it. `evacuate` asked only the host itself, and went on if that was off or still starting.

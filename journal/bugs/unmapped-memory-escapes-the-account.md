@@ -4,6 +4,8 @@
 
 One process with 70 disks offered 4 TiB with each, hung up, and began again. Its limit was 32 TiB, but the daemon had 114 TiB mapped, and refused another tenant's guest of 2 TiB.
 
+Found by a tester of [the fix for address space](one-vmm-takes-all-address-space.md#attack).
+
 ## Cause
 
 The relay takes [a VMM's share](one-vmm-takes-all-address-space.md) back when the VMM lets go. The daemon unmaps later, [on a thread for each attachment](guest-exit-stalls-shard.md), and only each of those had a limit.

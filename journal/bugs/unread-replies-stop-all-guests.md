@@ -4,6 +4,8 @@
 
 A VMM asked for in-flight regions, on one connection after another, and read none of the replies. No guest on the host could then start, and a running one lost its disk when it was paused and resumed.
 
+Found by the review of eb67427.
+
 ## Cause
 
 Each reply carries a descriptor. The kernel counts unread descriptors against the user who sent them, even after the sender has hung up. Beyond the limit on open files, that user can send no more, and both the daemon

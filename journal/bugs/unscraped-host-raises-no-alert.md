@@ -4,6 +4,8 @@
 
 By reading the rules.
 
+Found by the review of eb67427.
+
 ## Cause
 
 `TandemHostDown` covers only hosts in service that have lost their lease, and `TandemNoHostAnswers` only the loss of every host. A host that cannot be scraped fires none of its own alerts.

@@ -7,6 +7,8 @@ recovery. The old owner went on with the disk. When the mirror's old flash was p
 
 Flash that `--gone` or `host retire` has named cannot do this, because it cannot join again.
 
+Who found it was not recorded.
+
 ## Cause
 
 A takeover without the old owner skips 32 TiB of positions, and so does the first opening after a recovery. Both started from the same place. A recovery went past such a skip only if some ledger or superblock showed it.

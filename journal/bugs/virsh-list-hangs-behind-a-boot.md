@@ -4,6 +4,8 @@
 
 A guest was started while etcd was away. `virsh list` on its host hung for up to five minutes.
 
+Who found it was not recorded.
+
 ## Cause
 
 libvirt holds a guest's lock while a hook runs for it, and listing takes every guest's lock. A boot's hook waited that long because libvirt tries an autostart only once, and after a power cut etcd and the other hosts come up late.

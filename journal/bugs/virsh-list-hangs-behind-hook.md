@@ -4,6 +4,8 @@
 
 A guest stopped while its migration's destination was down. `virsh list` then hung on that healthy host, for five minutes for each of the guest's disks.
 
+Found by the review of eb67427.
+
 ## Cause
 
 libvirt holds a guest's lock while a hook runs for it, and listing takes every guest's lock. The hook gave each disk in turn the five minutes of an operator's command.

@@ -5,6 +5,8 @@
 A VMM shared a page at the top of the guest's address space, and named a ring of 1,024 entries in it. The host's relay aborted. Running neighbours stalled for a second,
 and one that was paused under QEMU 7.2 lost its disk for good.
 
+Found by the review of eb67427.
+
 ## Cause
 
 The relay adds a ring's length to its address to find the migration's mark. That overflowed, and a panic on any thread aborted the process.

@@ -4,6 +4,8 @@
 
 `lab/known-issues/volume_goes_back_unnoticed.py` puts a volume back under an attached disk, once to a moment after its last stamp, and once without breaking a session. Each time the guest reads older data.
 
+The documents admitted it at eb67427 ([X3 and X4](../exceptions.md)); who first found it was not recorded.
+
 ## Cause
 
 A stamp follows writes by up to `stamp_interval`, and is read only at a login and before the next stamp.

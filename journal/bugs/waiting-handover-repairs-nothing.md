@@ -4,6 +4,8 @@
 
 A migration's destination had taken the disk, and could not reach the array. A mirror that died meanwhile was not replaced, so the dirty data kept one copy.
 
+Found by a tester of [the fix for an unfenced hand-over](unfenced-handover-forks-history.md#attack).
+
 ## Cause
 
 Repair began only once a login had checked the superblock, although that check is there for serving and for destage.
