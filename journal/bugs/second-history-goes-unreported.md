@@ -95,6 +95,10 @@ Tests: `a_second_history_that_a_handover_began_goes_unreported` and `a_second_hi
 
 The cost is one more swap and one more note for a migration whose superblock is harmed, and that guest waits for etcd to take it. Other migrations cost nothing more.
 
+A tester who had not written this then played both stories on real processes, with a volume whose sectors failed on demand. `tandem recover` reported two histories in each, while the build at eb67427 exited with 0 in the first, and
+lost a write. With etcd down just after the handover, the guest waited. It was served again after etcd's return, a clean restart, a forced attach or a recovery. Five storms on the test array and on tgt looked for false reports: 278 migrations, deaths,
+restarts and losses of etcd, while one slot or both failed reads, writes or both. None of their 56 recoveries reported two histories, and 107,000 acknowledged writes brought no wrong read. The tests that replaced the known issue's are as strict.
+
 ## What is left, and why
 
 **Eight more notes push out the one that mattered.** Test: `still_open_a_second_history_goes_unreported_after_eight_more_noted_openings`.

@@ -61,3 +61,7 @@ A stopped entry may be below, but it is never compared. A host can halt etcd onl
 The test that now waives the rule still fails without its own fix, when a host forgets the highest generation that it has seen. Its twin does not, so both are needed.
 
 Seeds 468,000,000 to 468,004,999 were played on a build that panics whenever the rule refuses an entry. None did. Seed 440531473 does.
+
+The rule about generations was tried on real processes, by a tester who had not written it. A snapshot of era 70 had epoch 71,716, and the disk that was brought back had 65,560. The hosts stopped the disk, and after the recovery it had every write.
+That recovery asked for `--accept-loss` and left the disk detached, as described above. A disk with a name of 40 letters was also brought back twice, to a generation above 2^31, and its sockets, a migration, a checkpoint and a further recovery worked.
+The unit test keeps the old one's check at era 63.

@@ -22,3 +22,9 @@ waits as before.
 ## Cost
 
 None.
+
+## Attack
+
+A tester who had not written the fix played it on real processes. The takeover ended within about 3 s of the third host's start, where the build at eb67427 still waited after 40 s. It also ended when the old owner came back instead, when the
+third host came and went four times first, when a slot was unreadable too, and when the superblock was mended. Each time the new owner's flash was then destroyed, and no write was lost.
+`disk detach` still waits for such a superblock, on purpose, and names the failed write.

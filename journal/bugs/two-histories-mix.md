@@ -92,6 +92,10 @@ skip and can drain it. That is the cost, and it comes after more than 130,000 de
 Tests: `two_histories_do_not_mix_once_half_of_all_positions_are_used`, `a_disk_with_no_room_for_a_skip_waits_for_its_owner`, and `skips_past_unknown_mirrors_become_shorter_but_never_end`, which has replaced the test that half of all
 positions are left.
 
+A tester who had not written this ran real processes on entries that were edited to start just below half of all positions, and near the last. Each death of an owner skipped 256 GiB, and every read was right. With no room left, the
+takeover waited, and the disk opened and drained once the old owner was back. Only the taker's log says why it waits: `status` says `recovering`. After a recovery even the owner cannot open such a disk, since that opening skips 32 TiB.
+The new test of the skips is stricter about their length and number. It checks that half of all positions are left only for the first 3,000, since the fix gives up that bound.
+
 ## What is left, and why
 
 - **A late skip is shorter than a large flash.** A takeover cannot know how much an unheard owner has logged, and that owner may go on until its flash is full. So a skip that is always enough is as long as the largest flash. Positions

@@ -28,6 +28,14 @@ Epochs also rise by leaps, at a resize or a recovery, so the addition is limited
 
 A recovery uses more of a disk's positions if its fence is past its last opening, as it is when a takeover was under way. Nothing else changes.
 
+## Attack
+
+A tester who had not written the fix played the story on real processes, with up to two restarts of the owner after the recovery. The log went on 192 TiB past the unseen history, and the guest and the volume had the later write.
+The build at eb67427 passes that script too, so the evidence is the positions in the entry. The changed test in `recovery/tests.rs` still compares the whole log, and now the skip too.
+
+The cost was measured as well. A recovery skips all that it may if the takeover after the last one has fenced the volume and not opened, since that fence is a leap ahead. After 26 of those, with dirty data and an unreadable journal, the disk opened with every
+write, and a checkpoint, a migration, a fail-over and a drain were right. But over half of the first half of its positions were gone, so that its next takeover skipped 28 TiB and not 32.
+
 ## What is left, and why
 
 If the volume has lost its fence too, the recovery sees exactly what it would if no takeover had happened. It could only skip as far as any number of takeovers might have, and positions are finite. The same limits the number of takeovers.
