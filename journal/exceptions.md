@@ -17,7 +17,7 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X11 | An RBD image is rolled back. | open | `rbd_rollback_goes_unnoticed`. All of the image is the guest's, so it has no stamp. One in an attribute of its first object [damaged snapshots](bugs/rbd-rollback-goes-unnoticed.md#attack), and was undone. |
 | X12 | A LUN is swapped under a session. | no fix | [No write is conditional](volume-identity.md#a-lun) on a LUN's identity, so the window can only be bounded. |
 | X13 | A host's key can write etcd. | no fix | Any host must be able to take over any disk, and [etcd's permissions do not hold](keys.md#keeping-a-key-out-of-etcd). Only a trusted service in front of etcd and the array could limit that, which is another design. |
-| X14 | A slow clock lets a stale owner read. | open | `still_open_a_stale_owner_with_a_slow_clock…`. Any fix puts a round trip into each read. That [was tried](bugs/slow-clock-lets-stale-owner-read.md) and works, but doubles the time of a hit, and was not kept. |
+| X14 | A slow clock lets a stale owner read. | fixed | `slow_clocks.rs`. [Each read waits for a round trip](bugs/slow-clock-lets-stale-owner-read.md), which doubles the time of a hit. |
 | X15 | Erased flash still counts. | fixed | `an_erased_segment_hides_its_next_record`, and `erased_flash.rs`. |
 | X16 | A disk says `lost`, and nothing is. | no fix | Each case [looks like a real loss](bugs/lost-although-nothing-is.md): `drained_disk_needs_accept_loss`, and the two `still_open_…_makes_one_loss_look_like_two`. |
 | X17 | A write takes effect twice, or in part. | mostly fixed | A vhost-user guest can no longer tell: `a_read_completes_only_after_the_writes_whose_data_it_may_have`. [A second client can](bugs/unanswered-write-takes-effect-twice.md#what-is-left): `unanswered_write_takes_effect_twice`. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |

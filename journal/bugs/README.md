@@ -64,7 +64,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rotted-newest-record-is-silent.md](rotted-newest-record-is-silent.md): Rot in the last copy of the newest record went unnoticed.
 - [second-history-corrupts-the-first.md](second-history-corrupts-the-first.md): A second history's records replaced the first's.
 - [set-portal-accepts-unfenced-path.md](set-portal-accepts-unfenced-path.md): `disk set --portal` accepted a path under another reservation.
-- [slow-clock-lets-stale-owner-read.md](slow-clock-lets-stale-owner-read.md): A stale owner with a slow clock can answer a read. **It is open.**
+- [slow-clock-lets-stale-owner-read.md](slow-clock-lets-stale-owner-read.md): A stale owner with a slow clock could answer a read.
 - [slow-write-outlives-plain-preempt.md](slow-write-outlives-plain-preempt.md): A slow write outlived a plain PREEMPT.
 - [smaller-rbd-image-kills-daemon.md](smaller-rbd-image-kills-daemon.md): A write past a shrunken image's end was taken for whole, or aborted the daemon.
 - [snapshot-of-a-later-era.md](snapshot-of-a-later-era.md): A snapshot passed for newer, because eras were counted anew. **Two narrower cases are open.**

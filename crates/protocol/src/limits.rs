@@ -21,18 +21,10 @@ const fn ms(duration: Duration) -> u32 {
 
 // Read leases.
 
-/// How long an owner may answer reads from its cache, counted from when it sent a request that a
-/// mirror or the array then accepted. A longer lease is renewed less often, and delays fail-over.
-pub const LEASE: Duration = Duration::from_millis(400);
-/// How long a takeover waits, after sealing and fencing, if it has not sealed the old owner itself.
+/// How long a takeover waits, after sealing and fencing, if it has not sealed the old owner itself. That
+/// owner takes a request to follow a read if its clock shows the same time for both. So this is far longer
+/// than the coarsest clock's tick.
 pub const LEASE_WAIT: Duration = Duration::from_millis(500);
-/// How much slower one host's clock may run than another's. [`crate::Time`] requires it of drivers.
-const MAX_CLOCK_DRIFT_PERCENT: u32 = 10;
-
-const _: () = assert!(
-    ms(LEASE_WAIT) * (100 - MAX_CLOCK_DRIFT_PERCENT) > ms(LEASE) * 100,
-    "a stale owner with a slow clock could answer reads after its successor had taken writes"
-);
 
 // A clean shutdown.
 

@@ -41,7 +41,7 @@ pub enum Rule {
     /// A segment whose bad sectors may hide a record is not rewritten while a write set names an
     /// earlier run of its host.
     KeepUnreadSegments,
-    /// A read needs a lease.
+    /// A read needs a lease that was asked for after it arrived.
     ReadLease,
     /// Data that was read from the array is not cached if a write to its range has come meanwhile.
     FillBehindWrites,
@@ -57,8 +57,6 @@ pub enum Rule {
     Incarnations,
     /// A sealed holder refuses older epochs.
     Seal,
-    /// A takeover waits out the leases of an owner that it could not seal.
-    WaitOutLeases,
     /// A takeover goes on only when no acknowledged record can be out of sight.
     Quorum,
     /// A holder whose device has failed counts as silent in a takeover, never as lost or empty.

@@ -272,26 +272,36 @@ fn newer_writes_to_a_flaky_volume_do_not_starve_a_large_request() -> Verdict {
     Ok(())
 }
 
-/// The read has stood aside for one write, so it keeps its place for a while behind the next.
+/// The read has stood aside for one write, so it keeps its place for a while behind the next. Both wait
+/// for the first, and either may then go ahead. So several are tried, and some read must end up behind.
 #[test]
 fn a_request_that_has_waited_before_still_gives_way_to_a_write_that_keeps_failing() -> Verdict {
-    let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
-    let guest = world.connect(OWNER, DISK).expect("it is attached");
-    world.spoil_sector(DISK, 0, UNWRITABLE);
-    let first = world.ask(guest, Ask::Write(0..8));
-    world.run_for(secs(5))?;
-    let second = world.ask(guest, Ask::Write(0..16));
-    world.run_for(secs(1))?;
-    let read = world.ask(guest, Ask::Read(0..128));
-    world.run_for(secs(1))?;
-    world.heal();
-    world.spoil_sector(DISK, 8, UNWRITABLE);
-    assert!(world.succeeds(first, TIMEOUT)?);
-    world.write(OWNER, DISK, 64..72)?;
-    assert!(world.answer(second).is_none() && world.answer(read).is_none());
-    world.heal();
-    assert!(world.succeeds(second, TIMEOUT)? && world.succeeds(read, TIMEOUT)?);
-    world.check_drain()
+    let mut reads_behind = 0;
+    for (read_end, is_read_earlier) in [(128, false), (128, true), (32, false), (32, true)] {
+        let mut world = attached(|layout| layout.disks[0].spec.policy = Policy::WriteThrough)?;
+        let guest = world.connect(OWNER, DISK).expect("it is attached");
+        world.spoil_sector(DISK, 0, UNWRITABLE);
+        let first = world.ask(guest, Ask::Write(0..8));
+        world.run_for(secs(5))?;
+        let mut ask = |what| {
+            let id = world.ask(guest, what);
+            world.run_for(secs(1)).map(|()| id)
+        };
+        let earlier = is_read_earlier.then(|| ask(Ask::Read(0..read_end))).transpose()?;
+        let second = ask(Ask::Write(0..16))?;
+        let read = earlier.map_or_else(|| ask(Ask::Read(0..read_end)), Ok)?;
+        world.heal();
+        world.spoil_sector(DISK, 8, UNWRITABLE);
+        assert!(world.succeeds(first, TIMEOUT)?);
+        world.write(OWNER, DISK, read_end / 2..read_end / 2 + 8)?;
+        assert!(world.answer(second).is_none());
+        reads_behind += u32::from(world.answer(read).is_none());
+        world.heal();
+        assert!(world.succeeds(second, TIMEOUT)? && world.succeeds(read, TIMEOUT)?);
+        world.check_drain()?;
+    }
+    assert!(reads_behind > 0);
+    Ok(())
 }
 
 #[test]

@@ -28,8 +28,8 @@ pub use timings::*;
 use crate::routing::{shard_of, shard_of_tag};
 use crate::{Generation, Identity, Lane, Message, Tuning, Volume};
 
-/// Nanoseconds on a clock that never goes back, runs through a pause, and drifts by at most a
-/// tenth against other hosts' clocks.
+/// Nanoseconds on a clock that never goes back, and runs through a pause. Its rate may differ from
+/// other hosts', but it must tick within each `LEASE_WAIT`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Time(pub u64);
 

@@ -109,14 +109,26 @@ impl Disk {
         self.waiting.borrow_mut().push((request, doubt));
     }
 
-    /// Flash has finished a direct read that the claim of `epoch` began.
-    pub fn finish_direct_read(self: &Rc<Self>, request: GuestRequest, epoch: Epoch, batch: &Batch) {
+    /// Flash has finished a direct read that the claim of `epoch` began when it `arrived`.
+    pub fn finish_direct_read(
+        self: &Rc<Self>,
+        request: GuestRequest,
+        epoch: Epoch,
+        arrived: Time,
+        batch: &Batch,
+    ) {
         let Some(owner) = self.claim().filter(|owner| owner.epoch == epoch) else {
             return self.submit(request);
         };
         let range = sectors(&request.op, u64::MAX).expect("the request was valid when it began");
         match owner.finish_direct_read(&range, batch) {
-            Some(data) => self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) }),
+            Some(data) if owner.has_lease_for_read(arrived) => {
+                self.node.act(Action::Answer { id: request.id, result: Ok(data.into()) });
+            }
+            Some(data) => self.read(request, Urgency::Guest, async move {
+                unless(owner.ended(), owner.await_lease(arrived)).await?;
+                Some(Ok(data.into()))
+            }),
             None => self.read_from(owner, request, range),
         }
     }

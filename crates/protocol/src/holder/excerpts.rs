@@ -20,7 +20,7 @@ use super::store::SegmentId;
 use crate::node::Node;
 use crate::read::coalescer::Coalescer;
 use crate::task::Room;
-use crate::{Action, FlashOp, GuestError, GuestRequest, Urgency};
+use crate::{Action, FlashOp, GuestError, GuestRequest, Time, Urgency};
 
 /// Pieces of one disk that are read from flash together.
 #[derive(Default)]
@@ -43,8 +43,8 @@ pub struct Wanted {
 
 /// Who waits for a batch.
 pub enum Reader {
-    /// A guest, whose read the owner of this epoch began without a task.
-    Guest(GuestRequest, Epoch),
+    /// A guest, whose read the owner of this epoch began at this time, without a task.
+    Guest(GuestRequest, Epoch, Time),
     Task(oneshot::Sender<Batch>),
 }
 
@@ -144,9 +144,9 @@ impl Node {
         let (batch, reader) = batches.in_flight.remove(key);
         drop(batches);
         match reader {
-            Reader::Guest(request, epoch) => {
+            Reader::Guest(request, epoch, arrived) => {
                 match self.known_disk(request.disk) {
-                    Some(disk) => disk.finish_direct_read(request, epoch, &batch),
+                    Some(disk) => disk.finish_direct_read(request, epoch, arrived, &batch),
                     None => {
                         self.act(Action::Answer { id: request.id, result: Err(GuestError::Moved) })
                     }

@@ -2,8 +2,9 @@
 //!
 //! A mirror's acknowledgement shows that the mirror had not been sealed when the owner sent the
 //! request. An answer from the array shows likewise that the owner had not been fenced. A taker
-//! seals and fences, and then waits for longer than a lease before it serves. So for `LEASE` after
-//! sending such a request, the owner knows that no successor has acknowledged a write.
+//! seals and fences before it serves. So the owner knows that no successor had acknowledged a write
+//! when it sent such a request. A lease reaches up to that moment and no further, since nothing bounds
+//! how slow a clock may run. Each read therefore waits for an answer, which many may share.
 //!
 //! That also tells an owner what a restored registry cannot: that it has not been replaced in a
 //! history which the registry has lost. New members would believe that registry too, so the owner
@@ -14,7 +15,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::Owner;
-use crate::limits::LEASE;
 use crate::message::Body;
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, unless};
@@ -50,7 +50,7 @@ impl Lease {
 
 impl Owner {
     fn lease_covers(&self, moment: Time) -> bool {
-        let covers = |from: Time| moment < from + LEASE;
+        let covers = |from: Time| moment <= from;
         self.lease.array_from.get().is_some_and(covers)
             || self.writes.borrow().replicas.has_lease(&*self.node, covers)
     }
@@ -65,24 +65,22 @@ impl Owner {
         if is_mirrored { RETRY.min(replicas.hedge_delay() * 2) } else { Duration::ZERO }
     }
 
-    /// Waits until a lease covers the moment at which this read arrived. That is enough, because a
-    /// read need only see the writes that were acknowledged before it arrived. So the answer to any
-    /// request sent after that moment will do, however late it comes.
-    pub(super) async fn await_lease(&self) {
-        let arrived = self.node.now();
-        if !self.has_lease_for_read() {
-            self.lease.renewed.until(|| self.lease_covers(arrived)).await;
-        }
+    /// Asks for a lease that covers the present moment, and returns that.
+    pub(super) fn ask_for_lease(&self) -> Time {
+        let now = self.node.now();
+        self.lease.want_until(now);
+        now
     }
 
-    /// Whether the lease covers a read that arrives now. If it is half over, this has it renewed.
-    pub(super) fn has_lease_for_read(&self) -> bool {
-        let now = self.node.now();
-        if self.lease_covers(now + LEASE / 2) {
-            return true;
-        }
-        self.lease.want_until(now + LEASE / 2);
-        self.lease_covers(now) || !holds(Rule::ReadLease)
+    /// Whether a lease covers the moment at which a read arrived. That is enough, because a read need
+    /// only see the writes that were acknowledged before it arrived. So the answer to any request sent
+    /// after that moment will do, however late it comes.
+    pub fn has_lease_for_read(&self, arrived: Time) -> bool {
+        self.lease_covers(arrived) || !holds(Rule::ReadLease)
+    }
+
+    pub async fn await_lease(&self, arrived: Time) {
+        self.lease.renewed.until(|| self.has_lease_for_read(arrived)).await;
     }
 
     /// Whether this claim has been shown to be the newest since the host last connected to the registry.
@@ -101,10 +99,8 @@ impl Owner {
         loop {
             self.changed.until(|| !self.trusts_registry()).await;
             let connection = self.node.registry_connection.get();
-            // Only a request that is sent from now on gives a lease that lasts until then.
-            let until = self.node.now() + (LEASE - Duration::from_nanos(1));
-            self.lease.want_until(until);
-            self.lease.renewed.until(|| self.lease_covers(until)).await;
+            let connected = self.ask_for_lease();
+            self.lease.renewed.until(|| self.lease_covers(connected)).await;
             self.lease.vouched.set(connection);
             self.changed.notify();
         }
@@ -121,12 +117,14 @@ impl Owner {
                 continue;
             }
             let time_limit = self.ask_members_for_lease();
-            let renewed = || lease.renewed.until(|| self.lease_covers(wanted));
-            if self.node.clock.within(time_limit, renewed()).await.is_none() {
+            let renewed = lease.renewed.until(|| self.lease_covers(wanted));
+            if self.node.clock.within(time_limit, renewed).await.is_none() {
                 if !lease.probing.replace(true) {
                     self.spawn(crate::Urgency::Guest, Self::probe);
                 }
-                unless(self.node.clock.sleep(RETRY), renewed()).await;
+                // A probe that was already on its way is too old for the latest reads.
+                let answered = || self.lease_covers(wanted) || !lease.probing.get();
+                unless(self.node.clock.sleep(RETRY), lease.renewed.until(answered)).await;
             }
         }
     }

@@ -1,7 +1,7 @@
 //! A guest's read.
 //!
-//! A small read of data that is all on this flash is a *direct read*: plain calls, with no task, no
-//! lock and no allocation. Every other read is a task, and so is a direct read that meets trouble.
+//! A small read of data that is all on this flash is a *direct read*: plain calls, with no lock. Every
+//! other read is a task, and so is a direct read that meets trouble, or whose data comes before its lease.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,13 +15,13 @@ use tandem_log::{Sector, Span, buffer};
 
 use super::Owner;
 use super::array::Backoff;
-use super::fetch::{Part, join, zeros};
+use super::fetch::{Part, join};
 use super::locks::Mode;
 use crate::holder::{Batch, Reader, Stream};
 use crate::rules::{Rule, holds};
 use crate::task::{unless, yield_now};
 use crate::write::cut;
-use crate::{Action, GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
+use crate::{GuestError, GuestRequest, ReadData, SMALL_REQUEST_BYTES, Urgency};
 
 /// A large read is done in slices, each by a task of its own, so that a poll advances only one.
 pub const SLICE_SECTORS: u64 = 256;
@@ -63,7 +63,6 @@ impl Owner {
     ) -> Result<(), GuestRequest> {
         if read_urgency(range) != Urgency::Guest
             || self.is_in_doubt(range)
-            || !self.has_lease_for_read()
             || self.locks.borrow().has_writer(range)
         {
             return Err(request);
@@ -84,18 +83,13 @@ impl Owner {
         drop(index);
         let pieces = batch.wanted().iter().map(|wanted| &wanted.piece);
         let room = self.disk.read_windows.try_take(pieces);
-        let Some(room) = room.filter(|_| reached == range.end) else {
+        let Some(room) = room.filter(|_| reached == range.end && !batch.wanted().is_empty()) else {
             self.node.recycle_batch(batch);
             return Err(request);
         };
         self.clean.stream_for(range);
-        if batch.wanted().is_empty() {
-            self.node.recycle_batch(batch);
-            self.figures.borrow_mut().read_hits += 1;
-            self.node.act(Action::Answer { id: request.id, result: Ok(zeros(range).into()) });
-        } else {
-            self.node.start_batch(batch, Urgency::Guest, room, Reader::Guest(request, self.epoch));
-        }
+        let reader = Reader::Guest(request, self.epoch, self.ask_for_lease());
+        self.node.start_batch(batch, Urgency::Guest, room, reader);
         Ok(())
     }
 
@@ -125,7 +119,7 @@ impl Owner {
         self.index_knows(&range).await;
         self.await_restore(&range).await;
         self.progress.until(|| !self.is_in_doubt(&range)).await;
-        self.await_lease().await;
+        let arrived = self.ask_for_lease();
         let (mut data, mut any_missed) = (ReadData::default(), false);
         let mut take = |(parts, missed): Slice| {
             data.extend(parts.into_iter().map(|part| part.data.expect("a slice has all its data")));
@@ -140,6 +134,7 @@ impl Owner {
                 take(slice?);
             }
         }
+        self.await_lease(arrived).await;
         let mut figures = self.figures.borrow_mut();
         *(if any_missed { &mut figures.read_misses } else { &mut figures.read_hits }) += 1;
         Ok(data)

@@ -69,7 +69,7 @@ impl MissDemand {
         // A disk that has just arrived has earned no burst. Many arrive together, and all are cold.
         let owed = self.paid_at.get().map_or(burst - LIGHT_INTERVAL, |at| at - now);
         self.paid_at.set(Some(now + (owed + LIGHT_INTERVAL * operations as u32).min(2 * burst)));
-        operations == 1 && owed < burst && self.gate.try_take(1).is_some()
+        operations == 1 && owed + LIGHT_INTERVAL <= burst && self.gate.try_take(1).is_some()
     }
 
     /// Puts the disk as far back in the queue as if its overdue read had been many timely ones.

@@ -154,7 +154,7 @@ async fn attempt(
     // An earlier attempt may have found data lost. That is no longer so, and leaving it on record
     // would make `disk attach` refuse.
     owner.blocked.borrow_mut().take_if(|reason| reason.waiting_for.is_empty());
-    let must_wait = !evidence.owner_has_stopped(&owner.entry()) && holds(Rule::WaitOutLeases);
+    let must_wait = !evidence.owner_has_stopped(&owner.entry());
     let leases_end = node.now() + if must_wait { LEASE_WAIT } else { Duration::ZERO };
 
     // Step 5. The tail may never have been acknowledged, and so may have only one copy. Guests can

@@ -84,7 +84,6 @@ needed! {
         RestoreUnderWrites, a_write_through_precedes_the_restore => LatestRead;
     a_restarted_holder_passes_for_its_old_self: Incarnations, a_mirror_is_rolled_back => LatestRead;
     an_unsealed_mirror_serves_a_stale_owner: Seal, a_disk_is_taken_from_a_live_owner => OneOwner;
-    a_lease_outlasts_a_hasty_takeover: WaitOutLeases, a_disk_is_taken_from_a_live_owner => OneOwner;
     a_takeover_that_hears_too_few_loses_writes: Quorum, every_copy_is_out_of_sight => LatestRead;
     a_dead_device_that_passes_for_empty_loses_writes:
         FailedFlashIsSilent, a_mirrors_flash_is_out_for_a_while => LatestRead;
