@@ -37,7 +37,7 @@ impl Generation {
     pub const NONE: Self = Self(0);
 }
 
-/// Counts a disk's attaches, detaches, fail-overs and prepared or aborted migrations. It only ever
+/// Counts a disk's attaches, detaches, fail-overs and steps of a migration. It only ever
 /// matters whether two counts are equal. See [`Command::AsOf`](crate::Command::AsOf).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decisions(pub u32);

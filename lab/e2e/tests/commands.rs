@@ -1,9 +1,12 @@
 //! The operator's commands: what they print, what they refuse, and that no dead part hangs them.
 
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
+use tandem_admin::Config;
 use tandem_cluster::harness::{
     Builder, Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for, wait_until,
 };
@@ -281,6 +284,56 @@ fn a_detach_that_is_draining_does_not_undo_a_later_attach() -> Result<()> {
     signal("-CONT", caller.id())?;
     ensure!(caller.wait()?.success() && run(&cluster, "disk show vm")?["attached_to"].is_null());
     Ok(())
+}
+
+/// Interrupts a command whose request is held up on its way to `host`. Returns what delivers that request
+/// and waits for the answer. The cluster must have no TLS.
+fn hold_up(cluster: &Cluster, host: &str, line: &str) -> Result<impl FnOnce() -> Result<()>> {
+    let real = Config::load(&cluster.config_path())?.hosts[&host.parse()?].admin.clone();
+    let (network, detour) = (TcpListener::bind("127.0.0.1:0")?, cluster.dir().join("detour.toml"));
+    let config = std::fs::read_to_string(cluster.config_path())?;
+    std::fs::write(&detour, config.replace(&real, &network.local_addr()?.to_string()))?;
+    let _caller = KillOnDrop(cluster.command(&words(line)).env("TANDEM_CONFIG", detour).spawn()?);
+    network.set_nonblocking(true)?;
+    let request = wait_for("the request", || {
+        let (mut caller, mut head) = (BufReader::new(network.accept()?.0), String::new());
+        while caller.read_line(&mut head)? > "\r\n".len() {}
+        ensure!(head.starts_with("POST /v1/disks/") && head.ends_with("\r\n\r\n"), "{head}");
+        Ok(head)
+    })?;
+    Ok(move || {
+        let mut host = TcpStream::connect(real)?;
+        host.set_read_timeout(Some(TIMEOUT))?;
+        host.write_all(request.as_bytes())?;
+        let mut answer = String::new();
+        BufReader::new(host).read_line(&mut answer)?;
+        ensure!(answer.contains("409"), "{answer}");
+        Ok(())
+    })
+}
+
+#[test]
+fn an_interrupted_attach_does_not_undo_a_finished_migration() -> Result<()> {
+    let cluster = cluster().args(["--no-tls"]).up()?;
+    dirty_disk(&cluster)?;
+    let mut guest = Client::connect(&cluster.migrate("vm", "h2")?.nbd, TIMEOUT)?;
+    let deliver = hold_up(&cluster, "h1", "disk attach vm --host h1 --force")?;
+    cluster.finish_migration("vm")?;
+    deliver()?;
+    Ok(guest.write(0, &DATA)?)
+}
+
+#[test]
+fn an_interrupted_finish_does_not_finish_the_next_migration() -> Result<()> {
+    let cluster = cluster().args(["--no-tls"]).up()?;
+    let mut guest = dirty_disk(&cluster)?;
+    cluster.migrate("vm", "h2")?;
+    let deliver = hold_up(&cluster, "h2", "disk migrate vm --finish")?;
+    run(&cluster, "disk migrate vm --abort")?;
+    cluster.migrate("vm", "h2")?;
+    deliver()?;
+    guest.write(0, &DATA)?;
+    cluster.finish_migration("vm")
 }
 
 #[test]

@@ -98,7 +98,7 @@ impl Operator {
     }
 
     /// Asks for something that decides where a disk is, and that only a caller who is still there gets.
-    async fn insist<T: DeserializeOwned>(
+    pub(super) async fn insist<T: DeserializeOwned>(
         &self,
         host: HostId,
         name: &str,

@@ -25,6 +25,7 @@ impl Operator {
 
     /// Moves ownership to the destination, unless it has moved already.
     pub async fn finish_migration(&self, name: &str) -> Result<()> {
+        self.overtake_late_swaps(name).await?;
         let route = async |Disk { entry, .. }: &Disk| match (entry.migration, entry.attachment) {
             (Some(destination), _) => Ok(Step::Ask(destination.host)),
             // The caller may go on to quit the source's guest, so no intent is not enough.
@@ -34,7 +35,9 @@ impl Operator {
             }
             _ => Err(Error::NotMigrating(name.to_owned())),
         };
-        self.route_to_owner(name, Verb::FinishMigration, Overrides::default(), route).await
+        let (verb, how) = (Verb::FinishMigration, Overrides::default());
+        let ask = async |host| self.insist::<IgnoredAny>(host, name, verb, how).await;
+        self.route(name, route, ask).await.map(drop)
     }
 
     /// Forgets the intent, if there is one. Returns the host that the disk is attached to.

@@ -92,7 +92,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
         }
         Command::Change(_, change, name) => change::make(&disk, *change, name).await,
         Command::ReleaseCheckpoint(_, job) => checkpoints::release(&disk, job).await,
-        Command::FinishMigration(_) => finish_migration(&disk).await,
+        Command::FinishMigration(_) => finish_migration(&disk, as_of).await,
         Command::AbortMigration(_) => {
             disk.decide(as_of, |entry| Ok(entry.migration.take())).await.map(drop)
         }
@@ -262,8 +262,18 @@ async fn prepare_migration(disk: &Rc<Disk>, as_of: Option<Decisions>) -> Result<
     disk.incoming().or(disk.attached()).map(drop).ok_or(Refusal::NotMigrating)
 }
 
-async fn finish_migration(disk: &Disk) -> Result<(), Refusal> {
+/// Whether another command has been counted since the caller read the entry.
+fn is_overtaken(disk: &Disk, as_of: Option<Decisions>) -> bool {
+    as_of.zip(disk.entry()).is_some_and(|(count, it)| count != it.decisions)
+        && holds(Rule::LastMoveDecides)
+}
+
+async fn finish_migration(disk: &Disk, as_of: Option<Decisions>) -> Result<(), Refusal> {
     if let Some(intent) = disk.incoming() {
+        // This may be a later migration than the caller's, whose guest still runs at the source.
+        if is_overtaken(disk, as_of) {
+            return Err(Refusal::ChangedMeanwhile);
+        }
         disk.arrive(intent);
         disk.changed.until(|| disk.incoming() != Some(intent)).await;
     }
@@ -291,9 +301,8 @@ async fn detach(disk: &Rc<Disk>, as_of: Option<Decisions>, force: bool) -> Resul
     if !force {
         disk.let_clients_return().await;
     }
-    let is_overtaken = || as_of.zip(disk.entry()).is_some_and(|(count, it)| count != it.decisions);
     let unused = || match disk.connected_clients() {
-        _ if is_overtaken() && holds(Rule::LastMoveDecides) => Err(Refusal::ChangedMeanwhile),
+        _ if is_overtaken(disk, as_of) => Err(Refusal::ChangedMeanwhile),
         count @ 1.. if !force => Err(Refusal::ClientsConnected(count)),
         _ if !force && disk.entry().is_some_and(|it| it.held_checkpoint().is_some()) => {
             Err(Refusal::CheckpointHeld)
