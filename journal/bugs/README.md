@@ -210,6 +210,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [erasure-cut-short-passes-for-intact.md](erasure-cut-short-passes-for-intact.md): Flash whose erasure was cut short passed for intact.
 - [failed-read-leaves-a-stretch-unmarked.md](failed-read-leaves-a-stretch-unmarked.md): A read that failed during formatting made sound flash pass for erased.
 - [failed-write-is-read-and-then-gone.md](failed-write-is-read-and-then-gone.md): A failed write is read by the next owner, and later is gone. **It is still open for a host that dies before it hears of the failure.**
+- [failover-is-always-overtaken.md](failover-is-always-overtaken.md): `host failover` never moved a disk for which other commands kept coming.
 - [finish-is-not-counted.md](finish-is-not-counted.md): `migrate --finish` was undone by an earlier command, or finished a later migration.
 - [idle-disk-leaves-a-held-guest.md](idle-disk-leaves-a-held-guest.md): A guest that was held at its destination lost its idle disk at the source.
 - [lio-drops-a-fua-writes-error.md](lio-drops-a-fua-writes-error.md): LIO dropped the error of a write with the FUA bit.

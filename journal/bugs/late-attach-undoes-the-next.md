@@ -38,3 +38,9 @@ A `detach` sent no count, and [undid a later attach](late-detach-undoes-the-next
 
 On real processes, up to eight equal or rival commands ran at once: attaches with and without `--force`, `migrate --to` and `--abort`, `detach`, `resize`, `set`, and three runs of `host failover`. Forced attaches also ran
 beside two loops of `disk set`, and after a restore of etcd and a recovery. None was refused as overtaken, went round for long or timed out. A lone attach or `migrate --to` that has nothing to do makes one write to etcd, as before.
+
+A second attack found that `migrate --finish` [had no part in the count](finish-is-not-counted.md), and that a stream of commands [kept a fail-over from ending](failover-is-always-overtaken.md). Both are fixed.
+A forced attach that was held up in the network was refused, as it should be. After etcd had been restored or emptied, the commands were refused until the recovery, and then attach, migrate and detach all succeeded. The count went back, from 4 to 1 in one case.
+
+A command of eb67427 cannot read the entries of these daemons, and changes nothing. The reverse is not refused: with daemons of eb67427 still running, `detach`, `migrate --abort` and `disk set` of this release store the count, and so an entry that those daemons cannot read.
+`migrate --finish` now takes the same step. [The upgrade](../../docs/upgrades.md#from-an-unreleased-build-of-03) stops them first. When it was made only after such a command, the writes from before and after that command were there.

@@ -26,3 +26,8 @@ The command is counted once, by its caller. If the host counted each try too, tw
 
 A detach of a dirty disk makes one write to etcd fewer, and reads the entry once more. It drains again if an attach, a resize, a `disk set` or another detach of its disk begins meanwhile, so a stream of those can keep it from ending.
 If one comes during the last drain, the host opens a new epoch first. A caller of the API that sends no count has no guard.
+
+## Attack
+
+On real processes, forced detaches ran beside each other, `migrate --finish`, `--abort`, `--to` and forced attaches, six commands at a time for 54 rounds. Each succeeded, or was refused because of a migration. None took over 0.4 s, and no write was lost.
+A detach also succeeded after etcd had been restored or emptied, and recovered. A detach that is refused has been counted all the same, so a script that repeated one [kept a fail-over from ending](failover-is-always-overtaken.md). That is fixed.

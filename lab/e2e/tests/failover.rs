@@ -354,3 +354,20 @@ fn what_was_written_during_a_load_that_never_ended_survives_the_next_takeover() 
     assert!(guest.read(0, 4 << 20)? == image);
     Ok(())
 }
+
+/// Each `disk set` is counted in the entry, and several fit into the time that a silent host has to answer.
+#[test]
+fn commands_that_keep_coming_do_not_hold_a_failover_up() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    dirty_disks(&cluster, 1)?;
+    cluster.pause("h1")?;
+    let disks = std::thread::scope(|scope| {
+        let failover = scope.spawn(|| fail_over(&cluster));
+        while !failover.is_finished() {
+            cluster.run(&["disk", "set", "d0", "--weight", "1"])?;
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        failover.join().expect("it does not panic")
+    })?;
+    check_served(&cluster, &disks, 1)
+}

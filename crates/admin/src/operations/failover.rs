@@ -111,6 +111,7 @@ impl Operator {
                 }
                 self.remember(dead, &orphans).await?;
             }
+            let is_retry = first_round.is_some();
             let (started, moved_now): &(_, BTreeSet<_>) = first_round
                 .get_or_insert_with(|| (Instant::now(), places.keys().copied().collect()));
 
@@ -119,7 +120,7 @@ impl Operator {
                 let (id, name) = (entry.spec.id, entry.spec.name.clone());
                 let planned = places.get(&id).copied();
                 let host = planned.or(attached_to(entry))?;
-                let (sockets, problem) = match self.hand_to(host, entry, dead).await {
+                let (sockets, problem) = match self.hand_to(host, entry, dead, is_retry).await {
                     Attempt::Served(sockets) => (Some(sockets), None),
                     Attempt::Stuck(why) => (None, Some(why)),
                     Attempt::Missed(why) if planned.is_none() && started.elapsed() > PATIENCE => {
@@ -217,14 +218,20 @@ impl Operator {
         self.amend(dead, add).await.map(drop)
     }
 
-    async fn hand_to(&self, host: HostId, entry: &Entry, dead: HostId) -> Attempt {
+    async fn hand_to(&self, host: HostId, entry: &Entry, dead: HostId, is_retry: bool) -> Attempt {
         if let Some(reason) = entry.why_stopped() {
             return Attempt::Stuck(Refusal::Stopped(reason).to_string());
         }
         let name = &entry.spec.name;
         let asking = async {
-            let client = self.client(host).await.map_err(|it| CallError::Silent(it.to_string()))?;
-            client.take_from(name, dead, entry.decisions).await
+            let unasked = |error: Error| CallError::Silent(error.to_string());
+            let client = self.client(host).await.map_err(unasked)?;
+            // `entry` is from before the survey, and commands that keep coming would overtake every try.
+            let as_of = match is_retry {
+                true => self.disk(name).await.map_err(unasked)?.entry.decisions,
+                false => entry.decisions,
+            };
+            client.take_from(name, dead, as_of).await
         };
         tokio::select! {
             answer = asking => match answer {
