@@ -218,6 +218,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rbd-late-write-after-fence.md](rbd-late-write-after-fence.md): A dead owner's write changed a checkpoint that was on Ceph.
 - [refused-write-through-outwaits-its-cause.md](refused-write-through-outwaits-its-cause.md): A write that a full volume refused went on waiting when the log would have taken it. **It is still open for an array that is away.**
 - [refused-writes-tear-both-slots.md](refused-writes-tear-both-slots.md): Refused writes tore both slots of the superblock.
+- [repeated-restore-is-followed-by-a-boot.md](repeated-restore-is-followed-by-a-boot.md): A `virsh restore` that was repeated was followed by a boot.
 - [second-history-goes-unreported.md](second-history-goes-unreported.md): A second history went unreported after one more epoch. **That history is now reported, but can still begin.**
 - [status-calls-a-running-host-down.md](status-calls-a-running-host-down.md): `status` called a running host down.
 - [stuck-write-through-stops-destage.md](stuck-write-through-stops-destage.md): A write-through to a bad sector stopped its disk's destage.

@@ -27,3 +27,5 @@ A `virsh start --paused` that gives up is [still followed by a plain start](paus
 
 The note needs the daemon's socket folder, which is missing on a machine whose daemon has not run since it came up. The hook passed over that failure, and a boot was promised after all. It now refuses at once to restore a marked guest if it cannot leave the note.
 The test is `a_restore_that_cannot_be_noted_is_refused_if_a_boot_could_follow`.
+
+A second attack, under a real libvirtd, found no boot after a single restore. But one followed [a restore that was repeated, or that came after a start which had given up](repeated-restore-is-followed-by-a-boot.md). That is fixed.

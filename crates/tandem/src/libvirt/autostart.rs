@@ -4,7 +4,7 @@
 //! once. So a hook that gives up leaves a process behind, which waits on and then asks for another
 //! start. That start runs the hook like any other, so it cannot start a guest twice.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -36,6 +36,38 @@ pub fn is_wanted(guest: &str) -> bool {
 /// would change the disks under the saved guest, which would ruin them once it was restored after all.
 pub fn would_be_resumed(guest: &str) -> bool {
     Path::new(MANAGED_SAVES).join(format!("{guest}.save")).exists()
+}
+
+/// A file that says that the guest has been asked to restore its saved memory, and has not been let start
+/// since. It outlasts the call that failed, because other restores may have queued behind that, and an
+/// earlier start may have left a process.
+pub struct PendingRestore(PathBuf);
+
+impl PendingRestore {
+    pub fn of(socket_dir: &Path, guest: &str) -> Self {
+        Self(socket_dir.join(format!("{guest}.restoring")))
+    }
+
+    pub fn note(&self) -> io::Result<()> {
+        // The folder is the daemon's, so root follows no link in it.
+        match File::create_new(&self.0) {
+            Err(error) if !self.is_noted() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn forget(&self) {
+        fs::remove_file(&self.0).ok();
+    }
+
+    /// Whether a `virsh start` that nobody has asked for would leave the saved memory usable.
+    pub fn allows_start(&self, guest: &str) -> bool {
+        !self.is_noted() || would_be_resumed(guest)
+    }
+
+    fn is_noted(&self) -> bool {
+        fs::symlink_metadata(&self.0).is_ok_and(|it| it.is_file())
+    }
 }
 
 fn is_marked(marks: &Path, guest: &str) -> bool {
@@ -70,9 +102,14 @@ pub fn leave_waiter(config: &Path, host: HostId, guest: &str, xml: &str) -> io::
     command.spawn()?.stdin.take().expect("it is piped").write_all(xml.as_bytes())
 }
 
-/// Asks libvirt to start the guest once `attach` succeeds, unless the mark has been taken off meanwhile.
-pub fn start_when_ready(guest: &str, attach: impl FnMut() -> Result<()>) -> Result<()> {
-    if !wait(&marks(), guest, attach)? {
+/// Asks libvirt to start the guest once `attach` succeeds, unless the mark has been taken off meanwhile, or
+/// a restore has been asked for.
+pub fn start_when_ready(
+    guest: &str,
+    restore: &PendingRestore,
+    attach: impl FnMut() -> Result<()>,
+) -> Result<()> {
+    if !wait(&marks(), guest, attach)? || !restore.allows_start(guest) {
         return Ok(());
     }
     Err(Command::new("virsh")

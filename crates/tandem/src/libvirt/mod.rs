@@ -16,6 +16,7 @@ use tandem_admin::api::Overrides;
 use tandem_admin::{Error, Operator};
 use tandem_log::HostId;
 
+use self::autostart::PendingRestore;
 use self::domain::Domain;
 use self::note::Note;
 use crate::global::Global;
@@ -59,13 +60,15 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
 
     let follow = |moment| follow_all(global, guest, &disks, host, moment);
+    let restore = PendingRestore::of(socket_dir, guest);
     if args.operation == autostart::OPERATION {
-        return autostart::start_when_ready(guest, || follow(Moment::BeforeBooting));
+        return autostart::start_when_ready(guest, &restore, || follow(Moment::BeforeBooting));
     }
+    let prepare = |moment| follow(moment).inspect(|()| restore.forget());
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
         ("migrate", _) => announce(&xml, guest, socket_dir),
-        ("restore", _) => match Note::Restoring.leave(socket_dir, guest) {
+        ("restore", _) => match restore.note() {
             // Without the note, a restore that gave up would be followed by a boot.
             Err(error) if autostart::is_wanted(guest) && !autostart::would_be_resumed(guest) => {
                 Err(error).context(cannot_note(socket_dir))
@@ -73,13 +76,13 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             _ => Ok(()),
         },
         ("prepare", Some(note)) if note.announces(guest, domain.mark.as_deref()) => {
-            follow(Moment::Arriving)
+            prepare(Moment::Arriving)
         }
-        ("prepare", note) => follow(Moment::Booting).map_err(|error| {
+        ("prepare", _) => prepare(Moment::Booting).map_err(|error| {
             Note::Refused.leave(socket_dir, guest).ok();
             let will_start = autostart::has_timed_out(&error)
                 && autostart::is_wanted(guest)
-                && (note != Some(Note::Restoring) || autostart::would_be_resumed(guest))
+                && restore.allows_start(guest)
                 && autostart::leave_waiter(&global.config, host, guest, &xml).is_ok();
             match will_start {
                 true => error.context(format!(

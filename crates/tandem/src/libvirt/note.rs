@@ -32,8 +32,6 @@ pub enum Note {
     Announced { mark: Option<String>, has_tripwire: bool },
     /// A boot was refused, so the `release` that follows is not the end of any guest.
     Refused,
-    /// The guest is about to be given back its saved memory, and not to boot.
-    Restoring,
 }
 
 impl Note {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{Cluster, KillOnDrop, run_tool, wait_for};
@@ -228,6 +229,42 @@ fn a_restore_that_gives_up_is_not_followed_by_a_boot() -> Result<()> {
     wait_for("the guest to be restored", || h1.virsh("restore /run/saved")).map(drop)
 }
 
+/// Begins these a second apart while etcd is away, and checks that the saved guest is not booted.
+fn expect_no_boot_after(lines: [&str; 2]) -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let h1 = Libvirtd::start(&cluster, "h1")?;
+    h1.virsh(&format!("define {domain}"))?;
+    for line in ["autostart example", "start example --paused", "save example /run/saved"] {
+        h1.virsh(line)?;
+    }
+    cluster.kill("etcd")?;
+    std::thread::scope(|scope| {
+        let first = scope.spawn(|| h1.virsh(lines[0]));
+        std::thread::sleep(Duration::from_secs(1));
+        ensure!(h1.virsh(lines[1]).is_err() && first.join().is_ok_and(|it| it.is_err()));
+        Ok(())
+    })?;
+    cluster.start("etcd")?;
+    cluster.attach(DISK, "h1")?;
+    // A process that waited for the disk has had it by now.
+    std::thread::sleep(Duration::from_secs(5));
+    ensure!(h1.virsh("domstate example")?.contains("shut off"), "it has been booted");
+    h1.virsh("restore /run/saved")?;
+    ensure!(!cluster.dir().join("sockets/h1/example.restoring").exists());
+    Ok(())
+}
+
+#[test]
+fn a_restore_that_waits_behind_another_is_not_followed_by_a_boot() -> Result<()> {
+    expect_no_boot_after(["restore /run/saved", "restore /run/saved"])
+}
+
+#[test]
+fn a_restore_calls_off_the_boot_that_an_earlier_start_has_left_waiting() -> Result<()> {
+    expect_no_boot_after(["start example", "restore /run/saved"])
+}
+
 #[test]
 fn a_restore_that_cannot_be_noted_is_refused_if_a_boot_could_follow() -> Result<()> {
     let cluster = cluster_with_disk()?;
@@ -238,7 +275,7 @@ fn a_restore_that_cannot_be_noted_is_refused_if_a_boot_could_follow() -> Result<
         h1.virsh(line)?;
     }
     // The socket folder is a mount here, and cannot go missing. This keeps the note out just as well.
-    fs::create_dir(cluster.dir().join("sockets/h1/example.hook"))?;
+    fs::create_dir(cluster.dir().join("sockets/h1/example.restoring"))?;
     cluster.kill("etcd")?;
     let refusal = h1.virsh("restore /run/saved").err().context("it needed no etcd")?.to_string();
     assert!(refusal.contains("cannot write") && !refusal.contains("will be started"), "{refusal}");
