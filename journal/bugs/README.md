@@ -138,6 +138,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [memory-map-changes-under-io.md](memory-map-changes-under-io.md): Changes of the memory map under I/O hung a guest's disk.
 - [migrated-guest-misses-resize.md](migrated-guest-misses-resize.md): A paused guest that was migrated was never told that its disk had grown. **It is still open before QEMU 9.0.**
 - [mirror-without-etcd-still-counts.md](mirror-without-etcd-still-counts.md): A mirror without etcd counted as a copy, and blocked every takeover.
+- [outage-of-etcd-ends-write-back.md](outage-of-etcd-ends-write-back.md): With etcd away, an owner that had once missed its mirrors never used them again. **It is still open if etcd fails in mid-drop.**
 - [takeover-waits-for-unwritable-superblock.md](takeover-waits-for-unwritable-superblock.md): A takeover waited for a superblock that could not be written, although a mirror had room.
 - [moving-bad-sector-starves-drain.md](moving-bad-sector-starves-drain.md): No drain ended while the array kept failing a write here or there.
 - [new-portal-waits-for-a-hung-login.md](new-portal-waits-for-a-hung-login.md): A new portal was ignored while a login hung.

@@ -273,6 +273,16 @@ impl Disk {
         }
     }
 
+    /// Asks the registry once. If it does not answer, this pauses, as a failed swap does.
+    pub async fn registry_answers(&self) -> bool {
+        let reply = self.node.registry(RegistryOp::Get(self.id)).await;
+        let has_answered = matches!(reply, RegistryReply::Current(_));
+        if !has_answered {
+            self.node.clock.sleep(REGISTRY_RETRY).await;
+        }
+        has_answered
+    }
+
     pub(super) fn usable_entry(&self) -> Result<Rc<Entry>, Refusal> {
         self.stopped().map_or(Ok(()), |reason| Err(Refusal::Stopped(reason)))?;
         let entry = self.entry().ok_or(Refusal::NoSuchDisk)?;

@@ -24,6 +24,10 @@ impl Owner {
             self.write_path().choose_active();
             if !self.unfit_members().is_empty() {
                 self.node.clock.sleep(RECONNECT_GRACE).await;
+                // Only the registry can bring back a member that has been dropped.
+                if self.trusts_registry() && !self.disk.registry_answers().await {
+                    continue;
+                }
             }
             if !self.trusts_registry() {
                 either(self.changed.next(), self.node.fleet_changed.next()).await;

@@ -35,6 +35,13 @@ fn try_at_owner(world: &mut World, ask: Ask) -> Verdict {
     world.succeeds(id, ms(200)).map(drop)
 }
 
+fn before_next_swap(world: &mut World, fault: fn(Node) -> Fault) {
+    let bait = |action: &Action| {
+        matches!(action, Action::Registry { request: RegistryOp::CompareAndSwap { .. }, .. })
+    };
+    world.set_trap(Trap { bait, before: true, fault, lasts: TIMEOUT });
+}
+
 fn destroy_owner_after(world: &mut World, bait: fn(&Action) -> bool) {
     world.set_trap(Trap { bait, before: false, fault: Fault::Destroyed, lasts: TIMEOUT });
 }
@@ -89,7 +96,7 @@ pub fn a_mirrors_flash_is_out_for_a_while(seed: u64) -> Verdict {
 pub fn a_drop_lands_late(seed: u64) -> Verdict {
     let Scene { mut world, mirror, third } = scene(seed, 0)?;
     world.inject(Fault::ArrayCut(OWNER));
-    world.inject(Fault::RegistryStalls(OWNER));
+    before_next_swap(&mut world, Fault::RegistryStalls);
     world.set_evacuating(mirror, true);
     world.run_for(ms(100))?;
     try_at_owner(&mut world, Ask::Write(0..8))?;
@@ -101,9 +108,9 @@ pub fn a_drop_lands_late(seed: u64) -> Verdict {
 /// The owner turns to a new mirror while it cannot reach the registry.
 pub fn a_listing_never_lands(seed: u64) -> Verdict {
     let Scene { mut world, mirror, .. } = scene(seed, 0)?;
-    for fault in [Fault::ArrayCut(OWNER), Fault::RegistryCut(OWNER), Fault::Cut(OWNER, mirror)] {
-        world.inject(fault);
-    }
+    world.inject(Fault::ArrayCut(OWNER));
+    before_next_swap(&mut world, Fault::RegistryCut);
+    world.inject(Fault::Cut(OWNER, mirror));
     world.run_for(secs(5))?;
     try_at_owner(&mut world, Ask::Write(0..8))?;
     world.inject(Fault::Destroyed(OWNER));
