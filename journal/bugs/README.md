@@ -95,6 +95,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [dead-taker-leaves-its-mark.md](dead-taker-leaves-its-mark.md): On Ceph, a taker that died as it replaced a short ban left its mark for good. **It is still open for a host that stays down.**
 - [deep-queue-fills-the-flash.md](deep-queue-fills-the-flash.md): One deep queue filled the flash, and its neighbours wrote through.
 - [deleted-volume-pins-its-disk.md](deleted-volume-pins-its-disk.md): A disk whose volume was gone could never be removed.
+- [destination-loads-journal-frame-by-frame.md](destination-loads-journal-frame-by-frame.md): A migration's destination loaded the journal one frame at a time.
 - [destination-reads-ask-again-and-again.md](destination-reads-ask-again-and-again.md): A destination's reads asked again every 20 ms.
 - [detach-misses-guest-in-other-namespace.md](detach-misses-guest-in-other-namespace.md): `detach` took the disk of an idle guest in another PID namespace.
 - [detach-under-restarting-host.md](detach-under-restarting-host.md): `disk detach` took a guest's disk while its daemon restarted.

@@ -289,3 +289,29 @@ fn writes_that_run_out_of_space_during_the_load_wait_and_lose_nothing() -> Verdi
     }
     Ok(())
 }
+
+/// Each write-through leaves a frame whose record no flash has. The disk then moves on before its
+/// index has loaded, so the destination has no takeover's list of the journal.
+#[test]
+fn a_destination_does_not_load_the_journal_one_frame_at_a_time() -> Verdict {
+    let (heir, destination) = (Node(1), Node(2));
+    let mut layout = Layout::plain(3);
+    for tuning in layout.hosts.iter_mut().map(|host| &mut host.tuning) {
+        (tuning.hold, tuning.index_load_pause) = (secs(3600), LOAD);
+    }
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.write(OWNER, DISK, 0..128)?;
+    world.inject(Fault::FlashDies(OWNER));
+    world.inject(Fault::Isolated(OWNER));
+    world.run_for(secs(10))?;
+    (0..40).try_for_each(|at| world.write(OWNER, DISK, 2 * at..2 * at + 1))?;
+    world.inject(Fault::Destroyed(OWNER));
+    world.attach(heir, DISK)?;
+    world.require(destination, Command::PrepareMigration(DISK))?;
+    world.require(destination, Command::FinishMigration(DISK))?;
+    assert!(is_loading(&mut world)?);
+    assert!(world.run_until(8 * LOAD, |world| Ok(!is_loading(world)?))?);
+    world.read_back(destination, DISK)
+}

@@ -215,6 +215,26 @@ impl Owner {
         false
     }
 
+    /// Lists the records of the frame that has `seq` and of all later ones, as far as they are intact.
+    pub(super) async fn list_journal_from(&self, seq: Seq) -> Vec<RecordMeta> {
+        let mut unread = self.journal.borrow().frames_from(seq);
+        let mut metas = Vec::new();
+        while !unread.is_empty() {
+            let ahead = unread.start..unread.end.min(unread.start + 2 * frame::MAX_BYTES);
+            let mut buffer = self.read_journal_prefix(ahead.clone()).await;
+            while let Some(records) = frame::decode(self.disk.id, unread.start, &buffer) {
+                let record_bytes: u64 = records.iter().map(|record| record.seqs().bytes()).sum();
+                metas.extend(records.iter().map(|record| record.meta().clone()));
+                unread.start += frame::HEADER_BYTES + record_bytes;
+                buffer = buffer.slice((frame::HEADER_BYTES + record_bytes) as usize..);
+            }
+            if unread.start == ahead.start {
+                break;
+            }
+        }
+        metas
+    }
+
     pub(super) async fn fetch_from_journal(&self, seqs: Range<Seq>) -> Vec<Record> {
         let Some(Range { start, end }) = self.journal.borrow().locate(seqs.start) else {
             return Vec::new();

@@ -33,7 +33,7 @@ const DISMANTLING_STEPS_AT_A_TIME: usize = 64;
 /// A log whose summaries are being read, oldest first.
 struct Load {
     unread: RangeSet<Seq>,
-    /// The records that the takeover found in the array journal, in order.
+    /// The records that the takeover or this load has found in the array journal, in order.
     journaled: Vec<RecordMeta>,
     replay: Replay,
 }
@@ -59,6 +59,12 @@ impl Load {
                 let records = owner.fetch_from_journal(seqs.clone()).await;
                 replay(&mut self.replay, &mut rest, records.iter().map(|it| it.meta().clone()))
                     .await;
+                if rest != seqs && !rest.is_empty() {
+                    // Thousands of small frames may follow, of which no holder has a record either.
+                    self.journaled.extend(owner.list_journal_from(rest.start).await);
+                    self.journaled.sort_by_key(|meta| meta.seqs.start);
+                    self.journaled.dedup();
+                }
             }
             if rest == seqs {
                 return Err(seqs.start);
