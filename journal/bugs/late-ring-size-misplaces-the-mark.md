@@ -26,3 +26,13 @@ The test between them guards a ring that is given no new size.
 ## Cost
 
 A ring that gets its size in mid-migration is not tagged as idle. So its guest is held, even if it has made no request, when the source never stops its rings.
+
+## Attack
+
+A tester's VMM gave a real relay the size, addresses and base in every order, and also a wrong size first. It did so with and without an event index, after a stop and in mid-migration, while the daemon was killed 21 times between messages.
+In 46 of 48 cases the mark was in its place alone, a guest with the mark was held, and one without it ran.
+
+The other two showed a bug of this fix. With an event index the mark is in the ring's flags. If the size was corrected in mid-migration, before the device's first start had ended, the relay judged the ring again, and held the guest for its own mark.
+It now clears that mark first (`a_ring_whose_size_is_corrected_in_mid_migration_is_not_held_for_the_relays_own_mark`).
+
+The relay still judges a ring by the base that it has been given so far. A destination's VMM that gives the base last has its guest held if a request was waiting. QEMU gives the base before the addresses, and no other VMM is supported.

@@ -450,6 +450,29 @@ fn a_ring_that_is_given_its_size_after_its_addresses_is_marked_in_the_right_plac
     }
 }
 
+/// With an event index the mark is in the ring's flags, whatever its size.
+#[test]
+fn a_ring_whose_size_is_corrected_in_mid_migration_is_not_held_for_the_relays_own_mark() {
+    let dir = tempdir().unwrap();
+    let host = MemoryHost::start(dir.path());
+    let mut guest = Guest::new();
+    let mut vmm = guest.connect(&host, "a");
+    let features = vmm.get_features().unwrap();
+    vmm.set_features(features & !LOG_ALL).unwrap();
+    give_sizes(&vmm, 8);
+    give_addresses(&guest, &vmm);
+    let _log = DirtyLog::share(&vmm);
+    vmm.set_features(features).unwrap();
+    let start = thread::spawn(move || {
+        give_sizes(&vmm, QUEUE_SIZE);
+        start_named_rings(&guest, &mut vmm);
+        vmm.get_features().unwrap();
+        guest.peek_u16(used(0))
+    });
+    wait_until("the rings have started", || start.is_finished());
+    assert_ne!(start.join().unwrap() & !1, 0);
+}
+
 #[test]
 fn a_ring_that_starts_again_without_being_given_its_size_is_marked() {
     let dir = tempdir().unwrap();

@@ -210,11 +210,12 @@ impl<'a> VmmState<'a> {
         (queue.size, queue.is_size_old) = (size, false);
         let Some(old) = queue.rings.filter(|it| it.size != size) else { return Ok(()) };
         let (rings, base) = (*queue.rings.insert(Rings { size, ..old }), queue.base);
+        // A ring that had a size has been judged, so any mark that it has is this relay's own.
+        if has_size(&old) {
+            self.marker(old).put(&self.memory, false).map_err(io::Error::other)?;
+        }
         self.inspect_marker(rings, base, true)?;
         if self.memory.logging && !self.has_stale_memory {
-            if has_size(&old) {
-                self.marker(old).put(&self.memory, false).map_err(io::Error::other)?;
-            }
             self.marker(rings).write(&self.memory, true).map_err(io::Error::other)?;
         }
         Ok(())
