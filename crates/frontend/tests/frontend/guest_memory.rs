@@ -15,7 +15,7 @@ use vhost::{VhostBackend, VhostUserDirtyLogRegion, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::{MemoryHost, start_relay, wait_until};
+use crate::memory_host::{MemoryHost, start_relay, take_address_space, wait_until};
 use crate::raw_vhost::*;
 
 fn boot() -> (TempDir, MemoryHost, Guest, Frontend) {
@@ -244,6 +244,7 @@ fn a_vmm_that_maps_faster_than_its_memory_is_freed_waits_alone() {
 #[test]
 fn memory_that_many_disks_have_yet_to_unmap_leaves_room_for_a_small_guest() {
     const LARGE_BYTES: u64 = (4 << 40) - MEMORY_BYTES;
+    let _turn = take_address_space();
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     let mut jobs = Vec::new();

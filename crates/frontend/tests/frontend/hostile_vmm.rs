@@ -20,7 +20,7 @@ use vhost::{VhostBackend, VhostUserMemoryRegionInfo, VringConfigData};
 use virtio_bindings::virtio_blk::{VIRTIO_BLK_S_OK, VIRTIO_BLK_T_IN};
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
-use crate::memory_host::{MemoryHost, TIMEOUT, wait_until};
+use crate::memory_host::{MemoryHost, TIMEOUT, take_address_space, wait_until};
 use crate::raw_vhost::*;
 
 #[test]
@@ -105,6 +105,7 @@ fn the_relay_queues_only_a_few_descriptors_for_a_daemon_that_is_not_reading() {
 
 #[test]
 fn a_vmm_that_takes_all_the_address_space_that_it_can_leaves_some_for_large_guests() {
+    let _turn = take_address_space();
     let dir = tempdir().unwrap();
     let host = MemoryHost::start(dir.path());
     let share = |name: &str, memory_size| {

@@ -4,8 +4,8 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::mpsc::{self, Sender, TryRecvError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -34,6 +34,18 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(2));
     }
+}
+
+/// For a test that maps most of the address space, which all share unless each has its own process.
+pub fn take_address_space() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    let turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
+    wait_until("the last such test's memory is unmapped", || {
+        let sizes = fs::read_to_string("/proc/self/statm").unwrap();
+        let pages: usize = sizes.split(' ').next().unwrap().parse().unwrap();
+        pages * rustix::param::page_size() < 16 << 40
+    });
+    turn
 }
 
 pub struct State {
