@@ -34,6 +34,8 @@ A round that fails once has found a bug, even if it then passes.
 | 05f398ff | 513011000 | 35 | 35 | 0 | 13,763,839 | 823 | 741 | 55 | none |
 | 05f398ff | 513011100 | 10 | 10 | 0 | 2,005,881 | 323 | 35 | 40 | none |
 | 05f398ff with the fix of refused writes | 513011240 | 1 | 8 | 0 | 2,770,380 | 45 | 10 | 12 | none |
+| 4abad847 | 513014000 | 35 | 35 | 1 | 13,103,790 | 811 | 778 | 55 | C1 |
+| 4abad847 | 513015000 | 10 | 10 | 0 | 2,002,389 | 312 | 30 | 41 | none, but one round was vacuous |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -326,3 +328,16 @@ The neighbours go on, and are checked again. The flash counts as having been ful
 | with the fix | eight | Passed. All 13 episodes filled the flash, their second halves within 41 s. Two had not done so in the first 60 s. |
 
 With the fix, one round each of `bad-lun` and `full` passed too, as did the seeds 471,100,000 to 471,102,999.
+
+A second reader, who did not write the new episode, agrees that the old one was wrong: no promise says how soon a throttled disk fills the flash. The new one is as strict. It keeps the old load, wait and checks,
+makes those checks twice, and needs more to count the flash as full. One more round of it failed with A9 at eb67427, and one passed at 4abad847. Neither episode checks that the full volume's own guests are served while the flash has room. The simulator's tests of that bug do.
+
+## The runs at 4abad847
+
+These were on a release build, at load averages of up to about 100 on 32 cores. The first was of the audit as it had been at eb67427, unchanged. The second, after it, was of the ten newer scenarios.
+
+**The first exited with 1, since `storm-without-etcd-513014005` broke C1.** A drain waited for over 90 s, because a migration's destination [loaded the journal one frame at a time](bugs/destination-loads-journal-frame-by-frame.md). That is fixed. No read was wrong, and no write was lost.
+
+**The second exited with 2, since `bad-lun-513015003` was vacuous.** None of its volume's syncs failed in the one episode in which one in five should. Its other checks held, and a round without a finding keeps no logs.
+Three more rounds, of that seed and the next two, met the flaw and passed. They do not replace the first. In four rounds of that episode alone, with no sync made to fail, the volume had 53 to 822 syncs.
+So the first round must have had far fewer. Its drains may have used up their one second each on the loaded machine, but that was not shown.

@@ -24,3 +24,9 @@ The checker also looks at the flash of a displaced daemon, during the fault and 
 ## Cost
 
 None.
+
+## Second reading
+
+A reader who did not write the change agrees that the checker was wrong, and finds the new one as strict. A twin always counts as a fault to its host's ledger, so the demand that each ledger was struck is unchanged.
+The only case that is newly excused is that a displaced daemon's flash alone has had the disk. That is the same loss as a partner's flash that is wiped or rolled back, and the writes must still be read back once the disk is added again.
+A disk that no ledger has ever had is still not excused: the run without `LedgerBeforeFirstClaim` in `lab/sim/tests/rules` is still caught. The seed passes at 4abad847.

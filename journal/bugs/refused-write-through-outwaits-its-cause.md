@@ -34,3 +34,9 @@ If the array is away and gives no answer, a write that has gone through waits fo
 An attempt sent it to the log from both of those waits. Its story still failed, because the write had not got so far: it waited for the lock on its range, just after an earlier write nearby. Logging it without that lock
 would need a new argument for the order of overlapping writes, and a mistake there would lose data where this only waits. So the attempt was not kept.
 `still_open_a_write_through_waits_for_the_array…` in `lab/sim/tests/known_issues.rs` shows it.
+
+## Attack
+
+A tester ran six rounds of the audit's guests and checker at 4abad847. All of the volume was full, or every other 512 KiB, and half of the refused writes of over 4 KiB landed in part. The owner was cut off from its mirrors 38 times,
+and in 27 of those some writes waited for over a second. Each time all guests were served within 2 s of the mirrors' return. After further cuts the owner was wiped, restarted or migrated from, or the disk's copies were changed
+and a checkpoint was asked for. Every read, census and drained volume was right.
