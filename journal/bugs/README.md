@@ -54,6 +54,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark. **It is narrowed, and still open.**
 - [resize-forgets-ignored-unmaps.md](resize-forgets-ignored-unmaps.md): A resize forgot that its LUN ignores unmaps.
 - [resize-zeroes-only-copy-in-journal.md](resize-zeroes-only-copy-in-journal.md): A resize zeroed the only copy of a write.
+- [stale-entry-puts-fence-in-guests-data.md](stale-entry-puts-fence-in-guests-data.md): An entry from before a resize put the fence's copy in the guest's data. **It is still open for an entry from before the disk's first write.**
+- [stale-zeros-pass-tgts-fence.md](stale-zeros-pass-tgts-fence.md): A stale owner's zeros passed the fence on tgt.
 - [second-resize-hides-the-first.md](second-resize-hides-the-first.md): A second resize hid the first from a recovery.
 - [restart-forgets-unreadable-record.md](restart-forgets-unreadable-record.md): A restart forgot a record that could not be read.
 - [restored-etcd-leaves-nothing-to-do.md](restored-etcd-leaves-nothing-to-do.md): A restored etcd showed `failover` and `remove` nothing to do. **It is still open while every host that knows the disk is off.**

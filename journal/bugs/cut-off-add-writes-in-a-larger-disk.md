@@ -28,3 +28,9 @@ A reservation for the length of the trial was rejected. The next command would p
 ## Cost
 
 `disk add` makes one more write to etcd for a thin LUN, and one listing less. A command that is interrupted in its trial, or loses its connection then, leaves the disk added and its LUN untried.
+
+## Attack
+
+On tgt the trial's write or its unmap was held up in the network, or the write in the drive. Meanwhile the disk was used, given a weight, grown, or grown, removed and added again, or a larger disk was added on its LUN. The larger disk was refused, and the weight was kept.
+But a trial that went on after the disk had grown [erased the guest's data there](stale-zeros-pass-tgts-fence.md): on tgt an owner's reservation does not refuse an unmap, and a removal ends it. The trial now ends at the unit attention of an owner's login.
+A target with PREEMPT AND ABORT gives it none, so by reading its write can still land there, if it is held up until the disk has been removed.

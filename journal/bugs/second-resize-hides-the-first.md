@@ -30,3 +30,9 @@ the entry's place is the guest's. What is there is ignored, and the disk stays s
 ## Cost
 
 A recovery that finds a lost resize reads the volume from its end to that superblock twice. In the two cases above the operator must discard the disk, and add its volume with the right size.
+
+## Attack
+
+On tgt, a disk grew from 8 to 80 MiB, and a real second resize was given up by pausing etcd as its superblock went by. etcd was then emptied or restored, both ledgers were put back, and the target kept or forgot its reservations.
+No recovery opened the disk at its old size. After `tandem recover --discard`, `disk add` at 80 MiB worked once the LUN's reservations were cleared, as its refusal says.
+But with the reservations forgotten, a restored etcd or a `disk remove --discard` [put the fence's copy in the guest's data](stale-entry-puts-fence-in-guests-data.md). That bug was older than this fix.

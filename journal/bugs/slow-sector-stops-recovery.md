@@ -36,3 +36,8 @@ Such a disk takes two runs, and other stopped disks wait with the second. `disk 
 A sector that takes over four minutes keeps its disk stopped. So does a sector of the superblock that takes over 10 s, or 4 s with several portals. Nothing is lost, and the disk opens once the array has repaired the sector, or fails it sooner.
 
 The superblock's read is what tells a LUN that has stalled from one that works. Giving that four minutes too would make a run wait that long for every sixteen stopped disks of a stalled array. It was not tried.
+
+## Attack
+
+On tgt with two portals, a spare sector took 90 s to fail. The first run left only that disk stopped, after 60 s, and the second opened it with its data. In the full search for a lost resize, a sector of 8 s no longer passed for a dead path.
+But that search gives up at any sector that does fail, so each run left that disk stopped, with the array's error as the reason. The other disk was opened.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use common::{Host, block_on, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions};
-use tandem_cluster::harness::{FileMode, San, wait_until};
+use tandem_cluster::harness::{FileMode, San, Valve, wait_until};
 use tandem_log::Epoch;
 use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, Volume};
 
@@ -88,6 +88,42 @@ fn without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target() {
     new.wait(fence).unwrap();
     new.run(token(3, 0), write(0, 3, 4096)).unwrap();
     assert!(new.read(token(3, 0), 0, 4096) == [3; 4096][..]);
+}
+
+/// tgt does not hold WRITE SAME against a reservation.
+#[test]
+fn zeros_that_reach_tgt_after_a_takeover_do_not_land() {
+    const PIECE: u64 = 1 << 20;
+    for (unmap, beside) in [(false, false), (true, false), (false, true)] {
+        let san = San::tgt(LUN_BYTES).unwrap();
+        let (volume, valve) = (adopt(&san), Valve::new(san.portal()).unwrap());
+        let uri = volume.uri.replace(&san.portal().to_string(), &valve.address().to_string());
+        let ([mut old], [mut new]) = (hosts(&Volume { uri, ..volume.clone() }), hosts(&volume));
+        let offsets = || (0..8).map(|piece| piece * PIECE);
+        old.fence(token(1, 0));
+        // After this, an unmap starts with no read, and the reservation is fresh in mind.
+        let zeros = |offset| ArrayOp::Zero { offset, len: PIECE, unmap, durable: false };
+        for request in [write(0, 1, 4096), zeros(0), ArrayOp::Probe] {
+            old.run(token(1, 0), request).unwrap();
+        }
+        valve.allow(0);
+        let reads = offsets().filter(|_| beside).map(|offset| ArrayOp::Read { offset, len: 512 });
+        let requests = reads.chain(offsets().map(zeros));
+        let late: Vec<_> = requests.map(|request| old.submit(token(1, 0), request)).collect();
+        wait_until("a command at the valve", || valve.is_holding()).unwrap();
+
+        new.fence(token(2, 0));
+        offsets().for_each(|at| drop(new.run(token(2, 0), write(at, 2, 4096)).unwrap()));
+        valve.allow(usize::MAX);
+        late.into_iter().for_each(|op| assert!(old.wait(op).is_err()));
+        drop(old);
+        wait_until("the old session's end", || valve.is_drained()).unwrap();
+        // This waits for whatever the target still runs.
+        new.fence(token(2, 1));
+        for offset in offsets() {
+            assert!(new.read(token(2, 1), offset, 4096) == [2; 4096][..], "at {offset}");
+        }
+    }
 }
 
 fn mark(san: &San) -> [u8; 512] {

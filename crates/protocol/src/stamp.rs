@@ -25,6 +25,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// The first that a claim of `epoch` issues.
+    pub(crate) fn first_of(epoch: Epoch) -> Self {
+        Self { epoch, count: 1 }
+    }
+
     pub(crate) fn is_sound(self) -> bool {
         self.epoch.0.max(self.count) <= crate::soundness::MAX_COUNT
     }

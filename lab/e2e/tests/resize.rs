@@ -308,6 +308,91 @@ fn a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation() -> Re
     Ok(())
 }
 
+/// The sector in which a disk of 8 MiB has the copy of its fence.
+fn old_place_of_fence(san: &San) -> Result<[u8; 512]> {
+    let mut sector = [0; 512];
+    File::open(san.lun_path())?.read_exact_at(&mut sector, 8 * MIB + JOURNAL)?;
+    Ok(sector)
+}
+
+/// A disk grows to 80 MiB while h2 is down. In a power cut its LUN then forgets its reservation, and etcd
+/// goes back to the snapshot. Only h2 starts again.
+fn host_that_missed_a_resize_starts_first(
+    before_snapshot: impl FnOnce(&Cluster, &mut Disk) -> Result<()>,
+) -> Result<(San, Cluster, Disk)> {
+    let (mut san, cluster) = (San::tgt(200 * MIB)?, builder().hosts(2).up()?);
+    let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
+    cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
+    let mut disk = Disk::attach(&cluster, 8 * MIB)?;
+    before_snapshot(&cluster, &mut disk)?;
+    let snapshot = cluster.snapshot_etcd()?;
+    cluster.kill("h2")?;
+    disk.uri = cluster.attach("vm", "h1")?.nbd;
+    resize(&cluster, 80 * MIB)?;
+    disk.check(80 * MIB)?;
+    disk.write_end()?;
+    cluster.drain("vm")?;
+
+    cluster.kill_together(&["h1", "etcd"])?;
+    san.restart()?;
+    cluster.replace_etcd_data(Some(&snapshot))?;
+    ["etcd", "h2"].into_iter().try_for_each(|name| cluster.start(name))?;
+    Ok((san, cluster, disk))
+}
+
+#[test]
+fn a_host_that_missed_a_resize_writes_no_fence_into_the_guests_data() -> Result<()> {
+    for is_stamped in [true, false] {
+        let (san, cluster, mut disk) = host_that_missed_a_resize_starts_first(|cluster, disk| {
+            disk.write_end()?;
+            if is_stamped { cluster.drain("vm") } else { Ok(()) }
+        })?;
+        // This returns once h2 has judged the volume, as it would unasked as a caretaker.
+        cluster.refusal(&["disk", "attach", "vm", "--host", "h2", "--force"])?;
+        ensure!(old_place_of_fence(&san)? == [0; 512], "stamped: {is_stamped}");
+        cluster.start("h1")?;
+        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
+        disk.uri = cluster.force_attach("vm", "h1")?.nbd;
+        disk.check(80 * MIB)?;
+    }
+    Ok(())
+}
+
+/// A known issue, which the README lists.
+#[test]
+fn still_open_an_entry_from_before_any_write_is_opened_at_its_old_size() -> Result<()> {
+    let detach = |cluster: &Cluster, _: &mut Disk| cluster.run(&["disk", "detach", "vm"]).map(drop);
+    let (san, cluster, _) = host_that_missed_a_resize_starts_first(detach)?;
+    cluster.attach("vm", "h2")?;
+    assert_ne!(old_place_of_fence(&san)?, [0; 512], "the bug is fixed");
+    Ok(())
+}
+
+#[test]
+fn a_discard_writes_no_fence_into_a_volume_that_a_recovery_doubts() -> Result<()> {
+    let (mut san, cluster) = (San::tgt(200 * MIB)?, builder().hosts(2).up()?);
+    let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
+    cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
+    Disk::attach(&cluster, 8 * MIB)?.write_end()?;
+    let old_flash = ["h1", "h2"].map(|host| cluster.snapshot_flash(host));
+    resize(&cluster, 80 * MIB)?;
+    cluster.kill_together(&["h1", "h2", "etcd"])?;
+    san.restart()?;
+    // With its superblock gone, no recovery finds the size.
+    let lun = OpenOptions::new().write(true).open(san.lun_path())?;
+    lun.write_all_at(&[0; 64 << 10], 80 * MIB + JOURNAL - (64 << 10))?;
+    cluster.replace_etcd_data(None)?;
+    cluster.start("etcd")?;
+    for (host, flash) in ["h1", "h2"].into_iter().zip(old_flash) {
+        cluster.roll_back_flash(host, &flash?)?;
+        cluster.start(host)?;
+    }
+    recovery_leaves_it_stopped(&cluster, &[])?;
+    cluster.run(&["disk", "remove", "vm", "--discard"])?;
+    assert_eq!(old_place_of_fence(&san)?, [0; 512]);
+    Ok(())
+}
+
 fn zero_superblock_of_80_mib(cluster: &Cluster) -> Result<()> {
     let volume = OpenOptions::new().write(true).open(cluster.array_path("vm"))?;
     Ok(volume.write_all_at(&[0; 64 << 10], 80 * MIB + JOURNAL - (64 << 10))?)

@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 
 use anyhow::Result;
@@ -502,8 +503,11 @@ fn an_add_that_is_refused_for_another_disks_lun_tries_no_unmap_there() -> Result
     Ok(())
 }
 
-/// A portal that passes nothing more on once it has passed the sector of an unmap's trial.
-fn portal_that_hangs_in_a_trial(target: SocketAddr) -> Result<SocketAddr> {
+/// A portal whose first connection to pass the sector of an unmap's trial passes nothing more, until the
+/// sender is dropped.
+fn portal_that_hangs_in_a_trial(target: SocketAddr) -> Result<(SocketAddr, mpsc::Sender<()>)> {
+    let (hold, held) = mpsc::channel();
+    let held = Arc::new(Mutex::new(Some(held)));
     let listener = TcpListener::bind("127.0.0.1:0")?;
     let address = listener.local_addr()?;
     let relay = move |mut initiator: TcpStream| -> io::Result<()> {
@@ -519,25 +523,53 @@ fn portal_that_hangs_in_a_trial(target: SocketAddr) -> Result<SocketAddr> {
             initiator.read_exact(&mut pdu[48..])?;
             target.write_all(&pdu)?;
         }
-        io::copy(&mut initiator, &mut io::sink()).map(drop)
+        let held = held.lock().expect("nothing panics under this lock").take();
+        held.into_iter().flatten().for_each(drop);
+        io::copy(&mut initiator, &mut target).map(drop)
     };
     thread::spawn(move || {
-        listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || relay(it))))
+        for initiator in listener.incoming().flatten() {
+            let relay = relay.clone();
+            thread::spawn(move || relay(initiator));
+        }
     });
-    Ok(address)
+    Ok((address, hold))
+}
+
+fn wait_for_the_trials_sector(san: &San) -> Result<()> {
+    let (lun, mut end_of_ring) = (fs::File::open(san.lun_path())?, vec![0; PIECE_BYTES]);
+    wait_until("the trial's sector is on the LUN", || {
+        lun.read_exact_at(&mut end_of_ring, 79 << 20).is_ok()
+            && end_of_ring.chunks(512).any(|sector| sector.starts_with(TRIAL))
+    })
+}
+
+/// No reservation stops an unmap on tgt.
+#[test]
+fn a_trials_unmap_that_is_held_up_erases_nothing_once_the_disk_has_grown() -> Result<()> {
+    let (san, cluster) = (San::tgt(2 * LUN_BYTES)?, cluster()?);
+    let (portal, hold) = portal_that_hangs_in_a_trial(san.portal())?;
+    let mut adding = cluster.command(&add(&san.uri_at(portal), &[WITHOUT_ABORT])).spawn()?;
+    wait_for_the_trials_sector(&san)?;
+    cluster.attach("vm", "h1")?;
+    cluster.run(&["disk", "resize", "vm", "--size", "100M"])?;
+    let data = vec![7; PIECE_BYTES];
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(79 << 20, &data)?;
+    cluster.drain("vm")?;
+    drop(hold);
+    adding.wait()?;
+    assert!(fs::read(san.lun_path())?[79 << 20..].starts_with(&data));
+    Ok(())
 }
 
 /// The place of its journal would be in the data of any larger disk.
 #[test]
 fn an_add_that_is_cut_off_in_its_trial_leaves_no_sector_in_a_larger_disk() -> Result<()> {
     let (san, cluster) = (San::tgt(2 * LUN_BYTES)?, cluster()?);
-    let (uri, hanging) = (san.uri(), san.uri_at(portal_that_hangs_in_a_trial(san.portal())?));
+    let (portal, _hold) = portal_that_hangs_in_a_trial(san.portal())?;
+    let (uri, hanging) = (san.uri(), san.uri_at(portal));
     let mut small = cluster.command(&add(&hanging, &[WITHOUT_ABORT])).spawn()?;
-    let (lun, mut end_of_ring) = (fs::File::open(san.lun_path())?, vec![0; PIECE_BYTES]);
-    wait_until("the trial's sector is on the LUN", || {
-        lun.read_exact_at(&mut end_of_ring, 79 << 20).is_ok()
-            && end_of_ring.chunks(512).any(|sector| sector.starts_with(TRIAL))
-    })?;
+    wait_for_the_trials_sector(&san)?;
     small.kill()?;
     small.wait()?;
 

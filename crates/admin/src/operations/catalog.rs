@@ -8,7 +8,7 @@ use tandem_array::{AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInf
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
-    DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Volume,
+    DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved, Volume,
 };
 use tandem_registry::{Disk, Insertion};
 use tokio::time::{sleep, timeout};
@@ -428,8 +428,11 @@ impl Operator {
                 }
             }
             // No later disk could climb over a fence at an impossible epoch.
-            if disk.entry.check_counts().is_ok() {
-                disk.entry.epoch.0 += 1;
+            let is_countable = disk.entry.check_counts().is_ok();
+            disk.entry.epoch.0 += u64::from(is_countable);
+            // A fence writes a LUN's copy of it. If a recovery doubts the volume, that may land in data.
+            let mut doubts = disk.entry.doubt.iter().flat_map(|it| &it.reasons);
+            if is_countable && doubts.all(Unproved::is_possible_loss) {
                 // If the volume is there after all, this shuts out an owner that is cut off from etcd.
                 let (array, fence) =
                     (self.array(), Token { epoch: disk.entry.epoch, connection: 0 });

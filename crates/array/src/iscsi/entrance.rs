@@ -8,6 +8,9 @@
 //! on in the same session, which a restart of the target would have ended. It may have been paused
 //! while the disk was removed, so if it then preempts no owner or finds no mark, it asks again, under
 //! its reservation, before it writes.
+//!
+//! A registry that has been restored may not know of a resize. So a host that finds no mark may read
+//! the superblock before it writes one.
 
 use std::cell::{Cell, OnceCell};
 
@@ -62,10 +65,13 @@ impl Entrance {
         if self.complete().is_none() && matches!(request, ArrayOp::Probe) {
             self.advance(lun).await.map_err(|fault| fault.to_array_error(lun))?;
         }
-        let tenure = self.complete().ok_or_else(|| match request {
-            ArrayOp::Fence | ArrayOp::Probe => ArrayError::FirstFence,
-            _ => ArrayError::Broken("this token has not fenced".into()),
-        })?;
+        let without_mark = self.tenure.get().filter(|tenure| tenure.found_no_mark.get());
+        let tenure = match (self.complete(), without_mark, &request) {
+            (Some(tenure), ..) | (None, Some(tenure), ArrayOp::Read { .. }) => tenure,
+            (None, Some(_), ArrayOp::Fence | ArrayOp::Probe) => return Err(ArrayError::FirstCopy),
+            (None, None, ArrayOp::Fence | ArrayOp::Probe) => return Err(ArrayError::FirstFence),
+            _ => return Err(ArrayError::Broken("this token has not fenced".into())),
+        };
         wire::check_range(&request, tenure.limits.size_bytes)?;
         tenure.apply(request).await.map_err(|fault| fault.to_array_error(lun))
     }

@@ -204,14 +204,19 @@ async fn keeping_path<T>(session: &Session, work: impl Future<Output = T>) -> T 
     }
 }
 
-/// It registers no key, so any reservation stops it. It makes no flush, which could take an owner's error.
+/// It registers no key, so any reservation stops its writes. On tgt none stops an unmap, so it ends at the unit
+/// attention that an owner's login leaves. It makes no flush, which could take an owner's error.
 pub(super) async fn try_unmapping(
     lun: Lun,
     ring: Range<u64>,
 ) -> Result<(String, Option<String>), AdminError> {
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
-        let (run, mut limits) = (async |it| session.retry(&it).await, Limits::read(&session).await?);
+        let mut limits = Limits::read(&session).await?;
+        let run = async |command| match session.run(&command).await {
+            Err(event @ Fault::Attention(_)) => Err(session.end(event)),
+            answer => answer,
+        };
         limits.granules.take_if(|_| !lun.unmap);
         // Another `disk add` writes zeros there, once, if its own unmap is ignored.
         let twice = async {

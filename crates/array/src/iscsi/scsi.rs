@@ -8,6 +8,7 @@ use tandem_protocol::{ArrayError, VolumeId};
 
 /// The type of reservation: only its one holder may write, while a backup may still read.
 pub(super) const WRITE_EXCLUSIVE: u8 = 1;
+const WRITE_SAME: u8 = 0x93;
 
 const RECOVERED_ERROR: u8 = 1;
 const NOT_READY: u8 = 2;
@@ -187,7 +188,11 @@ impl Command {
     /// WRITE SAME.
     pub(super) fn write_zeros(offset: u64, len: u64, unmap: bool) -> Self {
         let sector = Bytes::from_static(&[0; SECTOR_BYTES as usize]);
-        Self::on_range(0x93, u8::from(unmap) << 3, offset, len, Transfer::Out(sector))
+        Self::on_range(WRITE_SAME, u8::from(unmap) << 3, offset, len, Transfer::Out(sector))
+    }
+
+    pub(super) fn is_write_same(&self) -> bool {
+        self.cdb[0] == WRITE_SAME
     }
 
     pub(super) fn synchronize_cache() -> Self {

@@ -22,7 +22,7 @@ use super::uri::Lun;
 use super::{address, identity};
 use crate::liveness;
 
-const BUSY_PAUSE: Duration = Duration::from_millis(10);
+pub(super) const BUSY_PAUSE: Duration = Duration::from_millis(10);
 /// A target may drop a preempted session's commands without a word, so one that waits looks at the
 /// reservations this often.
 pub(super) const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -42,6 +42,8 @@ struct Shared {
     wake: Notify,
     /// How long the target may be silent while it owes an answer. Without it, only TCP's silence counts.
     patience: Cell<Option<Duration>>,
+    /// How many commands have been sent.
+    sent: Cell<u64>,
 }
 
 impl Session {
@@ -67,6 +69,7 @@ impl Session {
             context: RefCell::new(Ok(context)),
             wake: Notify::new(),
             patience: patience.into(),
+            sent: Cell::default(),
         });
         let driven = shared.clone();
         let driver = task::spawn_local(async move {
@@ -105,10 +108,22 @@ impl Session {
         self.shared.patience.set(self.shared.patience.get().map(|usual| usual.max(silence)));
     }
 
+    /// Puts a command in line at once, and does not repeat it. The result waits for the answer.
+    pub(super) fn send(&self, command: &Command) -> impl Future<Output = Result<Bytes, Fault>> {
+        self.shared.sent.update(|count| count + 1);
+        let started = self.shared.with(|context| context.start(command));
+        async { self.wait(started?).await }
+    }
+
+    /// How many commands have been sent, if all of them have been answered.
+    pub(super) fn sent_and_answered(&self) -> Result<Option<u64>, Fault> {
+        self.shared.with(|context| Ok((!context.is_waiting()).then(|| self.shared.sent.get())))
+    }
+
     /// Runs a command, waiting for as long as the target is busy.
     pub(super) async fn run(&self, command: &Command) -> Result<Bytes, Fault> {
         loop {
-            match self.wait(self.shared.with(|context| context.start(command))?).await {
+            match self.send(command).await {
                 Err(Fault::Busy) => sleep(BUSY_PAUSE).await,
                 result => return result,
             }

@@ -16,7 +16,7 @@ use super::initiator::{Look, Taken};
 use super::mark::Mark;
 use super::reservation::{self, Key, Registrar};
 use super::scsi::{Command, Fault, Query, field};
-use super::session::{LOOK_EVERY, MAX_ATTENTIONS, Session};
+use super::session::{BUSY_PAUSE, LOOK_EVERY, MAX_ATTENTIONS, Session};
 use super::thin::Granules;
 use super::uri::Lun;
 use super::{identity, initiator, mark, unmapping};
@@ -48,6 +48,8 @@ pub(crate) struct Tenure {
     ignores_unmap: Mutex<bool>,
     /// The mark has been written, or the LUN has no place for one.
     is_complete: Cell<bool>,
+    /// The login found other bytes than a mark in the mark's place.
+    pub(super) found_no_mark: Cell<bool>,
     classes: [Semaphore; RequestClass::COUNT],
     confirming: Cell<bool>,
     /// When the reservation was last seen to be ours.
@@ -71,6 +73,10 @@ pub(crate) struct Tenure {
     refused_granules: RefCell<HashSet<u64>>,
     /// Held alone by a trim that unmaps more than its range.
     writing: RwLock<()>,
+    /// The target has no PREEMPT AND ABORT, so every taker resets the LUN.
+    is_fenced_by_reset: bool,
+    /// Held alone by a WRITE SAME on such a target.
+    sending: RwLock<()>,
 }
 
 /// What a LUN says of itself.
@@ -137,6 +143,7 @@ impl Tenure {
             mark_offset: lun.mark_sector.map(|sector| sector.saturating_mul(SECTOR_BYTES)),
             ignores_unmap: Mutex::default(),
             is_complete: Cell::new(lun.mark_sector.is_none() && had_an_owner),
+            found_no_mark: Cell::default(),
             classes,
             confirming,
             confirmed_at: Instant::now().into(),
@@ -151,6 +158,8 @@ impl Tenure {
             trial: Mutex::default(),
             refused_granules: RefCell::default(),
             writing: RwLock::default(),
+            is_fenced_by_reset: !lun.abort,
+            sending: RwLock::default(),
         };
         if let Some(offset) = tenure.mark_offset {
             let started = Instant::now();
@@ -171,6 +180,7 @@ impl Tenure {
     ) -> Result<(), Fault> {
         let found = self.watched(mark::read_whole(&self.session, offset)).await?;
         mark::check(found.map(|mark| mark.key), self.key)?;
+        self.found_no_mark.set(found.is_none());
         let ignores_unmap = match (found, old_sector) {
             (None, _) if self.watched(mark::is_covered(&self.session, offset)).await? => true,
             (None, Some(old)) => self.watched(mark::may_ignore_unmap(&self.session, old)).await?,
@@ -558,8 +568,11 @@ impl Tenure {
     /// Runs a command, and never sends it again without knowing that the reservation is still ours.
     async fn run(&self, command: &Command) -> Result<Bytes, Fault> {
         for _ in 0..MAX_ATTENTIONS {
-            self.commands.update(|count| count + 1);
-            let fault = match self.watched(self.session.run(command)).await {
+            let answer = match self.is_fenced_by_reset && command.is_write_same() {
+                true => self.send_alone(command).await,
+                false => self.send_beside_others(command).await,
+            };
+            let fault = match answer {
                 Ok(data) => return Ok(data),
                 Err(fault) => fault,
             };
@@ -573,6 +586,31 @@ impl Tenure {
             }
         }
         Err(Fault::Busy)
+    }
+
+    async fn send_beside_others(&self, command: &Command) -> Result<Bytes, Fault> {
+        let _shared = self.sending.read().await;
+        self.commands.update(|count| count + 1);
+        self.watched(self.session.run(command)).await
+    }
+
+    /// tgt takes WRITE SAME from a session that has lost the reservation. But a taker's reset leaves that
+    /// session a unit attention, which fails its next command. So this must be the very next after one that has
+    /// shown the reservation to be ours, with none under way that could use the attention up.
+    async fn send_alone(&self, command: &Command) -> Result<Bytes, Fault> {
+        let _alone = self.sending.write().await;
+        loop {
+            self.watched(self.session.hear_out()).await?;
+            let Some(before) = self.session.sent_and_answered()? else { continue };
+            self.confirm().await?;
+            if self.session.sent_and_answered()? == Some(before + 1) {
+                self.commands.update(|count| count + 1);
+                match self.watched(self.session.send(command)).await {
+                    Err(Fault::Busy) => sleep(BUSY_PAUSE).await,
+                    answer => return answer,
+                }
+            }
+        }
     }
 
     async fn run_all(&self, commands: &[Command]) -> Result<(), Fault> {

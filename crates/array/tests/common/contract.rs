@@ -182,7 +182,9 @@ pub fn of_racing_takers_the_highest_wins(array: &impl Array) {
         // A volume's first fence has up to two more steps, and the takers race in each.
         for _ in 0..if round == 0 { 2 } else { 0 } {
             let probes: Vec<_> = (0..hosts.len())
-                .filter(|n| outcomes[*n] == Err(ArrayError::FirstFence))
+                .filter(|n| {
+                    matches!(outcomes[*n], Err(ArrayError::FirstFence | ArrayError::FirstCopy))
+                })
                 .map(|n| (n, hosts[n].submit(tokens[n], ArrayOp::Probe)))
                 .collect();
             probes.into_iter().for_each(|(n, op)| outcomes[n] = hosts[n].wait(op));

@@ -166,7 +166,7 @@ impl Host {
     pub fn fence(&mut self, token: Token) {
         let mut fenced = self.run(token, ArrayOp::Fence);
         for _ in 0..2 {
-            if fenced == Err(ArrayError::FirstFence) {
+            if matches!(fenced, Err(ArrayError::FirstFence | ArrayError::FirstCopy)) {
                 fenced = self.run(token, ArrayOp::Probe);
             }
         }

@@ -130,6 +130,10 @@ pub enum ArrayError {
     /// registry has since shown it to be the newest. That completes the fence, or gets this error again.
     #[error("the volume has no record of a fence")]
     FirstFence,
+    /// The same, but all that is left is to write the fence's copy in a place that has none. Reads work
+    /// meanwhile, so the superblock can show first that this place is still the journal's end.
+    #[error("the volume has no copy of its fence")]
+    FirstCopy,
 }
 
 impl ArrayError {

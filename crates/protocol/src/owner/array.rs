@@ -200,6 +200,8 @@ impl Owner {
                         self.epoch
                     ));
                 }
+                // The array answers, and the check of the superblock has given its own reason.
+                Err(ArrayError::FirstCopy) => drop(array.fence_error.take()),
                 Err(error) => {
                     let why = error.to_string();
                     if array.fence_error.replace(Some(why.clone())).is_none() {
@@ -233,7 +235,7 @@ impl Owner {
 
     async fn fence(&self) -> Result<Bytes, ArrayError> {
         let mut fenced = self.send_with_deadline(self.token(), ArrayOp::Fence).await;
-        while fenced == Err(ArrayError::FirstFence) {
+        while let Err(step @ (ArrayError::FirstFence | ArrayError::FirstCopy)) = &fenced {
             if holds(Rule::ConfirmFirstFence) {
                 let mut reading = std::pin::pin!(self.disk.refresh());
                 let entry = match self.node.clock.within(backoff::LONGEST, &mut reading).await {
@@ -248,6 +250,9 @@ impl Owner {
                 if !entry.is_ok_and(|it| it.epoch == self.epoch) {
                     return Err(ArrayError::Fenced);
                 }
+            }
+            if *step == ArrayError::FirstCopy && !self.may_place_fence_copy().await {
+                break;
             }
             fenced = self.send_with_deadline(self.token(), ArrayOp::Probe).await;
         }
@@ -470,6 +475,7 @@ impl Owner {
             ArrayError::Fenced
             | ArrayError::TokenUsed
             | ArrayError::FirstFence
+            | ArrayError::FirstCopy
             | ArrayError::WrongVolume { .. }
             | ArrayError::Broken(_) => Failure::Disconnected,
         };

@@ -1,0 +1,40 @@
+# An entry from before a resize put the fence's copy in the guest's data
+
+## How it showed
+
+A disk on tgt grew from 8 to 80 MiB while its mirror was down. In a power cut the target forgot its reservations, and etcd was restored from before the resize. The old mirror started first, claimed the disk as its caretaker, and stopped.
+`tandem recover` then opened the disk at 80 MiB, with no doubt. Its guest read `TNDMFNC1` at 72 MiB, in place of a write that had been drained. No flash had been lost.
+
+`disk remove --discard` did the same to a disk that a recovery had left stopped at its old size.
+
+Found by a tester of the recovery after [a second resize](second-resize-hides-the-first.md).
+
+## Cause
+
+A login that finds no key and no copy of the fence [asks etcd](forged-fence-lets-stale-owner-in.md), which here was out of date, and then wrote the copy where its entry had it. Only afterwards did it read the superblock, which showed that something was wrong.
+
+A discard fenced the volume whatever a recovery had said of it.
+
+## Fix
+
+A login that finds no copy takes the reservation, and reads the superblock before it writes one. If the entry has a stamp or an open epoch, and the superblock shows neither, the volume counts as one that has gone back in time. Nothing is written to it.
+
+A discard does not fence a volume that a recovery could not read, or could not show to be the disk's and of that size. `tandem recover --discard` never did.
+
+## Test
+
+`a_host_that_missed_a_resize_writes_no_fence_into_the_guests_data` and `a_discard_writes_no_fence_into_a_volume_that_a_recovery_doubts` in `lab/e2e/tests/resize.rs`.
+
+A LUN that was put back to before its disk was added, and so had no copy, was also tried on tgt. It was left untouched, and the disk went on after `--accept-restore`, or once the LUN was put right. A copy that alone had been overwritten was written again.
+
+## Cost
+
+The first login after a resize on a LUN reads the superblock once more, while the guest waits. A LUN that is put back to before its disk's first attachment now stops an open disk even if that has no stamp yet.
+
+## What is left
+
+An entry that has no stamp and no open epoch is that of a disk which was never written, and looks like that of one which has just been added. If etcd is restored to such an entry, the LUN has forgotten its reservations, and the operator attaches the disk
+before `tandem recover` at a host that missed the resize, it opens at its old size, with its journal in the guest's data: `still_open_an_entry_from_before_any_write_is_opened_at_its_old_size`.
+Only a search of the LUN at every first login could tell, and it would have to believe copies of the fence that an earlier disk's guest can have made up. That was not tried.
+
+By reading, a plain `disk remove` of a restored entry that is at rest writes the copy in its old place too, on such a LUN.

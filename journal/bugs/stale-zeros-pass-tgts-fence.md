@@ -1,0 +1,35 @@
+# A stale owner's zeros passed the fence on tgt
+
+## How it showed
+
+An owner was destaging zeros when its connection to tgt was held up in the network. Another host took the disk over, and its guest wrote and drained 32 MiB. Then the old commands arrived, and up to four of those MiB read as zeros again.
+Nothing noticed. Plain writes that were held up in the same way did no harm.
+
+The unmap of [`disk add`'s trial](cut-off-add-writes-in-a-larger-disk.md) did the same to a disk that had been attached and grown meanwhile.
+
+Found by a tester of that trial.
+
+## Cause
+
+tgt 1.0.85 does not hold WRITE SAME against a reservation, and Tandem sends all its zeros and unmaps that way. `disk add` tries only WRITE. A takeover leaves the old session two unit attentions, which failed its first two commands. The rest were carried out.
+
+## Fix
+
+On a target without PREEMPT AND ABORT every login resets the LUN, which waits for the commands that have arrived, and leaves each session a unit attention. That fails a late WRITE SAME, unless another command has used it up first.
+So on such a target an owner sends one only when no other command is under way, as the very next after a READ RESERVATION that has shown its own key. `disk add` ends its trial at any unit attention, where it used to send the command again.
+
+Sending no WRITE SAME there would be simpler, but then no trim would give space back on tgt.
+
+## Test
+
+`zeros_that_reach_tgt_after_a_takeover_do_not_land` in `crates/array/tests/iscsi_fence.rs`, and `a_trials_unmap_that_is_held_up_erases_nothing_once_the_disk_has_grown` in `lab/e2e/tests/san.rs`.
+
+On real processes, an owner's connection was held up at a random moment of a drain of trims, zeros and writes, and let go after a takeover. Data was lost in 8 rounds of 15 before the fix, and in none of 15 after it.
+
+## Cost
+
+On such a target each WRITE SAME takes one more round trip, and the LUN's other commands wait for it. So trims are destaged one at a time, and a read that misses can wait for one of them. In one run on a busy machine, 64 trims of 256 KiB took 0.43 s to drain, where they had taken 0.28 s. LIO is not affected.
+
+## What is left
+
+By reading, the fix needs the command's one sector to travel with it, as it does unless the target has `ImmediateData` turned off. And a target that has PREEMPT AND ABORT is trusted to hold WRITE SAME against a reservation, as the standard asks.
