@@ -23,7 +23,7 @@ kept apart has moved.
 
 ## Cost
 
-A URI with `journal=` is refused. No release has stored one.
+A URI with `journal=` was refused at first, although eb67427 had stored one for every RBD disk. That was [a bug of its own](upgrade-strands-rbd-disks.md).
 
 ## Attack
 

@@ -43,6 +43,8 @@ impl RbdImage {
                     return Err(BadUri("needs a full path for conf, which every host has"));
                 }
                 Some(("id", user)) if !user.is_empty() => image.user = Some(user.into()),
+                // The builds with wire version 5 stored the disk's size here too. Its entry has that.
+                Some(("journal", offset)) if offset.parse::<u64>().is_ok() => {}
                 _ => return Err(BadUri("has an unknown option")),
             }
         }
@@ -82,6 +84,24 @@ mod tests {
         }
     }
 
+    /// Each is as `disk add` of a build with wire version 5 left it in etcd.
+    #[test]
+    fn every_kind_of_uri_that_an_earlier_build_stored_is_read() {
+        let now = |stored: &str| stored.parse::<VolumeUri>().map(|it| it.to_stored());
+        assert_eq!(now("rbd://p/i?journal=33554432"), Ok("rbd://p/i".into()));
+        assert_eq!(
+            now("rbd://p/n/i?conf=/c&id=u&journal=512"),
+            Ok("rbd://p/n/i?conf=/c&id=u".into())
+        );
+        for unchanged in [
+            "tandem://10.0.0.1:7412/vm",
+            "iscsi://san:3260/iqn.x/1?mark=196608",
+            "iscsi://vm%secret@san:3260/iqn.x/1?abort=no&unmap=no&portal=other:3260&mark=196608",
+        ] {
+            assert_eq!(now(unchanged), Ok(unchanged.into()));
+        }
+    }
+
     #[test]
     fn malformed_uris_are_refused() {
         for rest in [
@@ -94,6 +114,7 @@ mod tests {
             "p/i?conf=c",
             "p/i?id=",
             "p/i?x=1",
+            "p/i?journal=pool",
             "p/\0",
         ] {
             assert!(format!("rbd://{rest}").parse::<VolumeUri>().is_err(), "{rest}");
