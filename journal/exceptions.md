@@ -45,6 +45,7 @@ The README and `docs/` at 8b2a2c8d were compared with those of eb67427, line by 
 | M2, C3 | `--finish` fails if it cannot know that the disk has moved. `attach` cannot be repeated during a migration. | [a recovery](bugs/finish-fails-after-recover.md), [a guest that came back](bugs/forced-attach-spares-destination.md) |
 | M5 | `host failover` without `--force` takes 3 s longer. | [a live host](bugs/failover-takes-a-live-host.md) |
 | M8 | A boot under libvirt waits 30 s for its disks, and not 5 minutes. | [a hung `virsh list`](bugs/virsh-list-hangs-behind-a-boot.md) |
+| C5, C10 | A `--release` that finds nothing to do needs the array, or else the owner and the ledgers. | [a restored entry](bugs/release-believes-restored-etcd.md) |
 | C1, C2, C13 | A disk at rest is drained, detached or removed only with the array. A host that is down needs `detach --force`. | [a restored entry](bugs/drain-believes-restored-etcd.md), [a restart](bugs/detach-under-restarting-host.md) |
 | C8 | Evacuating a host that is off waits while a second fault domain has a silent host. So do some removals, and the fail-over of a host without disks fails. | [a restored etcd](bugs/unhalted-etcd-is-believed.md) |
 | C11 | An expired checkpoint must be released before the next. | [a false release](bugs/backup-outlives-its-checkpoint.md) |

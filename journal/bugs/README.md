@@ -49,6 +49,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
+- [release-believes-restored-etcd.md](release-believes-restored-etcd.md): `disk checkpoint --release` believed a restored etcd.
 - [remove-believes-empty-etcd.md](remove-believes-empty-etcd.md): `disk remove` believed an empty etcd.
 - [repeated-trim-trusts-cached-zeros.md](repeated-trim-trusts-cached-zeros.md): A repeated trim trusted zeros in the target's cache.
 - [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark. **It is narrowed, and still open.**

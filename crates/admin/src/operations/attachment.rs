@@ -39,7 +39,7 @@ impl Operator {
 
     /// Has the volume bear out an entry which says that its disk is at rest. A restored etcd may say
     /// so while every host that knows better is away, but no epoch opens without raising the fence.
-    /// Returns `None` if the entry has changed meanwhile.
+    /// The test holds for an open entry too. Returns `None` if the entry has changed meanwhile.
     pub(super) async fn confirm_at_rest(&self, disk: &Disk) -> Result<Option<VolumeFacts>> {
         let (array, Entry { spec, epoch, log, .. }) = (self.array(), &disk.entry);
         self.note("the array has not answered");

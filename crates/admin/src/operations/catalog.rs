@@ -20,7 +20,7 @@ use crate::error::Result;
 const MAX_NAME_BYTES: usize = 64;
 const LONGEST_ARRAY_PAUSE: Duration = Duration::from_secs(1);
 /// How long a command that can do without the array waits for it.
-const ARRAY_LAST_CALL: Duration = Duration::from_secs(5);
+pub(super) const ARRAY_LAST_CALL: Duration = Duration::from_secs(5);
 const BEING_DISCARDED: &str = "`disk remove --discard` has begun, and must be repeated if it was interrupted. To keep the disk";
 
 /// What the operator chooses for every new disk.

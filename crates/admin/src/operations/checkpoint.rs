@@ -1,12 +1,17 @@
 //! Making and releasing a checkpoint.
 
+use std::cell::Cell;
+use std::future::pending;
 use std::time::Duration;
 
-use tandem_protocol::JobName;
+use tandem_protocol::{JobName, Refusal};
 use tandem_registry::Disk;
+use tokio::time::sleep;
 
 use super::Operator;
 use super::attachment::ask_the_owner;
+use super::catalog::ARRAY_LAST_CALL;
+use super::ledgers::PAUSE;
 use super::owner_routing::Step;
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb};
@@ -34,11 +39,63 @@ impl Operator {
 
     /// Lets the disk's checkpoint go. It fails if that had broken, also when it is repeated.
     pub async fn release_checkpoint(&self, name: &str, job: Option<JobName>) -> Result<()> {
-        let route = async |Disk { entry, .. }: &Disk| match entry.outcome_of_release(job) {
-            Some(outcome) => outcome.map(|()| Step::Done).map_err(Error::Unusable),
-            None => Ok(ask_the_owner(entry)),
+        let (asked_for, unconfirmed) = (Cell::new(None), Cell::new(None));
+        let route = async |disk: &Disk| {
+            let id = disk.entry.checkpoint.map(|it| it.id);
+            let Some(outcome) = disk.entry.outcome_of_release(job) else {
+                asked_for.set(id);
+                return Ok(ask_the_owner(&disk.entry));
+            };
+            outcome.map_err(Error::Unusable)?;
+            // A release that this command has seen happen is an owner's word, and no restored etcd's.
+            if id.is_none() || id != asked_for.get() {
+                unconfirmed.set(Some(disk.clone()));
+            }
+            Ok(Step::Done)
         };
         let how = Overrides { job, ..Overrides::default() };
-        self.route_to_owner(name, Verb::ReleaseCheckpoint, how, route).await
+        self.route_to_owner(name, Verb::ReleaseCheckpoint, how, route).await?;
+        match unconfirmed.take() {
+            Some(disk) => self.confirm_nothing_to_release(disk).await,
+            None => Ok(()),
+        }
+    }
+
+    /// A restored etcd may never have heard of a checkpoint that has broken. But a break is in the superblock
+    /// before the volume moves on. If the array gives no answer, the hosts must bear the entry out.
+    async fn confirm_nothing_to_release(&self, mut disk: Disk) -> Result<()> {
+        let read = disk.entry.clone();
+        let name = &read.spec.name;
+        let by_volume = async {
+            loop {
+                match self.confirm_at_rest(&disk).await {
+                    Ok(Some(_)) => return Ok(()),
+                    Ok(None) => disk = self.disk(name).await?,
+                    Err(Error::Volume(_)) => return pending().await,
+                    Err(error) => return Err(error),
+                }
+            }
+        };
+        let by_hosts = async {
+            sleep(ARRAY_LAST_CALL).await;
+            self.confirm_by_ledgers().await?;
+            // An owner that had no mirror is the only host that knows what became of its checkpoint.
+            let owner = read.owner.map(|it| it.host).or(read.attachment.map(|it| it.host));
+            while let Some(owner) = owner
+                && !self.compare_with(self.ledger_of(owner).await).await?.contains(&owner)
+            {
+                self.note(format!("neither the array nor {owner} has confirmed what etcd says"));
+                sleep(PAUSE).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            result = by_volume => result,
+            result = by_hosts => result,
+        }?;
+        // What was confirmed may be an entry that a recovery has rebuilt since.
+        let now = self.disk(name).await?.entry;
+        let is_same = (now.spec.id, now.era) == (read.spec.id, read.era);
+        is_same.then_some(()).ok_or(Error::Unusable(Refusal::ChangedMeanwhile))
     }
 }

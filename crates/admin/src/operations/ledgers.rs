@@ -17,7 +17,7 @@ use crate::error::Result;
 
 /// How long a host has to give its ledger, before it counts as silent for one round.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
-const PAUSE: Duration = Duration::from_secs(1);
+pub(super) const PAUSE: Duration = Duration::from_secs(1);
 
 impl Operator {
     /// Returns once the ledgers show that etcd has lost nothing.
