@@ -23,6 +23,7 @@ const READ: u8 = 0x88;
 const WRITE: u8 = 0x8a;
 const WRITE_SAME: u8 = 0x93;
 const SYNCHRONIZE_CACHE: u8 = 0x35;
+const RESERVE_IN: u8 = 0x5e;
 const MODE_SENSE: u8 = 0x1a;
 /// What a script sees as the opcode of LOGICAL UNIT RESET, which has no CDB.
 const RESET: u8 = 0xff;
@@ -189,6 +190,21 @@ fn no_flush_succeeds_on_a_session_that_has_had_a_deferred_error() {
     scene.answer_once(READ, Answer::Sense(0x71, 3, 0x0c00));
     assert!(is_broken(&scene.host.run(token, ArrayOp::Read { offset: 1 << 20, len: 512 })));
     assert!(is_broken(&scene.host.run(token, ArrayOp::Flush)));
+}
+
+/// The LUN is unmapped, or not ready, or says that a sector is bad.
+#[test]
+fn a_session_whose_look_at_its_reservation_fails_is_reported_as_broken() {
+    for (key, code) in [(5, 0x2500), (2, 0x0401), (3, 0x1100)] {
+        let mut scene = Scene::new();
+        scene.play(move |cdb| (cdb[0] == RESERVE_IN).then_some(Answer::Sense(0x70, key, code)));
+        let read = ArrayOp::Read { offset: 1 << 20, len: 512 };
+        assert!(scene.host.run(token(1, 0), read.clone()).is_err());
+        scene.play(|_| None);
+        assert!(is_broken(&scene.host.run(token(1, 0), read.clone())), "{code:x}");
+        scene.host.fence(token(1, 1));
+        scene.host.run(token(1, 1), read).unwrap();
+    }
 }
 
 #[test]

@@ -126,6 +126,20 @@ impl Fault {
         )
     }
 
+    /// The same as the reason why a session has ended. One command's failure would pass for that of every
+    /// later command, which its caller would go on sending to this session.
+    pub(super) fn of_whole_session(self) -> Self {
+        match self {
+            Self::Busy
+            | Self::Attention(_)
+            | Self::Unsupported(_)
+            | Self::Failed { .. }
+            | Self::Medium(_)
+            | Self::NoSpace => Self::Lost(self.to_string()),
+            _ => self,
+        }
+    }
+
     /// What a host is told when a command on a fenced LUN ends this way.
     pub(super) fn to_array_error(&self, lun: &impl fmt::Display) -> ArrayError {
         match self {

@@ -191,7 +191,7 @@ impl Shared {
 
     fn end(&self, fault: Fault) -> Fault {
         let mut context = self.context.borrow_mut();
-        let reason = context.as_ref().err().cloned().unwrap_or(fault);
+        let reason = context.as_ref().err().cloned().unwrap_or_else(|| fault.of_whole_session());
         *context = Err(reason.clone());
         reason
     }
