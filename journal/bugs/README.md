@@ -29,6 +29,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [guest-forges-superblock-for-add.md](guest-forges-superblock-for-add.md): `disk add` believed a superblock that a guest had written.
 - [guest-forges-superblock-kills-fleet.md](guest-forges-superblock-kills-fleet.md): One sector of a guest's data aborted every daemon.
 - [hook-starts-guest-twice.md](hook-starts-guest-twice.md): The intent of a crashed destination let a guest start twice.
+- [idle-owner-vouches-for-old-volume.md](idle-owner-vouches-for-old-volume.md): Commands vouched for a volume that had gone back in time, without looking at it.
 - [interrupted-discard-leaves-no-fence.md](interrupted-discard-leaves-no-fence.md): A repeated `disk remove --discard` did not fence the volume.
 - [last-writes-never-stamped.md](last-writes-never-stamped.md): The last writes of a claim never got a stamp.
 - [late-attach-undoes-the-next.md](late-attach-undoes-the-next.md): An attach that waited at a host without etcd was made after a later one had taken it back.
@@ -104,6 +105,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [detach-under-restarting-host.md](detach-under-restarting-host.md): `disk detach` took a guest's disk while its daemon restarted.
 - [displaced-ledger-is-not-counted.md](displaced-ledger-is-not-counted.md): The simulator did not count a displaced daemon's ledger.
 - [drained-disk-needs-accept-loss.md](drained-disk-needs-accept-loss.md): A drained disk waits for `--accept-loss`. **It is open.**
+- [ended-session-is-kept.md](ended-session-is-kept.md): A LUN that was unmapped for a moment was never used again.
 - [etcd-certificate-ends-unannounced.md](etcd-certificate-ends-unannounced.md): Nothing warned that etcd's certificate was about to end.
 - [excerpt-beyond-any-disk-stops-holder.md](excerpt-beyond-any-disk-stops-holder.md): A request for sectors beyond any disk stopped their holder.
 - [failed-unmap-stops-destage.md](failed-unmap-stops-destage.md): A trim that the target could not unmap stopped destage.

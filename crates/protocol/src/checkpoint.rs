@@ -33,6 +33,9 @@ pub struct Checkpoint {
     /// The job that it was made for, if that gave its name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<JobName>,
+    /// Its job may be copying the volume, and not only the export.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub on_array: bool,
 }
 
 /// What a backup job calls itself, so that it cannot be given another's checkpoint, or release one.
@@ -77,6 +80,8 @@ pub enum Breakage {
     Expired,
     #[error("a loss of data, or a restore of the volume, was accepted")]
     Loss,
+    #[error("the volume went back in time while it was to be the image")]
+    Rollback,
     #[error("etcd was recovered")]
     Recovery,
     #[error("a release of Tandem that has no checkpoints owned the disk")]

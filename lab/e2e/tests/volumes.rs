@@ -191,6 +191,7 @@ fn a_drain_does_not_vouch_for_a_detached_disks_volume_that_has_gone_back_in_time
     fs::write(cluster.array_path("vm"), blank)?;
     cluster.start("array")?;
     assert!(cluster.refusal(&["disk", "drain", "vm"])?.contains("gone back in time"));
+    assert!(cluster.refusal(&["disk", "detach", "vm"])?.contains("gone back in time"));
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{Command, DiskState, Policy, Refusal};
+use tandem_protocol::{Breakage, Command, DiskState, Policy, Refusal};
 use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
@@ -423,4 +423,66 @@ fn two_torn_slots_do_not_keep_a_disk_stopped_after_its_volume_is_put_right() -> 
         assert!(!stays_stopped(seed)?, "seed {seed}");
     }
     Ok(())
+}
+
+const RELEASE: Command = Command::ReleaseCheckpoint(DISK, None);
+
+fn checkpoint(to_array: bool) -> Command {
+    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: None }
+}
+
+/// The disk is clean and idle, so its owner sends the array nothing.
+fn idle_and_ahead_of_snapshot() -> Verdict<World> {
+    let mut world = ahead_of_snapshot()?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.run_for(secs(20))?;
+    Ok(world)
+}
+
+#[test]
+fn no_checkpoint_is_put_on_a_volume_that_has_gone_back() -> Verdict {
+    let mut world = idle_and_ahead_of_snapshot()?;
+    world.inject(ROLLED_BACK);
+    assert!(world.order(OWNER, checkpoint(true))?.is_err());
+    Ok(())
+}
+
+#[test]
+fn a_release_does_not_vouch_for_a_volume_that_has_gone_back() -> Verdict {
+    for is_put_right in [false, true] {
+        let mut world = idle_and_ahead_of_snapshot()?;
+        world.require(OWNER, checkpoint(true))?;
+        if is_put_right {
+            roll_back(&mut world)?;
+            world.lift(ROLLED_BACK);
+            world.write(OWNER, DISK, 0..8)?;
+        } else {
+            world.inject(ROLLED_BACK);
+        }
+        assert!(world.order(OWNER, RELEASE)?.is_err());
+        assert_eq!(world.entry(DISK).checkpoint.unwrap().broken, Some(Breakage::Rollback));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_that_is_only_exported_outlasts_a_rollback_and_is_released_without_the_array()
+-> Verdict {
+    let mut world = idle_and_ahead_of_snapshot()?;
+    world.require(OWNER, checkpoint(false))?;
+    roll_back(&mut world)?;
+    world.lift(ROLLED_BACK);
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::ArrayDown);
+    world.require(OWNER, RELEASE)
+}
+
+#[test]
+fn an_idle_owner_looks_at_its_volume_when_a_restore_is_accepted() -> Verdict {
+    let mut world = idle_and_ahead_of_snapshot()?;
+    let before = world.entry(DISK).attachment;
+    world.inject(ROLLED_BACK);
+    world.accept_restore(OWNER, DISK)?;
+    assert_ne!(world.entry(DISK).attachment, before);
+    world.read_back(OWNER, DISK)
 }

@@ -237,6 +237,11 @@ async fn attach_restored(
 ) -> Result<(), Refusal> {
     loop {
         let attached = attach(disk, as_of, force, false).await;
+        if let (Ok(()), Some(owner)) = (&attached, disk.serving())
+            && unless(owner.ended(), owner.verify_volume()).await.is_none()
+        {
+            continue;
+        }
         let (Err(Refusal::VolumeRolledBack { .. }), Some(owner)) = (&attached, disk.claim()) else {
             return attached;
         };

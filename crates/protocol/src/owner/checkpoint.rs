@@ -154,6 +154,7 @@ impl Owner {
             broken: None,
             released: false,
             job,
+            on_array: false,
         });
         Ok(id)
     }
@@ -168,6 +169,13 @@ impl Owner {
 
     /// Returns once the volume is exactly the checkpoint's image.
     pub async fn destage_checkpoint(&self, checkpoint: Checkpoint) -> Result<(), Refusal> {
+        self.change_entry(|entry| {
+            let held =
+                entry.checkpoint.as_mut().filter(|it| it.id == checkpoint.id && it.is_held());
+            held.into_iter().for_each(|it| it.on_array = true);
+        })
+        .await?;
+        self.require_stamp();
         let ended = self.changed.until(|| self.held(checkpoint.id).is_err());
         unless(ended, self.drain_to(checkpoint.position)).await;
         self.held(checkpoint.id).map(drop)
@@ -175,6 +183,10 @@ impl Owner {
 
     /// Lets a checkpoint go, unless another has taken its place.
     pub async fn release_checkpoint(&self, id: Option<Generation>) -> Result<(), Refusal> {
+        let is_on_array = || self.entry().held_checkpoint().is_some_and(|it| it.on_array);
+        if is_on_array() {
+            unless(self.changed.until(|| !is_on_array()), self.verify_volume()).await;
+        }
         self.change_entry(|entry| {
             let checkpoint = entry.checkpoint.as_mut().filter(|it| Some(it.id) == id);
             checkpoint.into_iter().for_each(|it| it.released = true);
