@@ -23,6 +23,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [failover-takes-a-live-host.md](failover-takes-a-live-host.md): `host failover` took the disks of a host that was alive.
 - [fence-token-used-twice.md](fence-token-used-twice.md): An epoch and a fence token were used twice.
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
+- [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt.**
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
 - [given-up-resize-misleads-add.md](given-up-resize-misleads-add.md): `disk add --recover` believed a resize that had been given up.
 - [guest-forges-record-and-kills-hosts.md](guest-forges-record-and-kills-hosts.md): A guest's data was taken for a record.

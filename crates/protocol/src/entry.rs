@@ -278,6 +278,10 @@ pub struct Entry {
     /// this, to rebuild what those hosts' records said.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_over_from: Vec<HostId>,
+    /// How often it has been taken from a guest that may still run. A guest keeps the count that it
+    /// booted under, and the libvirt hook lets none with another count into a new process.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub times_forced: u32,
     /// The last generation given out. Version 0.2.0 drops the fields that it does not know, so this
     /// one is stored under a new name, without which it can neither read nor change the entry.
     #[serde(rename = "last_generation", alias = "generation")]
@@ -368,6 +372,10 @@ pub struct Entry {
     pub unknown: UnknownFields,
 }
 
+fn is_zero(count: &u32) -> bool {
+    *count == 0
+}
+
 impl Entry {
     pub(crate) const MOST_POSSIBLE_FORKS: usize = 8;
     const MOST_FAILOVERS: usize = 4;
@@ -389,6 +397,7 @@ impl Entry {
             migration: None,
             arrived: None,
             failed_over_from: Vec::new(),
+            times_forced: 0,
             generation: Generation(0),
             epoch: Epoch(0),
             taker: None,
@@ -498,6 +507,7 @@ impl Entry {
             self.failed_over_from.clone_from(&other.failed_over_from);
         }
         self.arrived = self.arrived.max(other.arrived);
+        self.times_forced = self.times_forced.max(other.times_forced);
     }
 
     /// Notes that its settings are about to change, in a swap that replaces `revision`. That orders two
@@ -533,7 +543,8 @@ impl Entry {
             Self { spec, attachment, migration, arrived, generation, epoch, taker, ..self.clone() };
         let (failed_over_from, settings_version) =
             (other.failed_over_from.clone(), other.settings_version);
-        let Self { last_resize, last_set, decisions, .. } = *other;
+        let Self { last_resize, last_set, decisions, times_forced, .. } = *other;
+        let claimed = Self { times_forced, ..claimed };
         let claimed = Self { failed_over_from, settings_version, last_resize, last_set, ..claimed };
         Self { log, era, rebuilt, stopped, doubt, removed, unknown, decisions, ..claimed } == *other
     }
@@ -627,6 +638,11 @@ impl Entry {
             self.record_arrival();
         }
         self.claim(attachment.host);
+    }
+
+    /// Notes that an attachment or an intent ends, although its guest may still run.
+    pub(crate) fn note_force(&mut self) {
+        self.times_forced = self.times_forced.saturating_add(1);
     }
 
     pub(crate) fn note_failover(&mut self, from: HostId) {

@@ -135,6 +135,43 @@ fn receive_on_h2(cluster: &Cluster) -> Result<String> {
 }
 
 #[test]
+fn no_way_of_taking_a_disk_lets_its_old_guest_arrive_and_each_lets_the_next() -> Result<()> {
+    let ways: [(bool, &[&str]); 5] = [
+        (false, &["disk attach root --host h2 --force"]),
+        (false, &["disk detach root --force", "disk attach root --host h2"]),
+        (false, &["disk migrate root --to h2", "disk attach root --host h1 --force"]),
+        (true, &["host failover h1"]),
+        (true, &["disk migrate root --to h2", "disk migrate root --finish"]),
+    ];
+    for (is_dead, commands) in ways {
+        let cluster = running_guest()?;
+        if is_dead {
+            cluster.kill("h1")?;
+        }
+        for command in commands {
+            cluster.run(&command.split(' ').collect::<Vec<_>>())?;
+        }
+        let view = || cluster.json::<Value>(&["disk", "show", "root"]);
+        let to = if view()?["attached_to"] == "h3" { "h2" } else { "h3" };
+        let arrive = |counts: &str| {
+            let forced = format!("<forced xmlns='urn:tandem:libvirt:forced:1'>{counts}</forced>");
+            let xml = definition(&cluster, to)
+                .replace("data.vhost", "other")
+                .replace("<devices>", &format!("<metadata>{forced}</metadata><devices>"));
+            let xml =
+                call(&cluster, to, ["guest", "migrate"], &xml)?.map_err(anyhow::Error::msg)?;
+            call(&cluster, to, ["guest", "prepare"], &xml)
+        };
+        let old = arrive("")?;
+        assert!(old.as_ref().is_err_and(|it| it.contains("root=1")), "{commands:?}: {old:?}");
+        assert!(view()?["migrating_to"].is_null(), "{commands:?}");
+        assert_eq!(arrive("root=1")?.err(), None, "{commands:?}");
+        assert_eq!(view()?["migrating_to"], to, "{commands:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_start_right_after_a_migration_that_libvirt_refused_is_a_second_start() -> Result<()> {
     let cluster = running_guest()?;
     let xml = definition(&cluster, "h2");

@@ -23,6 +23,11 @@ impl Operator {
         self.export(name, host, Verb::Attach, overrides).await
     }
 
+    /// How often a disk has been taken from a guest that may still run.
+    pub async fn times_forced(&self, name: &str) -> Result<u32> {
+        Ok(self.disk(name).await?.entry.times_forced)
+    }
+
     /// Returns when all that was written before is in place on the array.
     pub async fn drain(&self, name: &str) -> Result<()> {
         let route = async |disk: &Disk| {

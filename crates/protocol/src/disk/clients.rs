@@ -29,10 +29,12 @@ impl Disk {
 
     /// The connections that use the attachment, if it is to this host.
     pub(super) fn connected_clients(&self) -> usize {
-        match (self.clients.get(), self.attached()) {
-            (Some(clients), Some(right)) if clients.generation == right.generation => clients.count,
-            _ => 0,
-        }
+        self.attached().map_or(0, |right| self.clients_of(right.generation))
+    }
+
+    /// The connections that use an attachment or an intent of this host's.
+    pub fn clients_of(&self, generation: Generation) -> usize {
+        self.clients.get().filter(|it| it.generation == generation).map_or(0, |it| it.count)
     }
 }
 

@@ -149,6 +149,9 @@ async fn served_here(disk: &Disk) -> Result<(), Refusal> {
 }
 
 fn attach_to(entry: &mut Entry, host: HostId) {
+    if entry.attachment.is_some() {
+        entry.note_force();
+    }
     // A guest that was already on its way there keeps its connections.
     let intent = entry.migration.filter(|intent| intent.host == host);
     let attachment = intent.unwrap_or_else(|| entry.new_attachment(host));
@@ -199,6 +202,7 @@ async fn attach(
         if force && destination_from(entry, me).is_some() {
             // The attachment stays as it is, so that repeating this costs its guest nothing.
             entry.migration = None;
+            entry.note_force();
         }
         refuse_if_leaving(entry, me)?;
         match entry.attachment {
@@ -324,6 +328,9 @@ async fn detach(disk: &Rc<Disk>, as_of: Option<Decisions>, force: bool) -> Resul
         }
         unused()?;
         // A disk can be dirty without an attachment, after a recovery of the registry.
+        if force && entry.is_at_rest() && entry.attachment.is_some() {
+            entry.note_force();
+        }
         if entry.is_at_rest() && (entry.attachment.take().is_some() || entry.taker.is_some()) {
             entry.claim(disk.node.me.host);
             (entry.taker, entry.holders) = (None, Vec::new());

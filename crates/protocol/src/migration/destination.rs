@@ -17,7 +17,7 @@ use crate::owner::{Backoff, Owner, discard_index, pause_between_steps};
 use crate::rules::{Rule, holds};
 use crate::task::{either, unless, yield_now};
 use crate::write::cut;
-use crate::{Attachment, Generation, GuestError, ReadData, Refusal, Time, Urgency};
+use crate::{Attachment, Entry, Generation, GuestError, ReadData, Refusal, Time, Urgency};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const LOOK_UPS_AT_ONCE: usize = 32;
@@ -163,7 +163,7 @@ async fn open(
     let opened = disk.update(|entry| {
         let is_open = entry.owner.is_some_and(|tenure| tenure.epoch == closed.epoch);
         if entry.epoch == closed.epoch && is_open && entry.migration == Some(intent) {
-            entry.reattach(intent);
+            move_attachment(disk, entry, intent, Some(source));
             entry.close_epoch(closed.end);
             entry.open_epoch(write_set.clone());
             entry.owner_is_flashless = !node.flash_state().is_working();
@@ -262,11 +262,21 @@ impl Rest {
     }
 }
 
+/// `from` has handed the disk over, and may be a caretaker. If the guest's own host has not, and no guest
+/// has come here, the guest may still run there.
+fn move_attachment(disk: &Disk, entry: &mut Entry, intent: Attachment, from: Option<HostId>) {
+    let is_handed_over = entry.attachment.map(|right| right.host) == from;
+    if !is_handed_over && disk.clients_of(intent.generation) == 0 {
+        entry.note_force();
+    }
+    entry.reattach(intent);
+}
+
 /// Moves the attachment without the source's help. A takeover follows.
 pub async fn seize(disk: &Rc<Disk>, intent: Attachment) {
     let seized = disk.update(|entry| {
         if entry.migration == Some(intent) {
-            entry.reattach(intent);
+            move_attachment(disk, entry, intent, None);
         }
         Ok(())
     });

@@ -279,6 +279,9 @@ impl<'a> Survey<'a> {
         // And a host would go on to fence the volume, which must wait for the operator if nothing has ever
         // shown it to be this disk's.
         if may_have_moved || fence == Epoch(0) {
+            if entry.attachment.is_some() {
+                entry.note_force();
+            }
             (entry.attachment, entry.migration) = (None, None);
         }
         // The source's ledger would have any later intent. Without it, one may have been forgotten.

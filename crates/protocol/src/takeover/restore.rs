@@ -41,6 +41,7 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         entry.break_checkpoint(Breakage::Loss);
         entry.claim(owner.node.me.host);
         (entry.attachment, entry.migration) = (None, None);
+        entry.note_force();
         Ok(())
     });
     let _ = given_up.await;

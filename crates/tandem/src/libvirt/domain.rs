@@ -5,6 +5,8 @@ use std::path::Path;
 use roxmltree::{Document, Node};
 use tandem_frontend::Addresses;
 
+use super::forced::{self, Counts};
+
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 /// The element of a guest's metadata that tells one migration's definition from any other.
 const MARK: (&str, &str) = ("urn:tandem:libvirt:1", "migration");
@@ -18,6 +20,10 @@ pub struct Domain {
     pub is_in_ram: bool,
     /// What the hook gave it at the start of its last migration.
     pub mark: Option<String>,
+    /// The number that libvirt has given to this run of the guest on this host.
+    pub id: Option<u32>,
+    /// How often each of its disks had been taken by force when it booted.
+    pub forced: Counts,
 }
 
 pub struct GuestDisk {
@@ -50,7 +56,11 @@ impl Domain {
         let backing = section(&document, "memoryBacking").into_iter().flat_map(|it| it.children());
         let is_in_ram = { backing }
             .any(|it| it.has_tag_name("hugepages") || it.attribute("type") == Some("memfd"));
+        let metadata = section(&document, "metadata").into_iter().flat_map(|it| it.children());
+        let forced = { metadata }.find(|it| it.has_tag_name(forced::ELEMENT));
         Ok(Self {
+            id: document.root_element().attribute("id").and_then(|it| it.parse().ok()),
+            forced: Counts::parse(forced.and_then(|it| it.text()).unwrap_or_default()),
             disks: elements.flat_map(in_element).chain(in_arguments).collect(),
             shares_memory,
             is_in_ram,

@@ -5,6 +5,7 @@
 
 mod autostart;
 pub mod domain;
+mod forced;
 mod note;
 
 use std::io::Write;
@@ -18,6 +19,7 @@ use tandem_log::HostId;
 
 use self::autostart::PendingRestore;
 use self::domain::Domain;
+use self::forced::Counts;
 use self::note::Note;
 use crate::global::Global;
 use crate::host::machine_name;
@@ -59,12 +61,26 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
 
-    let follow = |moment| follow_all(global, guest, &disks, host, moment);
+    let follow = |moment| follow_all(global, guest, &disks, &domain.forced, host, moment);
     let restore = PendingRestore::of(socket_dir, guest);
     if args.operation == autostart::OPERATION {
-        return autostart::start_when_ready(guest, &restore, || follow(Moment::BeforeBooting));
+        let attach = || follow(Moment::BeforeBooting).map(drop);
+        return autostart::start_when_ready(guest, &restore, attach);
     }
-    let prepare = |moment| follow(moment).inspect(|()| restore.forget());
+    let prepare = |moment| follow(moment).inspect(|_| restore.forget());
+    let give_up = |error: anyhow::Error| {
+        let will_start = autostart::has_timed_out(&error)
+            && autostart::is_wanted(guest)
+            && restore.allows_start(guest)
+            && autostart::leave_waiter(&global.config, host, guest, &xml).is_ok();
+        match will_start {
+            true => error.context(format!(
+                "{guest} will be started if its disks are ready within five minutes for each \
+                 of this host's autostart guests, unless you run `virsh autostart --disable`"
+            )),
+            false => error,
+        }
+    };
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
         ("migrate", _) => announce(&xml, guest, socket_dir),
@@ -73,28 +89,21 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             Err(error) if autostart::is_wanted(guest) && !autostart::would_be_resumed(guest) => {
                 Err(error).context(cannot_note(socket_dir))
             }
-            _ => Ok(()),
+            // The `prepare` that follows cannot tell this from a boot, so the guest is checked now.
+            _ => follow(Moment::Restoring).map(drop).map_err(give_up),
         },
         ("prepare", Some(note)) if note.announces(guest, domain.mark.as_deref()) => {
-            prepare(Moment::Arriving)
+            prepare(Moment::Arriving).map(drop)
         }
-        ("prepare", _) => prepare(Moment::Booting).map_err(|error| {
-            Note::Refused.leave(socket_dir, guest).ok();
-            let will_start = autostart::has_timed_out(&error)
-                && autostart::is_wanted(guest)
-                && restore.allows_start(guest)
-                && autostart::leave_waiter(&global.config, host, guest, &xml).is_ok();
-            match will_start {
-                true => error.context(format!(
-                    "{guest} will be started if its disks are ready within five minutes for each \
-                     of this host's autostart guests, unless you run `virsh autostart --disable`"
-                )),
-                false => error,
-            }
-        }),
+        ("prepare", _) => prepare(Moment::Booting)
+            .and_then(|counts| forced::hand_to_guest(&counts, &domain))
+            .map_err(|error| {
+                Note::Refused.leave(socket_dir, guest).ok();
+                give_up(error)
+            }),
         // Any migration of these disks is that of the guest which was in the way.
         (_, Some(Note::Refused)) => Ok(()),
-        _ => follow(Moment::Gone),
+        _ => follow(Moment::Gone).map(drop),
     }
 }
 
@@ -116,6 +125,8 @@ fn cannot_note(socket_dir: &Path) -> String {
 enum Moment {
     /// Before QEMU starts, to receive the guest. `Gone` follows if libvirt gives that up.
     Arriving,
+    /// libvirt has been asked to give the guest back its saved memory. `Booting` may follow.
+    Restoring,
     /// Before QEMU starts, for any other reason.
     Booting,
     /// Outside libvirt, while a guest's [autostart] waits.
@@ -125,12 +136,17 @@ enum Moment {
 }
 
 impl Moment {
+    /// Whether a guest that has run before is about to go on in a new process.
+    fn resumes_guest(self) -> bool {
+        matches!(self, Self::Arriving | Self::Restoring)
+    }
+
     /// libvirt holds the guest's lock while a hook runs, and even `virsh list` waits for that.
     fn time_limit(self) -> Duration {
         match self {
             // The guest runs on at the source.
             Self::Arriving => Duration::from_secs(30),
-            Self::Booting => Duration::from_secs(30),
+            Self::Booting | Self::Restoring => Duration::from_secs(30),
             // After a power cut, etcd and the other hosts may still be starting.
             Self::BeforeBooting => CHANGE_LIMIT,
             // An intent that is left over endangers nothing.
@@ -139,40 +155,67 @@ impl Moment {
     }
 }
 
-/// All at once, so that one disk's wait or failure does not leave the others half moved.
+/// All at once, so that one disk's wait or failure does not leave the others half moved. Takes the
+/// counts in the guest's definition, and returns the disks' own.
 fn follow_all(
     global: &Global,
     guest: &str,
     disks: &[&str],
+    carried: &Counts,
     host: HostId,
     now: Moment,
-) -> anyhow::Result<()> {
-    let follow_one = |disk| {
-        act_as_host(global, host, now.time_limit(), async |it| follow(it, disk, host, now).await)
+) -> anyhow::Result<Counts> {
+    let follow_one = |disk: &str| {
+        let carried = carried.of(disk);
+        let act = async |it: &Operator| follow(it, disk, carried, host, now).await;
+        act_as_host(global, host, now.time_limit(), act)
+            .and_then(|count| match now.resumes_guest() && count != carried {
+                true => Err(forced::refusal(disk, count)),
+                false => Ok((disk.to_owned(), count)),
+            })
             .with_context(|| format!("disk {disk} of guest {guest}"))
     };
     std::thread::scope(|scope| {
         let threads: Vec<_> = disks.iter().map(|it| scope.spawn(move || follow_one(it))).collect();
-        threads.into_iter().try_for_each(|it| it.join().expect("the hook does not panic"))
+        threads.into_iter().map(|it| it.join().expect("the hook does not panic")).collect()
     })
 }
 
-async fn follow(operator: &Operator, disk: &str, here: HostId, now: Moment) -> Result<(), Error> {
+/// Returns how often the disk has been taken by force. A guest that carries another count is not followed.
+async fn follow(
+    operator: &Operator,
+    disk: &str,
+    carried: u32,
+    here: HostId,
+    now: Moment,
+) -> Result<u32, Error> {
+    if let Moment::Gone = now {
+        return settle(operator, disk, here).await.map(|()| carried);
+    }
+    // A boot gets the count from before its attach, because any later force may have been against it.
+    let count = operator.times_forced(disk).await?;
     match now {
-        Moment::Arriving => operator.prepare_migration(disk, here).await.map(drop),
+        Moment::Arriving if count == carried => {
+            operator.prepare_migration(disk, here).await?;
+            // The disk may have been taken meanwhile, and the intent would take it from its new guest.
+            operator.times_forced(disk).await
+        }
         // Never by force: the attachment is what keeps one guest from running on two hosts.
         Moment::Booting | Moment::BeforeBooting => {
-            operator.attach(disk, here, Overrides::default()).await.map(drop)
+            operator.attach(disk, here, Overrides::default()).await.map(|_| count)
         }
-        Moment::Gone => {
-            let view = operator.show(disk).await?;
-            match view.migrating_to {
-                Some(to) if to == here => operator.abort_migration(disk).await.map(drop),
-                // A guest that has only read since it moved has not yet taken the disk along.
-                Some(_) if view.attached_to == Some(here) => operator.finish_migration(disk).await,
-                // The disk stays attached, because detaching would wait for a drain.
-                _ => Ok(()),
-            }
-        }
+        _ => Ok(count),
+    }
+}
+
+/// Ends a migration of which this host's QEMU was one end.
+async fn settle(operator: &Operator, disk: &str, here: HostId) -> Result<(), Error> {
+    let view = operator.show(disk).await?;
+    match view.migrating_to {
+        Some(to) if to == here => operator.abort_migration(disk).await.map(drop),
+        // A guest that has only read since it moved has not yet taken the disk along.
+        Some(_) if view.attached_to == Some(here) => operator.finish_migration(disk).await,
+        // The disk stays attached, because detaching would wait for a drain.
+        _ => Ok(()),
     }
 }

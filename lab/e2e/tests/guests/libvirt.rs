@@ -149,6 +149,47 @@ fn virsh_starts_and_migrates_a_guest_with_no_other_step() -> Result<()> {
     expect_settled_at(&cluster, "h1")
 }
 
+/// The old guest's daemon is dead throughout, so nothing at its host can help or hinder.
+#[test]
+fn a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_does_both()
+-> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let h3 = Libvirtd::start(&cluster, "h3")?;
+    let saved = cluster.dir().join("saved").display().to_string();
+    let expect_refusal = |outcome: Result<String>| {
+        let refusal = outcome.err().context("the old guest was let in")?.to_string();
+        ensure!(refusal.contains("taken by force"), "{refusal}");
+        Ok(())
+    };
+    h1.virsh(&format!("create {domain} --paused"))?;
+    cluster.kill("h1")?;
+    cluster.run(&["disk", "attach", DISK, "--host", "h2", "--force"])?;
+    h2.virsh(&format!("create {domain}"))?;
+    h2.expect_work()?;
+
+    expect_refusal(h1.migrate_to(&h3))?;
+    expect_settled_at(&cluster, "h2")?;
+    h2.migrate_to(&h3)?;
+    h3.expect_work()?;
+    expect_settled_at(&cluster, "h3")?;
+    expect_refusal(h1.migrate_to(&h2))?;
+
+    h1.virsh(&format!("save example {saved}-old"))?;
+    h3.virsh(&format!("save example {saved}"))?;
+    expect_refusal(h3.virsh(&format!("restore {saved}-old")))?;
+    h3.virsh(&format!("restore {saved} --paused"))?;
+
+    // The runbook's way to vouch for a guest that has lost its count.
+    let metadata = "metadata example urn:tandem:libvirt:forced:1 --live";
+    h3.virsh(&format!("{metadata} --remove"))?;
+    expect_refusal(h3.migrate_to(&h2))?;
+    h3.virsh(&format!("{metadata} --key tandem --set '<forced>{DISK}=1</forced>'"))?;
+    h3.migrate_to(&h2)?;
+    expect_settled_at(&cluster, "h2")
+}
+
 #[test]
 fn a_migration_that_moves_no_guest_lets_none_start_at_its_destination() -> Result<()> {
     let cluster = cluster_with_disk()?;

@@ -1,0 +1,70 @@
+//! Keeping a guest that was forced out from coming back in a new process.
+//!
+//! A daemon knows a stale guest by its process. A migration or a restore gives the guest a new one,
+//! and libvirt does not say where a guest comes from. What does come along is its definition.
+//!
+//! So a disk's entry counts how often the disk has been taken by force, and a guest that boots gets
+//! that count into its running definition. It may be received or restored only while the two are
+//! equal. No count means zero, so a disk that was never taken needs none.
+
+use std::collections::BTreeMap;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, anyhow};
+
+use super::domain::Domain;
+
+/// The element of a guest's metadata that has the counts. libvirt keeps one for each namespace.
+pub const ELEMENT: (&str, &str) = ("urn:tandem:libvirt:forced:1", "forced");
+
+/// libvirt holds the call until the guest has started, and fails it if that takes 30 s.
+const KEEP_TRYING: &str = r#"for try in $(seq 30); do "$@" && exit; sleep 2; done"#;
+
+/// How often each disk has been taken by force. It is written as words of the form `DISK=COUNT`.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Counts(BTreeMap<String, u32>);
+
+impl Counts {
+    /// A word that cannot be read is left out, which lets no guest in that was forced out.
+    pub fn parse(text: &str) -> Self {
+        let words = text.split_whitespace().filter_map(|word| word.split_once('='));
+        words.filter_map(|(disk, count)| Some((disk.to_owned(), count.parse().ok()?))).collect()
+    }
+
+    pub fn of(&self, disk: &str) -> u32 {
+        self.0.get(disk).copied().unwrap_or(0)
+    }
+}
+
+impl FromIterator<(String, u32)> for Counts {
+    fn from_iter<T: IntoIterator<Item = (String, u32)>>(counts: T) -> Self {
+        Self(counts.into_iter().filter(|(_, count)| *count > 0).collect())
+    }
+}
+
+/// Puts `counts` into the definition of a guest that is about to boot, unless it has them.
+///
+/// A boot's hook can neither change the definition nor call libvirt, so it leaves a process behind for
+/// that. The process names this run of the guest, and no other. If it fails, the guest cannot migrate.
+pub fn hand_to_guest(counts: &Counts, domain: &Domain) -> Result<()> {
+    let Some(id) = domain.id.filter(|_| *counts != domain.forced) else { return Ok(()) };
+    let words: Vec<_> = counts.0.iter().map(|(disk, count)| format!("{disk}={count}")).collect();
+    let (namespace, name) = ELEMENT;
+    let mut command = Command::new("sh");
+    command.args(["-c", KEEP_TRYING, "sh", "virsh", "--connect", "qemu:///system", "metadata"]);
+    command.args([&id.to_string(), namespace, "--live", "--key", "tandem", "--set"]);
+    command.arg(format!("<{name}>{}</{name}>", words.join(" ")));
+    // libvirt waits for the end of a hook's output.
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
+    command.spawn().map(drop).context("cannot start `sh`")
+}
+
+pub fn refusal(disk: &str, count: u32) -> anyhow::Error {
+    anyhow!(
+        "the disk has been taken by force, and this guest is not known to have booted since (its \
+         definition lacks {disk}={count}). It could overwrite another guest's data, so stop it or \
+         discard its saved state. If it is the disk's present guest, see \"A guest may not migrate \
+         or be restored\" in the runbook"
+    )
+}

@@ -1,0 +1,57 @@
+# A guest that was forced out took its disk back by `virsh migrate`
+
+It is fixed under libvirt, and [open without it](#what-is-left-and-why).
+
+## How it showed
+
+h1 falls silent. The operator runs `attach --force` and starts the guest on h2. h1 comes back, where the old guest gets errors, and is emptied with `virsh migrate --live` to h3.
+That succeeded. The old guest's next write was acknowledged over the new guest's block, and the new guest got errors. Both front ends did it.
+
+Found by a tester of the clients and connectors.
+
+## Cause
+
+A daemon knows a stale guest by its process: by its connection, its address or its age. A migration gives the guest a new process. The hook proved that a definition
+arrives by migration, and never that it comes from the attachment. `virsh save` and `virsh restore` had the same gap on the host that has the disk.
+
+## Fix
+
+**A guest may go on in a new process only if its disks have not been taken by force since it booted.**
+
+- The entry has a count, `times_forced`. It rises in the swap that ends an attachment or an intent whose guest may still run. [The runbook](../../docs/runbook.md#a-guest-may-not-migrate-or-be-restored) lists those.
+- At a boot the hook puts each disk's count in the guest's running definition, which libvirt carries through migrations and saved memory. A boot's hook cannot change a
+  definition, so it leaves a `virsh metadata` behind, which names that run of the guest by its number. A count of zero is not written, so most guests need none.
+- Before a guest is received or restored, the hook compares the counts. For an arrival it does so before it prepares the disk, and again afterwards, since a force can come between.
+
+The old host is not asked, so it does not matter whether its daemon is down, restarted or cut off. If a count fails to reach a guest, the guest is refused, and no other is let in.
+
+| considered | why not |
+| --- | --- |
+| Ask every host whether it has a stale client | It misses a source whose daemon is down or cut off, and saved memory. It also holds the rightful guest back while the old one exists. |
+| Refuse migrations until the forced-out host reports no client | No guest of a dead host could migrate until that host was repaired. |
+| Give every guest its attachment's generation | Each migration would depend on that, and guests from before the upgrade could not leave their hosts. |
+
+## Test
+
+- `a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_does_both`, in `lab/e2e/tests/guests/libvirt.rs`, with real guests and the old host's daemon dead.
+- `no_way_of_taking_a_disk_lets_its_old_guest_arrive_and_each_lets_the_next`, in `lab/e2e/tests/libvirt_hook.rs`, for five ways to take a disk. The counts of a recovery and of a restored volume have no test.
+
+Both fail without the fix. The second also found a gap in its first version, which did not count a `--finish` when a caretaker handed the disk over for a dead source.
+
+## Cost
+
+The entry has a new field. The hook reads the entry once more at a boot, and twice more at an arrival or a restore. It needs `virsh`.
+
+A rightful guest is refused, until the operator gives it the count, in these cases: a disk that was once forced is hot-plugged into it; a force comes in the middle of its migration;
+a tool drops its metadata; or it was saved before a force, and nothing has used the disk since.
+
+## What is left, and why
+
+**Without libvirt,** the operator runs `disk migrate --to` and connects two QEMUs. Take two histories in which h1 was forced out and its daemon is down. In one the new QEMU on h3 receives
+h2's guest, and in the other h1's. Over NBD the daemons see the same in both: an intent, a young process at h3, an idle connection at h2, and then a write at h3. h2's QEMU keeps its connection
+after its guest has left, and NBD carries nothing from the guest's past. So a rule that refuses the second refuses the first. Over vhost-user a count could travel in the guest's rings, but
+the guest may reset those while it has no daemon. `lab/known-issues/forced_out_guest_migrated_by_hand.py` shows it, and is expected to fail.
+
+**Under libvirt,** `migrate --finish` with a source that answers, and `migrate --abort`, are not counted. They end every ordinary or cancelled migration, and move a saved guest's disk, and their caller says by them
+where the guest is. One that is given in error leaves a guest with errors that can still be migrated. Nor is a force counted that came before this fix, or on a disk that has since been removed and made again.
+A restore is checked at libvirt's `restore` call, because `prepare` cannot tell it from a boot. A force to that very host between the two calls is missed.
