@@ -23,6 +23,7 @@ Sending no WRITE SAME there would be simpler, but then no trim would give space 
 ## Test
 
 `zeros_that_reach_tgt_after_a_takeover_do_not_land` in `crates/array/tests/iscsi_fence.rs`, and `a_trials_unmap_that_is_held_up_erases_nothing_once_the_disk_has_grown` in `lab/e2e/tests/san.rs`.
+`zeros_get_their_turn_on_tgt_amid_probes` beside the first shows that probes wait for such a command too. At first they did not, and a stream of them could keep it from ever being alone.
 
 On real processes, an owner's connection was held up at a random moment of a drain of trims, zeros and writes, and let go after a takeover. Data was lost in 8 rounds of 15 before the fix, and in none of 15 after it.
 

@@ -3,6 +3,7 @@
 
 mod common;
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::thread::sleep;
@@ -124,6 +125,24 @@ fn zeros_that_reach_tgt_after_a_takeover_do_not_land() {
             assert!(new.read(token(2, 1), offset, 4096) == [2; 4096][..], "at {offset}");
         }
     }
+}
+
+/// An owner without mirrors probes its LUN for its guest's reads, which may never pause.
+#[test]
+fn zeros_get_their_turn_on_tgt_amid_probes() {
+    let san = San::tgt(LUN_BYTES).unwrap();
+    let ([mut host], own) = (hosts(&adopt(&san)), token(1, 0));
+    host.fence(own);
+    host.run(own, write(0, 1, 512)).unwrap();
+    let (lun, mut byte) = (File::open(san.lun_path()).unwrap(), [1]);
+    let mut probes = VecDeque::from([(); 256].map(|()| host.submit(own, ArrayOp::Probe)));
+    host.submit(own, ArrayOp::Zero { offset: 0, len: 512, unmap: false, durable: false });
+    for _ in 0..2000 {
+        probes.push_back(host.submit(own, ArrayOp::Probe));
+        host.wait(probes.pop_front().unwrap()).unwrap();
+    }
+    lun.read_exact_at(&mut byte, 0).unwrap();
+    assert_eq!(byte, [0], "the probes keep the zeros out");
 }
 
 fn mark(san: &San) -> [u8; 512] {

@@ -317,6 +317,8 @@ impl Tenure {
                 return Err(Fault::Unusable("only the SAN can grow a LUN".into()));
             }
         }
+        // A stream of probes must not keep a WRITE SAME from ever being alone.
+        drop(self.sending.read().await);
         // A reservation stops only writes, and a LUN that has been swapped in has none. Holding it
         // now proves that we held it all along.
         self.confirm().await?;
