@@ -21,6 +21,8 @@ One that is only exported is kept, since no read is answered from the wrong volu
 
 The last four tests of `lab/sim/tests/rolled_back_volume.rs`, of which three fail without the fix, and `a_drain_does_not_vouch_for_a_detached_disks_volume…` in `lab/e2e/tests/volumes.rs`.
 
+The tester's script puts the volume right with a copy from before `--to-array`. That copy now lacks a stamp, so the disk stays stopped, and the script cannot finish that case. The release exits with 1.
+
 ## Cost
 
 `--to-array` takes one more swap, and always writes a stamp. Its release waits while the array is away, and so does `--accept-restore`. A checkpoint in the entry has a new field, and a new reason to break.
