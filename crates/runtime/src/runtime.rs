@@ -24,7 +24,9 @@ use crate::control_channel::{ControlChannel, Services};
 use crate::doorbell::{self, Doorbell};
 use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
 use crate::flash::device::Drive;
-use crate::flash::{Flash, FlashError, LedgerImage, Medium, Superblock, Watch, deadline, is_ready};
+use crate::flash::{
+    Flash, FlashError, LedgerImage, Medium, Superblock, Watch, deadline, ready_flash,
+};
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall};
 use crate::pacing::scheduler;
@@ -141,22 +143,25 @@ impl Runtime {
         self.config.flash_failure.is_none()
     }
 
-    /// Ends when flash that was absent or still claimed at the start can be had. A run keeps its
-    /// identity, so only a new one can use it.
-    pub fn late_flash(&self) -> io::Result<impl Future<Output = ()> + Send + use<>> {
+    /// Gives the id of flash that was absent or still claimed at the start, once it can be had. A run
+    /// keeps its identity, so only a new one can use it.
+    pub fn late_flash(&self) -> io::Result<impl Future<Output = FlashId> + Send + use<>> {
         let (tell, told) = tokio::sync::oneshot::channel();
         if self.flash_is_late {
             let (host, flash) = (self.settings.name, self.settings.flash.clone());
             std::thread::Builder::new().name("await-flash".into()).spawn(move || {
-                while !tell.is_closed() && !is_ready(host, &flash) {
+                while !tell.is_closed() {
+                    if let Some(id) = ready_flash(host, &flash) {
+                        return tell.send(id).unwrap_or_default();
+                    }
                     std::thread::sleep(LOOK_FOR_FLASH_EVERY);
                 }
-                tell.send(()).unwrap_or_default();
             })?;
         }
         Ok(async {
-            if told.await.is_err() {
-                std::future::pending().await
+            match told.await {
+                Ok(id) => id,
+                Err(_) => std::future::pending().await,
             }
         })
     }

@@ -191,6 +191,24 @@ fn late_flash_stops_no_guest_while_the_array_is_away() -> Result<()> {
 }
 
 #[test]
+fn a_retired_device_that_comes_back_brings_no_restart() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    cluster.kill("h1")?;
+    let (flash, aside) = (cluster.flash_path("h1")?, cluster.dir().join("aside"));
+    std::fs::rename(&flash, &aside)?;
+    std::os::unix::fs::symlink(format!("/dev/tandem-test-{}", fastrand::u64(..)), &flash)?;
+    wait_for("the retirement", || cluster.run(&["host", "retire", "h1", "--keep-key"]))?;
+    cluster.start("h1")?;
+    reads_back(&cluster)?;
+    std::fs::rename(&aside, &flash)?;
+    wait_until("h1 to see its flash", || {
+        cluster.log("h1").is_ok_and(|log| log.contains("the flash can be opened now"))
+    })?;
+    ensure!(cluster.log("h1")?.contains("it was retired"), "the daemon stops for it");
+    reads_back(&cluster)
+}
+
+#[test]
 fn a_claim_that_outlives_its_daemon_keeps_the_next_only_from_the_flash() -> Result<()> {
     let (cluster, _guest) = dirty_cluster()?;
     cluster.kill("h1")?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tandem_array::{AdminError, ArrayAdmin, ClientOptions};
+use tandem_log::FlashId;
 use tandem_protocol::DiskState::{Throttled, WriteBack, WriteThrough};
 use tandem_protocol::{Cause, DiskReport};
 use tokio::time::timeout;
@@ -15,7 +16,12 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Daemon {
     /// A guest that is served now gets its disk back from the next run only through etcd and the array.
-    pub async fn reason_not_to_restart(&self) -> Option<&'static str> {
+    /// And there is no next run if that would find `flash` retired.
+    pub async fn reason_not_to_restart(&self, flash: FlashId) -> Option<&'static str> {
+        if self.fleet.borrow().get(&self.host).is_some_and(|it| it.record.retired.contains(&flash))
+        {
+            return Some("it was retired, so erase it, and then restart the daemon yourself");
+        }
         let Ok(status) = self.status().await else { return Some("the disks' state is not known") };
         let disks = || status.report.disks.iter();
         let served =

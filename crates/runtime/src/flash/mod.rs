@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use format::is_blank;
 pub use ledger::LedgerImage;
-pub use open::{FlashContents, FlashError, Medium, examine_flash, is_ready};
+pub use open::{FlashContents, FlashError, Medium, examine_flash, ready_flash};
 pub use superblock::{SEGMENTS_OFFSET, Superblock, length};
 use tandem_protocol::{FlashFailed, FlashOp, OpId, Time, Urgency};
 pub use watch::Watch;

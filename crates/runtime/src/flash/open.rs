@@ -270,17 +270,13 @@ fn is_locked_by_the_living(file: &File) -> io::Result<bool> {
     }))
 }
 
-/// Whether `host`'s own flash is there, and free. It writes nothing, and claims nobody else's device.
-pub fn is_ready(host: HostId, settings: &FlashSettings) -> bool {
+/// The id of `host`'s own flash, if that is there, and free. It writes nothing, and claims nobody else's device.
+pub fn ready_flash(host: HostId, settings: &FlashSettings) -> Option<FlashId> {
     let is_device = fs::metadata(&settings.path).is_ok_and(|it| it.file_type().is_block_device());
-    let is_ours =
-        || File::open(&settings.path).is_ok_and(|it| matches!(Superblock::find(&it), Ok(Some(_))));
-    is_ours()
-        && examine_flash(host, settings).is_ok()
-        && matches!(
-            try_claim(&settings.path, if is_device { libc::O_EXCL } else { 0 }),
-            Ok(Some(_))
-        )
+    let (found, _) = Superblock::find(&File::open(&settings.path).ok()?).ok()??;
+    examine_flash(host, settings).ok()?;
+    try_claim(&settings.path, if is_device { libc::O_EXCL } else { 0 }).ok()??;
+    Some(found.flash)
 }
 
 /// Flash that is claimed, and not yet known to be usable.

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use sd_notify::NotifyState;
 use tandem_admin::api::{self, Daemon};
 use tandem_admin::settings::RunningConfig;
-use tandem_log::HostId;
+use tandem_log::{FlashId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, Event, SHUTDOWN_TIMEOUT, TAKEOVER_GRACE};
 use tandem_registry::{Fleet, HostRecord, Registry, Run, Watches};
@@ -72,7 +72,7 @@ impl Control {
         self,
         listener: std::net::TcpListener,
         joined: mpsc::Sender<Gateway>,
-        late_flash: impl Future<Output = ()>,
+        late_flash: impl Future<Output = FlashId>,
     ) -> anyhow::Result<()> {
         let stop_signal = stop_signal()?;
         let mut hangups = signal(SignalKind::hangup())?;
@@ -109,11 +109,11 @@ impl Control {
             tokio::join!(reloads, announce_readiness(&daemon));
         };
         let restart = async {
-            late_flash.await;
+            let flash = late_flash.await;
             let mut told_why = None;
             // Until it has joined, it serves nobody.
             while !told.borrow().is_empty()
-                && let Some(why) = daemon.reason_not_to_restart().await
+                && let Some(why) = daemon.reason_not_to_restart(flash).await
             {
                 if told_why.replace(why) != Some(why) {
                     tracing::warn!(
