@@ -188,6 +188,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [three-copies-test-looks-too-late.md](three-copies-test-looks-too-late.md): A test of three copies failed on a busy machine.
 - [two-torn-slots-keep-disk-stopped.md](two-torn-slots-keep-disk-stopped.md): Two torn slots kept a disk stopped after its volume was put right.
 - [upgrade-strands-rbd-disks.md](upgrade-strands-rbd-disks.md): The upgrade from eb67427 stranded every RBD disk.
+- [upgraded-flash-is-read-through.md](upgraded-flash-is-read-through.md): After the upgrade from eb67427, every start read through the whole flash.
 - [virsh-list-hangs-behind-a-boot.md](virsh-list-hangs-behind-a-boot.md): `virsh list` hung while a guest's boot waited for etcd.
 - [virsh-list-hangs-behind-hook.md](virsh-list-hangs-behind-hook.md): `virsh list` hung while the hook waited.
 - [waiting-handover-repairs-nothing.md](waiting-handover-repairs-nothing.md): A destination that waited for the array replaced no dead copy.

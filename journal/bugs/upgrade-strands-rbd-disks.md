@@ -21,8 +21,8 @@ The option is read and ignored. The journal's objects are named after the image'
 `every_kind_of_uri_that_an_earlier_build_stored_is_read` in `crates/array/src/rbd/uri.rs`.
 
 The upgrade was also run on real processes, from eb67427's own program. It had RBD disks (grown, in a namespace, with three copies, with limits, and never attached), LUNs (grown, with a second portal, with CHAP and
-`unmap=no`) and a write-through disk. Every write was read back after the upgrade, again after a resize and `tandem recover`, and from the volumes after a detach. In a second run the old build had
-lost its mirrors and used its journals.
+`unmap=no`) and a write-through disk. Every write was read back after the upgrade, again after a resize and `tandem recover`, and from the volumes after a detach. In another run the old build
+lost its mirror and then overwrote dirty blocks of a grown RBD disk. The owner's flash was erased for the upgrade, so only the journal showed that the mirror's copies were stale. Every block read as last written.
 
 ## Cost
 

@@ -242,6 +242,7 @@ pub struct VerifiedHeader {
     header: Header,
     block_checksums: [U32; MAX_BLOCKS],
     pub(crate) escaped: u64,
+    has_digest: bool,
 }
 
 impl VerifiedHeader {
@@ -253,7 +254,13 @@ impl VerifiedHeader {
         if raw.checksum.get() != checksum(&sector[CHECKED_FROM..]) {
             return Err(BadRecord::Checksum);
         }
-        Ok(Self { header, block_checksums: raw.block_checksums, escaped: raw.escaped.get() })
+        let (escaped, has_digest) = (raw.escaped.get(), raw.digest != 0);
+        Ok(Self { header, block_checksums: raw.block_checksums, escaped, has_digest })
+    }
+
+    /// Only the records of the builds with wire version 5 have none.
+    pub fn has_digest(&self) -> bool {
+        self.has_digest
     }
 
     /// What it says.

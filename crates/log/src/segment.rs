@@ -63,8 +63,12 @@ impl Geometry {
 
     /// The room that a summary takes at the end of its segment.
     pub fn summary_bytes(&self, runs: usize, records: usize) -> u64 {
+        self.summary_bytes_with(&MAGIC, runs, records)
+    }
+
+    fn summary_bytes_with(&self, mark: &[u8], runs: usize, records: usize) -> u64 {
         let bytes = records * size_of::<U64>() + runs * size_of::<RawRun>() + size_of::<Trailer>();
-        let sectors = 1 + bytes.saturating_sub(SECTOR).div_ceil(SECTOR - MAGIC.len());
+        let sectors = 1 + bytes.saturating_sub(SECTOR).div_ceil(SECTOR - mark.len());
         (sectors as u64 * SECTOR_BYTES).next_multiple_of(self.sector_bytes)
     }
 }
@@ -278,9 +282,19 @@ impl Summary {
     ///
     /// It may be left from the segment's previous use: see [`Summary::starts_with`].
     pub fn decode(tail: &[u8], geometry: &Geometry) -> Result<Self, NoSummary> {
+        Self::decode_with(&MAGIC, tail, geometry)
+    }
+
+    /// The same for one of the builds with wire version 5, which put no magic in the earlier sectors. So
+    /// nothing shows that those are not a guest's data.
+    pub fn decode_unmarked(tail: &[u8], geometry: &Geometry) -> Result<Self, NoSummary> {
+        Self::decode_with(&[], tail, geometry)
+    }
+
+    fn decode_with(mark: &[u8], tail: &[u8], geometry: &Geometry) -> Result<Self, NoSummary> {
         let (_, trailer) = Trailer::ref_from_suffix(tail).map_err(|_| NoSummary::Absent)?;
         let (runs, records) = (trailer.runs.get() as usize, trailer.records.get() as usize);
-        let size = geometry.summary_bytes(runs, records);
+        let size = geometry.summary_bytes_with(mark, runs, records);
         let committed = Seq(trailer.committed.get());
         if trailer.magic != MAGIC || size > geometry.segment_bytes || committed.is_fill() {
             return Err(NoSummary::Absent);
@@ -293,7 +307,7 @@ impl Summary {
         let (earlier, last) = body.split_at(size as usize - SECTOR);
         let mut lists = Vec::with_capacity(body.len());
         for sector in earlier.chunks(SECTOR) {
-            lists.extend_from_slice(sector.strip_prefix(&MAGIC).ok_or(NoSummary::Absent)?);
+            lists.extend_from_slice(sector.strip_prefix(mark).ok_or(NoSummary::Absent)?);
         }
         lists.extend_from_slice(last);
         let (runs, rest) =

@@ -1,9 +1,12 @@
 //! A host whose ledger has a disk that the registry lacks, with a driver that keeps flash in memory.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use tandem_log::{ClusterId, DiskId, FlashId, Geometry};
+use tandem_log::record::{Header, Kind, Record, RecordMeta};
+use tandem_log::segment::Summary;
+use tandem_log::{ClusterId, DiskId, Epoch, FlashId, Geometry, Sector, Seq, checksum};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::*;
 
@@ -22,6 +25,15 @@ fn geometry() -> Geometry {
 /// Runs a host for a second in `cluster`, whose registry has `entry` or nothing. Returns the era of
 /// the evidence with which it asked for a halt, if it did.
 fn run(flash: &mut [u8], cluster: ClusterId, entry: Option<Entry>) -> Option<Era> {
+    run_and_watch_reads(flash, cluster, entry, |_| {})
+}
+
+fn run_and_watch_reads(
+    flash: &mut [u8],
+    cluster: ClusterId,
+    entry: Option<Entry>,
+    mut on_read: impl FnMut(Range<u64>),
+) -> Option<Era> {
     let (identity, geometry, tuning) = (identity(), geometry(), Tuning::default());
     let config = HostConfig { identity, geometry, flash_failure: None, tuning };
     let mut host = Host::new(config, Shard::only(), Time(0));
@@ -34,6 +46,7 @@ fn run(flash: &mut [u8], cluster: ClusterId, entry: Option<Entry>) -> Option<Era
         while let Some(action) = host.next_action() {
             events.push_back(match action {
                 Action::Flash { op, request: FlashOp::Read { offset, len }, .. } => {
+                    on_read(offset..offset + len);
                     let bytes = flash[offset as usize..][..len as usize].to_vec();
                     Event::FlashDone { op, result: Ok(bytes.into()) }
                 }
@@ -92,4 +105,38 @@ fn a_ledger_that_turns_out_to_be_another_clusters_halts_nothing_and_stays_as_it_
     let region = &flash[geometry().ledger().start as usize..geometry().ledger().end as usize];
     let ledger = HostLedger::from_flash(identity(), geometry(), region, 0);
     assert_eq!(ledger.bound_to(), Some(ClusterId(1)));
+}
+
+/// Whether a start reads the middle of a segment whose summary takes two sectors, and lacks the magic in the
+/// first. The builds with wire version 5 wrote such summaries, and records without a digest.
+fn reads_through_unmarked_segment(has_digests: bool) -> bool {
+    const DIGEST: Range<usize> = 100..108;
+    let (mut flash, mut summary) = (vec![0; FLASH_BYTES as usize], Summary::new(DISK));
+    for n in 0..100 {
+        let meta = RecordMeta::new(Seq(2 * n), Kind::Data, Sector(n)..Sector(n + 1), 512);
+        let header = Header { disk: DISK, epoch: Epoch(1), committed: Seq(0), meta };
+        summary.push(&header, n * 1024);
+        let record = &mut flash[n as usize * 1024..][..1024];
+        record.copy_from_slice(&Record::new(header, &[7; 512]).bytes());
+        if !has_digests {
+            record[DIGEST].fill(0);
+            let sum = checksum(&record[8..512]);
+            record[4..8].copy_from_slice(&sum.to_le_bytes());
+        }
+    }
+    let mut bytes = summary.encode(&geometry()).to_vec();
+    bytes.copy_within(4..1024 - 32, 0);
+    let sum = checksum(&bytes[..1020]);
+    bytes[1020..].copy_from_slice(&sum.to_le_bytes());
+    flash[geometry().segment_bytes as usize - 1024..][..1024].copy_from_slice(&bytes);
+
+    let mut is_read = false;
+    run_and_watch_reads(&mut flash, ClusterId(1), None, |it| is_read |= it.contains(&50_000));
+    is_read
+}
+
+#[test]
+fn a_start_takes_an_earlier_builds_summary_but_only_for_that_builds_records() {
+    assert!(!reads_through_unmarked_segment(false));
+    assert!(reads_through_unmarked_segment(true));
 }

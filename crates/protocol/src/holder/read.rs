@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tandem_log::outline::Outline;
-use tandem_log::record::Record;
+use tandem_log::record::{Record, VerifiedHeader};
 use tandem_log::segment::{NoSummary, Summary};
 use tandem_log::{DiskId, Seq, Span};
 
@@ -116,9 +116,28 @@ impl Node {
             };
             match Summary::decode(&tail, &self.geometry) {
                 Err(NoSummary::Longer(needed)) if needed > len => len = needed,
+                Err(NoSummary::Absent) => return self.unmarked_summary(id, &tail, urgency).await,
                 result => return Ok(result.ok()),
             }
         }
+    }
+
+    /// The summary that an earlier build has left in `tail`, without which every start would read through all
+    /// that it wrote. A torn one of this build could pass for that, so the first record must be that build's too.
+    async fn unmarked_summary(
+        &self,
+        id: SegmentId,
+        tail: &[u8],
+        urgency: Urgency,
+    ) -> Result<Option<Summary>, DeviceFailed> {
+        let Ok(summary) = Summary::decode_unmarked(tail, &self.geometry) else { return Ok(None) };
+        let head = self.read_unless_damaged(id, 0..self.geometry.sector_bytes, urgency).await?;
+        let first = head.and_then(|it| VerifiedHeader::parse(&it).ok());
+        let is_its_own = first.filter(|it| !it.has_digest()).is_some_and(|it| {
+            let (disk, seq) = (it.header().disk, it.header().meta.seqs.start);
+            !seq.is_fill() && summary.starts_with(disk, seq)
+        });
+        Ok(is_its_own.then_some(summary))
     }
 
     /// What a segment holds, from RAM, from its summary or, if that is damaged, from its records.
