@@ -88,8 +88,11 @@ impl Registry {
     /// Carries out a host's request. A compare-and-swap is sent at most once.
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
         // A little over one call's timeout, so that a silent connection is found out and replaced.
-        let calls =
-            if matches!(request, RegistryOp::Scan(_) | RegistryOp::Halt { .. }) { 3 } else { 1 };
+        let calls = match request {
+            RegistryOp::Get(_) | RegistryOp::CompareAndSwap { .. } => 1,
+            RegistryOp::GetIfWritable(_) => 2,
+            RegistryOp::Scan(_) | RegistryOp::Halt { .. } => 3,
+        };
         match timeout(calls * TIMEOUT + RETRY_PAUSE, self.attempt(request)).await {
             Ok(Ok(reply)) => return reply,
             Ok(Err(error @ Error::Unreadable { .. })) => {
@@ -109,6 +112,11 @@ impl Registry {
 
     async fn attempt(&self, request: RegistryOp) -> Result<RegistryReply> {
         Ok(match request {
+            RegistryOp::GetIfWritable(_) if self.is_full() => return Err(Error::Full),
+            RegistryOp::GetIfWritable(disk) => {
+                self.cluster().await?.era()?;
+                RegistryReply::Current(Box::new(self.get(disk).await?))
+            }
             RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
             RegistryOp::CompareAndSwap { expected, entry, over } => {
                 match self.swap_over(Some(over), expected, &entry).await? {

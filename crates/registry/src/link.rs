@@ -137,8 +137,11 @@ impl Registry {
 
     /// Why etcd cannot be reached or takes no changes for want of space, if either is so now.
     pub fn trouble(&self) -> Option<String> {
-        let is_full = self.0.is_full.load(Ordering::Relaxed);
-        self.connection_error().or_else(|| is_full.then(|| Error::Full.to_string()))
+        self.connection_error().or_else(|| self.is_full().then(|| Error::Full.to_string()))
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.is_full.load(Ordering::Relaxed)
     }
 
     /// When the first of the members' certificates ends, as they last showed them.

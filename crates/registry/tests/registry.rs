@@ -582,12 +582,16 @@ async fn a_host_says_that_etcd_is_out_of_space_until_the_alarm_is_disarmed() {
         while !matches!(swap().await, Err(Error::Full)) {}
         assert!(says_so(&registry));
         until(&|| says_so(&bystander)).await;
+        let is_answered = async |op| matches!(bystander.serve(op).await, RegistryReply::Current(_));
+        while !is_answered(RegistryOp::Get(DiskId(1))).await {}
+        assert!(!is_answered(RegistryOp::GetIfWritable(DiskId(1))).await);
 
         etcd.kill(0);
         etcd.revive(0);
         answered(async || registry.cluster().await).await;
         etcd.disarm().await;
         until(&|| bystander.trouble().is_none()).await;
+        while !is_answered(RegistryOp::GetIfWritable(DiskId(1))).await {}
         amend(&registry, 1, |entry| entry.watermark = Seq(8)).await;
     };
     tokio::select! {
@@ -694,6 +698,11 @@ async fn evidence_from_before_the_last_recovery_halts_nothing() {
         let halt = RegistryOp::Halt { seen, evidence_of, reason: "its entry is gone".into() };
         while matches!(registry.serve(halt.clone()).await, RegistryReply::Unknown) {}
         assert_eq!(is_halted(&etcd).await, halts);
+        let ask = async || registry.serve(RegistryOp::GetIfWritable(DiskId(1))).await;
+        match halts {
+            true => assert!(matches!(ask().await, RegistryReply::Unknown)),
+            false => while matches!(ask().await, RegistryReply::Unknown) {},
+        }
     }
 }
 

@@ -73,7 +73,9 @@ fn answer(call: RegistryCall) -> Option<Event> {
     match call {
         RegistryCall::Op { op, request } => {
             let reply = match request {
-                RegistryOp::Get(disk) => RegistryReply::Current(absent(disk).into()),
+                RegistryOp::Get(disk) | RegistryOp::GetIfWritable(disk) => {
+                    RegistryReply::Current(absent(disk).into())
+                }
                 RegistryOp::Halt { reason, .. } => panic!("{reason}"),
                 RegistryOp::Scan(_) => RegistryReply::Found(Vec::new()),
                 RegistryOp::CompareAndSwap { .. } => RegistryReply::Unknown,

@@ -45,6 +45,16 @@ fn so_are_mirrors_that_lost_the_registry_a_little_earlier() -> Verdict {
     world.check_drain()
 }
 
+#[test]
+fn and_so_are_they_while_the_registry_is_full() -> Verdict {
+    let mut world = attached()?;
+    world.inject(Fault::RegistryFull);
+    world.inject_for(Fault::Isolated(OWNER), secs(4));
+    assert!(is_mirrored(&mut world)?);
+    world.heal();
+    world.check_drain()
+}
+
 /// The swap may have landed, so the members that it drops can never count again on the owner's word.
 #[test]
 fn still_open_a_drop_that_the_registry_never_answers_ends_write_back() -> Verdict {

@@ -31,6 +31,8 @@ pub struct Stored {
 pub enum RegistryOp {
     /// Read an entry. Answered with `Current`.
     Get(DiskId),
+    /// The same, but `Unknown` while the registry is halted, or known to have no room for a change.
+    GetIfWritable(DiskId),
     /// Replace an entry if it is still at `expected`. Answered with `Swapped`, or else `Current`.
     /// While the registry is halted, or in another era than the entry, it is `Unknown`.
     /// It is sent `over` that connection or not at all, and is then `Unknown` too.

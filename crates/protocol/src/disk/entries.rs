@@ -273,9 +273,9 @@ impl Disk {
         }
     }
 
-    /// Asks the registry once. If it does not answer, this pauses, as a failed swap does.
+    /// Asks the registry once. If it would take no swap, or does not answer, this pauses, as a failed swap does.
     pub async fn registry_answers(&self) -> bool {
-        let reply = self.node.registry(RegistryOp::Get(self.id)).await;
+        let reply = self.node.registry(RegistryOp::GetIfWritable(self.id)).await;
         let has_answered = matches!(reply, RegistryReply::Current(_));
         if !has_answered {
             self.node.clock.sleep(REGISTRY_RETRY).await;

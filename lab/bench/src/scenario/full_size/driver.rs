@@ -164,7 +164,9 @@ impl World {
     fn at_registry(&self, request: RegistryOp) -> RegistryReply {
         let entries = || self.entries.lock().expect("no thread panics");
         match request {
-            RegistryOp::Get(disk) => RegistryReply::Current(self.stored(disk).into()),
+            RegistryOp::Get(disk) | RegistryOp::GetIfWritable(disk) => {
+                RegistryReply::Current(self.stored(disk).into())
+            }
             RegistryOp::Halt { reason, .. } => panic!("{reason}"),
             RegistryOp::Scan(_) => {
                 let disks: Vec<_> = entries().keys().copied().collect();
