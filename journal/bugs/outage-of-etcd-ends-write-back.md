@@ -13,18 +13,28 @@ It did so even when etcd had long been away. In the second case, its last view o
 
 ## Fix
 
-The owner reads its entry first, and drops nobody unless etcd answers. A silent member stays listed meanwhile, and is used again when it answers.
+The owner reads its entry first, and drops nobody unless etcd answers, has room and is not halted. A silent member stays listed meanwhile, and is used again when it answers.
 
 ## Test
 
-The first two tests of `lab/sim/tests/registry_outage.rs` fail without the fix. Two stories of the rules, `a_drop_lands_late` and `a_listing_never_lands`, needed a swap that is sent into an outage.
+The first three tests of `lab/sim/tests/registry_outage.rs` fail without the fix. Two stories of the rules, `a_drop_lands_late` and `a_listing_never_lands`, needed a swap that is sent into an outage.
 Their fault now strikes just before that swap, and each still loses a write without its rule.
 
 ## Cost
 
-One more read of etcd, and its round trip, before each change that drops a member.
+Two more reads of etcd, and their round trips, before each change that drops a member.
+
+## Attack
+
+A tester of the fix, who had not written it, reran both cases on real processes, and all 49,152 overwrites were answered. But the first version only asked whether etcd answers a read, as one does that is over its quota
+or halted. With either, the same blip stopped the guest after some 22,700 overwrites. The read is now `GetIfWritable`, which fails in both states, and both runs pass. `and_so_are_they_while_the_registry_is_full`
+fails without that, and two tests in `crates/registry/tests/registry.rs` try it on a real etcd. With etcd well, a killed member was replaced within 0.1 s.
+
+The tester also checked the two changed stories. The old ones could not be kept: with the fix they send no swap, and none of 3,000 seeds loses a write without the rule.
+The new ones are as strict. Without its rule each loses a write on 40 seeds of 40, as the old one did before the fix, and with it on none.
 
 ## What is left, and why
 
 If etcd fails between that read and the swap's answer, the members that the swap drops stay uncounted until it is back. The swap may have landed, and a takeover would then not ask them,
 so a write that only they and the owner had could be lost. `still_open_a_drop_that_the_registry_never_answers…` shows it. It takes both faults within one round trip, and the loss of every member.
+A host hears that etcd is over its quota from its next swap, or within 2 s, so there the window is that long.
