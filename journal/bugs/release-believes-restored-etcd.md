@@ -25,5 +25,5 @@ knows of its checkpoint. For the same reason the entry's owner must be among tho
 
 ## Cost
 
-The release of a checkpoint that is held needs only its owner and etcd, as before. One that finds nothing to do reads the volume's superblock, and needs no host for that. Without the array it takes 5 s
+The release of a checkpoint that is held costs nothing more. One that finds nothing to do reads the volume's superblock, and needs no host for that. Without the array it takes 5 s
 and the admin's key, and it waits while the owner, or hosts in two fault domains, are silent too.
