@@ -223,6 +223,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [failed-write-is-read-and-then-gone.md](failed-write-is-read-and-then-gone.md): A failed write is read by the next owner, and later is gone. **It is still open for a host that dies before it hears of the failure.**
 - [failover-is-always-overtaken.md](failover-is-always-overtaken.md): `host failover` never moved a disk for which other commands kept coming.
 - [finish-is-not-counted.md](finish-is-not-counted.md): `migrate --finish` was undone by an earlier command, or finished a later migration.
+- [held-read-overtakes-repeated-write.md](held-read-overtakes-repeated-write.md): A read that was held saw a write that was yet to be repeated.
 - [idle-disk-leaves-a-held-guest.md](idle-disk-leaves-a-held-guest.md): A guest that was held at its destination lost its idle disk at the source.
 - [lio-drops-a-fua-writes-error.md](lio-drops-a-fua-writes-error.md): LIO dropped the error of a write with the FUA bit.
 - [old-data-completes-torn-record.md](old-data-completes-torn-record.md): Old data with the right checksum completed a torn record.

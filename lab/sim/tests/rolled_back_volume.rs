@@ -486,3 +486,31 @@ fn an_idle_owner_looks_at_its_volume_when_a_restore_is_accepted() -> Verdict {
     assert_ne!(world.entry(DISK).attachment, before);
     world.read_back(OWNER, DISK)
 }
+
+/// The read is held while the claim closes, and so is ahead of the writes that the claim then hands on.
+#[test]
+fn a_read_that_waited_for_a_claim_to_end_sees_no_write_that_is_yet_to_be_repeated() -> Verdict {
+    let mut layout = Layout::plain(3);
+    // The limit leaves time for reads between the repeats.
+    layout.disks[0].spec.write_limit = Some(20);
+    let mut world = World::new(layout, 1);
+    world.snapshot_volume(DISK);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    let deaf = [Fault::Cut(HEIR, OWNER), Fault::Cut(Node(2), OWNER), Fault::RegistryCut(OWNER)];
+    deaf.into_iter().chain([Fault::ArrayCut(OWNER)]).for_each(|fault| world.inject(fault));
+    let writes = [8..16, 0..8, 0..8].map(|sectors| world.ask(guest, Ask::Write(sectors)));
+    world.run_for(ms(120))?;
+    world.inject(ROLLED_BACK);
+    world.lift(Fault::ArrayCut(OWNER));
+    world.run_for(secs(5))?;
+    let read = world.ask(guest, Ask::Read(0..8));
+    world.lift(Fault::RegistryCut(OWNER));
+    world.run_for(secs(5))?;
+    world.heal();
+    assert!(world.succeeds(read, TIMEOUT)?);
+    assert!(writes[1..].iter().all(|id| world.answer(*id).is_some()), "the read went first");
+    Ok(())
+}

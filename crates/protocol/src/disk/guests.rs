@@ -162,7 +162,10 @@ impl Disk {
     }
 
     pub fn resubmit(self: &Rc<Self>) {
-        for (request, doubt) in self.waiting.take() {
+        let mut waiting = self.waiting.take();
+        // A read begins at once, so the writes that it must wait for have to be known by then.
+        waiting.sort_by_key(|(_, doubt)| doubt.is_none());
+        for (request, doubt) in waiting {
             self.route(request, doubt);
         }
     }
