@@ -1,7 +1,7 @@
 //! Telling an array that is gone from one that is slow.
 //!
 //! A slow or paused array's kernel still acknowledges packets, so only silence at that level
-//! counts. `TCP_USER_TIMEOUT` will not do: it also fires when the peer merely stops reading.
+//! counts. `TCP_USER_TIMEOUT` alone will not do: it also fires when the peer merely stops reading.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -18,6 +18,9 @@ pub(crate) const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// How long commands may stay unanswered after their token's release. Then they count as lost, and
 /// their connection is closed.
 pub(crate) const LINGER_AFTER_RELEASE: Duration = Duration::from_secs(5);
+
+/// How long a command may wait on this host, for a network or a process that stands still, and yet be sent.
+pub(crate) const STALE_AFTER: Duration = Duration::from_secs(6);
 
 const SILENCE_MS: u32 = 4000;
 
@@ -38,6 +41,17 @@ pub(crate) fn check(socket: BorrowedFd<'_>) -> io::Result<()> {
         return Err(io::Error::new(io::ErrorKind::TimedOut, "its machine has gone silent"));
     }
     Ok(())
+}
+
+/// Has the kernel discard what it has yet to deliver when the socket is closed, even by SIGKILL, and when that
+/// is overdue, even if this process is paused. Each call gives a peer that has merely stopped reading more time.
+pub(crate) fn discard_when_stale(socket: BorrowedFd<'_>) -> io::Result<()> {
+    let info = tcp_info(socket)?;
+    let is_window_shut = info.tcpi_unacked == 0 && info.tcpi_backoff > 0;
+    let shut_for_ms = if is_window_shut { info.tcpi_last_data_sent } else { 0 };
+    let socket = SockRef::from(&socket);
+    socket.set_linger(Some(Duration::ZERO))?;
+    socket.set_tcp_user_timeout(Some(STALE_AFTER + Duration::from_millis(shut_for_ms.into())))
 }
 
 #[allow(unsafe_code)]

@@ -4,10 +4,16 @@
 //! code is zero (RFC 7143, 11.4.2). libiscsi 1.19 drops the code, so a command that has failed can pass
 //! for GOOD. It is therefore given one end of a pair of sockets in place of its TCP connection. The
 //! screen copies bytes both ways, and ends the session at such an answer.
+//!
+//! It also keeps stale commands from leaving this host. The LUN may have no reservation left to stop them.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Instant;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_buf};
 use tokio::net::{TcpStream, UnixStream};
@@ -27,6 +33,7 @@ const LOGGED_IN: u8 = 0x83;
 pub(super) struct Screen {
     target: TcpStream,
     library: UnixStream,
+    connected_at: Instant,
 }
 
 impl Screen {
@@ -37,12 +44,26 @@ impl Screen {
         if let Some(error) = target.take_error()? {
             return Err(error);
         }
+        liveness::discard_when_stale(target.as_fd())?;
         let (library, other_end) = UnixStream::pair()?;
-        Ok((Self { target, library }, other_end.into_std()?.into()))
+        Ok((Self { target, library, connected_at: Instant::now() }, other_end.into_std()?.into()))
+    }
+
+    /// Ends before it sends anything more, if this process has been paused. Otherwise `watch` wakes it in time.
+    pub(super) async fn run(self) -> Result<Infallible, Fault> {
+        let mut ran_at = self.connected_at;
+        let mut relay = pin!(self.relay());
+        poll_fn(|context| match std::mem::replace(&mut ran_at, Instant::now()).elapsed() {
+            pause if pause < liveness::STALE_AFTER => relay.as_mut().poll(context),
+            pause => {
+                Poll::Ready(Err(Fault::Lost(format!("this host stood still for {pause:.0?}"))))
+            }
+        })
+        .await
     }
 
     /// If the target closes the connection, libiscsi learns that after the last of its answers.
-    pub(super) async fn run(mut self) -> Result<Infallible, Fault> {
+    async fn relay(mut self) -> Result<Infallible, Fault> {
         let socket = self.target.as_fd().try_clone_to_owned()?;
         let (mut from_target, mut to_target) = self.target.split();
         let (from_library, mut to_library) = self.library.split();
@@ -70,6 +91,7 @@ async fn watch(socket: &OwnedFd) -> Result<Infallible, Fault> {
     loop {
         checks.tick().await;
         liveness::check(socket.as_fd())?;
+        liveness::discard_when_stale(socket.as_fd())?;
     }
 }
 
@@ -146,9 +168,114 @@ impl Answers {
 
 #[cfg(test)]
 mod tests {
+    use std::io::{Read, Write};
+    use std::time::Duration;
+    use std::{net, os::unix, thread};
+
+    use socket2::{SockFilter, SockRef};
+
     use super::*;
 
     const DATA_IN: u8 = 0x25;
+    const PAST_THE_LIMIT: Duration = Duration::from_secs(2).saturating_add(liveness::STALE_AFTER);
+
+    /// A screen that runs only within `run_until`.
+    struct Wire {
+        runtime: tokio::runtime::Runtime,
+        screen: tokio::task::JoinHandle<Result<Infallible, Fault>>,
+        library: unix::net::UnixStream,
+        initiator: net::SocketAddr,
+        target: net::TcpStream,
+    }
+
+    impl Wire {
+        fn new() -> Self {
+            let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let socket = net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            let (target, initiator) = listener.accept().unwrap();
+            target.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let (screen, library) = runtime.block_on(Screen::on(socket.into())).unwrap();
+            let library = unix::net::UnixStream::from(library);
+            library.set_nonblocking(false).unwrap();
+            Self { screen: runtime.spawn(screen.run()), runtime, library, initiator, target }
+        }
+
+        fn run_until(&self, is_done: impl Fn() -> bool) {
+            self.runtime.block_on(async {
+                while !is_done() && !self.screen.is_finished() {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            });
+        }
+
+        /// Has the kernel send a command, and lose it, until the target's filter is detached.
+        fn lose_a_command(&mut self) {
+            let drop_all = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+            SockRef::from(&self.target).attach_filter(&[drop_all]).unwrap();
+            self.library.write_all(b"write").unwrap();
+            self.run_until(|| self.has_unacknowledged_bytes());
+        }
+
+        fn has_unacknowledged_bytes(&self) -> bool {
+            let ports = [self.initiator, self.target.local_addr().unwrap()];
+            let [from, to] = ports.map(|it| format!(":{:04X}", it.port()));
+            std::fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+                let fields: Vec<_> = line.split_whitespace().collect();
+                fields[1].ends_with(&from)
+                    && fields[2].ends_with(&to)
+                    && !fields[4].starts_with("00000000")
+            })
+        }
+    }
+
+    /// Its probes tell the target if the other end has gone.
+    fn gets_a_command(mut target: &net::TcpStream) -> bool {
+        let _ = SockRef::from(target).detach_filter();
+        liveness::keep_alive(target.as_fd()).unwrap();
+        matches!(target.read(&mut [0]), Ok(1))
+    }
+
+    #[test]
+    fn a_session_that_has_ended_sends_nothing_more() {
+        let mut wire = Wire::new();
+        wire.lose_a_command();
+        drop(wire.runtime);
+        assert!(!gets_a_command(&wire.target));
+    }
+
+    #[test]
+    fn the_kernel_gives_up_the_commands_of_a_paused_process() {
+        let mut wire = Wire::new();
+        wire.lose_a_command();
+        thread::sleep(2 * PAST_THE_LIMIT);
+        assert!(!gets_a_command(&wire.target));
+    }
+
+    #[test]
+    fn a_process_that_wakes_from_a_pause_does_not_send_what_it_had_ready() {
+        let mut wire = Wire::new();
+        wire.library.write_all(b"write").unwrap();
+        thread::sleep(PAST_THE_LIMIT);
+        wire.run_until(|| rustix::io::ioctl_fionread(&wire.target).unwrap() > 0);
+        assert!(!gets_a_command(&wire.target));
+    }
+
+    #[test]
+    fn a_target_that_stops_reading_for_a_while_keeps_its_session() {
+        const BYTES: u64 = 64 << 20;
+        let wire = Wire::new();
+        let (mut library, target) = (wire.library.try_clone(), wire.target.try_clone().unwrap());
+        thread::spawn(move || library.as_mut().unwrap().write_all(&vec![0; BYTES as usize]));
+        let reader = thread::spawn(move || {
+            thread::sleep(2 * PAST_THE_LIMIT);
+            io::copy(&mut target.take(BYTES), &mut io::sink())
+        });
+        wire.run_until(|| reader.is_finished());
+        assert_eq!(reader.join().unwrap().unwrap(), BYTES);
+    }
 
     fn pdu(start: [u8; 3], digest_bytes: usize, data: &[u8]) -> Vec<u8> {
         let mut pdu = [&start[..], &[0], &(data.len() as u32).to_be_bytes()].concat();
