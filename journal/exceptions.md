@@ -44,6 +44,7 @@ The README and `docs/` at 8b2a2c8d were compared with those of eb67427, line by 
 | B6, A8 | On Ceph a takeover waits for every placement group, and for a dead taker's mark, which is a known issue. | [a late write](bugs/rbd-late-write-after-fence.md), [a short ban](bugs/rbd-ban-expires.md) |
 | M2, C3 | `--finish` fails if it cannot know that the disk has moved. `attach` cannot be repeated during a migration. | [a recovery](bugs/finish-fails-after-recover.md), [a guest that came back](bugs/forced-attach-spares-destination.md) |
 | M8 | A guest cannot migrate or be restored under libvirt if its disk has been taken by force since it booted, or if it has lost the count that shows otherwise. | [a forced-out guest](bugs/forced-out-guest-migrates-back.md) |
+| M8 | A guest cannot migrate under libvirt if its definition names a host that does not have its disk. | [a guest left behind](bugs/guest-left-by-a-migration-migrates.md) |
 | M5 | `host failover` without `--force` takes 3 s longer. | [a live host](bugs/failover-takes-a-live-host.md) |
 | M8 | A boot under libvirt waits 30 s for its disks, and not 5 minutes. | [a hung `virsh list`](bugs/virsh-list-hangs-behind-a-boot.md) |
 | C5, C10 | A `--release` that finds nothing to do needs the array, or else the owner and the ledgers. | [a restored entry](bugs/release-believes-restored-etcd.md) |

@@ -27,6 +27,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
 - [given-up-resize-misleads-add.md](given-up-resize-misleads-add.md): `disk add --recover` believed a resize that had been given up.
 - [guest-forges-record-and-kills-hosts.md](guest-forges-record-and-kills-hosts.md): A guest's data was taken for a record.
+- [guest-left-by-a-migration-migrates.md](guest-left-by-a-migration-migrates.md): The guest that a broken migration left behind took its disk back. **It is still open for saved memory.**
 - [guest-forges-superblock-for-add.md](guest-forges-superblock-for-add.md): `disk add` believed a superblock that a guest had written.
 - [guest-forges-superblock-kills-fleet.md](guest-forges-superblock-kills-fleet.md): One sector of a guest's data aborted every daemon.
 - [hook-starts-guest-twice.md](hook-starts-guest-twice.md): The intent of a crashed destination let a guest start twice.

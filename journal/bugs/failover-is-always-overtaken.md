@@ -22,3 +22,8 @@ From its second round on, a fail-over reads each disk's count just before it ask
 ## Cost
 
 One more look at the entry for each disk that the first round has left.
+
+## Attack
+
+The cases of `disk set` and of `migrate --to` were run again on real processes, and the disk moved. Three paused hosts were failed over in turn beside three loops of `disk set` that never paused. Each took 4 to 7 s, with the wait for its lease.
+Each counted one force, the old guest got errors, and the new one read the last write. Nothing was found.

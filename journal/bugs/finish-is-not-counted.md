@@ -28,3 +28,8 @@ On real processes, 109 migrations each met three runs of `--finish` at once. In 
 ## Cost
 
 `--finish` makes one more write to etcd, before the handover, and even if the disk has moved already. So does the libvirt hook when it finishes a migration. A guest's own first write at the destination is not a command, and is not counted.
+
+## Attack
+
+Both cases were run again on real processes, and the late request was refused. 30 migrations were finished beside three loops of `disk set` that never paused. None took over 0.4 s, each source's next write failed, and each destination read the last one.
+Under libvirt, a guest could migrate on after its source's daemon had been killed, stopped or paused. Nothing was found.

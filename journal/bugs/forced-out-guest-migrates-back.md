@@ -7,7 +7,9 @@ It is fixed under libvirt, and [open without it](#what-is-left-and-why).
 h1 falls silent. The operator runs `attach --force` and starts the guest on h2. h1 comes back, where the old guest gets errors, and is emptied with `virsh migrate --live` to h3.
 That succeeded. The old guest's next write was acknowledged over the new guest's block, and the new guest got errors. Both front ends did it.
 
-Found by a tester of the clients and connectors.
+In a second case the old guest was saved by `virsh managedsave`, as libvirt-guests does at a reboot. When the disk was back on h1, `virsh start` resumed it, and its write was acknowledged too.
+
+Both were found by a tester of the clients and connectors.
 
 ## Cause
 
@@ -53,5 +55,15 @@ after its guest has left, and NBD carries nothing from the guest's past. So a ru
 the guest may reset those while it has no daemon. `lab/known-issues/forced_out_guest_migrated_by_hand.py` shows it, and is expected to fail.
 
 **Under libvirt,** `migrate --finish` with a source that answers, and `migrate --abort`, are not counted. They end every ordinary or cancelled migration, and move a saved guest's disk, and their caller says by them
-where the guest is. One that is given in error leaves a guest with errors that can still be migrated. Nor is a force counted that came before this fix, or on a disk that has since been removed and made again.
+where the guest is. One that is given in error leaves a guest with errors that [can still be saved and restored](guest-left-by-a-migration-migrates.md#what-is-left-and-why). Nor is a force counted that came before this fix, or on a disk that has since been removed and made again.
 A restore is checked at libvirt's `restore` call, because `prepare` cannot tell it from a boot. A force to that very host between the two calls is missed.
+
+## Attack
+
+Both cases were run again under real libvirtds, with both front ends, and the old guest was refused. After a `host failover` it was also refused once etcd had been restored or emptied, and recovered. While etcd was halted, its restore was refused too.
+
+The new guest was never refused. It was migrated and saved straight after its start, sent there and back with `--persistent` and `--p2p`, reset, snapshotted with its memory, and migrated after a restart of libvirtd and after each recovery.
+Migrations whose source's daemon was killed, stopped or paused counted no force.
+
+A guest can also go stale with no force, [when a migration's last answer is lost](guest-left-by-a-migration-migrates.md). It took its disk back by a second migration, which is fixed.
+Reverting to a snapshot of memory was not run, since libvirt 9.0 made no internal one of a vhost-user guest. A later libvirt reverts to external ones, and may not make the `restore` call for that.

@@ -25,3 +25,10 @@ A guest with a managed save is started as before, since `virsh start` resumes th
 ## Cost
 
 After a restore that was refused or gave up, a `virsh start` that gives up must be repeated too, and its error promises no start. That lasts until the guest has been started, or the socket folder is emptied, as `/run` is at a reboot.
+
+## Attack
+
+Under a real libvirtd, the repeated restore was followed by no boot. Nor was one that gave up because the host's daemon was dead, and it succeeded when it was repeated. A guest with a managed save was still resumed once etcd was back.
+
+A second reader found the changed test as strict as before: only its obstacle has moved, with the note. Since [a restore is checked at once](forced-out-guest-migrates-back.md), the tests that take etcd away give up at libvirt's `restore` call, and no longer at `prepare`.
+Both calls decide on a later start with the same code.

@@ -23,9 +23,9 @@ impl Operator {
         self.export(name, host, Verb::Attach, overrides).await
     }
 
-    /// How often a disk has been taken from a guest that may still run.
-    pub async fn times_forced(&self, name: &str) -> Result<u32> {
-        Ok(self.disk(name).await?.entry.times_forced)
+    /// A disk's entry. No host is asked.
+    pub async fn entry(&self, name: &str) -> Result<Entry> {
+        Ok(self.disk(name).await?.entry)
     }
 
     /// Returns when all that was written before is in place on the array.

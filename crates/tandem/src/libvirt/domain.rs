@@ -4,8 +4,10 @@ use std::path::Path;
 
 use roxmltree::{Document, Node};
 use tandem_frontend::Addresses;
+use tandem_log::HostId;
 
 use super::forced::{self, Counts};
+use super::origin;
 
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 /// The element of a guest's metadata that tells one migration's definition from any other.
@@ -24,6 +26,8 @@ pub struct Domain {
     pub id: Option<u32>,
     /// How often each of its disks had been taken by force when it booted.
     pub forced: Counts,
+    /// Where it has last been started or received.
+    pub host: Option<HostId>,
 }
 
 pub struct GuestDisk {
@@ -56,15 +60,15 @@ impl Domain {
         let backing = section(&document, "memoryBacking").into_iter().flat_map(|it| it.children());
         let is_in_ram = { backing }
             .any(|it| it.has_tag_name("hugepages") || it.attribute("type") == Some("memfd"));
-        let metadata = section(&document, "metadata").into_iter().flat_map(|it| it.children());
-        let forced = { metadata }.find(|it| it.has_tag_name(forced::ELEMENT));
+        let text_of = |element| in_metadata(&document, element).and_then(|it| it.text());
         Ok(Self {
             id: document.root_element().attribute("id").and_then(|it| it.parse().ok()),
-            forced: Counts::parse(forced.and_then(|it| it.text()).unwrap_or_default()),
+            forced: Counts::parse(text_of(forced::ELEMENT).unwrap_or_default()),
+            host: text_of(origin::ELEMENT).and_then(|it| it.trim().parse().ok()),
             disks: elements.flat_map(in_element).chain(in_arguments).collect(),
             shares_memory,
             is_in_ram,
-            mark: find_mark(&document).and_then(|it| it.text()).map(str::to_owned),
+            mark: text_of(MARK).map(str::to_owned),
         })
     }
 
@@ -83,13 +87,22 @@ impl Domain {
 /// The same definition with this mark, in place of any earlier one. libvirt's definitions all have
 /// a UUID. One without is from a caller that would not take it back, and gets no mark.
 pub fn with_mark(xml: &str, mark: &str) -> Result<Option<String>, roxmltree::Error> {
+    with_element(xml, MARK, mark)
+}
+
+/// The same for any element of the metadata.
+pub fn with_element(
+    xml: &str,
+    (namespace, name): (&str, &str),
+    text: &str,
+) -> Result<Option<String>, roxmltree::Error> {
     let document = Document::parse(xml)?;
     let Some(uuid) = section(&document, "uuid") else { return Ok(None) };
-    let (namespace, name) = MARK;
-    let element = format!("<tandem:{name} xmlns:tandem='{namespace}'>{mark}</tandem:{name}>");
+    let element = format!("<tandem:{name} xmlns:tandem='{namespace}'>{text}</tandem:{name}>");
     let wrapped = format!("<metadata>{element}</metadata>");
     let metadata = section(&document, "metadata");
-    let (place, text) = match (find_mark(&document), metadata.map(|it| (it, it.first_child()))) {
+    let earlier = in_metadata(&document, (namespace, name));
+    let (place, text) = match (earlier, metadata.map(|it| (it, it.first_child()))) {
         (Some(earlier), _) => (earlier.range(), element),
         (None, Some((_, Some(first)))) => (first.range().start..first.range().start, element),
         (None, Some((empty, None))) => (empty.range(), wrapped),
@@ -102,8 +115,11 @@ fn section<'a, 'xml>(document: &'a Document<'xml>, name: &str) -> Option<Node<'a
     document.root_element().children().find(|node| node.has_tag_name(name))
 }
 
-fn find_mark<'a, 'xml>(document: &'a Document<'xml>) -> Option<Node<'a, 'xml>> {
-    section(document, "metadata")?.children().find(|node| node.has_tag_name(MARK))
+fn in_metadata<'a, 'xml>(
+    document: &'a Document<'xml>,
+    element: (&str, &str),
+) -> Option<Node<'a, 'xml>> {
+    section(document, "metadata")?.children().find(|node| node.has_tag_name(element))
 }
 
 fn in_element(disk: Node<'_, '_>) -> Vec<GuestDisk> {

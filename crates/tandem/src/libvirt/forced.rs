@@ -8,18 +8,14 @@
 //! equal. No count means zero, so a disk that was never taken needs none.
 
 use std::collections::BTreeMap;
-use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 
 use super::domain::Domain;
+use super::metadata;
 
 /// The element of a guest's metadata that has the counts. libvirt keeps one for each namespace.
 pub const ELEMENT: (&str, &str) = ("urn:tandem:libvirt:forced:1", "forced");
-
-/// libvirt holds the call until the guest has started, and fails it if that takes 30 s.
-const KEEP_TRYING: &str = r#"for try in $(seq 30); do "$@" && exit; sleep 2; done"#;
 
 /// How often each disk has been taken by force. It is written as words of the form `DISK=COUNT`.
 #[derive(Debug, PartialEq, Eq)]
@@ -44,20 +40,13 @@ impl FromIterator<(String, u32)> for Counts {
 }
 
 /// Puts `counts` into the definition of a guest that is about to boot, unless it has them.
-///
-/// A boot's hook can neither change the definition nor call libvirt, so it leaves a process behind for
-/// that. The process names this run of the guest, and no other. If it fails, the guest cannot migrate.
+/// If that fails, the guest cannot migrate.
 pub fn hand_to_guest(counts: &Counts, domain: &Domain) -> Result<()> {
-    let Some(id) = domain.id.filter(|_| *counts != domain.forced) else { return Ok(()) };
+    if *counts == domain.forced {
+        return Ok(());
+    }
     let words: Vec<_> = counts.0.iter().map(|(disk, count)| format!("{disk}={count}")).collect();
-    let (namespace, name) = ELEMENT;
-    let mut command = Command::new("sh");
-    command.args(["-c", KEEP_TRYING, "sh", "virsh", "--connect", "qemu:///system", "metadata"]);
-    command.args([&id.to_string(), namespace, "--live", "--key", "tandem", "--set"]);
-    command.arg(format!("<{name}>{}</{name}>", words.join(" ")));
-    // libvirt waits for the end of a hook's output.
-    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0);
-    command.spawn().map(drop).context("cannot start `sh`")
+    metadata::set_later(domain, ELEMENT, &words.join(" "))
 }
 
 pub fn refusal(disk: &str, count: u32) -> anyhow::Error {

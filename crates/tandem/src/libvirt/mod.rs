@@ -6,7 +6,9 @@
 mod autostart;
 pub mod domain;
 mod forced;
+mod metadata;
 mod note;
+mod origin;
 
 use std::io::Write;
 use std::path::Path;
@@ -16,6 +18,7 @@ use anyhow::Context;
 use tandem_admin::api::Overrides;
 use tandem_admin::{Error, Operator};
 use tandem_log::HostId;
+use tandem_protocol::Entry;
 
 use self::autostart::PendingRestore;
 use self::domain::Domain;
@@ -83,7 +86,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     };
     match (args.operation.as_str(), Note::take(socket_dir, guest)) {
         // Nothing may follow this, so it changes nothing that would have to be undone.
-        ("migrate", _) => announce(&xml, guest, socket_dir),
+        ("migrate", _) => announce(&xml, guest, socket_dir, domain.host, host),
         ("restore", _) => match restore.note() {
             // Without the note, a restore that gave up would be followed by a boot.
             Err(error) if autostart::is_wanted(guest) && !autostart::would_be_resumed(guest) => {
@@ -92,11 +95,14 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
             // The `prepare` that follows cannot tell this from a boot, so the guest is checked now.
             _ => follow(Moment::Restoring).map(drop).map_err(give_up),
         },
-        ("prepare", Some(note)) if note.announces(guest, domain.mark.as_deref()) => {
-            prepare(Moment::Arriving).map(drop)
+        ("prepare", Some(ref note @ Note::Announced { from, .. }))
+            if note.announces(guest, domain.mark.as_deref()) =>
+        {
+            prepare(Moment::Arriving { from }).map(drop)
         }
         ("prepare", _) => prepare(Moment::Booting)
             .and_then(|counts| forced::hand_to_guest(&counts, &domain))
+            .and_then(|()| origin::hand_to_guest(host, &domain))
             .map_err(|error| {
                 Note::Refused.leave(socket_dir, guest).ok();
                 give_up(error)
@@ -107,11 +113,18 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     }
 }
 
-fn announce(xml: &str, guest: &str, socket_dir: &Path) -> anyhow::Result<()> {
+fn announce(
+    xml: &str,
+    guest: &str,
+    socket_dir: &Path,
+    from: Option<HostId>,
+    here: HostId,
+) -> anyhow::Result<()> {
     let mark = note::new_mark();
-    let marked = domain::with_mark(xml, &mark)?;
+    let moved = domain::with_element(xml, origin::ELEMENT, here.as_str())?;
+    let marked = domain::with_mark(moved.as_deref().unwrap_or(xml), &mark)?;
     let (mark, has_tripwire) = (marked.is_some().then_some(mark), note::lay_tripwire(guest));
-    Note::Announced { mark, has_tripwire }
+    Note::Announced { mark, has_tripwire, from }
         .leave(socket_dir, guest)
         .with_context(|| cannot_note(socket_dir))?;
     Ok(std::io::stdout().write_all(marked.unwrap_or_default().as_bytes())?)
@@ -124,7 +137,7 @@ fn cannot_note(socket_dir: &Path) -> String {
 #[derive(Clone, Copy)]
 enum Moment {
     /// Before QEMU starts, to receive the guest. `Gone` follows if libvirt gives that up.
-    Arriving,
+    Arriving { from: Option<HostId> },
     /// libvirt has been asked to give the guest back its saved memory. `Booting` may follow.
     Restoring,
     /// Before QEMU starts, for any other reason.
@@ -136,16 +149,22 @@ enum Moment {
 }
 
 impl Moment {
-    /// Whether a guest that has run before is about to go on in a new process.
-    fn resumes_guest(self) -> bool {
-        matches!(self, Self::Arriving | Self::Restoring)
+    /// Refuses a guest that has run before, and has lost the disk since. `carried` is its count of forces.
+    fn admit(self, carried: u32, entry: &Entry) -> anyhow::Result<()> {
+        match self {
+            Self::Arriving { .. } | Self::Restoring if entry.times_forced != carried => {
+                Err(forced::refusal(&entry.spec.name, entry.times_forced))
+            }
+            Self::Arriving { from: Some(from) } => origin::check(from, entry),
+            _ => Ok(()),
+        }
     }
 
     /// libvirt holds the guest's lock while a hook runs, and even `virsh list` waits for that.
     fn time_limit(self) -> Duration {
         match self {
             // The guest runs on at the source.
-            Self::Arriving => Duration::from_secs(30),
+            Self::Arriving { .. } => Duration::from_secs(30),
             Self::Booting | Self::Restoring => Duration::from_secs(30),
             // After a power cut, etcd and the other hosts may still be starting.
             Self::BeforeBooting => CHANGE_LIMIT,
@@ -169,10 +188,11 @@ fn follow_all(
         let carried = carried.of(disk);
         let act = async |it: &Operator| follow(it, disk, carried, host, now).await;
         act_as_host(global, host, now.time_limit(), act)
-            .and_then(|count| match now.resumes_guest() && count != carried {
-                true => Err(forced::refusal(disk, count)),
-                false => Ok((disk.to_owned(), count)),
+            .and_then(|entry| match entry {
+                Some(entry) => now.admit(carried, &entry).map(|()| entry.times_forced),
+                None => Ok(carried),
             })
+            .map(|count| (disk.to_owned(), count))
             .with_context(|| format!("disk {disk} of guest {guest}"))
     };
     std::thread::scope(|scope| {
@@ -181,30 +201,30 @@ fn follow_all(
     })
 }
 
-/// Returns how often the disk has been taken by force. A guest that carries another count is not followed.
+/// Returns the entry to judge the guest by, unless it has gone. One that is not admitted is not followed.
 async fn follow(
     operator: &Operator,
     disk: &str,
     carried: u32,
     here: HostId,
     now: Moment,
-) -> Result<u32, Error> {
+) -> Result<Option<Entry>, Error> {
     if let Moment::Gone = now {
-        return settle(operator, disk, here).await.map(|()| carried);
+        return settle(operator, disk, here).await.map(|()| None);
     }
     // A boot gets the count from before its attach, because any later force may have been against it.
-    let count = operator.times_forced(disk).await?;
+    let entry = operator.entry(disk).await?;
     match now {
-        Moment::Arriving if count == carried => {
+        Moment::Arriving { .. } if now.admit(carried, &entry).is_ok() => {
             operator.prepare_migration(disk, here).await?;
             // The disk may have been taken meanwhile, and the intent would take it from its new guest.
-            operator.times_forced(disk).await
+            operator.entry(disk).await.map(Some)
         }
         // Never by force: the attachment is what keeps one guest from running on two hosts.
         Moment::Booting | Moment::BeforeBooting => {
-            operator.attach(disk, here, Overrides::default()).await.map(|_| count)
+            operator.attach(disk, here, Overrides::default()).await.map(|_| Some(entry))
         }
-        _ => Ok(count),
+        _ => Ok(Some(entry)),
     }
 }
 

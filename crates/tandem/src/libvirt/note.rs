@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tandem_log::HostId;
 
 /// Where libvirt stores the definitions of persistent guests.
 pub const DEFINITIONS: &str = "/etc/libvirt/qemu";
@@ -28,8 +29,8 @@ const LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
-    /// A migration's definition has been given this mark.
-    Announced { mark: Option<String>, has_tripwire: bool },
+    /// A migration's definition has been given this mark. It had named `from` as its host.
+    Announced { mark: Option<String>, has_tripwire: bool, from: Option<HostId> },
     /// A boot was refused, so the `release` that follows is not the end of any guest.
     Refused,
 }
@@ -54,7 +55,7 @@ impl Note {
 
     /// Whether this announces the definition that libvirt is starting, which has `mark`.
     pub fn announces(&self, guest: &str, mark: Option<&str>) -> bool {
-        let Self::Announced { mark: noted, has_tripwire } = self else { return false };
+        let Self::Announced { mark: noted, has_tripwire, .. } = self else { return false };
         // libvirt holds the guest's lock during `prepare`, so it is not writing to that file.
         let is_tripped = *has_tripwire && fs::remove_file(tripwire(guest)).is_err();
         noted.as_deref() == mark

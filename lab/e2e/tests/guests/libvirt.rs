@@ -190,6 +190,39 @@ fn a_guest_that_was_forced_out_neither_migrates_nor_is_restored_and_its_heir_doe
     expect_settled_at(&cluster, "h2")
 }
 
+/// A migration whose last answer is lost leaves such a guest at its source, and so does this.
+#[test]
+fn a_guest_whose_disk_was_handed_to_another_host_does_not_migrate() -> Result<()> {
+    let cluster = cluster_with_disk()?;
+    let domain = write_domain(&Image::build(cluster.dir())?, VHOST_USER_EXAMPLE)?;
+    let (h1, h2) = (Libvirtd::start(&cluster, "h1")?, Libvirtd::start(&cluster, "h2")?);
+    let move_disk = |to| cluster.migrate(DISK, to).and_then(|_| cluster.finish_migration(DISK));
+    let expect_refusal = |from: &Libvirtd, to| {
+        move_disk("h3")?;
+        let refusal = from.migrate_to(to).err().context("the old guest was let in")?.to_string();
+        ensure!(refusal.contains("attached to h3, and this guest comes from"), "{refusal}");
+        expect_settled_at(&cluster, "h3")
+    };
+    let metadata = "metadata example urn:tandem:libvirt:host:1 --live";
+    let boot_on_h1 = || {
+        h1.virsh(&format!("create {domain} --paused"))?;
+        wait_for("the guest to be told its host", || h1.virsh(metadata))
+    };
+    boot_on_h1()?;
+    expect_refusal(&h1, &h2)?;
+
+    h1.virsh("destroy example")?;
+    move_disk("h1")?;
+    boot_on_h1()?;
+    h1.migrate_to(&h2)?;
+    expect_settled_at(&cluster, "h2")?;
+    expect_refusal(&h2, &h1)?;
+
+    // The runbook's way to vouch for a guest.
+    h2.virsh(&format!("{metadata} --remove"))?;
+    h2.migrate_to(&h1).map(drop)
+}
+
 #[test]
 fn a_migration_that_moves_no_guest_lets_none_start_at_its_destination() -> Result<()> {
     let cluster = cluster_with_disk()?;

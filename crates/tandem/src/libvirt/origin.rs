@@ -1,0 +1,36 @@
+//! Letting a guest arrive only from the host that has its disks.
+//!
+//! A migration that breaks at its very end can leave the guest at both hosts. The one at the source is
+//! stale, although nothing was taken by force. libvirt does not say where a guest comes from, so the
+//! hook names each guest's host in its definition. A definition that names none is not checked.
+
+use anyhow::{Result, anyhow};
+use tandem_log::HostId;
+use tandem_protocol::Entry;
+
+use super::domain::Domain;
+use super::metadata;
+
+/// The element of a guest's metadata that names the host which it runs on.
+pub const ELEMENT: (&str, &str) = ("urn:tandem:libvirt:host:1", "host");
+
+/// Names `here` in the definition of a guest that is about to boot or be restored.
+pub fn hand_to_guest(here: HostId, domain: &Domain) -> Result<()> {
+    if domain.host == Some(here) {
+        return Ok(());
+    }
+    metadata::set_later(domain, ELEMENT, here.as_str())
+}
+
+/// A disk that is still on its way to `from` passes, since no other migration can be prepared for it.
+pub fn check(from: HostId, entry: &Entry) -> Result<()> {
+    let is_on_its_way = entry.migration.is_some_and(|intent| intent.host == from);
+    match entry.attachment.map(|right| right.host) {
+        Some(host) if host != from && !is_on_its_way => Err(anyhow!(
+            "the disk is attached to {host}, and this guest comes from {from}. It could overwrite \
+             another guest's data, so stop it. If it is the disk's present guest, see \"A guest may \
+             not migrate or be restored\" in the runbook"
+        )),
+        _ => Ok(()),
+    }
+}
