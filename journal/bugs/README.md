@@ -18,6 +18,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [erased-segment-hides-new-write.md](erased-segment-hides-new-write.md): An erased segment hid the next write.
 - [erasure-in-the-middle-passes-for-intact.md](erasure-in-the-middle-passes-for-intact.md): Flash that was erased in its middle passed for intact. **It is still open for a small erasure.**
 - [evacuate-believes-halted-etcd.md](evacuate-believes-halted-etcd.md): `host evacuate` believed a halted etcd.
+- [evacuate-overlooks-unknown-disks.md](evacuate-overlooks-unknown-disks.md): `host evacuate` let a host go whose flash had disks that etcd lacked.
 - [failed-fua-write-hides-lost-destage.md](failed-fua-write-hides-lost-destage.md): A failed FUA write hid the loss of a destaged one.
 - [failover-forgets-moves-with-etcd.md](failover-forgets-moves-with-etcd.md): A repeated `host failover` forgot its moves with etcd.
 - [failover-takes-a-live-host.md](failover-takes-a-live-host.md): `host failover` took the disks of a host that was alive.
@@ -37,6 +38,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [late-attach-undoes-the-next.md](late-attach-undoes-the-next.md): An attach that waited at a host without etcd was made after a later one had taken it back.
 - [late-change-undoes-the-next.md](late-change-undoes-the-next.md): A resize that waited at a silent host was made after a later one had kept the old size.
 - [late-detach-undoes-the-next.md](late-detach-undoes-the-next.md): A detach that was draining ended an attachment which a later attach had confirmed.
+- [late-release-ends-the-next-checkpoint.md](late-release-ends-the-next-checkpoint.md): A release that was held up in the network ended the next checkpoint.
 - [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md): A migration that moved nothing let a guest start twice.
 - [lost-superblock-still-counts.md](lost-superblock-still-counts.md): Flash that no start would accept still counted as a copy.
 - [migrate-back-kills-guest.md](migrate-back-kills-guest.md): A guest that was migrated there and back lost its disk.
@@ -49,10 +51,12 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [rbd-rollback-goes-unnoticed.md](rbd-rollback-goes-unnoticed.md): The roll-back of an RBD image goes unnoticed. **It is still open,** since its fix damaged snapshots.
 - [recover-wedges-grown-rbd-disk.md](recover-wedges-grown-rbd-disk.md): A recovery looked for a grown RBD disk's journal in the wrong place.
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
+- [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
 - [release-believes-restored-etcd.md](release-believes-restored-etcd.md): `disk checkpoint --release` believed a restored etcd.
+- [release-forgets-removed-disk.md](release-forgets-removed-disk.md): `--release` vouched for a checkpoint of a disk that had been removed and added again.
 - [remove-believes-empty-etcd.md](remove-believes-empty-etcd.md): `disk remove` believed an empty etcd.
 - [repeated-trim-trusts-cached-zeros.md](repeated-trim-trusts-cached-zeros.md): A repeated trim trusted zeros in the target's cache.
 - [reset-device-loses-its-mark.md](reset-device-loses-its-mark.md): A guest that resets its device in a migration that has lost its relay has no mark. **It is narrowed, and still open.**

@@ -244,3 +244,26 @@ fn no_write_waits_over_ten_milliseconds_for_a_checkpoint() -> Result<()> {
     assert!(longest.iter().all(|it| *it <= Duration::from_millis(10)));
     Ok(())
 }
+
+#[test]
+fn a_release_fails_if_the_disk_was_removed_and_added_again_under_its_checkpoint() -> Result<()> {
+    let cluster = builder().up()?;
+    let release = ["disk", "checkpoint", "vm", "--release"];
+    let (volume, size) = (cluster.array_path("vm").display().to_string(), DISK_BYTES.to_string());
+    open_disk(&cluster)?;
+    for is_discarded in [false, true] {
+        checkpoint(&cluster, &["--to-array"])?;
+        if is_discarded {
+            cluster.run(&["disk", "remove", "vm", "--discard"])?;
+        } else {
+            cluster.run(&["disk", "detach", "vm", "--force"])?;
+            cluster.run(&["disk", "remove", "vm"])?;
+        }
+        cluster.run(&["disk", "add", "vm", "--volume", &volume, "--size", &size])?;
+        cluster.attach("vm", "h1")?;
+        ensure!(cluster.refusal(&release)?.contains("it had broken"));
+        checkpoint(&cluster, &[])?;
+        cluster.run(&release)?;
+    }
+    Ok(())
+}

@@ -337,6 +337,19 @@ fn an_interrupted_finish_does_not_finish_the_next_migration() -> Result<()> {
 }
 
 #[test]
+fn an_interrupted_release_does_not_release_the_next_checkpoint() -> Result<()> {
+    let cluster = cluster().args(["--no-tls"]).up()?;
+    dirty_disk(&cluster)?;
+    run(&cluster, "disk checkpoint vm")?;
+    let deliver = hold_up(&cluster, "h1", "disk checkpoint vm --release")?;
+    run(&cluster, "disk checkpoint vm --release")?;
+    run(&cluster, "disk checkpoint vm")?;
+    deliver()?;
+    ensure!(run(&cluster, "disk show vm")?["checkpoint"].is_object());
+    Ok(())
+}
+
+#[test]
 fn a_discard_that_is_interrupted_fences_its_volume_when_it_is_repeated() -> Result<()> {
     let cluster = cluster().up()?;
     let mut guest = dirty_disk(&cluster)?;

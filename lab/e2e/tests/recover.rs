@@ -363,7 +363,10 @@ fn flash_that_was_away_during_a_recovery_is_named_and_halts_nothing() -> Result<
     wait_for_status(&cluster, "h1's flash has disks that etcd lacks")?;
     let uri = cluster.migrate("vm", "h3")?.nbd;
     cluster.finish_migration("vm")?;
-    io(&uri, "read -P 2 0 4K")
+    io(&uri, "read -P 2 0 4K")?;
+    let refusal = cluster.refusal(&["host", "evacuate", "h1"])?;
+    ensure!(refusal.contains("disks that etcd lacks: lone"), "{refusal}");
+    Ok(())
 }
 
 #[test]

@@ -358,6 +358,22 @@ fn a_host_that_missed_a_resize_writes_no_fence_into_the_guests_data() -> Result<
     Ok(())
 }
 
+#[test]
+fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_a_resize() -> Result<()> {
+    let detach = |cluster: &Cluster, _: &mut Disk| cluster.run(&["disk", "detach", "vm"]).map(drop);
+    let (san, cluster, _) = host_that_missed_a_resize_starts_first(detach)?;
+    cluster.kill("h2")?;
+    // A release turns to the hosts after 5 s.
+    let refusal = cluster.refusal(&["disk", "checkpoint", "vm", "--release", "--timeout", "9s"])?;
+    ensure!(refusal.contains("gave up after"), "{refusal}");
+    cluster.waits_for(&["disk", "remove", "vm"], "h1, h2 do not give their ledgers")?;
+    // The silence of one fault domain is not waited for.
+    cluster.start("h2")?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    assert_eq!(old_place_of_fence(&san)?, [0; 512]);
+    Ok(())
+}
+
 /// A known issue, which the README lists.
 #[test]
 fn still_open_an_entry_from_before_any_write_is_opened_at_its_old_size() -> Result<()> {

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
-use tandem_log::HostId;
-use tandem_protocol::Entry;
+use tandem_log::{Epoch, HostId};
 use tandem_protocol::recovery::VolumeFacts;
+use tandem_protocol::{Entry, Token};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
@@ -145,6 +145,12 @@ impl Operator {
             }
         }
     }
+}
+
+/// Whether a volume that has been fenced shows no fence, and so bears nothing out. A LUN that has forgotten
+/// its reservation looks like that to an entry from before a resize, whose journal is now the guest's.
+pub(super) fn has_lost_its_fence(facts: &VolumeFacts, entry: &Entry) -> bool {
+    facts.fence == Token::default() && entry.log.opened > Epoch(0) && !facts.keeps_journal_apart
 }
 
 pub(super) fn ask_the_owner(entry: &Entry) -> Step {

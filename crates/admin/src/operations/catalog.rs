@@ -13,6 +13,7 @@ use tandem_protocol::{
 use tandem_registry::{Disk, Insertion};
 use tokio::time::{sleep, timeout};
 
+use super::attachment::has_lost_its_fence;
 use super::{Operator, POLL, TIMEOUT};
 use crate::Error;
 use crate::error::Result;
@@ -370,6 +371,7 @@ impl Operator {
             if let Some(reason) = disk.entry.stopped {
                 return Err(Error::Stopped { name: name.to_owned(), reason });
             }
+            let mut gives_back = !keep_fence;
             // This comes before the epoch is raised, or a repeat would find the fence in order.
             if is_sound && disk.entry.spec.has_journal() {
                 let confirming = self.confirm_at_rest(&disk);
@@ -383,14 +385,17 @@ impl Operator {
                         Ok(answer) => answer,
                     },
                 };
-                if confirmed?.is_none() {
-                    continue;
+                let Some(facts) = confirmed? else { continue };
+                if has_lost_its_fence(&facts, &disk.entry) {
+                    self.confirm_by_ledgers().await?;
+                    // There is no reservation to end, and a copy of the fence might land in data.
+                    gives_back = false;
                 }
             }
             if !keep_fence && disk.entry.check_counts().is_err() {
                 return Err(Error::UnsoundEntry(name.to_owned()));
             }
-            if !keep_fence {
+            if gives_back {
                 // An epoch of our own outranks every old owner, and yields to an attach that races.
                 disk.entry.epoch.0 += 1;
                 match self

@@ -4,12 +4,13 @@ use std::cell::Cell;
 use std::future::pending;
 use std::time::Duration;
 
-use tandem_protocol::{JobName, Refusal};
+use serde::de::IgnoredAny;
+use tandem_protocol::{Breakage, JobName, Refusal};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
 use super::Operator;
-use super::attachment::ask_the_owner;
+use super::attachment::{ask_the_owner, has_lost_its_fence};
 use super::catalog::ARRAY_LAST_CALL;
 use super::ledgers::PAUSE;
 use super::owner_routing::Step;
@@ -27,6 +28,8 @@ impl Operator {
         to_array: bool,
         job: Option<JobName>,
     ) -> Result<String> {
+        // A release whose caller has given up may still be on its way.
+        self.overtake_late_swaps(name).await?;
         let keep_for_seconds = Some(keep_for.as_secs().max(1));
         let how = Overrides { to_array, keep_for_seconds, job, ..Overrides::default() };
         let route = async |Disk { entry, .. }: &Disk| match entry.attachment {
@@ -54,11 +57,25 @@ impl Operator {
             Ok(Step::Done)
         };
         let how = Overrides { job, ..Overrides::default() };
-        self.route_to_owner(name, Verb::ReleaseCheckpoint, how, route).await?;
-        match unconfirmed.take() {
-            Some(disk) => self.confirm_nothing_to_release(disk).await,
-            None => Ok(()),
+        let verb = Verb::ReleaseCheckpoint;
+        let ask = async |host| self.insist::<IgnoredAny>(host, name, verb, how).await;
+        self.route(name, route, ask).await?;
+        let Some(disk) = unconfirmed.take() else { return Ok(()) };
+        if disk.entry.checkpoint.is_none() {
+            self.check_removed_namesake(name, job).await?;
         }
+        self.confirm_nothing_to_release(disk).await
+    }
+
+    /// The disk may have been removed and added again while the job was copying its volume.
+    async fn check_removed_namesake(&self, name: &str, job: Option<JobName>) -> Result<()> {
+        let entries = self.believe(|| self.registry.entries()).await?;
+        let removed = entries.iter().filter(|it| it.entry.removed && it.entry.spec.name == name);
+        let checkpoints = removed.filter_map(|it| Some((it.revision, it.entry.checkpoint?)));
+        let last =
+            checkpoints.filter(|(_, it)| it.job == job).max_by_key(|(revision, _)| *revision);
+        let broken = last.and_then(|(_, it)| it.broken.or(it.is_held().then_some(Breakage::Loss)));
+        broken.map_or(Ok(()), |why| Err(Error::Unusable(Refusal::ReleasedBroken(why))))
     }
 
     /// A restored etcd may never have heard of a checkpoint that has broken. But a break is in the superblock
@@ -69,9 +86,9 @@ impl Operator {
         let by_volume = async {
             loop {
                 match self.confirm_at_rest(&disk).await {
-                    Ok(Some(_)) => return Ok(()),
+                    Ok(Some(facts)) if !has_lost_its_fence(&facts, &disk.entry) => return Ok(()),
                     Ok(None) => disk = self.disk(name).await?,
-                    Err(Error::Volume(_)) => return pending().await,
+                    Ok(Some(_)) | Err(Error::Volume(_)) => return pending().await,
                     Err(error) => return Err(error),
                 }
             }

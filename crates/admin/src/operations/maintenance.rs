@@ -43,7 +43,7 @@ impl Operator {
                 None if served.is_empty() => {
                     // It may have roles that a restored etcd lacks. If it is off, others know of them.
                     match has_heard {
-                        true => drop(self.compare_with(self.ledger_of(host).await).await?),
+                        true => self.check_own_ledger(host).await?,
                         false => self.confirm_by_ledgers().await?,
                     }
                     if self.era().await? == era {
@@ -58,6 +58,24 @@ impl Operator {
             }
             sleep(2 * POLL).await;
         }
+    }
+
+    /// Flash that was away during a recovery may have the last copy of a disk that etcd lacks.
+    async fn check_own_ledger(&self, host: HostId) -> Result<()> {
+        let facts = self.ledger_of(host).await;
+        let records = facts.iter().flat_map(|it| &it.ledger.records).map(|it| &it.entry);
+        let held = records.filter(|it| {
+            !it.removed && !it.is_at_rest() && it.holders.iter().any(|holder| holder.host == host)
+        });
+        let held: Vec<_> = held.map(|it| it.spec.clone()).collect();
+        self.compare_with(facts).await?;
+        let mut disks = Vec::new();
+        for spec in held {
+            if self.believe(|| self.registry.get(spec.id)).await?.entry.is_none() {
+                disks.push(spec.name);
+            }
+        }
+        if disks.is_empty() { Ok(()) } else { Err(Error::UnknownDisks { host, disks }) }
     }
 
     /// Waits until every host that could choose `host` as a mirror knows not to. `host` itself must know

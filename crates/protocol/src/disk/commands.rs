@@ -91,6 +91,10 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
                 .map(Outcome::Exported);
         }
         Command::Change(_, change, name) => change::make(&disk, *change, name).await,
+        // The checkpoint may be a later one than its caller's.
+        Command::ReleaseCheckpoint(..) if is_overtaken(&disk, as_of) => {
+            Err(Refusal::ChangedMeanwhile)
+        }
         Command::ReleaseCheckpoint(_, job) => checkpoints::release(&disk, job).await,
         Command::FinishMigration(_) => finish_migration(&disk, as_of).await,
         Command::AbortMigration(_) => {
