@@ -25,3 +25,8 @@ With the fix it took 8 s, and without the migration 5 s. The round's seed and 60
 ## Cost
 
 Such a load may read frames whose records a holder has too, which is at most the journal's 64 MiB.
+
+## Attack
+
+A tester made 700 overlapping writes and zeros on an owner without flash or mirrors, over 400 that were in the log, and killed it. The disk was failed over, migrated, checkpointed and written to while its index loaded, and twice the array was restarted too.
+In all six runs the disk, the export and the volume were right, and the first two had been read within 8 s, with a pause of 1 s in each step.

@@ -26,3 +26,9 @@ The tester's script puts the volume right with a copy from before `--to-array`. 
 ## Cost
 
 `--to-array` takes one more swap, and always writes a stamp. Its release waits while the array is away, and so does `--accept-restore`. A checkpoint in the entry has a new field, and a new reason to break.
+
+## Attack
+
+A tester put the volume back under an idle disk in 42 cases, on tgt and on the test array. Before that the disk had a checkpoint or none, and had migrated, been restarted, failed over, grown or been detached.
+Every `--to-array`, `--release` and `detach` failed, and a checkpoint on the array stayed broken after the volume was put right. After every `--accept-restore` the guest read the volume's data.
+(One release passed at first, because the tester had left a grown disk's new superblock in place.) `disk remove` does not read the stamp, and gives back a volume that has gone back as it is.

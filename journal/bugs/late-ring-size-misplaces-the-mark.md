@@ -36,3 +36,5 @@ The other two showed a bug of this fix. With an event index the mark is in the r
 It now clears that mark first (`a_ring_whose_size_is_corrected_in_mid_migration_is_not_held_for_the_relays_own_mark`).
 
 The relay still judges a ring by the base that it has been given so far. A destination's VMM that gives the base last has its guest held if a request was waiting. QEMU gives the base before the addresses, and no other VMM is supported.
+
+A second tester ran those cases again with that fix, and added sizes that change two and three times. All 60 passed, with 52 kills of the daemon.

@@ -27,3 +27,8 @@ knows of its checkpoint. For the same reason the entry's owner must be among tho
 
 The release of a checkpoint that is held costs nothing more. One that finds nothing to do reads the volume's superblock, and needs no host for that. Without the array it takes 5 s
 and the admin's key, and it waits while the owner, or hosts in two fault domains, are silent too.
+
+## Attack
+
+A tester found three other ways to a release that exited 0 for a wrong snapshot: [a LUN that shows no fence](missing-fence-confirms-restored-entry.md), [a release that arrives late](late-release-ends-the-next-checkpoint.md),
+and [a disk that was added again](release-forgets-removed-disk.md). All are fixed. Seven runs of 24 random procedures under load, which drew on checkpoints and on recoveries of etcd, gave no wrong answer.

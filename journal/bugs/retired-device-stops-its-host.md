@@ -22,3 +22,10 @@ The daemon compares the id of the flash that it has found with its host's retire
 ## Cost
 
 None. A start that has another cause still refuses the device until it is erased, as it always has.
+
+## Attack
+
+A tester brought the device back with etcd up, paused and killed. The daemon ran on, and its guest was served. One that was not retired still brought a restart.
+
+**It is still open for a daemon that has not joined,** as when it starts while etcd is down. That cannot know what is retired, and must restart for late flash, since a recovery may need its ledger. It then refuses every start until the device is erased:
+[`retired_device_returns_before_joining`](../../lab/known-issues/retired_device_returns_before_joining.py). A fix would have every start go on without retired flash. That was not tried.

@@ -27,3 +27,7 @@ lost its mirror and then overwrote dirty blocks of a grown RBD disk. The owner's
 ## Cost
 
 None.
+
+## Attack
+
+A tester upgraded from eb67427 three times under load, with two RBD clones each: in mid-resize, with a disk removed, and with etcd emptied. Random procedures followed. Every read, and every image after a detach, was right.

@@ -24,3 +24,7 @@ The same start now reads 21 MiB. The old build's fills are still dropped if thei
 ## Cost
 
 A segment that starts with a record of the old build has only that build's protection against a torn summary, which is the checksum. That includes a segment to which repair copies such a record after the upgrade.
+
+## Attack
+
+eb67427 logged 25,000 small writes and zeros, on flash of 96 MiB and of 1 GiB, and was killed. After the upgrade every host was killed three times, and the owner's flash erased each time. The whole disk read as written, and so did the volume after a detach.
