@@ -153,6 +153,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [mirror-without-etcd-still-counts.md](mirror-without-etcd-still-counts.md): A mirror without etcd counted as a copy, and blocked every takeover.
 - [outage-of-etcd-ends-write-back.md](outage-of-etcd-ends-write-back.md): With etcd away, an owner that had once missed its mirrors never used them again. **It is still open if etcd fails in mid-drop.**
 - [retired-device-stops-its-host.md](retired-device-stops-its-host.md): A retired device that came back took its host down. **It is still open for a host that has not joined.**
+- [stalled-flash-stays-uncounted.md](stalled-flash-stays-uncounted.md): With etcd away, an owner's flash never counted again after a stall.
 - [takeover-waits-for-unwritable-superblock.md](takeover-waits-for-unwritable-superblock.md): A takeover waited for a superblock that could not be written, although a mirror had room.
 - [moving-bad-sector-starves-drain.md](moving-bad-sector-starves-drain.md): No drain ended while the array kept failing a write here or there.
 - [new-portal-waits-for-a-hung-login.md](new-portal-waits-for-a-hung-login.md): A new portal was ignored while a login hung.

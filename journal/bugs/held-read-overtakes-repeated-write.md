@@ -20,3 +20,11 @@ Writes that an earlier claim left unfinished are routed first.
 ## Cost
 
 None.
+
+## Attack
+
+A tester of the fix, who had not written it, showed the bug on real processes. The owner lost its mirrors and the array with five writes in flight, under a write limit. Its volume came back older, and a read arrived
+while etcd was paused and the claim was closing. At 127e49ee that read saw the last write, and the write's repeat then replaced a newer one, in two runs of two. With the fix the read waited, in four runs of four.
+
+The tester also read the code for anything else that had relied on a read's wait for its lease, and found one change: a read that meets damaged data now fails without a lease.
+So a replaced owner can say that data is damaged, where it would have said that the disk has moved. It returns no data either way.

@@ -33,6 +33,9 @@ fails without that, and two tests in `crates/registry/tests/registry.rs` try it 
 The tester also checked the two changed stories. The old ones could not be kept: with the fix they send no swap, and none of 3,000 seeds loses a write without the rule.
 The new ones are as strict. Without its rule each loses a write on 40 seeds of 40, as the old one did before the fix, and with it on none.
 
+A second tester attacked `GetIfWritable` on real processes. With etcd full, the blip left all 49,152 overwrites answered. Two members that died while etcd was full were replaced within 2 s of its alarm being disarmed,
+and a takeover then had every write. Two runs of load under faults, with 67,000 requests, broke no promise. But [the owner's own flash](stalled-flash-stays-uncounted.md) was still dropped without asking.
+
 ## What is left, and why
 
 If etcd fails between that read and the swap's answer, the members that the swap drops stay uncounted until it is back. The swap may have landed, and a takeover would then not ask them,

@@ -62,3 +62,5 @@ The tester also checked the changed tests, by mutation:
 - `a_request_that_has_waited_before…`: the old one failed only because its read now goes ahead of a write that is in flight with it, which is allowed. The new one fails if a waiter that has stood aside never gives way again, which is what the old one was for.
 - `WaitOutLeases` could not be kept as a rule, since no simulated clock can break a promise without the wait. But then `slow_clocks.rs` passed with the wait removed, with a lease of 20 ms, and with no lease at all
   for reads that need a task. It now fails for each of those, and for a lease of 1 ms.
+
+A second reader checked the stricter `slow_clocks.rs`. It keeps the old cases and their limits. It fails with a lease of 1 ms, with no lease for direct reads, with none for reads that need a task, and without the taker's wait.

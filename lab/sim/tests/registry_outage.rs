@@ -55,6 +55,20 @@ fn and_so_are_they_while_the_registry_is_full() -> Verdict {
     world.check_drain()
 }
 
+/// With one mirror, a write needs the owner's flash too.
+#[test]
+fn the_owners_flash_counts_again_after_a_stall() -> Verdict {
+    let mut world = World::new(Layout::plain(2), 1);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.inject(Fault::RegistryDown);
+    world.inject_for(Fault::FlashStalls(OWNER), secs(10));
+    world.write(OWNER, DISK, 0..8)?;
+    assert!(is_mirrored(&mut world)?);
+    world.heal();
+    world.check_drain()
+}
+
 /// The swap may have landed, so the members that it drops can never count again on the owner's word.
 #[test]
 fn still_open_a_drop_that_the_registry_never_answers_ends_write_back() -> Verdict {

@@ -22,9 +22,11 @@ impl Owner {
         let mut standstill = Standstill::default();
         loop {
             self.write_path().choose_active();
-            if !self.unfit_members().is_empty() {
+            let flash_is_unfit = self.writes.borrow().replicas.own_flash_listed()
+                && !self.node.flash_state().is_working();
+            if flash_is_unfit || !self.unfit_members().is_empty() {
                 self.node.clock.sleep(RECONNECT_GRACE).await;
-                // Only the registry can bring back a member that has been dropped.
+                // Only the registry can bring back a member that has been dropped, or this flash.
                 if self.trusts_registry() && !self.disk.registry_answers().await {
                     continue;
                 }
