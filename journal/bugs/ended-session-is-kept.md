@@ -20,3 +20,8 @@ A session that has ended reports only faults that make its owner log in again.
 ## Cost
 
 None.
+
+## Attack
+
+Four clients wrote, zeroed and read a disk on tgt, thick or thin, in three runs of 90 s. The LUN was unmapped for up to 3 s at a time, 26 times. In between the target was restarted, the disk grew, and its owner was killed, paused for 7 s or replaced by force.
+None of 57,000 requests got a wrong answer, no client was left waiting, and each run ended with a drain that left the right data on the LUN.

@@ -7,7 +7,7 @@ Nothing noticed. Plain writes that were held up in the same way did no harm.
 
 The unmap of [`disk add`'s trial](cut-off-add-writes-in-a-larger-disk.md) did the same to a disk that had been attached and grown meanwhile.
 
-Found by a tester of that trial.
+Found by a tester of that trial, and independently by a tester of the clients and connectors. That one needed only a partition, or a stalled path of a LUN with two portals.
 
 ## Cause
 
@@ -33,4 +33,14 @@ On such a target each WRITE SAME takes one more round trip, and the LUN's other 
 
 ## What is left
 
-By reading, the fix needs the command's one sector to travel with it, as it does unless the target has `ImmediateData` turned off. And a target that has PREEMPT AND ABORT is trusted to hold WRITE SAME against a reservation, as the standard asks.
+A target that has PREEMPT AND ABORT is trusted to hold WRITE SAME against a reservation, as the standard asks.
+
+## Attack
+
+The partition was run again on real processes, with a thick LUN and a thin one, and with the old owner running, paused or killed. Nothing was lost. A tester of this fix found two faults:
+
+- With `ImmediateData` off, tgt asks for the command's sector, and runs later commands meanwhile. Two of the old owner's looks at its reservation used up both unit attentions, and the zeros landed, in 2 runs of 2.
+  Such a session now sends no WRITE SAME, so its trims give no space back, and a resize writes all of its new space: `tgt_gets_no_write_same_that_must_wait…` in `crates/array/tests/iscsi_errors.rs`.
+- With no mirror up and a round trip of 2 ms, a guest's cached reads kept its zeros waiting for as long as they went on. That is the stream of probes above. By reading, its fix makes such reads wait while a WRITE SAME does.
+
+A second reader found `an_add_that_is_cut_off_in_its_trial…` a little weaker, since its portal now holds only the first trial. A repeated `disk add` that made another would no longer hang there. The test now checks that the first trial's sector is still on the LUN.

@@ -207,6 +207,23 @@ fn a_session_whose_look_at_its_reservation_fails_is_reported_as_broken() {
     }
 }
 
+/// Later commands would overtake it, and use up the unit attentions that are all its fence.
+#[test]
+fn tgt_gets_no_write_same_that_must_wait_to_be_asked_for_its_sector() {
+    let (mut scene, token) = (Scene::new(), token(1, 1));
+    scene.san.turn_off_immediate_data().unwrap();
+    scene.host.fence(token);
+    let (sent, opcodes) = mpsc::channel();
+    scene.play(move |cdb| sent.send(cdb[0]).ok().and(None));
+    for unmap in [false, true] {
+        scene.host.run(token, write(0, 1, 8192)).unwrap();
+        let zeros = ArrayOp::Zero { offset: 0, len: 8192, unmap, durable: true };
+        scene.host.run(token, zeros).unwrap();
+        assert!(scene.host.read(token, 0, 8192) == [0; 8192][..]);
+        assert!(opcodes.try_iter().all(|opcode| opcode != WRITE_SAME), "unmap: {unmap}");
+    }
+}
+
 #[test]
 fn a_sync_waits_for_a_read_that_may_have_taken_a_deferred_error() {
     let mut scene = Scene::new();

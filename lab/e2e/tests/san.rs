@@ -577,7 +577,8 @@ fn an_add_that_is_cut_off_in_its_trial_leaves_no_sector_in_a_larger_disk() -> Re
     let refusal = cluster.refusal(&large)?;
     assert!(refusal.contains("vm"), "{refusal}");
     cluster.run(&add(&hanging, &[WITHOUT_ABORT]))?;
-    Ok(())
+    // The repeat has made no trial, which would have unmapped it.
+    wait_for_the_trials_sector(&san)
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::pin::pin;
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Instant;
 
@@ -34,6 +35,8 @@ pub(super) struct Screen {
     target: TcpStream,
     library: UnixStream,
     connected_at: Instant,
+    /// Set if the login turns `ImmediateData` off, which libiscsi keeps to itself.
+    pub(super) no_immediate_data: Arc<OnceLock<()>>,
 }
 
 impl Screen {
@@ -46,7 +49,11 @@ impl Screen {
         }
         liveness::discard_when_stale(target.as_fd())?;
         let (library, other_end) = UnixStream::pair()?;
-        Ok((Self { target, library, connected_at: Instant::now() }, other_end.into_std()?.into()))
+        let (connected_at, no_immediate_data) = (Instant::now(), Arc::default());
+        Ok((
+            Self { target, library, connected_at, no_immediate_data },
+            other_end.into_std()?.into(),
+        ))
     }
 
     /// Ends before it sends anything more, if this process has been paused. Otherwise `watch` wakes it in time.
@@ -74,7 +81,9 @@ impl Screen {
             Ok(())
         };
         let answers = async {
-            let (mut answers, mut buffer) = (Answers::default(), Vec::with_capacity(BUFFER_BYTES));
+            let no_immediate_data = self.no_immediate_data;
+            let mut answers = Answers { no_immediate_data, ..Answers::default() };
+            let mut buffer = Vec::with_capacity(BUFFER_BYTES);
             while from_target.read_buf(&mut buffer).await? > 0 {
                 answers.check(&buffer)?;
                 to_library.write_all(&buffer).await?;
@@ -104,6 +113,7 @@ struct Answers {
     skip_bytes: usize,
     has_agreed_on_digests: bool,
     digest_bytes: usize,
+    no_immediate_data: Arc<OnceLock<()>>,
 }
 
 impl Answers {
@@ -155,6 +165,9 @@ impl Answers {
             }
             (LOGIN_RESPONSE, _) => {
                 let mut keys = self.pdu[HEADER_BYTES..].split(|byte| *byte == 0);
+                if keys.clone().any(|key| key == b"ImmediateData=No") {
+                    self.no_immediate_data.get_or_init(|| ());
+                }
                 self.has_agreed_on_digests |= keys.any(|key| key == b"HeaderDigest=CRC32C");
                 if self.pdu[1] & LOGGED_IN == LOGGED_IN && self.has_agreed_on_digests {
                     self.digest_bytes = DIGEST_BYTES;

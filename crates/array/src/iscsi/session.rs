@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::os::fd::{AsFd, OwnedFd};
 use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -33,6 +34,7 @@ pub(super) const MAX_ATTENTIONS: usize = 32;
 pub(super) struct Session {
     shared: Rc<Shared>,
     driver: JoinHandle<()>,
+    no_immediate_data: Arc<OnceLock<()>>,
 }
 
 struct Shared {
@@ -71,12 +73,12 @@ impl Session {
             patience: patience.into(),
             sent: Cell::default(),
         });
-        let driven = shared.clone();
+        let (driven, no_immediate_data) = (shared.clone(), screen.no_immediate_data.clone());
         let driver = task::spawn_local(async move {
             let Err(fault) = tokio::try_join!(screen.run(), driven.drive(socket));
             driven.end(fault);
         });
-        let session = Self { shared, driver };
+        let session = Self { shared, driver, no_immediate_data };
         session.wait(connected).await?;
         match session.wait(session.shared.with(Context::login)?).await {
             // libiscsi tells a refusal from a broken connection only in its text.
@@ -101,6 +103,11 @@ impl Session {
             Ok(())
         })?;
         identity::check(self, lun.identity.as_ref()).await
+    }
+
+    /// Whether a write's first sector travels with its command. Otherwise later commands can overtake it.
+    pub(super) fn has_immediate_data(&self) -> bool {
+        self.no_immediate_data.get().is_none()
     }
 
     /// Lets the target be silent for at least this long.

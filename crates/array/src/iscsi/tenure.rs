@@ -133,7 +133,9 @@ impl Tenure {
         // This also uses up the unit attention of a reset.
         let limits = Limits::read(&session).await?;
         let classes = [(); RequestClass::COUNT].map(|()| Semaphore::new(CLASS_DEPTH));
-        let (confirming, has_write_same) = (Cell::new(false), Cell::new(true));
+        // `send_alone` is no fence for a command that others can overtake.
+        let is_write_same_fenced = lun.abort || session.has_immediate_data();
+        let (confirming, has_write_same) = (Cell::new(false), Cell::new(is_write_same_fenced));
         let identity = lun.identity.clone();
         let tenure = Self {
             session,
@@ -152,7 +154,7 @@ impl Tenure {
             was_reset: Cell::default(),
             has_taken_an_error: Cell::default(),
             has_write_same,
-            granules: limits.granules.filter(|_| lun.unmap).into(),
+            granules: limits.granules.filter(|_| lun.unmap && is_write_same_fenced).into(),
             has_unmapped_data: Cell::default(),
             was_tried: lun.has_unmapped_data,
             trial: Mutex::default(),

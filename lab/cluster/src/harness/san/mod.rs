@@ -111,6 +111,15 @@ impl San {
         run_tool(command.args(["-c", script]).arg(file)).map(drop)
     }
 
+    /// On tgt, has later sessions wait to be asked for the data of every write.
+    pub fn turn_off_immediate_data(&self) -> Result<()> {
+        let script = "PATH=$PATH:/usr/sbin
+            tgtadm --lld iscsi --mode target --tid 1 --op update --name ImmediateData --value No";
+        let mut command = Command::new("sh");
+        command.env("TGT_IPC_SOCKET", self.dir.path().join("control"));
+        run_tool(command.args(["-c", script])).map(drop)
+    }
+
     /// Kills the target and starts it again. It keeps its data, and forgets its reservations.
     pub fn restart(&mut self) -> Result<()> {
         self.kill();
