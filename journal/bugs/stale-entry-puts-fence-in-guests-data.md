@@ -38,3 +38,12 @@ before `tandem recover` at a host that missed the resize, it opens at its old si
 Only a search of the LUN at every first login could tell, and it would have to believe copies of the fence that an earlier disk's guest can have made up. That was not tried.
 
 A plain `disk remove` of a restored entry that is at rest [wrote the copy in its old place too](missing-fence-confirms-restored-entry.md). That is fixed, unless the entry is from before the disk's first attachment.
+
+## Attack
+
+On tgt, with the entry restored to before the resize and only the host that had missed it up, `disk attach`, `disk detach`, `disk resize` and `tandem recover` each left the guest's data untouched.
+A tester of this fix met the plain `disk remove` above independently. `disk remove --discard` of such an entry, which no recovery has doubted, also wrote the copy into the guest's data. That is left: it asks nobody, and says that it leaves no usable image.
+
+[Under load](ended-session-is-kept.md#attack), 24 resizes each met a restart of the target or of the owner, or a LUN that was mapped anew. None stopped the disk, or left a copy of the fence in its data.
+
+A second reader found the two helpers of `crates/array/tests/common` as strict as before: they take the new error as one more request for the registry's word, with the same number of steps and the same verdicts.
