@@ -11,13 +11,13 @@ one of the [known issues](../README.md#known-issues), with a script in `lab/know
 | X5 | A restored etcd is believed. | mostly fixed | `a_replaced_owner_serves_with_a_new_mirror`, `a_restored_entry_does_not_pass_for_at_rest_while_the_hosts_that_know_are_down`. Open: `dropped_mirror_opens_restored_entry`, whose fix [was undone](bugs/second-history-goes-unreported.md), `failover_omits_disk_of_restored_etcd`, and the cases in which a second history goes unreported or mixes with the first. [A snapshot of a later era](bugs/snapshot-of-a-later-era.md) has an account of its own. |
 | X6 | `disk add` misses a journal. | mostly fixed | `a_forgotten_disk_of_an_odd_size_is_noticed_and_brought_back`. [What is left](bugs/add-misses-journal-after-small-resize.md) is a disk that 0.2.0 laid out: `add_misses_journal_of_earlier_release`. |
 | X7 | A fence token is used twice. | fixed | It [can do no harm to data](bugs/fence-token-used-twice.md): `a_displaced_daemon_does_not_take_its_twins_opening_for_its_own`. A stop is open: `still_open_a_host_that_was_named_as_gone…`. |
-| X8 | etcd and every ledger lose a resize. | mostly fixed | A recovery [takes the size from the volume](bugs/recovery-misses-resized-journal.md): `a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_journal`. On Ceph: `a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grown`. Open: `still_open_a_guests_superblock…` and `still_open_two_restores…`. |
-| X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. |
+| X8 | etcd and every ledger lose a resize. | mostly fixed | A recovery [takes the size from the volume](bugs/recovery-misses-resized-journal.md): `a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_journal`. On Ceph: `a_recovery_finds_the_size_of_a_disk_on_ceph_that_no_ledger_knows_to_have_grown`. Open: `still_open_a_guests_superblock…`, `still_open_two_restores…` and `still_open_an_entry_from_before…`. |
+| X9 | A write outlives a plain PREEMPT. | fixed on tgt | `without_abort_a_fence_waits_for_a_write_that_is_held_up_in_the_target`. A target that neither aborts nor waits at a reset gives a host no way to end a write. A write that is held up on its way to a LUN is another bug, and open: `held_write_lands_on_unreserved_lun`. |
 | X10 | Old or foreign data lands on an RBD image. | fixed for expiry | `no_fence_relies_on_a_short_ban_that_another_program_has_made`. No client can keep another from writing, or an administrator from lifting a ban. |
 | X11 | An RBD image is rolled back. | open | `rbd_rollback_goes_unnoticed`. All of the image is the guest's, so it has no stamp. One in an attribute of its first object [damaged snapshots](bugs/rbd-rollback-goes-unnoticed.md#attack), and was undone. |
 | X12 | A LUN is swapped under a session. | no fix | [No write is conditional](volume-identity.md#a-lun) on a LUN's identity, so the window can only be bounded. |
 | X13 | A host's key can write etcd. | no fix | Any host must be able to take over any disk, and [etcd's permissions do not hold](keys.md#keeping-a-key-out-of-etcd). Only a trusted service in front of etcd and the array could limit that, which is another design. |
-| X14 | A slow clock lets a stale owner read. | fixed | `slow_clocks.rs`. [Each read waits for a round trip](bugs/slow-clock-lets-stale-owner-read.md), which doubles the time of a hit. |
+| X14 | A slow clock lets a stale owner read. | fixed | `slow_clocks.rs`. [Each read waits for a round trip](bugs/slow-clock-lets-stale-owner-read.md), so a hit takes two to three times as long. |
 | X15 | Erased flash still counts. | fixed | `an_erased_segment_hides_its_next_record`, and `erased_flash.rs`. |
 | X16 | A disk says `lost`, and nothing is. | no fix | Each case [looks like a real loss](bugs/lost-although-nothing-is.md): `drained_disk_needs_accept_loss`, and the two `still_open_…_makes_one_loss_look_like_two`. |
 | X17 | A write takes effect twice, or in part. | mostly fixed | A vhost-user guest can no longer tell: `a_read_completes_only_after_the_writes_whose_data_it_may_have`. [A second client can](bugs/unanswered-write-takes-effect-twice.md#what-is-left): `unanswered_write_takes_effect_twice`. The rest is what any disk does: it orders no requests that are in flight together, and tears large ones. |
@@ -43,11 +43,8 @@ The README and `docs/` at 8b2a2c8d were compared with those of eb67427, line by 
 | B6, M2 | A switch-over needs the array. If that refuses the superblock, a takeover needs a peer. | [a forked history](bugs/unfenced-handover-forks-history.md), [a lost claim](bugs/recover-brings-disk-back-detached.md) |
 | B6, A8 | On Ceph a takeover waits for every placement group, and for a dead taker's mark, which is a known issue. | [a late write](bugs/rbd-late-write-after-fence.md), [a short ban](bugs/rbd-ban-expires.md) |
 | M2, C3 | `--finish` fails if it cannot know that the disk has moved. `attach` cannot be repeated during a migration. | [a recovery](bugs/finish-fails-after-recover.md), [a guest that came back](bugs/forced-attach-spares-destination.md) |
-| M8 | A guest cannot migrate or be restored under libvirt if its disk has been taken by force since it booted, or if it has lost the count that shows otherwise. | [a forced-out guest](bugs/forced-out-guest-migrates-back.md) |
-| M8 | A guest cannot migrate under libvirt if its definition names a host that does not have its disk. | [a guest left behind](bugs/guest-left-by-a-migration-migrates.md) |
 | M5 | `host failover` without `--force` takes 3 s longer. | [a live host](bugs/failover-takes-a-live-host.md) |
 | M8 | A boot under libvirt waits 30 s for its disks, and not 5 minutes. | [a hung `virsh list`](bugs/virsh-list-hangs-behind-a-boot.md) |
-| C5, C10 | A `--release` that finds nothing to do needs the array, or else the owner and the ledgers. | [a restored entry](bugs/release-believes-restored-etcd.md) |
 | C1, C2, C13 | A disk at rest is drained, detached or removed only with the array. A host that is down needs `detach --force`. | [a restored entry](bugs/drain-believes-restored-etcd.md), [a restart](bugs/detach-under-restarting-host.md) |
 | C8 | Evacuating a host that is off waits while a second fault domain has a silent host. So do some removals, and the fail-over of a host without disks fails. | [a restored etcd](bugs/unhalted-etcd-is-believed.md) |
 | C11 | An expired checkpoint must be released before the next. | [a false release](bugs/backup-outlives-its-checkpoint.md) |
@@ -87,6 +84,29 @@ Four bugs had been written into the promises as if they were limits. Those words
 | M2 | `--finish` succeeds only if the disk is *known* to have moved. | `an_arrival_stands_only_if_no_later_intent_can_have_been_forgotten` |
 | M7, M10 | A guest that resets its device may run on incomplete memory. | `reset_device_loses_its_mark` |
 | D1, F6 | A snapshot from before the loss of every ledger may cost a guest its disk. | `still_open_a_snapshot_of_a_later_era…` |
+
+### After 05f398ff
+
+This compares the changes to the README and `docs/` since 05f398ff, and the costs in the accounts of the bugs that were fixed since. None of the five promises has a new exception.
+
+| promise | what is narrower | why |
+| --- | --- | --- |
+| F5 | While the array is away, a disk that is short of mirrors, or has the write-through policy, answers no read. Its hits used to go on until its last lease ran out, within 400 ms. | [a slow clock](bugs/slow-clock-lets-stale-owner-read.md) |
+| M8 | A guest cannot migrate or be restored under libvirt if its disk has been taken by force since it booted, or if it has lost the count that shows otherwise. | [a forced-out guest](bugs/forced-out-guest-migrates-back.md) |
+| M8 | A guest cannot migrate under libvirt if its definition names a host that does not have its disk. | [a guest left behind](bugs/guest-left-by-a-migration-migrates.md) |
+| C5, C10 | A `--release` that finds nothing to do needs the array, or else the owner and the ledgers. | [a restored entry](bugs/release-believes-restored-etcd.md) |
+| M8 | Once a restore has been asked for, a `virsh start` that gives up must be repeated, even for an autostart guest. | [a boot in its place](bugs/repeated-restore-is-followed-by-a-boot.md) |
+| C5, F25 | The release of a checkpoint that is on the array waits while the array is away, and so does `--accept-restore`. | [an idle owner](bugs/idle-owner-vouches-for-old-volume.md) |
+| C5, C13 | On a LUN that has lost its fence, a release or a removal waits while hosts in two fault domains are silent. | [a missing fence](bugs/missing-fence-confirms-restored-entry.md) |
+| C2 | A stream of other commands for its disk can keep a detach from ending. | [a late detach](bugs/late-detach-undoes-the-next.md) |
+| C8 | An evacuation fails while the host's flash has disks that etcd lacks. | [unknown disks](bugs/evacuate-overlooks-unknown-disks.md) |
+
+Two more bugs had been written into the limits in `docs/promises.md`. Those stand as at eb67427 again, and each bug is a known issue.
+
+| promise | what had been written | the known issue's test |
+| --- | --- | --- |
+| B3, A1 | A stale write that is held up on its way can land once the LUN has lost its reservation. | `held_write_lands_on_unreserved_lun` |
+| F22 | `disk add` can miss a journal at a `--size` that is too small, where X6 has only one that is too large. | `add_misses_journal_of_earlier_release` |
 
 ## The promises that the audit does not check
 

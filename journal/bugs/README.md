@@ -22,7 +22,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [failed-fua-write-hides-lost-destage.md](failed-fua-write-hides-lost-destage.md): A failed FUA write hid the loss of a destaged one.
 - [failover-forgets-moves-with-etcd.md](failover-forgets-moves-with-etcd.md): A repeated `host failover` forgot its moves with etcd.
 - [failover-takes-a-live-host.md](failover-takes-a-live-host.md): `host failover` took the disks of a host that was alive.
-- [fence-token-used-twice.md](fence-token-used-twice.md): An epoch and a fence token were used twice.
+- [fence-token-used-twice.md](fence-token-used-twice.md): An epoch and a fence token were used twice. **It can still stop a disk.**
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`. **It is still open without libvirt.**
 - [forged-fence-lets-stale-owner-in.md](forged-fence-lets-stale-owner-in.md): A forged copy of the fence let a stale owner in.
@@ -52,7 +52,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [recover-wedges-grown-rbd-disk.md](recover-wedges-grown-rbd-disk.md): A recovery looked for a grown RBD disk's journal in the wrong place.
 - [recovered-disk-has-its-old-size.md](recovered-disk-has-its-old-size.md): A disk that was brought back after a resize had its old size.
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
-- [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
+- [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of. **It is still open if the real superblock is gone.**
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
 - [refused-add-writes-in-another-disk.md](refused-add-writes-in-another-disk.md): A refused `disk add` left a sector in another disk's data.
 - [release-believes-restored-etcd.md](release-believes-restored-etcd.md): `disk checkpoint --release` believed a restored etcd.
@@ -84,8 +84,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [stranger-freezes-control-thread.md](stranger-freezes-control-thread.md): A caller with no key cut a host off from etcd and its peers.
 - [target-failure-counts-as-success.md](target-failure-counts-as-success.md): iSCSI's "Target Failure" counted as success.
 - [trimmed-block-stays-in-page-cache.md](trimmed-block-stays-in-page-cache.md): A trimmed block read as its old data, from LIO's page cache.
-- [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's.
-- [unseen-history-shares-positions.md](unseen-history-shares-positions.md): Flash that had missed a recovery had records where the log went on.
+- [two-histories-mix.md](two-histories-mix.md): The records of a history that was given up were taken for the other's. **It is still open for a history that has logged more than a takeover skips.**
+- [unseen-history-shares-positions.md](unseen-history-shares-positions.md): Flash that had missed a recovery had records where the log went on. **It is still open if the fence is lost too, or after many such takeovers.**
 - [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client of its disk still can.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
 - [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **It is open.**
@@ -104,7 +104,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [concurrent-adds-misjudge-target.md](concurrent-adds-misjudge-target.md): Two `disk add` commands at once misjudged a target.
 - [dead-superblock-sector-costs-device.md](dead-superblock-sector-costs-device.md): One dead sector under a superblock cost the whole device.
 - [dead-taker-leaves-its-mark.md](dead-taker-leaves-its-mark.md): On Ceph, a taker that died as it replaced a short ban left its mark for good. **It is still open for a host that stays down.**
-- [deep-queue-fills-the-flash.md](deep-queue-fills-the-flash.md): One deep queue filled the flash, and its neighbours wrote through.
+- [deep-queue-fills-the-flash.md](deep-queue-fills-the-flash.md): One deep queue filled the flash, and its neighbours wrote through. **It is still open for neighbours that are slowed.**
 - [deleted-volume-pins-its-disk.md](deleted-volume-pins-its-disk.md): A disk whose volume was gone could never be removed.
 - [destination-loads-journal-frame-by-frame.md](destination-loads-journal-frame-by-frame.md): A migration's destination loaded the journal one frame at a time.
 - [destination-reads-ask-again-and-again.md](destination-reads-ask-again-and-again.md): A destination's reads asked again every 20 ms.
@@ -118,7 +118,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [failed-unmap-stops-destage.md](failed-unmap-stops-destage.md): A trim that the target could not unmap stopped destage.
 - [file-backed-guest-arrives-without-disk.md](file-backed-guest-arrives-without-disk.md): A guest whose memory is a file can migrate to a host that refuses it. **It is open.**
 - [finish-denies-move-after-recovery.md](finish-denies-move-after-recovery.md): `disk migrate --finish` denied a move after a recovery, seen again.
-- [finish-fails-after-recover.md](finish-fails-after-recover.md): `disk migrate --finish` denied a move after a recovery.
+- [finish-fails-after-recover.md](finish-fails-after-recover.md): `disk migrate --finish` denied a move after a recovery. **It is still open if the destination's ledger is lost.**
 - [flash-without-guards-loses-its-id.md](flash-without-guards-loses-its-id.md): Flash from before the guards loses its id with one superblock. **It cannot be fixed.**
 - [foreign-flash-passes-for-a-restore.md](foreign-flash-passes-for-a-restore.md): Another cluster's flash passed for a sign that etcd was restored.
 - [full-journal-freezes-a-guest.md](full-journal-freezes-a-guest.md): With no mirror, overwrites stopped until the whole log was destaged.
@@ -188,7 +188,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [slow-sector-stops-recovery.md](slow-sector-stops-recovery.md): A LUN's sector that was slow to fail kept its disk stopped after a recovery. **It is still open for a superblock's sector, and for one that takes over four minutes.**
 - [slow-volume-starves-destage.md](slow-volume-starves-destage.md): One slow volume all but stopped the destage of the others.
 - [stale-client-blocks-fixed-address.md](stale-client-blocks-fixed-address.md): A stale client kept the rightful guest from the fixed address.
-- [stopped-device-never-reconnects.md](stopped-device-never-reconnects.md): On QEMU 7.2, a stopped device that loses its relay never gets its disk back.
+- [stopped-device-never-reconnects.md](stopped-device-never-reconnects.md): On QEMU 7.2, a stopped device that loses its relay never gets its disk back. **It is open.**
 - [stopped-guest-follows-dead-migration.md](stopped-guest-follows-dead-migration.md): A guest that stops after its destination has crashed cannot start on its own host. **It is open.**
 - [stuck-caretaker-is-never-relieved.md](stuck-caretaker-is-never-relieved.md): A caretaker without a path to the volume kept all others away.
 - [stuck-write-keeps-daemon-down.md](stuck-write-keeps-daemon-down.md): One hung write kept every later daemon from starting.
