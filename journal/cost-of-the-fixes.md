@@ -65,3 +65,20 @@ All of [the storms](../docs/storms) ran at 549be333. Against the results that we
 - A calm host makes 5.3 swaps a second in etcd, where it made 3.3.
 - A host that has lost all its peers has a write p99 of 35 ms against 19, and of 99 ms against 56 with 400 GB dirty. The cause was not looked into.
 - In the maintenance of 240 hosts the fullest reaches 92%, where writes go through to the array, against 81%. A rack takes 31 s to empty, against 4. Code took no time in that older run.
+
+## With the fixes of what the testers found
+
+The same, for 7998ae6c against eb67427. No request failed.
+
+| `tandem-lab bench` | figure | eb67427 | with the fixes |
+| --- | --- | --- | --- |
+| `latency --workload peak` | small writes' p99 on the worst host, µs | 257, 359, 238 | 287, 288, 276 |
+| `latency --workload mixed` | the same | 1,798, 911, 1,009 | 5,436, 2,608, 1,499 |
+| `migration` | the same, while disks move | 647, 3,239, 485 | 30,239, 3,994, 8,121 |
+| the same | the longest wait of any request, ms | 137, 62, 29 | 224, 74, 50 |
+| `failover --dirty 500M` | until a forced attach serves, s | 0.61, 0.57, 0.58 | 0.57, 0.62, 0.57 |
+| the same | until a restarted host serves, s | 0.71, 0.73, 0.75 | 0.73, 0.76, 0.76 |
+| `host-failover --dirty 500M --duration 8s` | until all of a dead host's disks are served, s | 0.81, 0.84, 0.82 | 3.79, 3.82, 4.19 |
+
+At the median, the p99 is 12% higher at peak, **2.6 times as high with mixed traffic, and twelve times while disks move.** The machine was noisier than before: eb67427's own median with mixed traffic was 1,009 µs, against 405 the last time.
+The two worst runs with the fixes were also those in which its processors waited longest for their host. The new [round trip in each read](bugs/slow-clock-lets-stale-owner-read.md#cost) may be part of the cause. That was not looked into.
