@@ -37,3 +37,18 @@ A definition that names no host is not checked, so that a guest which is running
 
 A stale guest that is left running can migrate again if the operator brings the disk back to its host. It can also be saved, and restored on the host that has the disk. The name is no help there, since a saved guest may rightly move with its disk. Nor is a guest refused that was saved in good order, and whose disk another
 has used since without a force. Telling these from a rightful guest takes a record of each boot and arrival in the entry, which has not been tried. `lab/known-issues/guest_left_by_migration_is_restored.py` and `guest_left_by_migration_meets_its_disk.py` beside it show the stale guest's two ways, and are expected to fail.
+
+## Attack
+
+A tester of this fix tried it under a real libvirtd. These did no harm: 24 boots at once and their migrations; a migration straight after a boot, and after a restore on another host; managed saves; persistent, peer-to-peer and
+post-copy migrations; a guest that had been started before the hook was upgraded. No process outlived a boot that succeeded. libvirtd was not run under systemd. Two bugs were found and fixed:
+
+- **A guest that moved while its disk was unplugged kept its old host's name**, and was refused at its next migration with a disk. The hook now takes the name from a guest that has no disk to follow.
+  The test is `a_guest_that_moved_while_its_disks_were_unplugged_migrates_with_them_again` in `lab/e2e/tests/libvirt_hook.rs`.
+- **An arrival that was held up for 30 s between libvirt's two calls passed for a boot**, because its note had aged. A rightful guest was refused, and a stale one was let in on the host that had its disk. A note with a mark and
+  a tripwire now does not age, since it can announce no other definition. On a host with no `/etc/libvirt/qemu` there is no tripwire, and the note ages as before. The test is `an_arrival_that_was_held_up_is_still_known_by_its_mark_and_tripwire` in `crates/tandem/src/libvirt/note.rs`.
+
+Two are open, each with a script in `lab/known-issues`. An arrival still passes for a boot if another hook drops its mark (`arrival_without_its_mark_passes_for_a_boot`). And a failed boot's `virsh metadata` tries for a minute, so
+it can reach the guest that gets the same id from a restarted libvirtd (`failed_boots_count_reaches_another_guest`). The host's name is right for that guest too, but the count of forces is not, and it is refused. No fix was tried for either.
+
+A hook from before this fix leaves the name as it is. So a guest that is named by a newer hook, and then received by an older one, is refused by the next newer one until the name is taken out. From 0.3 on every hook has the fix.

@@ -135,6 +135,20 @@ fn receive_on_h2(cluster: &Cluster) -> Result<String> {
 }
 
 #[test]
+fn a_guest_that_moved_while_its_disks_were_unplugged_migrates_with_them_again() -> Result<()> {
+    let cluster = running_guest()?;
+    let pass = |host, operation, xml: &str| {
+        call(&cluster, host, ["guest", operation], xml)?.map_err(anyhow::Error::msg)
+    };
+    let name = "<metadata><host xmlns='urn:tandem:libvirt:host:1'>h3</host></metadata>";
+    let on_h1 = pass("h1", "migrate", &format!("<domain><uuid>1</uuid>{name}</domain>"))?;
+    let plugged = definition(&cluster, "h2")
+        .replace("<domain><uuid>1</uuid>", on_h1.trim_end_matches("</domain>"));
+    pass("h2", "prepare", &pass("h2", "migrate", &plugged)?)?;
+    assert_disks(&cluster, "h1", Some("h2"))
+}
+
+#[test]
 fn no_way_of_taking_a_disk_lets_its_old_guest_arrive_and_each_lets_the_next() -> Result<()> {
     let ways: [(bool, &[&str]); 5] = [
         (false, &["disk attach root --host h2 --force"]),

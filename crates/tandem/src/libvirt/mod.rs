@@ -54,14 +54,14 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let domain = Domain::parse(&xml).context("cannot read the guest's XML")?;
     // A guest that has nothing to do with Tandem starts even where Tandem is not set up.
     if domain.disks.is_empty() || !global.config.exists() {
-        return Ok(());
+        return origin::forget(&args.operation, &xml, &domain);
     }
     let host = args.host.map_or_else(machine_name, Ok)?;
     let config = global.load_config()?;
     let (guest, socket_dir) = (args.guest.as_str(), &config.host(host)?.socket_dir);
     let disks: Vec<_> = domain.disks_in(socket_dir).map(|(name, _)| name).collect();
     if disks.is_empty() {
-        return Ok(());
+        return origin::forget(&args.operation, &xml, &domain);
     }
 
     let follow = |moment| follow_all(global, guest, &disks, &domain.forced, host, moment);

@@ -43,14 +43,17 @@ impl Note {
         File::create_new(path(socket_dir, guest))?.write_all(&serde_json::to_vec(self)?)
     }
 
-    /// Removes the guest's note, and returns it if it is fresh.
+    /// Removes the guest's note, and returns it if it is fresh. One that can announce no definition but
+    /// its own does not age, or an arrival that was held up would pass for a boot, which is not checked.
     pub fn take(socket_dir: &Path, guest: &str) -> Option<Self> {
         let path = path(socket_dir, guest);
         let file = fs::symlink_metadata(&path).ok()?;
         let is_fresh = file.modified().is_ok_and(|at| at.elapsed().is_ok_and(|age| age < LIFE));
-        let bytes = (is_fresh && file.is_file()).then(|| fs::read(&path));
+        let bytes = file.is_file().then(|| fs::read(&path));
         fs::remove_file(&path).ok()?;
-        serde_json::from_slice(&bytes?.ok()?).ok()
+        let note = serde_json::from_slice(&bytes?.ok()?).ok()?;
+        let is_lasting = matches!(note, Self::Announced { mark: Some(_), has_tripwire: true, .. });
+        (is_fresh || is_lasting).then_some(note)
     }
 
     /// Whether this announces the definition that libvirt is starting, which has `mark`.
@@ -88,5 +91,26 @@ fn may_be_stored(guest: &str, mark: &str) -> bool {
     match fs::read_to_string(format!("{DEFINITIONS}/{guest}.xml")) {
         Ok(definition) => definition.contains(mark),
         Err(error) => error.kind() != ErrorKind::NotFound,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::SystemTime;
+
+    use super::*;
+
+    #[test]
+    fn an_arrival_that_was_held_up_is_still_known_by_its_mark_and_tripwire() {
+        let dir = tempfile::tempdir().unwrap();
+        let outlasts = |mark: Option<&str>, has_tripwire| {
+            let note = Note::Announced { mark: mark.map(str::to_owned), has_tripwire, from: None };
+            note.leave(dir.path(), "guest").unwrap();
+            let file = File::open(path(dir.path(), "guest")).unwrap();
+            file.set_modified(SystemTime::now() - 2 * LIFE).unwrap();
+            Note::take(dir.path(), "guest") == Some(note)
+        };
+        assert!(outlasts(Some("1"), true));
+        assert!(!outlasts(Some("1"), false) && !outlasts(None, true));
     }
 }

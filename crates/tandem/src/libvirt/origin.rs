@@ -4,11 +4,13 @@
 //! stale, although nothing was taken by force. libvirt does not say where a guest comes from, so the
 //! hook names each guest's host in its definition. A definition that names none is not checked.
 
+use std::io::Write;
+
 use anyhow::{Result, anyhow};
 use tandem_log::HostId;
 use tandem_protocol::Entry;
 
-use super::domain::Domain;
+use super::domain::{Domain, with_element};
 use super::metadata;
 
 /// The element of a guest's metadata that names the host which it runs on.
@@ -20,6 +22,18 @@ pub fn hand_to_guest(here: HostId, domain: &Domain) -> Result<()> {
         return Ok(());
     }
     metadata::set_later(domain, ELEMENT, here.as_str())
+}
+
+/// Takes the name from a guest that moves while it has no disk to follow it. One may be plugged in again.
+pub fn forget(operation: &str, xml: &str, domain: &Domain) -> Result<()> {
+    match (operation, domain.host) {
+        ("migrate", Some(_)) => {
+            let unnamed = with_element(xml, ELEMENT, "")?.unwrap_or_default();
+            Ok(std::io::stdout().write_all(unnamed.as_bytes())?)
+        }
+        ("prepare", Some(_)) => metadata::set_later(domain, ELEMENT, ""),
+        _ => Ok(()),
+    }
 }
 
 /// A disk that is still on its way to `from` passes, since no other migration can be prepared for it.
