@@ -105,7 +105,7 @@ Two more bugs had been written into the limits in `docs/promises.md`. Those stan
 
 | promise | what had been written | the known issue's test |
 | --- | --- | --- |
-| B3, A1 | A stale write that is held up on its way can land once the LUN has lost its reservation. | `held_write_lands_on_unreserved_lun` |
+| B3, A1 | A stale write that is held up on its way can land once the LUN has lost its reservation. | `held_write_lands_on_unreserved_lun`, `write_outlives_cut_after_a_stall` |
 | F22 | `disk add` can miss a journal at a `--size` that is too small, where X6 has only one that is too large. | `add_misses_journal_of_earlier_release` |
 
 ## The promises that the audit does not check

@@ -63,7 +63,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [resize-forgets-ignored-unmaps.md](resize-forgets-ignored-unmaps.md): A resize forgot that its LUN ignores unmaps.
 - [resize-zeroes-only-copy-in-journal.md](resize-zeroes-only-copy-in-journal.md): A resize zeroed the only copy of a write.
 - [stale-entry-puts-fence-in-guests-data.md](stale-entry-puts-fence-in-guests-data.md): An entry from before a resize put the fence's copy in the guest's data. **It is still open for an entry from before the disk's first write.**
-- [closed-socket-delivers-stale-writes.md](closed-socket-delivers-stale-writes.md): A closed socket delivered a stale owner's writes to a LUN without a reservation. **It is still open for a write that has left its host.**
+- [closed-socket-delivers-stale-writes.md](closed-socket-delivers-stale-writes.md): A closed socket delivered a stale owner's writes to a LUN without a reservation. **It is still open for a write that has left its host, and for a short cut after a stall.**
 - [stale-zeros-pass-tgts-fence.md](stale-zeros-pass-tgts-fence.md): A stale owner's zeros passed the fence on tgt.
 - [second-resize-hides-the-first.md](second-resize-hides-the-first.md): A second resize hid the first from a recovery.
 - [restart-forgets-unreadable-record.md](restart-forgets-unreadable-record.md): A restart forgot a record that could not be read.

@@ -37,3 +37,15 @@ or one whose whole machine is frozen with its clock, or whose daemon is paused b
 
 Only the target can end another host's session. TARGET COLD RESET asks it to, but ends the sessions of all its LUNs. An idle owner could look at its reservation each second, and take it again. That would narrow the gap for an attached disk,
 but not close it, and do nothing for one that is detached or removed. Neither was tried.
+
+## Attack
+
+A tester of the fix, who had not written it, found that **the limit of 6 s does not hold for a cut that follows a stall of the target.** While the window is shut, the daemon extends the kernel's limit even if its probes go unanswered.
+Only the second unanswered probe ends the session, and by then they are some 6 s apart. After stalls of 3 to 11 s, the socket outlived the start of the cut by 8 to 13 s. With a stall of 4 s and a cut of 7 s, old writes landed
+in 6 runs of 6, and in none of 3 with a stall of 0.3 s: `lab/known-issues/write_outlives_cut_after_a_stall.py`. There the target has a small receive buffer, and the new owner has detached the disk.
+This is still open, and no fix has been tried. Ending the session when a probe is unanswered and nothing has been heard for 6 s should bring it back to about 6 s, but one lost probe would then end a slow target's session.
+
+No slow or lossy target was kept from making progress. Drains of 40 to 50 s ran with and without the fix: through a proxy that read 30 or 200 KiB a second, through one that stopped for 7 s at a time, and with 30% or 45% of the owner's packets lost.
+The fix ended no session behind a proxy. With losses, at most one session ended in each run, for the older reason that the target had gone silent. At 45% either build all but stood still.
+
+The four new tests passed 24 times of 24 on two cores of an overloaded machine, and `held_write_lands_on_unreserved_lun.py` showed its bug 5 times of 5.

@@ -44,3 +44,9 @@ The partition was run again on real processes, with a thick LUN and a thin one, 
 - With no mirror up and a round trip of 2 ms, a guest's cached reads kept its zeros waiting for as long as they went on. That is the stream of probes above. By reading, its fix makes such reads wait while a WRITE SAME does.
 
 A second reader found `an_add_that_is_cut_off_in_its_trial…` a little weaker, since its portal now holds only the first trial. A repeated `disk add` that made another would no longer hang there. The test now checks that the first trial's sector is still on the LUN.
+
+A second tester attacked those two fixes on real processes, and found nothing. With `ImmediateData` off, `disk add` still sends its trial's unmap. That was held up before its command, and before its sector, while the disk was attached, grown and written. It erased nothing.
+Two runs of [the load](ended-session-is-kept.md#attack), with the setting off at first and after most restarts of the target, gave no wrong answer to 37,000 requests. With no mirror up, a delay of 2 ms and 16 readers that never paused,
+none of 1,126 zeroings took over 0.11 s, and no read over 0.07 s. The two new tests each passed 18 times of 18 on an overloaded machine.
+
+That tester also read the added check, and found it sound. On a real LUN, an add that makes a trial erases such a sector, and a repeated add leaves it. The first trial's unmap is held until the test has ended, so timing cannot erase it.

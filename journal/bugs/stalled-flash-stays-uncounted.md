@@ -17,8 +17,14 @@ It asks before it drops its flash too. Flash that stays listed still counts for 
 ## Test
 
 `the_owners_flash_counts_again_after_a_stall` in `lab/sim/tests/registry_outage.rs` fails without the fix. On real processes all 32,768 overwrites were answered in two runs of two,
-and the mirror had them all when the owner was then killed. Nobody but its author has attacked this fix.
+and the mirror had them all when the owner was then killed.
 
 ## Cost
 
 3 ms and two reads of etcd before an owner records that its flash has failed.
+
+## Attack
+
+A tester of the fix, who had not written it, found no write that was acknowledged with too few copies. With etcd down and 16 clients at work, the owner's flash hung two or three times for 5 to 8 s. In three runs it failed with errors instead of the last hang.
+In one hang of each run the array and all mirrors but one were paused too, and no write was answered. Then the owner was killed and replaced, or it was restarted and a mirror was retired.
+Eight runs on two or three hosts, with 81,000 acknowledged writes, lost none.
