@@ -99,6 +99,7 @@ This compares the changes to the README and `docs/` since 05f398ff, and the cost
 | C5, F25 | The release of a checkpoint that is on the array waits while the array is away, and so does `--accept-restore`. | [an idle owner](bugs/idle-owner-vouches-for-old-volume.md) |
 | C5, C13 | On a LUN that has lost its fence, a release or a removal waits while hosts in two fault domains are silent. | [a missing fence](bugs/missing-fence-confirms-restored-entry.md) |
 | C2 | A stream of other commands for its disk can keep a detach from ending. | [a late detach](bugs/late-detach-undoes-the-next.md) |
+| C1, C2, C5, C13 | For a disk that was never attached, on a LUN with much spare space, a drain, a detach, a release or a removal takes 5 s longer, and waits while hosts in two fault domains are silent. | [an unused disk's entry](bugs/entry-of-an-unused-disk-is-believed.md) |
 | C8 | An evacuation fails while the host's flash has disks that etcd lacks. | [unknown disks](bugs/evacuate-overlooks-unknown-disks.md) |
 
 Two more bugs had been written into the limits in `docs/promises.md`. Those stand as at eb67427 again, and each bug is a known issue.

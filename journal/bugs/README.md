@@ -15,6 +15,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [deferred-error-misses-flush.md](deferred-error-misses-flush.md): A deferred error did not stop the flush beside it.
 - [drain-believes-restored-etcd.md](drain-believes-restored-etcd.md): `drain`, `detach` and `remove` believed a restored entry.
 - [earlier-build-misreads-escaped-records.md](earlier-build-misreads-escaped-records.md): An earlier build of 0.3 served wrong data after a roll-back, or beside a later one.
+- [entry-of-an-unused-disk-is-believed.md](entry-of-an-unused-disk-is-believed.md): A restored entry from before a disk's first attachment was believed of a LUN without a fence.
 - [erased-segment-hides-new-write.md](erased-segment-hides-new-write.md): An erased segment hid the next write.
 - [erasure-in-the-middle-passes-for-intact.md](erasure-in-the-middle-passes-for-intact.md): Flash that was erased in its middle passed for intact. **It is still open for a small erasure.**
 - [evacuate-believes-halted-etcd.md](evacuate-believes-halted-etcd.md): `host evacuate` believed a halted etcd.
@@ -37,6 +38,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [last-writes-never-stamped.md](last-writes-never-stamped.md): The last writes of a claim never got a stamp.
 - [late-attach-undoes-the-next.md](late-attach-undoes-the-next.md): An attach that waited at a host without etcd was made after a later one had taken it back.
 - [late-change-undoes-the-next.md](late-change-undoes-the-next.md): A resize that waited at a silent host was made after a later one had kept the old size.
+- [late-checkpoint-is-given-to-the-next-job.md](late-checkpoint-is-given-to-the-next-job.md): A request that was held up in the network made the checkpoint that the next job was given.
 - [late-detach-undoes-the-next.md](late-detach-undoes-the-next.md): A detach that was draining ended an attachment which a later attach had confirmed.
 - [late-release-ends-the-next-checkpoint.md](late-release-ends-the-next-checkpoint.md): A release that was held up in the network ended the next checkpoint.
 - [libvirt-leftover-intent-steals-disk.md](libvirt-leftover-intent-steals-disk.md): A migration that moved nothing let a guest start twice.

@@ -22,3 +22,8 @@ The request said only whose checkpoint it was for. [The count of commands](late-
 ## Cost
 
 `disk checkpoint` takes one more swap. A program that calls the admin API itself, and sends no count, has no guard.
+
+## Attack
+
+The reverse case was open: [a late request for a checkpoint](late-checkpoint-is-given-to-the-next-job.md) made the one that the next job was given. That is fixed.
+Two named jobs made and released checkpoints for 30 s, beside a loop of migrations and one of `disk set`. No command timed out or was refused as overtaken, and none took a second. With only a host's key or the monitor's, both commands were refused at once.

@@ -23,6 +23,9 @@ If an entry has opened an epoch and its volume shows no fence at all, the volume
 
 With such a volume, both commands wait while hosts in two fault domains are silent, and need the admin's key.
 
-## What is left
+## Attack
 
-An entry from before a disk's first attachment expects no fence, so it is still believed. That is [the known issue](stale-entry-puts-fence-in-guests-data.md#what-is-left) of an entry that looks like a new disk's.
+An entry from before a disk's first attachment expects no fence, and [was still believed](entry-of-an-unused-disk-is-believed.md). That is fixed.
+With every host off, both commands returned at once for a disk that was never attached, for a detached one on a tgt that had been restarted, and for one that was added again on that LUN.
+
+`disk remove` says nothing of a volume that has gone back in time, although `drain` and `detach` fail for it. That breaks no promise, and is left. On the test array it changed no byte of the volume, and once that was put right, the disk was added again with all its writes.

@@ -22,3 +22,7 @@ A release that finds a disk which has never had a checkpoint looks at the tombst
 ## Cost
 
 Such a release reads every entry. It goes on failing until the new disk's first checkpoint, which it does not hinder.
+
+## Attack
+
+A name and its LUN were used for three disks in turn, and the job released the checkpoints of the first two in good order. A release exited 0 at once for each new disk, also with every host off. It failed for a name that no disk had had. Nothing was found.

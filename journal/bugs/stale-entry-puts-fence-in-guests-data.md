@@ -37,7 +37,7 @@ An entry that has no stamp and no open epoch is that of a disk which was never w
 before `tandem recover` at a host that missed the resize, it opens at its old size, with its journal in the guest's data: `still_open_an_entry_from_before_any_write_is_opened_at_its_old_size`.
 Only a search of the LUN at every first login could tell, and it would have to believe copies of the fence that an earlier disk's guest can have made up. That was not tried.
 
-A plain `disk remove` of a restored entry that is at rest [wrote the copy in its old place too](missing-fence-confirms-restored-entry.md). That is fixed, unless the entry is from before the disk's first attachment.
+A plain `disk remove` of a restored entry that is at rest [wrote the copy in its old place too](missing-fence-confirms-restored-entry.md). That is fixed, also for [an entry from before the disk's first attachment](entry-of-an-unused-disk-is-believed.md).
 
 ## Attack
 

@@ -350,6 +350,17 @@ fn an_interrupted_release_does_not_release_the_next_checkpoint() -> Result<()> {
 }
 
 #[test]
+fn an_interrupted_checkpoint_is_not_made_after_a_release() -> Result<()> {
+    let cluster = cluster().args(["--no-tls"]).up()?;
+    dirty_disk(&cluster)?;
+    let deliver = hold_up(&cluster, "h1", "disk checkpoint vm")?;
+    run(&cluster, "disk checkpoint vm --release")?;
+    deliver()?;
+    ensure!(!run(&cluster, "disk show vm")?["checkpoint"].is_object());
+    Ok(())
+}
+
+#[test]
 fn a_discard_that_is_interrupted_fences_its_volume_when_it_is_repeated() -> Result<()> {
     let cluster = cluster().up()?;
     let mut guest = dirty_disk(&cluster)?;

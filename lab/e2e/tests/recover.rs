@@ -304,6 +304,28 @@ fn another_clusters_flash_is_no_sign_that_etcd_was_restored() -> Result<()> {
 }
 
 #[test]
+fn a_host_is_not_let_go_with_the_dirty_flash_of_a_cluster_that_etcd_has_lost() -> Result<()> {
+    let cluster = cluster(3)?;
+    cluster.create_disk("old", "8M")?;
+    io(&cluster.attach("old", "h3")?.nbd, "write -P 1 0 4K")?;
+    cluster.kill_together(&["h1", "h2", "h3"])?;
+    let flash = cluster.snapshot_flash("h3")?;
+    restart_etcd(&cluster, None)?;
+    for host in ["h1", "h2", "h3"] {
+        cluster.wipe_flash(host)?;
+        cluster.start(host)?;
+    }
+    wait_for("h3 to join", || cluster.run(&["host", "resume", "h3"]))?;
+    cluster.kill("h3")?;
+    cluster.roll_back_flash("h3", &flash)?;
+    cluster.start("h3")?;
+    wait_for_status(&cluster, "this flash is foreign")?;
+    let refusal = cluster.refusal(&["host", "evacuate", "h3"])?;
+    ensure!(refusal.contains("disks that etcd lacks: old"), "{refusal}");
+    Ok(())
+}
+
+#[test]
 fn a_restored_etcd_that_shows_nothing_to_do_is_not_believed() -> Result<()> {
     let cluster = cluster(2)?;
     cluster.create_disk("vm", "8M")?;

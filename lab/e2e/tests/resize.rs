@@ -374,6 +374,30 @@ fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_a_resize() -
     Ok(())
 }
 
+#[test]
+fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_any_attachment() -> Result<()> {
+    let (mut san, cluster) = (San::tgt(200 * MIB)?, builder().hosts(2).up()?);
+    let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
+    cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
+    cluster.drain("vm")?;
+    let snapshot = cluster.snapshot_etcd()?;
+    Disk::attach(&cluster, 8 * MIB)?.write_end()?;
+    resize(&cluster, 80 * MIB)?;
+
+    cluster.kill_together(&["h1", "h2", "etcd"])?;
+    san.restart()?;
+    cluster.replace_etcd_data(Some(&snapshot))?;
+    cluster.start("etcd")?;
+    for verb in [&["checkpoint", "--release"][..], &["drain"], &["detach"], &["remove"]] {
+        let refusal = cluster.refusal(&[&["disk"], verb, &["vm", "--timeout", "20s"]].concat())?;
+        // On a slow machine the search is given up, and the hosts are waited for.
+        let reasons = ["a later owner than etcd knows of", "gave up after"];
+        ensure!(reasons.iter().any(|it| refusal.contains(it)), "{verb:?}: {refusal}");
+    }
+    assert_eq!(old_place_of_fence(&san)?, [0; 512]);
+    Ok(())
+}
+
 /// A known issue, which the README lists.
 #[test]
 fn still_open_an_entry_from_before_any_write_is_opened_at_its_old_size() -> Result<()> {

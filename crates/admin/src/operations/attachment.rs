@@ -8,8 +8,9 @@ use tandem_log::{Epoch, HostId};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{Entry, Token};
 use tandem_registry::Disk;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::catalog::ARRAY_LAST_CALL;
 use super::owner_routing::Step;
 use super::{Operator, POLL};
 use crate::Error;
@@ -51,12 +52,28 @@ impl Operator {
         self.note("the array has not answered");
         let facts = self.ask_array(|| array.read_facts(spec)).await?;
         let on_volume = facts.superblock.entry(spec);
-        if facts.fence.epoch <= *epoch && on_volume.is_none_or(|it| log.descends_from(it.log)) {
+        if facts.fence.epoch <= *epoch
+            && on_volume.is_none_or(|it| log.descends_from(it.log))
+            && !self.only_looks_unused(&facts, &disk.entry).await?
+        {
             return Ok(Some(facts));
         }
         match self.find(&spec.name).await? {
             Some(now) if now == *disk => Err(Error::EntryBehind(spec.name.clone())),
             _ => Ok(None),
+        }
+    }
+
+    /// A LUN that has forgotten its reservation looks unused to an entry from before its disk was opened
+    /// and grew. The superblock is then further on. If there is too much to search, the ledgers are asked.
+    async fn only_looks_unused(&self, facts: &VolumeFacts, entry: &Entry) -> Result<bool> {
+        if facts.fence != Token::default() || entry.log.opened > Epoch(0) {
+            return Ok(false);
+        }
+        let array = self.array();
+        match timeout(ARRAY_LAST_CALL, array.has_moved_journal(&entry.spec, Epoch(0))).await {
+            Ok(Ok(has_moved)) => Ok(has_moved),
+            _ => self.confirm_by_ledgers().await.map(|()| false),
         }
     }
 

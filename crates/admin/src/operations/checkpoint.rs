@@ -36,12 +36,14 @@ impl Operator {
             Some(_) => Ok(ask_the_owner(entry)),
             None => Err(Error::NothingToCheckpoint(name.to_owned())),
         };
-        let ask = async |host| self.retry::<Sockets>(host, name, Verb::Checkpoint, how, None).await;
+        let ask = async |host| self.insist::<Sockets>(host, name, Verb::Checkpoint, how).await;
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it").nbd)
     }
 
     /// Lets the disk's checkpoint go. It fails if that had broken, also when it is repeated.
     pub async fn release_checkpoint(&self, name: &str, job: Option<JobName>) -> Result<()> {
+        // So may a request for a checkpoint, which the next job would be given.
+        self.overtake_late_swaps(name).await?;
         let (asked_for, unconfirmed) = (Cell::new(None), Cell::new(None));
         let route = async |disk: &Disk| {
             let id = disk.entry.checkpoint.map(|it| it.id);

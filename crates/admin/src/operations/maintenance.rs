@@ -42,10 +42,11 @@ impl Operator {
                 Some(progress) => drop(self.progress.send_replace(progress)),
                 None if served.is_empty() => {
                     // It may have roles that a restored etcd lacks. If it is off, others know of them.
-                    match has_heard {
-                        true => self.check_own_ledger(host).await?,
-                        false => self.confirm_by_ledgers().await?,
-                    }
+                    let by_others =
+                        async { if has_heard { Ok(()) } else { self.confirm_by_ledgers().await } };
+                    let (by_others, by_itself) =
+                        tokio::join!(by_others, self.check_own_ledger(host, has_heard));
+                    by_others.and(by_itself)?;
                     if self.era().await? == era {
                         return Ok(());
                     }
@@ -60,15 +61,19 @@ impl Operator {
         }
     }
 
-    /// Flash that was away during a recovery may have the last copy of a disk that etcd lacks.
-    async fn check_own_ledger(&self, host: HostId) -> Result<()> {
+    /// Flash that was away during a recovery, or is of a cluster that etcd has lost, may have the last copy
+    /// of a disk that etcd lacks.
+    async fn check_own_ledger(&self, host: HostId, has_joined: bool) -> Result<()> {
         let facts = self.ledger_of(host).await;
         let records = facts.iter().flat_map(|it| &it.ledger.records).map(|it| &it.entry);
         let held = records.filter(|it| {
             !it.removed && !it.is_at_rest() && it.holders.iter().any(|holder| holder.host == host)
         });
         let held: Vec<_> = held.map(|it| it.spec.clone()).collect();
-        self.compare_with(facts).await?;
+        // By itself, another cluster's ledger would pass for a sign that etcd was restored.
+        if has_joined {
+            self.compare_with(facts).await?;
+        }
         let mut disks = Vec::new();
         for spec in held {
             if self.believe(|| self.registry.get(spec.id)).await?.entry.is_none() {

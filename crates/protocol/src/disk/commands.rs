@@ -86,7 +86,7 @@ pub async fn execute(node: &Rc<Node>, command: Command) -> Result<Outcome, Refus
             return exported(&disk);
         }
         Command::Checkpoint { keep_for_seconds, to_array, job, .. } => {
-            return checkpoints::make(&disk, keep_for_seconds, to_array, job)
+            return checkpoints::make(&disk, as_of, keep_for_seconds, to_array, job)
                 .await
                 .map(Outcome::Exported);
         }
@@ -276,7 +276,7 @@ async fn prepare_migration(disk: &Rc<Disk>, as_of: Option<Decisions>) -> Result<
 }
 
 /// Whether another command has been counted since the caller read the entry.
-fn is_overtaken(disk: &Disk, as_of: Option<Decisions>) -> bool {
+pub(super) fn is_overtaken(disk: &Disk, as_of: Option<Decisions>) -> bool {
     as_of.zip(disk.entry()).is_some_and(|(count, it)| count != it.decisions)
         && holds(Rule::LastMoveDecides)
 }
