@@ -36,6 +36,8 @@ A round that fails once has found a bug, even if it then passes.
 | 05f398ff with the fix of refused writes | 513011240 | 1 | 8 | 0 | 2,770,380 | 45 | 10 | 12 | none |
 | 4abad847 | 513014000 | 35 | 35 | 1 | 13,103,790 | 811 | 778 | 55 | C1 |
 | 4abad847 | 513015000 | 10 | 10 | 0 | 2,002,389 | 312 | 30 | 41 | none, but one round was vacuous |
+| 4ecd4627 | 513020000 | 35 | 118 | 0 | 46,710,276 | 2,825 | 2,453 | 55 | none |
+| 4ecd4627 | 513030000 | 10 | 10 | 0 | 1,584,432 | 285 | 18 | 40 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -341,3 +343,13 @@ These were on a release build, at load averages of up to about 100 on 32 cores. 
 **The second exited with 2, since `bad-lun-513015003` was vacuous.** None of its volume's syncs failed in the one episode in which one in five should. Its other checks held, and a round without a finding keeps no logs.
 Three more rounds, of that seed and the next two, met the flaw and passed. They do not replace the first. In four rounds of that episode alone, with no sync made to fail, the volume had 53 to 822 syncs.
 So the first round must have had far fewer. Its drains may have used up their one second each on the loaded machine, but that was not shown.
+
+## The runs at 4ecd4627
+
+These were on a release build, at load averages of up to about 180 on 32 cores. The first was of the audit as it had been at eb67427, unchanged. It took half an hour, and gave each scenario three or four rounds.
+The second, beside it, was of the ten newer scenarios. Both exited with 0. The later fixes of bacfecfa and f6d062d4, to the libvirt hook and to releases, removals and evacuations, were not in that build.
+
+[The bugs' scripts](bugs/README.md#the-scripts-run-again) were run on the same build, and each gave the verdict that it had at 05f398ff.
+
+**`random_reads_outgrow_memory_budget` passed narrowly, and said `BUG` when it was run again.** The daemon grew by 41 and then 67 bytes for each block, of which `index_bytes` counted 28 and 29. At 4abad847 it grew by 32.
+The script takes two samples of the daemon's resident memory, and allows 2 MiB between them beyond the index. No data is at risk.
