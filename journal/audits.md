@@ -353,3 +353,6 @@ The second, beside it, was of the ten newer scenarios. Both exited with 0. The l
 
 **`random_reads_outgrow_memory_budget` passed narrowly, and said `BUG` when it was run again.** The daemon grew by 41 and then 67 bytes for each block, of which `index_bytes` counted 28 and 29. At 4abad847 it grew by 32.
 The script takes two samples of the daemon's resident memory, and allows 2 MiB between them beyond the index. No data is at risk.
+
+In two more runs at 4ecd4627 the memory was sampled every 28,000 reads. Outside the index it grew by 8 and 14 bytes a block over 84,000 reads, where the bug took 30 to 100, and single samples rose by up to 1.7 MiB or fell by 1.2.
+So the heap's own swings are about as large as the script's margin, and are the likely cause. That was not proved. A longer series failed, because its seven clusters ran the machine out of memory.
