@@ -26,3 +26,10 @@ For a disk that was never attached, on a LUN with much spare space, these comman
 ## What is left
 
 `disk attach` makes no such search. That is [a known issue](stale-entry-puts-fence-in-guests-data.md#what-is-left).
+
+## Attack
+
+A tester of this fix drained, released, detached and removed disks that were never attached. On a LUN of 200 MiB each command took under 2 s, also where a larger disk of the same name had been removed before. On Ceph each took under 1 s, also with every host off. The case above no longer shows.
+
+With a disk of 8 MiB on a LUN of 1 TiB, a command took 5 s and about 200 MiB of memory. A drain returned with one host of three off, and waited with two off. A removal was refused when the disk was attached and written during its search, and succeeded when the target restarted during it.
+In one run, three commands on that LUN took 14 to 36 s, and the detach gave up waiting for etcd. The machine was short of memory, and an unrelated cluster stalled at the same time. Six more on such a LUN took 5.1 to 5.3 s. Nothing else was found.

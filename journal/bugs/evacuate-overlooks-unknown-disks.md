@@ -28,3 +28,5 @@ A tester of the fixes to the operator's commands showed that the ledger was read
 The ledger is now read of any host that gives it. That also refuses flash which really is another cluster's, until it is taken out or erased, or its daemon is stopped.
 
 No evacuation was refused wrongly: not after a disk had been discarded while its mirror was down, nor for a host that was dead or paused. Where the missing disk had been added again, added and removed, or had lost its volume, `tandem recover` brought it back stopped, and said how to discard it.
+
+A tester of that second fix evacuated a host 123 times beside a backup job: while it ran, after it was killed, and straight after its restart. Each exited 0 within half a second. A paused host took 4.6 s, as before the fix. The old flash with the last copy is now refused, and flash whose disk had been detached is not. Nothing was found.

@@ -52,3 +52,6 @@ Two are open, each with a script in `lab/known-issues`. An arrival still passes 
 it can reach the guest that gets the same id from a restarted libvirtd (`failed_boots_count_reaches_another_guest`). The host's name is right for that guest too, but the count of forces is not, and it is refused. No fix was tried for either.
 
 A hook from before this fix leaves the name as it is. So a guest that is named by a newer hook, and then received by an older one, is refused by the next newer one until the name is taken out. From 0.3 on every hook has the fix.
+
+Another tester attacked those two fixes under a real libvirtd. The notes of refused and of offline migrations were made an hour old. None let a guest start on a second host, even from a definition that had been undefined again, and none hindered a rightful boot, restore or migration.
+An arrival that was held up for 31 s was refused for a stale guest, and let in for a rightful one. A guest that had moved unplugged, by a migration or by a save, migrated again with its disk. Nothing was found.

@@ -26,3 +26,8 @@ A release takes one more swap.
 ## What is left
 
 By reading, the comparison is not part of the swap that stores the checkpoint. An owner that loses etcd between the two, and does not hear that its caller has gone, can store it after a release has found nothing to do. That was not shown, and no fix was tried.
+
+## Attack
+
+A tester of this fix ran a backup job 64 times, half of them with `--to-array`, beside another job's releases, `disk set` and evacuations. Each image had the write from just before it, and not the one from just after. A second disk was checkpointed while it migrated. No command was refused as overtaken, and none took a second.
+A checkpoint was also repeated after its owner's restart, and made after its death. A release every 0.4 s held up no resize, drain, detach or fail-over. The case above no longer shows. Nothing was found.
