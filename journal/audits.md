@@ -38,6 +38,8 @@ A round that fails once has found a bug, even if it then passes.
 | 4abad847 | 513015000 | 10 | 10 | 0 | 2,002,389 | 312 | 30 | 41 | none, but one round was vacuous |
 | 4ecd4627 | 513020000 | 35 | 118 | 0 | 46,710,276 | 2,825 | 2,453 | 55 | none |
 | 4ecd4627 | 513030000 | 10 | 10 | 0 | 1,584,432 | 285 | 18 | 40 | none |
+| f6d062d4 | 513040000 | 35 | 35 | 4 | 11,817,262 | 650 | 351 | 55 | none, but four clusters did not start |
+| f6d062d4 | 513040002 | 4 | 4 | 0 | 1,185,061 | 170 | 265 | 22 | none |
 
 | commit | the simulator's seeds | requests | faults | seeds that broke a promise |
 | --- | --- | ---: | ---: | --- |
@@ -356,3 +358,13 @@ The script takes two samples of the daemon's resident memory, and allows 2 MiB b
 
 In two more runs at 4ecd4627 the memory was sampled every 28,000 reads. Outside the index it grew by 8 and 14 bytes a block over 84,000 reads, where the bug took 30 to 100, and single samples rose by up to 1.7 MiB or fell by 1.2.
 So the heap's own swings are about as large as the script's margin, and are the likely cause. That was not proved. A longer series failed, because its seven clusters ran the machine out of memory.
+
+## The runs at f6d062d4
+
+These were on a release build, on 32 cores that other tests shared. The first was of the audit as it had been at eb67427, unchanged, with one round of each scenario. The 31 rounds that ran broke no promise.
+
+**It ended with "This run proves too little", since four clusters did not start.** `tandem-lab local up` outlasted its 60 s in `storm-with-changes-513040002`, `storm-on-drives-513040003`, `storm-on-two-hosts-513040004` and `storm-without-etcd-513040005`, before any request.
+All four began in the same second, and in that minute the machine ran out of memory. Other tests' clusters held over 50 GB, the kernel killed processes to free some, and the load average passed 500.
+That is the likely cause, but a cluster that does not start keeps no logs, so the step at which they waited is not known.
+
+The second run was of those four seeds, once, with memory to spare and load averages of about 90 to 150. All four started and passed. They do not replace the first. The ten newer scenarios were not part of these runs.
