@@ -91,6 +91,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [unanswered-write-takes-effect-twice.md](unanswered-write-takes-effect-twice.md): A guest saw an unanswered write take effect twice. **A second client of its disk still can.**
 - [unfenced-handover-forks-history.md](unfenced-handover-forks-history.md): An epoch that its volume did not know was opened twice.
 - [volume-goes-back-unnoticed.md](volume-goes-back-unnoticed.md): A volume that goes back by little, or under its sessions, is not noticed. **It is open.**
+- [write-spans-accepted-loss.md](write-spans-accepted-loss.md): A write that spans an accepted loss is acknowledged without its first parts. **It is open.**
 
 ## Hangs, crashes and guests that lose their disks
 
