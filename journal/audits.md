@@ -368,3 +368,22 @@ All four began in the same second, and in that minute the machine ran out of mem
 That is the likely cause, but a cluster that does not start keeps no logs, so the step at which they waited is not known.
 
 The second run was of those four seeds, once, with memory to spare and load averages of about 90 to 150. All four started and passed. They do not replace the first. The ten newer scenarios were not part of these runs.
+
+## The long runs before the release
+
+[evidence.md](../docs/evidence.md#what-has-been-run) has those that were completed. Most ran side by side, at load averages of 100 to 200 on 32 cores.
+
+| fresh seeds | commit | broken |
+| ---: | --- | --- |
+| 22,000 | b3da5701 | 441004804, [a read that saw a write too early](bugs/held-read-overtakes-repeated-write.md). It is fixed. |
+| 14,000 | 127e49ee | none |
+| 48,000 | 11646bb9 | none |
+| 12,000 | 4ecd4627 | none |
+| 66,000 | f6d062d4 | [441126843](bugs/write-spans-accepted-loss.md) and [441152179](bugs/adopted-frame-is-awaited-for-ever.md). Both are open. |
+
+That is 162,000, where 500,000 on the final code were the aim. Seeds from 441,166,000 to 449,999,999 are unused.
+
+- **The flood with `--link 0.1 --set shards=3`** exited with 0 at 4ecd4627, but h1 dropped its fast connection to h3 once, since that was "too far behind". The modest neighbour's longest read took 459 s. Whether the load or a fix caused that was not looked into.
+- **`make storms`** did not finish at 11646bb9. Five of its runs were killed when the machine ran out of memory, those of debt and maintenance among them. The deaths of a host and of a rack met their goals. The recorded files are still those of 549be333.
+- A first `make paths`, a second `make flood`, an earlier run of Ceph's scenarios and one `.ci/run` were stopped unfinished, to make room. None had failed.
+- `make restarts` and Ceph's timed migrations were not repeated.

@@ -95,6 +95,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 
 ## Hangs, crashes and guests that lose their disks
 
+- [adopted-frame-is-awaited-for-ever.md](adopted-frame-is-awaited-for-ever.md): A disk waits for ever after it has adopted a frame that the array never took. **It is open.**
 - [attach-succeeds-without-sockets.md](attach-succeeds-without-sockets.md): `attach` printed sockets that did not exist.
 - [busy-host-closes-its-miss-window.md](busy-host-closes-its-miss-window.md): A busy host read from an idle array one request at a time. **A host that delays every read still does.**
 - [change-stops-guest-for-outage.md](change-stops-guest-for-outage.md): A change that was given up stopped its guest for a whole outage.

@@ -184,3 +184,11 @@ fn still_open_a_write_that_spans_an_accepted_loss_lacks_its_first_parts() {
         tandem_sim::play(441_126_843).1.expect_err("the bug is fixed, or the seed has changed");
     assert_eq!(broken.promise, tandem_sim::Promise::Checkpoint, "{broken}");
 }
+
+/// The owner has adopted a frame of the journal whose writes all failed, and the array then loses power.
+#[test]
+fn still_open_a_disk_waits_for_a_frame_that_the_array_never_took() {
+    let broken =
+        tandem_sim::play(441_152_179).1.expect_err("the bug is fixed, or the seed has changed");
+    assert_eq!(broken.promise, tandem_sim::Promise::Drain, "{broken}");
+}
