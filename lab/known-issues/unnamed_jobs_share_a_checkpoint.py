@@ -1,7 +1,7 @@
 """Two backup jobs use one disk, and neither gives `--job`. They get the same checkpoint, and the first release ends it for both. The second job then takes a snapshot
 that is not the image, and its release exits 0.
 
-Cause: The two send the very commands that one job sends when it repeats itself, which must succeed (crates/protocol/src/checkpoint.rs).
+Cause: The two send the very commands that one job sends when it repeats itself, which must succeed (crates/protocol/src/entry/checkpoint.rs).
 
 Remedy: Give each job a name, as the control does. Only making `--job` compulsory would close this, and that would break every existing script."""
 from etcd_tools import *
