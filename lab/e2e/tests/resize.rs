@@ -398,7 +398,7 @@ fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_any_attachme
     Ok(())
 }
 
-/// A known issue, which the README lists.
+/// A known issue, which docs/known-issues.md lists.
 #[test]
 fn still_open_an_entry_from_before_any_write_is_opened_at_its_old_size() -> Result<()> {
     let detach = |cluster: &Cluster, _: &mut Disk| cluster.run(&["disk", "detach", "vm"]).map(drop);
@@ -532,7 +532,7 @@ fn a_resize_that_was_given_up_hides_no_growth_after_two_restores_of_etcd() -> Re
     recovery_must_suspect_growth(&cluster)
 }
 
-/// A known issue, which the README lists.
+/// A known issue, which docs/known-issues.md lists.
 #[test]
 fn still_open_two_restores_of_etcd_hide_growth_if_the_real_superblock_is_gone() -> Result<()> {
     let (cluster, _) = restore_twice(zero_superblock_of_80_mib)?;
@@ -541,7 +541,7 @@ fn still_open_two_restores_of_etcd_hide_growth_if_the_real_superblock_is_gone() 
     Ok(())
 }
 
-/// A known issue, which the README lists.
+/// A known issue, which docs/known-issues.md lists.
 #[test]
 fn still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too() -> Result<()> {
     let cluster = builder().hosts(2).up()?;
@@ -594,7 +594,7 @@ fn recovery_leaves_it_stopped(cluster: &Cluster, flags: &[&str]) -> Result<()> {
     })
 }
 
-/// A known issue, which the README lists.
+/// A known issue, which docs/known-issues.md lists.
 #[test]
 fn still_open_a_superblock_sector_that_is_slow_to_fail_keeps_its_disk_stopped() -> Result<()> {
     let (mut san, slot) = (San::tgt(200 * MIB)?, 8 * MIB + JOURNAL - (64 << 10));
