@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build test known-issues demo lint openapi reference fixtures deb packages sim storms full-size chaos audit power-cuts flood alerts migrations paths ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb packages sim storms full-size chaos audit power-cuts flood alerts migrations paths ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -26,6 +26,9 @@ build: run-deps binaries ## Build tandem and tandem-lab into target/release, rea
 
 demo: build ## Write under load, kill an owner, move a disk, verify every block
 	@$(LAB) demo
+
+check: lint ## Lint, and run the unit tests and the simulator's; takes about a minute
+	cargo nextest run --locked --workspace -E 'kind(lib) | package(=tandem-protocol) | package(=tandem-sim)'
 
 test: deps ## Run every test, and then those of the known issues, which are expected to fail
 	@lab/audit/selftest.py
