@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use etcd_client::{Client, Compare, CompareOp, GetOptions, Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 use tandem_log::ClusterId;
-use tandem_protocol::{Era, Revision, Stored};
+use tandem_protocol::{Era, FORMATS, Revision, Stored};
 use tokio::time::sleep;
 
 use crate::disks::{absent, present, unchanged};
@@ -86,7 +86,7 @@ impl Registry {
     ///
     /// `bound` is the cluster that the host's flash last joined, and `newest` the last change that
     /// it has on record. Flash with no record takes the cluster that etcd has. Only flash that has
-    /// never joined one founds a cluster in an empty etcd.
+    /// never joined one founds a cluster in an empty etcd, in the newest format.
     pub async fn enter(
         &self,
         bound: Option<ClusterId>,
@@ -121,6 +121,7 @@ impl Registry {
         let found = Txn::new().when([absent(&admission)]).and_then([
             TxnOp::put(admission, encode(&Admission::Open(Era(0))), None),
             TxnOp::put(self.keys().cluster_id(id), [], None),
+            TxnOp::put(self.keys().format(), encode(&FORMATS.newest), None),
         ]);
         if self.transact(found).await?.succeeded() {
             tracing::info!(cluster = %id, "etcd was empty: founded a cluster");

@@ -26,6 +26,17 @@ pub(crate) fn format_in(pair: Option<&KeyValue>) -> Result<u16> {
 }
 
 impl Registry {
+    /// Reads the cluster's format.
+    pub async fn format(&self) -> Result<u16> {
+        format_in(self.read(self.keys().format(), None).await?.kvs().first())
+    }
+
+    /// Reports the cluster's format on each new connection and after each change, for as long as
+    /// this is polled.
+    pub async fn follow_format(&self, report: impl Fn(u16)) {
+        self.follow_key(self.keys().format(), async || self.format().await.map(&report)).await;
+    }
+
     /// Reads the cluster's format, and what each host can read.
     pub async fn survey_format(&self) -> Result<FormatSurvey> {
         let found = self.read(self.keys().format(), None).await?.take_kvs().pop();

@@ -124,7 +124,9 @@ impl ExpiryBound {
 }
 
 enum Attempt {
-    Joined,
+    Joined {
+        format: u16,
+    },
     /// A key changed between the reading and the transaction.
     Raced,
     /// Another run holds the name under this lease, and may be alive.
@@ -137,17 +139,17 @@ enum Attempt {
 impl Registry {
     /// Takes the name `host` for `run`, and records that it has started as `fresh` describes,
     /// keeping what the operator has said of it. This client's compare-and-swaps are then made for
-    /// that run.
+    /// that run. Returns the cluster's format.
     ///
     /// It waits for etcd however long that takes, and for an earlier run's lease to lapse. It
     /// refuses, having changed nothing, if that lease is being renewed, if the flash was retired, or if
     /// the cluster has a format that the host's release lacks.
-    pub async fn join(&self, host: HostId, fresh: &HostRecord, run: &Run) -> Result<()> {
+    pub async fn join(&self, host: HostId, fresh: &HostRecord, run: &Run) -> Result<u16> {
         let mut bound = ExpiryBound::default();
         let mut has_waited = false;
         loop {
             match self.try_to_join(host, fresh, run).await {
-                Ok(Attempt::Joined) => return Ok(()),
+                Ok(Attempt::Joined { format }) => return Ok(format),
                 Ok(Attempt::Raced) => continue,
                 Ok(Attempt::Held { lease, peer }) => {
                     if !std::mem::replace(&mut has_waited, true) {
@@ -222,7 +224,7 @@ impl Registry {
         *self.registration() =
             Some(Registration { host, record: fresh.clone(), run: run.clone(), lease });
         live.iter().for_each(|live| self.revoke_soon(live.lease()));
-        Ok(Attempt::Joined)
+        Ok(Attempt::Joined { format: cluster })
     }
 
     async fn is_renewed(&self, lease: i64, bound: &mut ExpiryBound) -> Result<bool> {

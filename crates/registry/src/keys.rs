@@ -4,7 +4,7 @@
 //! cluster/ids/ID        empty; a host uses no etcd that lacks the id on its flash
 //! cluster/admission     the era whose entries may change, or why none may
 //! last-recovery         the era of the last recovery that began
-//! format                the format that hosts may write, once an operator has raised it
+//! format                the format that hosts may write; the first if there is no key
 //! revoked-keys          the revocation list, in PEM
 //! disks/ID              the entry, or a removed disk's tombstone
 //! names/NAME            ID; made and removed with the entry

@@ -51,7 +51,7 @@ impl Registry {
                     tracing::info!(purpose = "lease", %error, "reconnecting to etcd");
                     link.broken.cancel();
                 }
-                Some(Ok(())) | None => {}
+                Some(Ok(_)) | None => {}
             }
             sleep(RETRY_PAUSE).await;
         }

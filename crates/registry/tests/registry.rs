@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
-    DiskSpec, Entry, Era, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Release,
+    DiskSpec, Entry, Era, FORMATS, Holder, Incarnation, Policy, RegistryOp, RegistryReply, Release,
     Revision, Stored, Versions, Volume,
 };
 use tandem_registry::{
@@ -713,19 +713,32 @@ fn reading(newest: u16) -> HostRecord {
 }
 
 #[tokio::test]
+async fn a_new_cluster_has_the_newest_format() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    create(&registry, 1).await;
+    let format = registry.join(host("h1"), &record(1), &run_on("a")).await.unwrap();
+    assert_eq!(format, FORMATS.newest);
+}
+
+#[tokio::test]
 async fn a_host_can_go_back_until_the_format_is_raised_and_not_after() {
     let etcd = Etcd::start(1);
     let (registry, h1) = (etcd.registry(), host("h1"));
+    let (now, next) = (FORMATS.newest, FORMATS.newest + 1);
     create(&registry, 1).await;
     let survey = async || answered(async || registry.survey_format().await).await;
-    registry.join(h1, &reading(2), &run_on("a")).await.unwrap();
+    registry.join(h1, &reading(next), &run_on("a")).await.unwrap();
     let before_it_went_back = survey().await;
-    registry.join(h1, &reading(1), &run_on("a")).await.unwrap();
-    assert!(!registry.raise_format(2, &before_it_went_back).await.unwrap());
+    registry.join(h1, &reading(now), &run_on("a")).await.unwrap();
+    assert!(!registry.raise_format(next, &before_it_went_back).await.unwrap());
 
-    registry.join(h1, &reading(2), &run_on("a")).await.unwrap();
-    assert!(registry.raise_format(2, &survey().await).await.unwrap());
-    let refusal = registry.join(h1, &reading(1), &run_on("a")).await;
-    assert!(matches!(refusal, Err(Error::OtherFormat { cluster: 2, .. })), "{refusal:?}");
-    assert_eq!(survey().await.fleet[&h1].record.release, reading(2).release);
+    registry.join(h1, &reading(next), &run_on("a")).await.unwrap();
+    assert!(registry.raise_format(next, &survey().await).await.unwrap());
+    let refusal = registry.join(h1, &reading(now), &run_on("a")).await;
+    assert!(
+        matches!(refusal, Err(Error::OtherFormat { cluster, .. }) if cluster == next),
+        "{refusal:?}"
+    );
+    assert_eq!(survey().await.fleet[&h1].record.release, reading(next).release);
 }

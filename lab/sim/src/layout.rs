@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tandem_log::{DiskId, Geometry, HostId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
-use tandem_protocol::{DiskSpec, Policy, Tuning, Volume};
+use tandem_protocol::{DiskSpec, FORMATS, Policy, Tuning, Volume};
 
 use crate::Processors;
 use crate::dice::{ms, us};
@@ -167,6 +167,8 @@ pub struct Layout {
     pub disks: Vec<DiskLayout>,
     /// How fast things are.
     pub speeds: Speeds,
+    /// The cluster's format. Under an older one, the hosts run this release and write as that did.
+    pub format: u16,
 }
 
 impl Layout {
@@ -183,6 +185,7 @@ impl Layout {
             hosts: (0..hosts).map(host).collect(),
             disks: vec![DiskLayout::new(1, 1 << 20)],
             speeds: Speeds::default(),
+            format: FORMATS.newest,
         }
     }
 

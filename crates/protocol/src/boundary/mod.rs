@@ -114,6 +114,8 @@ pub enum Event {
     RegistryConnected(RegistryConnection),
     /// The cluster that this host has joined, before anything else from the registry.
     Joined(ClusterId),
+    /// The cluster's format: before the first [`Event::Fleet`], and whenever it may have risen.
+    Format(u16),
     /// The operator has changed the settings. The number of shards stays as it was.
     Retune(Tuning),
     /// An operator asks for something. It is tried until it is done, refused or abandoned.
@@ -160,6 +162,7 @@ impl Event {
             | Self::Fleet(_)
             | Self::RegistryConnected(_)
             | Self::Joined(_)
+            | Self::Format(_)
             | Self::Retune(_)
             | Self::Abandon(_)
             | Self::ShardsChanged => Recipient::All,

@@ -30,7 +30,7 @@ pub trait Payload: Sized {
     fn appends_to(&self) -> Option<DiskId>;
 }
 
-/// This release speaks one wire version.
+/// Wire version 7 only adds messages, and none of those is sent until every host speaks it.
 impl Payload for Message {
     fn split(self, _version: u16, head: &mut Vec<u8>) -> Bytes {
         self.split(head)

@@ -94,7 +94,8 @@ impl Control {
         let membership = async {
             let (bound, newest) = (control.ledger.last_cluster(), control.ledger.position());
             control.handle.deliver(Event::Joined(control.registry.enter(bound, newest).await?));
-            control.registry.join(control.host, &control.record, &control.run).await?;
+            let format = control.registry.join(control.host, &control.record, &control.run).await?;
+            control.handle.deliver(Event::Format(format));
             let thread = tokio::runtime::Handle::current();
             joined.send(Gateway { thread, control: control.clone() }).ok();
             control.take_part(&told).await
@@ -158,6 +159,7 @@ impl Control {
                 watchdog::supervise(async || self.handle.probe().await, &data_path, notify),
                 self.registry
                     .follow_connections(|it| self.handle.deliver(Event::RegistryConnected(it))),
+                self.registry.follow_format(|it| self.handle.deliver(Event::Format(it))),
                 self.registry.audit_member(),
                 join_all(self.credentials.iter().map(|it| self.registry.follow_revocations(it))),
                 self.registry.follow_fleet(&latest),

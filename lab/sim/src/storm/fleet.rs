@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tandem_log::{DiskId, Geometry};
-use tandem_protocol::{Command, JOURNAL_BYTES, Tuning};
+use tandem_protocol::{Command, FORMATS, JOURNAL_BYTES, Tuning};
 
 use super::load::{Habit, Load, Shape};
 use super::watch::Watch;
@@ -124,7 +124,7 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
         ..real
     };
     let (hosts, disks) = ((0..report.hosts).map(host), (0..report.disks).map(disk));
-    Layout { hosts: hosts.collect(), disks: disks.collect(), speeds }
+    Layout { hosts: hosts.collect(), disks: disks.collect(), speeds, format: FORMATS.newest }
 }
 
 impl Fleet {

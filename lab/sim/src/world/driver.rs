@@ -138,7 +138,7 @@ impl World {
             inbox: former
                 .into_iter()
                 .map(|(disk, generation)| Event::FormerExport { disk, generation })
-                .chain([Event::Joined(CLUSTER)])
+                .chain([Event::Joined(CLUSTER), Event::Format(self.layout.format)])
                 .collect(),
             interrupted: None,
             wake: None,
