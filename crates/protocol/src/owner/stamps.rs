@@ -1,0 +1,180 @@
+//! When a claim stamps its volume, and what it does about a volume that has gone back in time.
+//!
+//! `crate::volume::stamp` decides when a stamp is due, and `superblock` reads and writes it.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use tandem_log::Epoch;
+
+use super::array::Backoff;
+use super::superblock::Finding;
+use super::{Owner, Phase};
+use crate::limits::LAST_STAMP_LIMIT;
+use crate::volume::stamp::{Coverage, Stamps};
+use crate::{Breakage, Entry, Refusal, Stamp, Time};
+
+/// What one claim knows of its volume's stamps.
+pub struct Stamping {
+    stamps: RefCell<Stamps>,
+    /// What the last login found, if that was a volume that has gone back in time.
+    rollback: RefCell<Option<Refusal>>,
+}
+
+impl Stamping {
+    /// A claim begins by owing a stamp, for whatever the disk's earlier epochs have left without one.
+    pub fn new(entry: &Entry, now: Time, stamp_interval: Duration) -> Self {
+        let mut stamps = Stamps::new(entry.epoch, now, stamp_interval);
+        if entry.log.opened > Epoch(0) {
+            stamps.note_write();
+            stamps.hurry();
+        }
+        Self { stamps: stamps.into(), rollback: RefCell::default() }
+    }
+
+    pub fn set_interval(&self, interval: Duration) {
+        self.stamps.borrow_mut().set_interval(interval);
+    }
+
+    /// The newest stamp that this claim has put in both slots.
+    pub fn held(&self) -> Stamp {
+        self.stamps.borrow().held()
+    }
+
+    /// The stamp for the next write of a superblock in which `found` was read.
+    pub fn issue(&self, found: Option<Stamp>) -> Stamp {
+        self.stamps.borrow_mut().issue(found)
+    }
+
+    /// A login has found the right volume.
+    pub fn forget_rollback(&self) {
+        self.rollback.take();
+    }
+}
+
+impl Owner {
+    /// Returns once a new read has found the superblock in order. An idle claim would not notice for a
+    /// long while that its volume has gone back in time. If it has, the claim ends.
+    pub async fn verify_volume(&self) {
+        let mut backoff = Backoff::default();
+        loop {
+            self.fenced().await;
+            match self.examine_superblock(self.token()).await {
+                Ok(Finding::InOrder(_)) => return,
+                // The login finds the same, and stops the disk.
+                Ok(_) => self.log_in_again(),
+                Err(_) => self.back_off(&mut backoff).await,
+            }
+        }
+    }
+
+    /// A takeover that has yet to use the volume goes on logging in until the right one is back. Any
+    /// other claim ends, so that nothing is served from the cache either, and such a takeover follows.
+    pub(super) async fn stop_for_rollback(&self, refusal: Refusal) {
+        if self.stamping.rollback.replace(Some(refusal.clone())).is_none() {
+            tracing::error!(disk = self.entry().spec.name, "{refusal}");
+            self.disk.changed.notify();
+        }
+        let is_open = self.phase() > Phase::Opening;
+        if is_open {
+            self.enter(Phase::Closing);
+        }
+        // The next login may be another host's, and may be unable to read the superblock.
+        let recorded = self.disk.update(|entry| {
+            (entry.epoch == self.epoch).then_some(()).ok_or(Refusal::NotOwner)?;
+            entry.stamp = entry.stamp.max(self.stamping.held());
+            entry.rolled_back_to = self.rolled_back_to();
+            if entry.checkpoint.is_some_and(|it| it.on_array) {
+                entry.break_checkpoint(Breakage::Rollback);
+            }
+            Ok(())
+        });
+        let _ = recorded.await;
+        if !is_open && !self.superblock.has_passed() {
+            return;
+        }
+        self.end("its volume has gone back in time");
+    }
+
+    /// Why the volume is not used, if it has gone back in time.
+    pub(super) fn rollback(&self) -> Option<Refusal> {
+        self.stamping.rollback.borrow().clone()
+    }
+
+    fn rolled_back_to(&self) -> Option<Stamp> {
+        let Refusal::VolumeRolledBack { found, .. } = self.rollback()? else { return None };
+        Some(found)
+    }
+
+    /// Why the volume is not used, once it is a takeover that waits for the operator.
+    pub fn stopped_by_rollback(&self) -> Option<Refusal> {
+        self.rollback().filter(|_| self.phase() == Phase::Opening)
+    }
+
+    pub(super) fn is_stamp_due(&self) -> bool {
+        let (node, swept) = (&self.node, self.sweeps.borrow().swept());
+        self.entry.borrow().log.opened == self.epoch
+            && self.stamping.stamps.borrow().is_due(node.now(), swept, node.share.is_busy())
+    }
+
+    /// What a stamp will vouch for, if it is written from now on.
+    pub(super) fn begin_stamp(&self) -> Coverage {
+        self.stamping.stamps.borrow().begin(self.sweeps.borrow().swept())
+    }
+
+    /// Both slots have `stamp`, or else the array has refused it.
+    pub(super) fn finish_stamp(&self, coverage: Coverage, stamp: Option<Stamp>) {
+        self.stamping.stamps.borrow_mut().finish(self.node.now(), coverage, stamp);
+        self.changed.notify();
+    }
+
+    /// Data has become durable on the volume, and the next stamp must vouch for it.
+    pub(super) fn note_durable_write(&self) {
+        self.stamping.stamps.borrow_mut().note_write();
+    }
+
+    /// Has the next drain stamp the volume even if nothing was written. The old stamp is read first,
+    /// so that drain does not vouch for a volume that has gone back in time.
+    pub fn require_stamp(&self) {
+        self.note_durable_write();
+    }
+
+    /// Waits until the registry has a stamp that vouches for all that is durable on the volume now,
+    /// unless the array refuses to take one.
+    pub(super) async fn stamp_volume(&self) {
+        let stamps = &self.stamping.stamps;
+        let writes = stamps.borrow_mut().hurry();
+        self.changed.notify();
+        self.changed.until(|| stamps.borrow().covers(writes)).await;
+        self.stamp_recorded().await;
+    }
+
+    /// A disk whose epoch is closed at rest has no next claim to stamp its last writes. From here on
+    /// the watermark passes nothing that lacks a stamp. An array that is away does not keep the epoch open.
+    pub(super) async fn stamp_last_writes(&self) {
+        self.stamping.set_interval(Duration::ZERO);
+        self.node.clock.within(LAST_STAMP_LIMIT, self.stamp_volume()).await;
+    }
+
+    /// If that stamp has not come about, the entry that closes the epoch calls for another owner.
+    pub(super) fn record_owed_stamp(&self, entry: &mut Entry) {
+        let stamps = self.stamping.stamps.borrow();
+        entry.stamp = entry.stamp.max(stamps.held());
+        entry.owes_stamp = stamps.is_owed();
+    }
+
+    async fn stamp_recorded(&self) {
+        let held = self.stamping.stamps.borrow().held();
+        self.changed.until(|| self.entry().stamp >= held).await;
+    }
+
+    /// Gives the next entry the volume's newest stamp, and its watermark. That waits for a stamp
+    /// which is due, so that one compare-and-swap takes both.
+    pub(super) fn record_stamp_and_watermark(&self, entry: &mut Entry) {
+        let (swept, is_due) = (self.sweeps.borrow().swept(), self.is_stamp_due());
+        let mut stamps = self.stamping.stamps.borrow_mut();
+        entry.stamp = entry.stamp.max(stamps.held());
+        entry.rolled_back_to = self.rolled_back_to();
+        entry.raise_watermark(stamps.next_watermark(swept, is_due));
+    }
+}
