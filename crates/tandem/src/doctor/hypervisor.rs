@@ -127,7 +127,11 @@ pub fn guests(Subject { section, .. }: &Subject) -> Vec<Finding> {
                 Form::Nbd if libvirt_version() >= Some(LIBVIRT_WITH_NBD_RECONNECT) => {
                     ("gets I/O errors when the daemon restarts", "add <reconnect delay='3600'/>")
                 }
-                Form::Nbd | Form::QemuArguments => (
+                Form::QemuArguments => (
+                    "does not reconnect when its socket closes",
+                    "add reconnect-delay=3600 to an NBD disk's arguments or reconnect=1 to a vhost-user disk's, and restart the guest",
+                ),
+                Form::Nbd => (
                     "gets I/O errors when the daemon restarts",
                     "use the form in /usr/share/tandem/examples/domain-nbd.xml, and restart the guest",
                 ),

@@ -3,11 +3,10 @@
 use std::path::Path;
 
 use roxmltree::{Document, Node};
-use tandem_frontend::Addresses;
 use tandem_log::HostId;
 
 use super::forced::{self, Counts};
-use super::origin;
+use super::{origin, sockets};
 
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
 /// The element of a guest's metadata that tells one migration's definition from any other.
@@ -42,7 +41,7 @@ pub struct GuestDisk {
 pub enum Form {
     VhostUser,
     Nbd,
-    /// NBD, in arguments that libvirt passes to QEMU unread.
+    /// Either, in arguments that libvirt passes to QEMU unread.
     QemuArguments,
 }
 
@@ -74,13 +73,9 @@ impl Domain {
 
     /// The disks at fixed sockets in `socket_dir`, with their names. An attachment's own socket
     /// cannot follow a guest.
-    pub fn disks_in(&self, socket_dir: &Path) -> impl Iterator<Item = (&str, &GuestDisk)> {
-        self.disks.iter().filter_map(move |disk| {
-            let socket = Path::new(&disk.socket);
-            let name = socket.file_stem()?.to_str()?;
-            let ours = Addresses::fixed(socket_dir, name);
-            (socket == ours.nbd_socket || socket == ours.vhost_user).then_some((name, disk))
-        })
+    pub fn disks_in(&self, socket_dir: &Path) -> impl Iterator<Item = (String, &GuestDisk)> {
+        let name = |disk: &GuestDisk| sockets::disk_at(Path::new(&disk.socket), socket_dir);
+        self.disks.iter().filter_map(move |disk| Some((name(disk)?, disk)))
     }
 }
 
@@ -135,15 +130,20 @@ fn in_element(disk: Node<'_, '_>) -> Vec<GuestDisk> {
     sockets.map(|(socket, form)| GuestDisk { socket: socket.into(), form, reconnects }).collect()
 }
 
-/// QEMU takes a block device as `key=value` pairs, as JSON, or with a URI. In each, these
-/// characters set a path or a value apart.
+/// QEMU takes a block device or a character device as `key=value` pairs, as JSON, or with a URI. In
+/// each, these characters set a path or a value apart.
 fn in_argument(argument: &str) -> Vec<GuestDisk> {
     let words =
         argument.split([',', '=', ':', '"', ' ', '{', '}', '&']).filter(|it| !it.is_empty());
-    let delay = words.clone().skip_while(|word| !word.ends_with("reconnect-delay")).nth(1);
-    let (form, reconnects) = (Form::QemuArguments, delay.is_some_and(|seconds| seconds != "0"));
-    let sockets = words.filter(|word| word.ends_with(".nbd"));
-    sockets.map(|socket| GuestDisk { socket: socket.into(), form, reconnects }).collect()
+    let is_delay = |word: &str| {
+        ["reconnect-delay", "reconnect", "reconnect-ms"].iter().any(|it| word.ends_with(it))
+    };
+    let delay = words.clone().skip_while(|word| !is_delay(word)).nth(1);
+    let reconnects = delay.is_some_and(|it| it != "0");
+    let paths = words.filter(|word| word.starts_with('/'));
+    paths
+        .map(|path| GuestDisk { socket: path.into(), form: Form::QemuArguments, reconnects })
+        .collect()
 }
 
 #[cfg(test)]
@@ -153,7 +153,7 @@ mod tests {
     fn disks(xml: &str) -> Vec<(String, Form, bool)> {
         let domain = Domain::parse(xml).unwrap();
         let ours = domain.disks_in(Path::new("/run/tandem"));
-        ours.map(|(name, disk)| (name.into(), disk.form, disk.reconnects)).collect()
+        ours.map(|(name, disk)| (name, disk.form, disk.reconnects)).collect()
     }
 
     #[test]
@@ -181,6 +181,9 @@ mod tests {
             ("file=nbd+unix:///db?socket=/run/tandem/db.nbd,file.reconnect-delay=60", true),
             ("driver=nbd,server.path=/run/tandem/db.nbd,reconnect-delay=0", false),
             ("driver=nbd,server.path=/run/tandem/db.nbd", false),
+            ("socket,id=d,path=/run/tandem/db.vhost,reconnect=1", true),
+            ("socket,id=d,reconnect-ms=100,path=/run/tandem/db.vhost", true),
+            ("socket,id=d,path=/run/tandem/db.vhost", false),
         ] {
             let xml =
                 format!("<domain xmlns:q='{QEMU_NAMESPACE}'><q:arg value='{argument}'/></domain>");

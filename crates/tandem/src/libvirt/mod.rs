@@ -9,7 +9,9 @@ mod forced;
 mod metadata;
 mod note;
 mod origin;
+mod sockets;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
@@ -59,7 +61,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let host = args.host.map_or_else(machine_name, Ok)?;
     let config = global.load_config()?;
     let (guest, socket_dir) = (args.guest.as_str(), &config.host(host)?.socket_dir);
-    let disks: Vec<_> = domain.disks_in(socket_dir).map(|(name, _)| name).collect();
+    let disks: BTreeSet<_> = domain.disks_in(socket_dir).map(|(name, _)| name).collect();
     if disks.is_empty() {
         return origin::forget(&args.operation, &xml, &domain);
     }
@@ -179,7 +181,7 @@ impl Moment {
 fn follow_all(
     global: &Global,
     guest: &str,
-    disks: &[&str],
+    disks: &BTreeSet<String>,
     carried: &Counts,
     host: HostId,
     now: Moment,
