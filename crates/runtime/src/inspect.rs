@@ -85,7 +85,11 @@ impl Inspection {
         let mut inspection = Self {
             superblock,
             in_use,
-            intact_superblocks: copies.iter().filter(|copy| **copy == Some(superblock)).count(),
+            intact_superblocks: copies
+                .iter()
+                .flatten()
+                .filter(|it| it.is_same_flash(&superblock))
+                .count(),
             closed_segments: 0,
             open_segments: 0,
             disks: Vec::new(),

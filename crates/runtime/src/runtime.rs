@@ -25,7 +25,8 @@ use crate::doorbell::{self, Doorbell};
 use crate::event_loop::{EventLoop, FIRST_GUEST, FIRST_PEER, WAKE, Wiring};
 use crate::flash::device::Drive;
 use crate::flash::{
-    Flash, FlashError, LedgerImage, Medium, Superblock, Watch, deadline, ready_flash,
+    Flash, FlashError, FlashKeeper, LedgerImage, Medium, Requests, Superblock, Watch, deadline,
+    ready_flash,
 };
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall};
@@ -66,7 +67,9 @@ pub struct Runtime {
     inboxes: Vec<Inbox>,
     bulk_inbox: Option<Inbox>,
     drive: Drive,
-    flash_watch: Option<Watch>,
+    /// Until it is started.
+    flash_watch: Option<(Watch, Requests)>,
+    flash_keeper: FlashKeeper,
     flash_is_late: bool,
     listener: TcpListener,
     kept_sockets: SocketStore,
@@ -83,19 +86,21 @@ impl Runtime {
         let path = settings.flash.path.clone();
         let opened = open_flash(&settings);
         let flash_is_late = opened.as_ref().is_err_and(FlashError::may_pass);
-        let ((Superblock { flash, geometry, .. }, ledger, drive, flash_watch), flash_failure) =
-            match opened {
-                Ok(opened) => (opened, None),
-                Err(error) if error.is_device_failure() => {
-                    tracing::error!(
-                        path = %path.display(),
-                        %error,
-                        "starting without flash: guests are served from peers and the array",
-                    );
-                    (stand_in_for_flash(&settings)?, Some(FlashFailure::NotOpened))
-                }
-                Err(error) => return Err(Error::Flash { path, error }),
-            };
+        let (
+            (Superblock { flash, geometry, format, .. }, ledger, drive, flash_watch),
+            flash_failure,
+        ) = match opened {
+            Ok(opened) => (opened, None),
+            Err(error) if error.is_device_failure() => {
+                tracing::error!(
+                    path = %path.display(),
+                    %error,
+                    "starting without flash: guests are served from peers and the array",
+                );
+                (stand_in_for_flash(&settings)?, Some(FlashFailure::NotOpened))
+            }
+            Err(error) => return Err(Error::Flash { path, error }),
+        };
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
 
@@ -105,6 +110,8 @@ impl Runtime {
         let (bulk_sender, bulk_inbox) =
             settings.has_bulk_thread.then(Inbox::new).transpose()?.unzip();
         let (publish, addresses) = watch::channel(Addresses::new());
+        let handle = Handle::new(senders, bulk_sender, publish);
+        let (flash_keeper, requests) = FlashKeeper::new(format, handle.clone());
         Ok(Self {
             ledger: HostLedger::from_flash(
                 identity,
@@ -117,12 +124,13 @@ impl Runtime {
             inboxes,
             bulk_inbox,
             drive,
-            flash_watch,
+            flash_watch: flash_watch.map(|watch| (watch, requests)),
+            flash_keeper,
             flash_is_late,
             listener: listen(address).map_err(|error| Error::Listen { address, error })?,
             kept_sockets,
             relay: None,
-            handle: Handle::new(senders, bulk_sender, publish),
+            handle,
             addresses,
             settings,
         })
@@ -166,6 +174,16 @@ impl Runtime {
         })
     }
 
+    /// Starts to watch the flash, if that has not begun, and returns the way to its superblock.
+    pub fn flash_keeper(&mut self) -> io::Result<FlashKeeper> {
+        if let Some((watch, requests)) = self.flash_watch.take() {
+            let shards = self.handle();
+            let report = move |is| shards.deliver(Event::FlashRecognisable(is));
+            watch.start(self.drive.clone(), requests, report)?;
+        }
+        Ok(self.flash_keeper.clone())
+    }
+
     /// The ledger as the last run left it, which says what cluster this host may join.
     pub fn ledger(&self) -> HostLedger {
         self.ledger.clone()
@@ -178,13 +196,13 @@ impl Runtime {
 
     /// Runs the first shard on this thread and the others on their own, until [`Handle::stop`].
     /// `registry` must not block.
-    pub fn run(self, registry: impl Fn(RegistryCall) + Send + Sync + 'static) -> Result<(), Error> {
+    pub fn run(
+        mut self,
+        registry: impl Fn(RegistryCall) + Send + Sync + 'static,
+    ) -> Result<(), Error> {
+        let _watching = self.flash_keeper()?;
         let Self { settings, config, inboxes, bulk_inbox, drive, handle, .. } = self;
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
-
-        let shards = handle.clone();
-        let report = move |is| shards.deliver(Event::FlashRecognisable(is));
-        let _watching = self.flash_watch.map(|it| it.start(drive.clone(), report)).transpose()?;
 
         let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
         let (options, shards) =

@@ -65,6 +65,7 @@ fn describe(found: &Inspection) -> String {
         ("host", superblock.host.to_string()),
         ("flash", superblock.flash.to_string()),
         ("size", format_size(superblock.size_bytes)),
+        ("format", superblock.format.to_string()),
         ("sector", format!("{} bytes", geometry.sector_bytes)),
         ("superblocks", format!("{intact_superblocks} of 2 intact")),
         ("segments", segments),

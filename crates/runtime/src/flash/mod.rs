@@ -3,6 +3,7 @@
 pub mod deadline;
 pub mod device;
 mod format;
+mod keeper;
 mod ledger;
 mod marks;
 mod open;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use format::is_blank;
+pub use keeper::{FlashKeeper, Requests};
 pub use ledger::LedgerImage;
 pub use open::{FlashContents, FlashError, Medium, examine_flash, ready_flash};
 pub use superblock::{SEGMENTS_OFFSET, Superblock, length};

@@ -138,8 +138,6 @@ impl Medium {
         progress.step()?;
         superblock.write_copies(&file)?;
         progress.step()?;
-        superblock.raise_version(&file)?;
-        progress.step()?;
         superblock.write_guards(&file);
         if is_new {
             Stretches::of(&superblock).mark_erased(&file, progress)?;

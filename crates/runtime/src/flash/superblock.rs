@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Only its version changes after formatting. There are two copies, so that one bad sector does not
-//! make a host lose all of its records.
+//! make a host lose all of its records. If their versions differ, the higher one counts.
 //!
 //! The *guards* have the same bytes. Whatever overwrites the flash from one end must pass a copy and
 //! its guard before it reaches a record. So flash that has lost both does not keep its id, under
@@ -18,6 +18,7 @@ use std::os::unix::fs::FileExt;
 
 use serde::Serialize;
 use tandem_log::{FlashId, Geometry, HostId};
+use tandem_protocol::{FIRST_FORMAT, FORMATS};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
@@ -31,9 +32,9 @@ pub const MIN_FLASH_BYTES: u64 = 4 << 20;
 pub(super) const COPY_BYTES: u64 = 4096;
 pub(super) const FIRST_GUARD_OFFSET: u64 = SEGMENTS_OFFSET - COPY_BYTES;
 const MAGIC: [u8; 8] = *b"TANDEMFL";
-const VERSION: u32 = 3;
-/// It has the same layout, but a build that knows no later one would misread escaped records.
-const EARLIER_VERSION: u32 = 2;
+/// The version is the cluster's format plus this. A release refuses flash if either copy has a
+/// version that it does not know.
+const VERSION_OF_FORMAT_0: u32 = 2;
 
 /// One sector, so that it cannot be torn. Every version keeps `magic`, `version` and `checksum`
 /// where they are, so that a newer format is never mistaken for damage.
@@ -72,6 +73,8 @@ pub struct Superblock {
     pub size_bytes: u64,
     /// Its segments.
     pub geometry: Geometry,
+    /// The newest format that its host has known the cluster to have.
+    pub format: u16,
     /// Whether its unused segments were marked, so that zeros there show an erasure.
     #[serde(skip)]
     pub(super) has_marks: bool,
@@ -82,7 +85,18 @@ impl Superblock {
     pub(crate) fn new(flash: FlashId, host: HostId, size_bytes: u64, sector_bytes: u64) -> Self {
         let room = last_copy_offset(size_bytes) - SEGMENTS_OFFSET - COPY_BYTES;
         let geometry = Geometry::for_size(room, sector_bytes);
-        Self { flash, host, size_bytes, geometry, has_marks: true }
+        Self { flash, host, size_bytes, geometry, format: FIRST_FORMAT, has_marks: true }
+    }
+
+    /// Whether the two differ only in what changes after formatting.
+    pub(crate) fn is_same_flash(&self, other: &Self) -> bool {
+        *self == Self { format: self.format, ..*other }
+    }
+
+    /// Adds what another copy knows, since a power cut can come between the writes of the two.
+    fn merged(self, other: Option<Self>) -> Self {
+        let other = other.filter(|it| it.is_same_flash(&self)).unwrap_or(self);
+        Self { format: self.format.max(other.format).max(FIRST_FORMAT), ..self }
     }
 
     /// The first and the last copy, where they are intact. If neither is and one cannot be read,
@@ -108,11 +122,12 @@ impl Superblock {
     pub(super) fn find(file: &File) -> Result<Option<(Self, bool)>, FlashError> {
         let copies = Self::read_copies(file)?;
         let Some(found) = copies[0].or(copies[1]) else {
-            return Ok(Self::of_erased_flash(file).map(|found| (found, false)));
+            return Ok(Self::of_erased_flash(file).map(|found| (found.merged(None), false)));
         };
-        let is_overwritten = |(copy, guard)| {
-            copy != Some(found) && Self::read_at(file, guard).is_ok_and(|it| it != Some(found))
-        };
+        let found = found.merged(copies[1]);
+        let is_lost = |block: Option<Self>| !block.is_some_and(|it| it.is_same_flash(&found));
+        let is_overwritten =
+            |(copy, guard)| is_lost(copy) && Self::read_at(file, guard).is_ok_and(is_lost);
         // Where a file was cut short, its first guard may be in the place of its last copy.
         let guards = found.guard_offsets();
         let is_whole = length(file)? > guards[1];
@@ -146,40 +161,27 @@ impl Superblock {
     }
 
     /// Writes each copy that is not already this, one at a time. One is enough, so a sector that
-    /// takes no writes does not cost the device.
+    /// takes no writes does not cost the device. A drive that takes none must still give up its records.
     pub(crate) fn write_copies(&self, file: &File) -> Result<(), FlashError> {
         let (block, offsets, found) = (self.block(), copy_offsets(file)?, Self::read_copies(file)?);
         let mend = |copy: usize| match found[copy] == Some(*self) {
             true => Ok(()),
-            false => file.write_all_at(&block, offsets[copy]).and_then(|()| file.sync_data()),
+            false => (file.write_all_at(&block, offsets[copy]).and_then(|()| file.sync_data()))
+                .inspect_err(|error| {
+                    tracing::warn!(%error, "one of the flash's two superblocks cannot be written");
+                })
+                .or_else(|error| match found[copy] {
+                    Some(old) if old.is_same_flash(self) => Ok(()),
+                    _ => Err(error),
+                }),
         };
         match [0, 1].map(mend) {
             // A start could believe an older superblock that is still there.
-            [Err(error), _] if found[0].is_some() => return Err(error.into()),
-            [_, Err(error)] if found[1].is_some() => return Err(error.into()),
-            [Err(error), Err(_)] => return Err(error.into()),
-            [Err(error), _] | [_, Err(error)] => {
-                tracing::warn!(%error, "one of the flash's two superblocks cannot be written");
-            }
-            [Ok(()), Ok(())] => {}
+            [Err(error), _] if found[0].is_some() => Err(error.into()),
+            [_, Err(error)] if found[1].is_some() => Err(error.into()),
+            [Err(error), Err(_)] => Err(error.into()),
+            _ => Ok(()),
         }
-        Ok(())
-    }
-
-    /// Keeps earlier builds away from what will be written here. They refuse the flash if either
-    /// copy has this version. A drive that takes no more writes must still give up its records.
-    pub(super) fn raise_version(&self, file: &File) -> io::Result<()> {
-        for offset in copy_offsets(file)? {
-            let mut raw = Raw::new_zeroed();
-            if file.read_exact_at(raw.as_mut_bytes(), offset).is_ok()
-                && raw.version == EARLIER_VERSION
-                && let Err(error) =
-                    file.write_all_at(&self.block(), offset).and_then(|()| file.sync_data())
-            {
-                tracing::warn!(%error, offset, "the version of a superblock cannot be raised");
-            }
-        }
-        Ok(())
     }
 
     /// What is written for each copy.
@@ -189,16 +191,16 @@ impl Superblock {
         block
     }
 
-    /// Whether a start would find this superblock in a sector.
+    /// Whether a start would find this flash's superblock in a sector.
     pub(super) fn is_in(&self, sector: &[u8]) -> bool {
         let found = Raw::ref_from_prefix(sector).ok().and_then(|(raw, _)| Self::decode(raw).ok());
-        found == Some(Some(*self))
+        found.flatten().is_some_and(|it| it.is_same_flash(self))
     }
 
     fn encode(&self) -> Raw {
         let mut raw = Raw {
             magic: MAGIC,
-            version: VERSION.into(),
+            version: (VERSION_OF_FORMAT_0 + u32::from(self.format)).into(),
             segments: self.geometry.segments.into(),
             flash: self.flash.0.into(),
             size_bytes: self.size_bytes.into(),
@@ -217,11 +219,12 @@ impl Superblock {
         if raw.magic != MAGIC || raw.checksum.get() != raw.expected_checksum() {
             return Ok(None);
         }
-        match raw.version.get() {
-            VERSION | EARLIER_VERSION => {}
-            1 => return Err(FlashError::WithoutLedger),
-            other => return Err(FlashError::UnknownVersion(other)),
-        }
+        let version = raw.version.get();
+        let format = match u16::try_from(version.wrapping_sub(VERSION_OF_FORMAT_0)) {
+            Ok(format) if format <= FORMATS.newest => format,
+            _ if version == 1 => return Err(FlashError::WithoutLedger),
+            _ => return Err(FlashError::UnknownVersion(version)),
+        };
         let geometry =
             Geometry::new(raw.sector_bytes.get(), raw.segment_bytes.get(), raw.segments.get());
         let (flash, size_bytes) = (FlashId(raw.flash.get()), raw.size_bytes.get());
@@ -231,7 +234,8 @@ impl Superblock {
             && SEGMENTS_OFFSET + geometry.ledger().end <= last_copy_offset(size_bytes);
         let host = String::from_utf8_lossy(&raw.host).trim_end_matches('\0').parse().ok();
         let has_marks = raw.has_marks != 0;
-        Ok(host.filter(|_| sound).map(|host| Self { flash, host, size_bytes, geometry, has_marks }))
+        let found = |host| Self { flash, host, size_bytes, geometry, format, has_marks };
+        Ok(host.filter(|_| sound).map(found))
     }
 }
 
@@ -274,9 +278,9 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_rather_than_taken_for_damage() {
-        let mut raw = Raw { version: 4.into(), ..sample().encode() };
+        let mut raw = Raw { version: 5.into(), ..sample().encode() };
         raw.checksum = raw.expected_checksum().into();
-        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(4))));
+        assert!(matches!(Superblock::decode(&raw), Err(FlashError::UnknownVersion(5))));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use tandem_log::{FlashId, HostId};
 use tandem_protocol::recovery::HostLedger;
 use tandem_protocol::{Command, Event, SHUTDOWN_TIMEOUT, TAKEOVER_GRACE};
 use tandem_registry::{Fleet, HostRecord, Registry, Run, Watches};
-use tandem_runtime::{Handle, RegistryCall};
+use tandem_runtime::{FlashKeeper, Handle, RegistryCall};
 use tandem_tls::Credentials;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,6 +37,7 @@ pub struct Control {
     pub socket_dir: PathBuf,
     pub ledger: HostLedger,
     pub handle: Handle,
+    pub flash: FlashKeeper,
     pub registry: Registry,
     pub watches: Watches,
     pub credentials: Option<Credentials>,
@@ -93,9 +94,13 @@ impl Control {
         let _admin = serve_admin_api(listener, daemon.clone())?;
         let membership = async {
             let (bound, newest) = (control.ledger.last_cluster(), control.ledger.position());
-            control.handle.deliver(Event::Joined(control.registry.enter(bound, newest).await?));
+            let cluster = control.registry.enter(bound, newest).await?;
+            if control.ledger.cluster.is_some_and(|former| former != cluster) {
+                control.flash.forget_format().await;
+            }
+            control.handle.deliver(Event::Joined(cluster));
             let format = control.registry.join(control.host, &control.record, &control.run).await?;
-            control.handle.deliver(Event::Format(format));
+            control.flash.clone().announce_format(format).await;
             let thread = tokio::runtime::Handle::current();
             joined.send(Gateway { thread, control: control.clone() }).ok();
             control.take_part(&told).await
@@ -159,7 +164,8 @@ impl Control {
                 watchdog::supervise(async || self.handle.probe().await, &data_path, notify),
                 self.registry
                     .follow_connections(|it| self.handle.deliver(Event::RegistryConnected(it))),
-                self.registry.follow_format(|it| self.handle.deliver(Event::Format(it))),
+                self.registry
+                    .follow_format(|it| drop(tokio::spawn(self.flash.clone().announce_format(it)))),
                 self.registry.audit_member(),
                 join_all(self.credentials.iter().map(|it| self.registry.follow_revocations(it))),
                 self.registry.follow_fleet(&latest),

@@ -104,6 +104,7 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
         socket_dir: section.socket_dir.clone(),
         ledger: runtime.ledger(),
         handle: runtime.handle(),
+        flash: runtime.flash_keeper()?,
         registry: config.registry(credentials.clone()),
         watches: Watches::default(),
         credentials,

@@ -15,9 +15,10 @@ use bytes::Bytes;
 use mio::{Events, Poll, Token};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::io::Errno;
-use tandem_protocol::{FlashOp, OpId, Time};
+use tandem_protocol::{FIRST_FORMAT, FlashOp, OpId, Time};
 
 use super::device::{Device, Drive, Ticket};
+use super::keeper::{Request, Requests};
 use super::marks::{MOST_STRETCHES, Stretches};
 use super::superblock::{COPY_BYTES, FIRST_GUARD_OFFSET, copy_offsets, ends};
 use super::{Class, Medium, SEGMENTS_OFFSET, Superblock};
@@ -38,6 +39,8 @@ const _: () = assert!(STRETCH_STEP > MOST_STRETCHES);
 /// What a start must find.
 pub struct Watch {
     superblock: Superblock,
+    /// Neither copy has taken the format in `superblock`, so an older release would open the flash.
+    lacks_format: bool,
     /// Where the two copies are.
     offsets: [u64; 2],
     /// Which of them was intact last. The other is left alone, since it may be a bad sector.
@@ -75,6 +78,7 @@ impl Watch {
         let inode = (!is_device).then(|| Inode::at(file, Path::new(""))).transpose()?;
         Ok(Self {
             superblock: *superblock,
+            lacks_format: false,
             offsets: copy_offsets(file)?,
             intact: 0,
             rests: [0; 2],
@@ -84,39 +88,76 @@ impl Watch {
         })
     }
 
-    /// Tells `report` whenever it changes whether a start would find the flash, until the result is
-    /// dropped.
+    /// Tells `report` whenever it changes whether the flash may be written and counted, for as long
+    /// as anybody can send `requests`.
     pub fn start(
         mut self,
         drive: Drive,
+        requests: Requests,
         report: impl Fn(bool) + Send + 'static,
-    ) -> io::Result<impl Sized> {
-        let (keep, dropped) = mpsc::channel::<()>();
+    ) -> io::Result<()> {
         let (tell, started) = mpsc::channel();
         let run = move || {
             let access = Access::new(&drive);
             let Ok(mut access) = access.map_err(|error| tell.send(error)) else { return };
             drop(tell);
-            let (mut would_be_found, mut pause) = (true, LOOK_EVERY);
-            while dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            let (mut counts, mut pause) = (true, LOOK_EVERY);
+            loop {
                 let mut met_errors = false;
                 let mut run = |request| {
                     let result = access.run(request);
                     met_errors |= result.is_none();
                     result
                 };
-                let Some(verdict) = self.look(&mut run) else { continue };
-                if std::mem::replace(&mut would_be_found, verdict) != verdict {
-                    report(verdict);
+                match requests.recv_timeout(pause) {
+                    Ok((Request::Report, _)) => report(counts),
+                    Ok((request, _tried)) => {
+                        self.carry_out(request, &mut run);
+                        if self.lacks_format && std::mem::take(&mut counts) {
+                            tracing::error!("the flash's superblocks do not take the new format");
+                            report(false);
+                        }
+                    }
+                    Err(RecvTimeoutError::Timeout) => {
+                        let Some(verdict) = self.look(&mut run) else { continue };
+                        if std::mem::replace(&mut counts, verdict) != verdict {
+                            report(verdict);
+                        }
+                        if !verdict {
+                            self.mark_if_erased(&mut run);
+                        }
+                        pause = if verdict || !met_errors { LOOK_EVERY } else { LOOK_AGAIN_EVERY };
+                    }
+                    Err(RecvTimeoutError::Disconnected) => return,
                 }
-                if !verdict {
-                    self.mark_if_erased(&mut run);
-                }
-                pause = if verdict || !met_errors { LOOK_EVERY } else { LOOK_AGAIN_EVERY };
             }
         };
         std::thread::Builder::new().name("watch-flash".into()).spawn(run)?;
-        started.recv().map_or(Ok(keep), Err)
+        started.recv().map_or(Ok(()), Err)
+    }
+
+    fn carry_out(&mut self, request: Request, run: &mut impl FnMut(FlashOp) -> Option<Bytes>) {
+        let before = self.superblock;
+        match request {
+            Request::RaiseFormat(format) => self.superblock.format = before.format.max(format),
+            Request::ForgetFormat => self.superblock.format = FIRST_FORMAT,
+            Request::Report => {}
+        }
+        self.lacks_format |= self.superblock.format > before.format;
+        if self.superblock != before {
+            self.rewrite_copies(run);
+        }
+    }
+
+    /// Writes the copies that are intact, one at a time, so that a power cut leaves one whole.
+    fn rewrite_copies(&mut self, run: &mut impl FnMut(FlashOp) -> Option<Bytes>) {
+        for offset in [self.intact, 1 - self.intact].map(|copy| self.offsets[copy]) {
+            if run(self.read_sector(offset)).is_some_and(|it| self.superblock.is_in(&it))
+                && run(FlashOp::Write { offset, data: self.superblock.block().into() }).is_some()
+            {
+                self.lacks_format = false;
+            }
+        }
     }
 
     /// Whether a start would find the flash. A device that fails all reads is for the host to judge.
@@ -131,7 +172,13 @@ impl Watch {
                 return Some(false);
             }
         }
-        Some(!self.is_overwritten(1 - self.intact, run) && !self.meets_an_erasure(run))
+        if self.is_overwritten(1 - self.intact, run) || self.meets_an_erasure(run) {
+            return Some(false);
+        }
+        if self.lacks_format {
+            self.rewrite_copies(run);
+        }
+        Some(!self.lacks_format)
     }
 
     /// Looks at the next few stretches of marked segments.
@@ -247,170 +294,4 @@ impl Access {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use super::*;
-    use crate::flash::FlashError;
-    use crate::flash::tests::Scratch;
-
-    struct Rig {
-        scratch: Scratch,
-        watch: Watch,
-        access: Access,
-    }
-
-    impl Rig {
-        fn new() -> Self {
-            let scratch = Scratch::new();
-            let medium = scratch.open().unwrap();
-            let watch = Watch::new(&medium, &scratch.settings.path).unwrap();
-            Self { access: Access::new(&Drive::new(medium).unwrap()).unwrap(), watch, scratch }
-        }
-
-        /// Takes one turn, in which the reads that start at `bad` fail.
-        fn look(&mut self, bad: &[u64]) -> Option<bool> {
-            let mut run = |request: FlashOp| match request {
-                FlashOp::Read { offset, .. } if bad.contains(&offset) => None,
-                request => self.access.run(request),
-            };
-            let verdict = self.watch.look(&mut run);
-            if verdict == Some(false) {
-                self.watch.mark_if_erased(&mut run);
-            }
-            verdict
-        }
-
-        fn fill_copy(&self, copy: usize, byte: u8) {
-            self.scratch.overwrite(self.watch.offsets[copy], &[byte; COPY_BYTES as usize]);
-        }
-
-        /// Whether the next start finds the same flash.
-        fn restart(self) -> Result<bool, FlashError> {
-            drop(self.access);
-            Ok(self.scratch.open()?.superblock == self.watch.superblock)
-        }
-    }
-
-    #[test]
-    fn flash_that_is_erased_from_one_end_to_the_other_comes_back_as_new_flash() {
-        for first in [0, 1] {
-            let mut rig = Rig::new();
-            rig.fill_copy(first, 0);
-            assert_eq!(rig.look(&[]), Some(true));
-            rig.fill_copy(1 - first, 0);
-            rig.scratch.overwrite(SEGMENTS_OFFSET, b"written since");
-            assert_eq!([rig.look(&[]), rig.look(&[])], [Some(false); 2]);
-            assert!(!rig.restart().unwrap());
-        }
-    }
-
-    #[test]
-    fn flash_stops_counting_exactly_when_a_start_would_take_its_id_away() {
-        let size = Rig::new().watch.superblock.size_bytes;
-        for (length, counts) in [(17 << 10, true), (size / 2, false)] {
-            for (offset, byte) in [(0, 0), (0, 7), (size - length, 0), (size - length, 7)] {
-                let mut rig = Rig::new();
-                rig.scratch.overwrite(offset, &vec![byte; length as usize]);
-                assert_eq!(rig.look(&[]), Some(counts));
-                assert_eq!(rig.restart().unwrap(), counts);
-            }
-        }
-        let mut rig = Rig::new();
-        rig.scratch.file().set_len(size / 2).unwrap();
-        assert_eq!(rig.look(&[]), Some(false));
-    }
-
-    #[test]
-    fn flash_that_is_erased_in_its_middle_stops_counting_and_gets_one_new_id() {
-        let Superblock { geometry, .. } = Rig::new().watch.superblock;
-        let length = 9 * geometry.segment_bytes;
-        for (offset, byte) in [(0, 0), (1 << 20, 7), (3_000_320, 0), (geometry.bytes() - length, 7)]
-        {
-            let mut rig = Rig::new();
-            assert!((0..20).all(|_| rig.look(&[]) == Some(true)));
-            rig.scratch.overwrite(SEGMENTS_OFFSET + offset, &vec![byte; length as usize]);
-            assert!((0..20).any(|_| rig.look(&[]) == Some(false)));
-            assert!((0..20).all(|_| rig.look(&[]) == Some(false)));
-            drop(rig.access);
-            let [first, second] = [(); 2].map(|()| rig.scratch.open().unwrap().superblock);
-            assert!(first.flash != rig.watch.superblock.flash && second == first);
-        }
-    }
-
-    #[test]
-    fn segments_that_have_lost_both_ends_here_and_there_are_no_erasure() {
-        let mut rig = Rig::new();
-        let geometry = rig.watch.superblock.geometry;
-        for segment in (0..u64::from(geometry.segments)).filter(|it| it % 4 != 0) {
-            let start = SEGMENTS_OFFSET + segment * geometry.segment_bytes;
-            rig.scratch.overwrite(start, &vec![0; geometry.segment_bytes as usize]);
-        }
-        assert!((0..20).all(|_| rig.look(&[SEGMENTS_OFFSET]) == Some(true)));
-        assert!(rig.restart().unwrap());
-    }
-
-    #[test]
-    fn guards_that_are_damaged_or_unreadable_cost_nothing() {
-        let mut rig = Rig::new();
-        let guards = rig.watch.superblock.guard_offsets();
-        guards.iter().for_each(|guard| rig.scratch.overwrite(*guard, b"rot"));
-        assert_eq!([rig.look(&[]), rig.look(&guards)], [Some(true); 2]);
-        assert!(rig.restart().unwrap());
-    }
-
-    #[test]
-    fn flash_that_was_written_after_all_of_it_was_erased_comes_back_as_new_flash() {
-        let mut rig = Rig::new();
-        rig.scratch.overwrite(0, &vec![0; rig.watch.superblock.size_bytes as usize]);
-        rig.scratch.overwrite(SEGMENTS_OFFSET, b"written since");
-        assert_eq!([rig.look(&[]), rig.look(&[])], [Some(false); 2]);
-        assert!(!rig.restart().unwrap());
-    }
-
-    #[test]
-    fn a_device_that_reads_as_zeros_for_a_moment_keeps_its_id() {
-        let mut rig = Rig::new();
-        let mut run = |request| match request {
-            FlashOp::Read { len, .. } => Some(vec![0; len as usize].into()),
-            request => rig.access.run(request),
-        };
-        assert_eq!(rig.watch.look(&mut run), Some(false));
-        rig.watch.mark_if_erased(&mut run);
-        assert_eq!(rig.look(&[]), Some(true));
-        assert!(rig.restart().unwrap());
-    }
-
-    #[test]
-    fn flash_that_somebody_else_has_written_to_is_left_alone() {
-        let mut rig = Rig::new();
-        rig.fill_copy(0, 7);
-        rig.fill_copy(1, 0);
-        assert_eq!(rig.look(&[]), Some(false));
-        assert!(matches!(rig.restart(), Err(FlashError::Foreign)));
-    }
-
-    #[test]
-    fn unreadable_superblocks_count_as_gone_only_while_the_device_reads_elsewhere() {
-        let mut rig = Rig::new();
-        let [first, last] = rig.watch.offsets;
-        assert_eq!(rig.look(&[first]), Some(true));
-        assert_eq!(rig.look(&[first, last]), Some(false));
-        assert_eq!(rig.look(&[first, last, SEGMENTS_OFFSET / 2]), None);
-        assert_eq!(rig.look(&[last]), Some(true));
-        assert!(rig.restart().unwrap());
-    }
-
-    #[test]
-    fn a_file_counts_only_while_it_is_at_its_path() {
-        let mut rig = Rig::new();
-        let path = rig.scratch.settings.path.clone();
-        let aside = path.with_extension("aside");
-        fs::rename(&path, &aside).unwrap();
-        assert_eq!(rig.look(&[]), Some(false));
-        fs::copy(&aside, &path).unwrap();
-        assert_eq!(rig.look(&[]), Some(false));
-        fs::rename(&aside, &path).unwrap();
-        assert_eq!(rig.look(&[]), Some(true));
-    }
-}
+mod tests;
