@@ -48,6 +48,10 @@ pub enum Error {
     )]
     JournalOverData(tandem_array::ForeignData),
     #[error(
+        "the volume holds {0}, and --size would cut that short: grow the volume by 65M, and give the size that it had before. If that is left over from an earlier use, pass --force"
+    )]
+    SizeCutsContents(tandem_array::CutOff),
+    #[error(
         "the volume was last used by a disk {0} that etcd does not know, and may lack its last acknowledged writes. To get back those in its journal, add it as {0} with --recover. If that disk was drained, or to do without them, pass --accept-loss"
     )]
     ForgottenDisk(String),

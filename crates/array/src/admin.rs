@@ -10,12 +10,13 @@ use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
 use tandem_protocol::{DiskSpec, Entry, Growth, Refusal, Token, Volume};
 
 use crate::backend::{self, Backend};
+use crate::contents::{self, CutOff};
 use crate::journal_area::{ForeignData, foreign_sectors};
 use crate::test_array::{TestArray, TestVolume};
 use crate::{ArrayStats, BadUri, ClientOptions, VolumeFault, VolumeInfo, VolumeUri};
 
-/// How much of a volume a search for superblocks reads at once.
-const SEARCH_BYTES: u64 = 32 << 20;
+/// How much of a volume a search reads at once.
+pub(crate) const SEARCH_BYTES: u64 = 32 << 20;
 /// How long a recovery's searches wait for a LUN's next answer. Every other disk waits with them. But a
 /// bad sector can take as long to fail as its target waits for the drive, which is usually 30 s.
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(60);
@@ -157,6 +158,11 @@ impl ArrayAdmin {
         let (ring, foreign_mark) = self.of(volume)?.read_spare(journal).await?;
         let in_ring = foreign_sectors(&ring).map(|offset| disk_bytes + offset);
         Ok(ForeignData::at(in_ring.chain(foreign_mark)))
+    }
+
+    /// Returns what a new disk's volume holds that the disk would be too small for. It changes nothing.
+    pub async fn find_cut_off(&self, spec: &DiskSpec) -> Result<Option<CutOff>, AdminError> {
+        contents::find_cut_off(&*self.of(&spec.volume)?, spec).await
     }
 
     /// Reads a disk's fence and its journal's superblock. It changes nothing, and fences nobody.

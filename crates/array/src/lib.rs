@@ -7,9 +7,11 @@
 mod admin;
 mod backend;
 mod client;
+mod contents;
 mod dynamic;
 mod iscsi;
 mod journal_area;
+mod labels;
 pub mod liveness;
 mod login;
 mod rbd;
@@ -21,7 +23,9 @@ use std::net::IpAddr;
 
 pub use admin::{AdminError, Adopted, ArrayAdmin};
 pub use client::ArrayClient;
+pub use contents::CutOff;
 pub use journal_area::ForeignData;
+pub use labels::Label;
 pub use rbd::fence as rbd_fence;
 pub use uri::{BadUri, VolumeUri, is_volume_name};
 pub use wire::{ArrayStats, BudgetStats, VolumeFault, VolumeInfo};

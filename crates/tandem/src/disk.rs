@@ -50,7 +50,7 @@ pub enum Command {
         // journal/bugs/slow-write-outlives-plain-preempt.md.
         #[arg(long)]
         allow_preempt_without_abort: bool,
-        /// Let the journal overwrite data that lies past --size. With --recover, believe it although the volume has had a larger disk
+        /// Give up whatever lies past --size, even a part of a file system. With --recover, believe it although the volume has had a larger disk
         #[arg(long)]
         force: bool,
         /// If etcd has lost the volume's last disk, bring that back with what its journal holds

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
+use std::process::Command;
 
 use anyhow::Result;
-use tandem_cluster::harness::{Cluster, TIMEOUT, wait_until};
+use tandem_cluster::harness::{Cluster, TIMEOUT, run_tool, wait_until};
 use tandem_guest::Client;
 
 fn cluster() -> Result<Cluster> {
@@ -75,6 +76,43 @@ fn a_volume_with_an_old_journal_is_added_again_at_its_size_and_no_smaller() -> R
     let refusal = cluster.refusal(&add("7M"))?;
     assert!(refusal.contains(&format!("the first at byte {}", DISK_BYTES - 4096)), "{refusal}");
     cluster.run(&add("8M")).map(drop)
+}
+
+#[test]
+fn a_size_that_ends_inside_a_file_system_is_refused_although_only_free_space_follows() -> Result<()>
+{
+    let cluster = cluster()?;
+    let (path, fs_bytes) = (cluster.array_path("old"), 2048u64 << 20);
+    let volume = File::create(&path)?;
+    volume.set_len(fs_bytes)?;
+    run_tool(Command::new("mkfs.ext4").arg("-q").arg(&path))?;
+    let add = |size| ["disk", "add", "vm", "--volume", "old.raw", "--size", size];
+    let refusal = cluster.refusal(&add("1800M"))?;
+    assert!(refusal.contains(&format!("ext4 file system of {fs_bytes} bytes")), "{refusal}");
+
+    volume.set_len(fs_bytes + (65 << 20))?;
+    assert!(cluster.refusal(&add("2047M"))?.contains("would cut that short"));
+    cluster.run(&add("2G"))?;
+    cluster.run(&["disk", "remove", "vm"])?;
+    cluster.run(&[&add("1800M")[..], &["--force"]].concat()).map(drop)
+}
+
+#[test]
+fn a_size_that_leaves_data_past_the_journal_is_refused() -> Result<()> {
+    let cluster = cluster()?;
+    // Contents of an unknown size are looked for everywhere, and other data near the end.
+    for (name, head, offset) in [("encrypted", &b"LUKS"[..], 100 << 20), ("raw", b"", 300 << 20)] {
+        let volume = File::create(cluster.array_path(name))?;
+        volume.set_len(400 << 20)?;
+        volume.write_all_at(head, 0)?;
+        volume.write_all_at(b"data", offset)?;
+        let file = format!("{name}.raw");
+        let add = |size| ["disk", "add", name, "--volume", &file, "--size", size];
+        let refusal = cluster.refusal(&add("8M"))?;
+        assert!(refusal.contains(&format!("data up to byte {}", offset + 512)), "{refusal}");
+        cluster.run(&add("335M"))?;
+    }
+    Ok(())
 }
 
 #[test]

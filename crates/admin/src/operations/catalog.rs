@@ -237,6 +237,12 @@ impl Operator {
                     return Err(Error::ForgottenSize);
                 }
             }
+            if !accepted.overwrite_data && !uri.keeps_journal_apart() {
+                self.note("the volume is being searched for data past --size, which --force skips");
+                if let Some(contents) = self.ask_array(|| array.find_cut_off(&spec)).await? {
+                    return Err(Error::SizeCutsContents(contents));
+                }
+            }
             Ok(prepared.insert(Entry::above_fence(spec, epoch)).clone())
         });
         let spec = spec.await?;

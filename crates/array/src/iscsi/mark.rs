@@ -63,9 +63,14 @@ fn decode(sector: &[u8]) -> Result<Option<Mark>, Fault> {
     Ok((sector == encode(mark) && key.token().is_ok()).then_some(mark))
 }
 
+/// Whether a sector looks like a mark.
+pub(crate) fn is_mark(sector: &[u8]) -> bool {
+    sector.starts_with(MAGIC)
+}
+
 /// The fences of all the marks among whole sectors.
 pub(super) fn tokens_in(sectors: &[u8]) -> Vec<Token> {
-    let likely = sectors.chunks(SECTOR_BYTES as usize).filter(|it| it.starts_with(MAGIC));
+    let likely = sectors.chunks(SECTOR_BYTES as usize).filter(|it| is_mark(it));
     likely.filter_map(|sector| decode(sector).ok()??.key.token().ok()).collect()
 }
 

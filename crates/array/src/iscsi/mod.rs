@@ -31,6 +31,7 @@ use tandem_log::{Epoch, SECTOR_BYTES};
 use tandem_protocol::{ArrayError, ArrayOp, Growth, Token, Volume};
 
 use self::entrance::Entrance;
+pub(crate) use self::mark::is_mark;
 use self::reservation::Key;
 pub(crate) use self::uri::Lun;
 use crate::backend::{Backend, HostResources, Session};
