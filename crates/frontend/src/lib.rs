@@ -16,6 +16,7 @@ mod listener;
 pub mod nbd;
 mod offer_log;
 mod process;
+mod qemu;
 mod store;
 mod vhost_user;
 

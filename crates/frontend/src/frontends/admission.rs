@@ -1,4 +1,4 @@
-//! Letting clients in, each under the attachment that it has a right to.
+//! Accepting connections, within the limits on their number.
 
 use std::io::{self, ErrorKind};
 use std::net::Shutdown;
@@ -10,12 +10,12 @@ use rustix::process::{Resource, getrlimit};
 use tandem_log::DiskId;
 use tandem_protocol::{Export, Generation};
 
+use super::gate::Admitted;
 use super::{Client, Frontends, Role};
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Session};
 use crate::listener::{Protocol, Scope};
-use crate::offer_log::Standing;
-use crate::{nbd, process, vhost_user};
+use crate::{nbd, vhost_user};
 
 /// Connections that a disk may have even when the process is short of descriptors.
 const RESERVED_CONNECTIONS: usize = 4;
@@ -53,35 +53,6 @@ impl Frontends {
         progressed
     }
 
-    /// The generation that a new connection is stamped with.
-    fn stamp(&mut self, socket: &UnixStream, disk: DiskId, scope: Scope) -> io::Result<Generation> {
-        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
-        if let Scope::Attachment(generation) = scope {
-            return Ok(offer.export.stamp_at(generation));
-        }
-        let process = process::behind(socket)?;
-        let (name, pid) = (&offer.export.name, process.pid);
-        let standing = self.directory.lock().log.standing(&offer.export, process.started);
-        match standing {
-            Standing::Younger => Ok(offer.export.generation),
-            Standing::Stale => {
-                if offer.complaints.worth_logging() {
-                    tracing::warn!(
-                        disk = name,
-                        pid,
-                        "a process that is older than the attachment gets only errors at the fixed address; stop it"
-                    );
-                }
-                Ok(Generation::NONE)
-            }
-            // It may be the rightful guest, who must get no error. Turned away, it only waits.
-            Standing::Unproven => Err(io::Error::other(format!(
-                "process {pid} started before the attachment is known to have been offered here, so it may not use the fixed address; \
-                 restart it, or give it the address that `disk attach` prints"
-            ))),
-        }
-    }
-
     fn admit(
         &mut self,
         mut socket: Guarded<UnixStream>,
@@ -92,7 +63,8 @@ impl Frontends {
         if matches!(scope, Scope::Attachment(generation) if generation.is_checkpoint()) {
             return self.admit_to_checkpoint(socket, disk);
         }
-        let generation = self.stamp(&socket, disk, scope)?;
+        let Admitted { generation, process } =
+            self.judge(&socket, disk, scope).map_err(io::Error::other)?;
         if scope == Scope::Fixed {
             let offer = &self.offers[&disk];
             let is_stale = generation != offer.export.generation;
@@ -106,8 +78,7 @@ impl Frontends {
         }
         self.make_room(disk, generation, protocol)?;
         let export = Export { generation, ..self.offers[&disk].export.clone() };
-        let process =
-            (protocol == Protocol::Nbd).then(|| process::client_behind(&*socket)).flatten();
+        let process = process.filter(|_| protocol == Protocol::Nbd);
         let key = self.endpoints.vacant_key();
         let (registry, token) = (Rc::clone(&self.registry), self.token(key));
         let (connection, relayed): (Box<dyn Connection>, _) = match protocol {

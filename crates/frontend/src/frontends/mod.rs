@@ -4,6 +4,7 @@ mod absentees;
 mod admission;
 mod checkpoints;
 mod exports;
+mod gate;
 mod run_queue;
 
 use std::collections::{BTreeMap, BTreeSet};

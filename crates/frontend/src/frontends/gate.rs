@@ -1,0 +1,91 @@
+//! The one place that decides whether a connecting process is admitted, and under which attachment.
+
+use std::io;
+
+use mio::net::UnixStream;
+use tandem_log::DiskId;
+use tandem_protocol::Generation;
+
+use super::Frontends;
+use crate::listener::Scope;
+use crate::offer_log::Standing;
+use crate::process::{self, Process};
+use crate::qemu::Qemu;
+
+/// Why a process is hung up on. A QEMU that is starting then exits, and a running one tries again.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error(transparent)]
+    Unidentified(#[from] io::Error),
+    #[error(
+        "process {0} started before the attachment is known to have been offered here, so it may not use the fixed address; \
+         restart it, or give it the address that `disk attach` prints"
+    )]
+    UnprovenAge(i32),
+}
+
+/// A connection that may come in.
+pub(super) struct Admitted {
+    /// What it is stamped with. Under any but the latest attachment it gets only errors.
+    pub generation: Generation,
+    /// `None` if it has gone already.
+    pub process: Option<Process>,
+}
+
+impl Frontends {
+    /// Judges the process that has connected `socket` to one of a disk's addresses.
+    ///
+    /// A VMM that a relay hands over after a restart is not judged again. The process that connects
+    /// is then the relay, and the address is the attachment's own.
+    pub(super) fn judge(
+        &mut self,
+        socket: &UnixStream,
+        disk: DiskId,
+        scope: Scope,
+    ) -> Result<Admitted, Refusal> {
+        let (generation, process) = match scope {
+            Scope::Attachment(address) => {
+                (self.offers[&disk].export.stamp_at(address), process::client_behind(socket))
+            }
+            Scope::Fixed => {
+                let process = process::behind(socket)?;
+                (self.stamp_by_age(disk, process)?, Some(process))
+            }
+        };
+        if generation == self.offers[&disk].export.generation
+            && let Some(qemu) = process.and_then(Qemu::recognise)
+        {
+            self.judge_qemu(disk, scope, qemu)?;
+        }
+        Ok(Admitted { generation, process })
+    }
+
+    /// Judges a QEMU that would be served under the disk's latest attachment.
+    #[expect(clippy::unnecessary_wraps, reason = "no QEMU is refused yet")]
+    fn judge_qemu(&mut self, disk: DiskId, scope: Scope, qemu: Qemu) -> Result<(), Refusal> {
+        let (disk, Qemu { process, is_incoming }) = (&self.offers[&disk].export.name, qemu);
+        tracing::debug!(disk, pid = process.pid, is_incoming, ?scope, "a QEMU has connected");
+        Ok(())
+    }
+
+    /// The generation that a process gets at the fixed address.
+    fn stamp_by_age(&mut self, disk: DiskId, process: Process) -> Result<Generation, Refusal> {
+        let offer = self.offers.get_mut(&disk).expect("a listener has an offer");
+        let standing = self.directory.lock().log.standing(&offer.export, process.started);
+        match standing {
+            Standing::Younger => Ok(offer.export.generation),
+            Standing::Stale => {
+                if offer.complaints.worth_logging() {
+                    tracing::warn!(
+                        disk = offer.export.name,
+                        pid = process.pid,
+                        "a process that is older than the attachment gets only errors at the fixed address; stop it"
+                    );
+                }
+                Ok(Generation::NONE)
+            }
+            // It may be the rightful guest, who must get no error. Turned away, it only waits.
+            Standing::Unproven => Err(Refusal::UnprovenAge(process.pid)),
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! Telling a QEMU that runs a guest from other clients, by its command line.
+
+use std::fs;
+
+use crate::process::Process;
+
+/// A process that runs a guest. Tools such as `qemu-img` and `qemu-storage-daemon` do not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Qemu {
+    pub process: Process,
+    /// It was started with `-incoming`, so its guest comes from a migration or a saved image. That
+    /// stays true after the guest has arrived.
+    pub is_incoming: bool,
+}
+
+impl Qemu {
+    /// `None` for any other program, and for a process that the daemon cannot see.
+    pub fn recognise(process: Process) -> Option<Self> {
+        Self::from_command_line(process, &fs::read(format!("/proc/{}/cmdline", process.pid)).ok()?)
+    }
+
+    fn from_command_line(process: Process, command_line: &[u8]) -> Option<Self> {
+        let mut arguments = command_line.split(|&byte| byte == 0);
+        let program = arguments.next()?.rsplit(|&byte| byte == b'/').next()?;
+        // Red Hat installs it as `qemu-kvm`, and Debian and Proxmox also as `kvm`.
+        let is_qemu = program.starts_with(b"qemu-system-")
+            || matches!(program, b"qemu-kvm" | b"kvm" | b"qemu");
+        let is_incoming = arguments.any(|it| matches!(it, b"-incoming" | b"--incoming"));
+        is_qemu.then_some(Self { process, is_incoming })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::process::Tick;
+
+    fn is_incoming(command: &str) -> Option<bool> {
+        let process = Process { pid: 7, started: Tick(1), inode: 0 };
+        let command_line = format!("{command} ").replace(' ', "\0");
+        Qemu::from_command_line(process, command_line.as_bytes()).map(|it| it.is_incoming)
+    }
+
+    #[test]
+    fn a_qemu_is_known_by_each_of_its_names() {
+        for program in ["qemu-system-x86_64", "/usr/libexec/qemu-kvm", "/usr/bin/kvm", "./qemu"] {
+            assert_eq!(is_incoming(&format!("{program} -m 1G")), Some(false), "{program}");
+        }
+    }
+
+    #[test]
+    fn tools_are_not_guests() {
+        let tools = ["qemu-img info", "qemu-storage-daemon", "/opt/qemu-system-x86/qemu-io", ""];
+        for command in tools.into_iter().chain(["fio --name qemu-system-x86_64 -incoming"]) {
+            assert_eq!(is_incoming(command), None, "{command}");
+        }
+    }
+
+    #[test]
+    fn only_the_option_itself_means_that_a_guest_is_incoming() {
+        assert_eq!(is_incoming("kvm -incoming defer"), Some(true));
+        assert_eq!(is_incoming("kvm -S --incoming tcp::4444"), Some(true));
+        assert_eq!(is_incoming("kvm -name web-incoming"), Some(false));
+    }
+}
