@@ -6,7 +6,7 @@
 
 use serde_json::Value;
 use tandem_protocol::{Command, Message};
-use tandem_sim::{Fault, Layout, Node, Verdict, World, ms};
+use tandem_sim::{JOB, Fault, Layout, Node, Verdict, World, ms};
 
 fn add_numbers<'a>(value: &'a mut Value, numbers: &mut Vec<&'a mut Value>) {
     match value {
@@ -35,7 +35,7 @@ fn garble(message: &Message, rng: &mut fastrand::Rng) -> Option<Message> {
 fn story(world: &mut World, rng: &mut fastrand::Rng) -> Verdict {
     let disk = world.disks()[0];
     let attach = Command::Attach { disk, force: true, accept_loss: false };
-    let checkpoint = Command::Checkpoint { disk, keep_for_seconds: 60, to_array: false, job: None };
+    let checkpoint = Command::Checkpoint { disk, keep_for_seconds: 60, to_array: false, job: JOB };
     let (third, failure) = (Node(2), rng.choice([Fault::Down, Fault::Wiped, Fault::ShutDown]));
     let steps = [
         (Node(0), attach.clone()),

@@ -35,7 +35,7 @@ release while the disk is detached reports the breakage and cannot record that, 
 
 A checkpoint of 6 s was renewed across a restart of its owner, a pause of etcd and a fail-over, and stayed the same. After a stall past its end, after expiry
 and after a recovery of etcd, both the renewal and the release failed. So did another job's commands, and a late repeat of a release. Nothing new was found.
-`unnamed_jobs_share_a_checkpoint` in `lab/known-issues` shows the case that is left.
+Two jobs without names still shared a checkpoint.
 
 A refusal was looked for once more, and each of these fails:
 
@@ -46,7 +46,7 @@ A refusal was looked for once more, and each of these fails:
 | a command from another user, machine or parent process | Two jobs of one scheduler can share all three, and one job's commands over `ssh` have different parents. It would refuse good jobs and still pass bad ones. |
 | to end a checkpoint until it has had as many releases as requests | One job that renews it, or goes on to `--to-array`, releases once. Its checkpoint would stay, and hold up the volume until it expired. |
 
-## What is left, and why
+## Why `--job` is required
 
 No fix is possible while a job may leave out `--job`. Take these five commands, with the same guest's writes at the same times:
 
@@ -61,4 +61,17 @@ No fix is possible while a job may leave out `--job`. Take these five commands, 
 Tandem is sent the same in both cases, and does not see when the array takes a snapshot. So it must give the same answers. For the one job all five must succeed, and step 3 must let the volume move on, since every command may be repeated and a release ends a checkpoint.
 For the two, step 2 or step 5 must fail, or step 3 must keep the volume as it is. Nothing does both.
 
-Only the callers know whether they are one job or two, and `--job` is how they say so. Making it compulsory would close this, and would break every script that has been written for the plain command.
+Only the callers know whether they are one job or two, and `--job` is how they say so. Release 0.3.0 left it optional, so as to break no script. It is now
+required, by the command and by the admin API, and the refusal (`job-needed`) says what to give. `disk show` names the job, so that a later run can release a dead one's checkpoint.
+
+A release without a name is still taken for a checkpoint that has none, which only 0.3.0 can have made. It is refused if the disk has no checkpoint at all. Otherwise an old script, whose
+`disk checkpoint` had just been refused, would hear from its release that all was well. For that reason clap does not enforce the option: the answer depends on the entry.
+
+A default name was considered, such as the caller's host and process id. Each command of a script is another process, so a run could not renew or release its own checkpoint.
+
+The test is `a_job_without_a_name_can_only_release_a_checkpoint_that_has_none` in `lab/e2e/tests/checkpoints.rs`. The cost is that every backup script must give a name.
+
+## What is left, and why
+
+Two runs that give the same name send the five commands above, and so still share a checkpoint. `a_job_neither_shares_nor_releases_the_checkpoint_of_another` shows that a repeat under one name is given the same one.
+A host that still runs 0.3.0 takes a request without a name from a command of 0.3.0.

@@ -23,9 +23,17 @@ Both commands now move the count, and send the one that they have read. The host
 
 A release takes one more swap.
 
-## What is left
+## The comparison belongs in the swap
 
-By reading, the comparison is not part of the swap that stores the checkpoint. An owner that loses etcd between the two, and does not hear that its caller has gone, can store it after a release has found nothing to do. That was not shown, and no fix was tried.
+At first the host compared the count once it served the disk, and stored the checkpoint a moment later. An owner that lost etcd between the two, and did not hear that its
+caller had gone, stored the checkpoint after a release had found nothing to do. That was known only by reading, until the simulator cut the owner off from etcd at each of
+60 moments of the command: `a_checkpoint_is_not_stored_once_a_later_command_has_been_counted` in `lab/sim/tests/checkpoints.rs`.
+
+The swap that stores a checkpoint now compares the count, and the earlier comparison is gone. A swap that is already on its way expects the revision from before the
+release's count, so it cannot land after that either. If the count has moved, the owner drops the image that it had begun to keep, and answers `changed-meanwhile`.
+
+An overtaken request can thus cut one sweep short, and can renew a checkpoint of its own job. Neither changes an image. A caller of the admin API that sends no count has no
+such guard, but it must give a job's name, so no other job is given what it made.
 
 ## Attack
 

@@ -590,7 +590,7 @@ def retune(r, disk):
 
 def checkpoint(r, disk):
     """A checkpoint may break. Whatever its export gives must be right even so. The volume must be, if it held to the end."""
-    rig, words, span = r.rig, ("disk", "checkpoint", disk.name), disk.span
+    rig, words, span = r.rig, ("disk", "checkpoint", disk.name, "--job", "audit"), disk.span
     look, readers, volume = Look("C4", "a checkpoint", now()), [], None
     refused, export = rig.insist("C4", *words, accept=["no-checkpoint", "checkpoint-broken"])
     look.end = now()

@@ -120,6 +120,8 @@ pub struct DiskView {
 /// A checkpoint that has not been released.
 #[derive(Clone, Debug, Serialize)]
 pub struct CheckpointView {
+    /// The backup job that made it, and that alone can release it. `None` if release 0.3.0 made it without a name.
+    pub job: Option<String>,
     /// Why it could not be kept, or `None` while it is.
     pub broken: Option<String>,
     /// Whether the volume is exactly its image.
@@ -132,6 +134,7 @@ impl CheckpointView {
     fn of(entry: &Entry) -> Option<Self> {
         let checkpoint = entry.checkpoint.filter(|it| !it.released)?;
         Some(Self {
+            job: checkpoint.job.map(String::from),
             broken: checkpoint.broken.map(|why| why.to_string()),
             on_array: checkpoint.is_held() && entry.watermark >= checkpoint.position,
             seconds_left: checkpoint.is_held().then_some(checkpoint.seconds_left),
@@ -141,6 +144,10 @@ impl CheckpointView {
 
 impl fmt::Display for CheckpointView {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.job {
+            Some(job) => write!(f, "of job {job}: ")?,
+            None => write!(f, "of a job with no name: ")?,
+        }
         if let Some(why) = &self.broken {
             return write!(f, "broken, because {why}");
         }

@@ -85,7 +85,7 @@ pub enum Rule {
     OvertakeLateSwaps,
     /// No owner begins a change for a command once a later one of its kind has begun.
     LastCommandDecides,
-    /// No command moves an attachment or an intent once a later one has decided where the disk is.
+    /// No command moves an attachment or an intent, or stores a checkpoint, once a later one has been counted.
     LastMoveDecides,
     /// A migration's destination hears of every write, write-throughs included.
     FollowWriteThroughs,

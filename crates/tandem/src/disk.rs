@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
+use tandem_admin::Error;
 use tandem_admin::api::{CHECKPOINT_LIFETIME, Overrides, Sockets};
 use tandem_admin::operations::{AddRisks, ForgottenDisk, Limits, NewDisk};
 use tandem_admin::units::{format_size, parse_duration, parse_size};
 use tandem_log::HostId;
-use tandem_protocol::{DiskSpec, JobName, Policy};
+use tandem_protocol::{DiskSpec, JobName, Policy, Refusal};
 
 use crate::global::Global;
 use crate::operate::{CHANGE_LIMIT, MOVE_LIMIT, act, look};
@@ -106,11 +107,8 @@ pub enum Command {
         /// How long to keep it if nobody releases it [default: 6h]
         #[arg(long, value_name = "TIME", value_parser = parse_duration)]
         keep_for: Option<Duration>,
-        /// The backup job's name, if a disk has several. Only that name renews or releases the checkpoint
-        // Unset by default, since a disk's only backup job needs no name. A name keeps one job from
-        // renewing or releasing another's checkpoint; there is no gain to measure. Give one with
-        // every command if a disk has several jobs. See
-        // journal/bugs/backup-outlives-its-checkpoint.md.
+        /// Required: a name for this run of the backup job, as in nightly-2027-01-08. Only that name renews or releases the checkpoint
+        // Clap does not require it, since a checkpoint that 0.3.0 made without a name is released without one.
         #[arg(long, value_name = "NAME", value_parser = |text: &str| JobName::try_from(text.to_owned()))]
         job: Option<JobName>,
     },
@@ -271,6 +269,7 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             global.confirm(&name, "has no checkpoint now")
         }
         Command::Checkpoint { name, to_array, keep_for, job, .. } => {
+            let job = job.ok_or(Error::Unusable(Refusal::JobNeeded))?;
             let limit = if to_array { MOVE_LIMIT } else { CHANGE_LIMIT };
             let keep_for = keep_for.unwrap_or(CHECKPOINT_LIFETIME);
             let nbd =

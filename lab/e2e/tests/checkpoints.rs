@@ -1,12 +1,17 @@
 //! `disk checkpoint` on real processes, under a guest that is faster than the array.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
-use tandem_cluster::harness::{Attachment, Builder, Cluster, TIMEOUT, run_tool, wait_until};
+use tandem_admin::Config;
+use tandem_cluster::harness::{
+    Attachment, Builder, Cluster, TIMEOUT, run_tool, wait_for, wait_until,
+};
 use tandem_guest::stamp::versions;
 use tandem_guest::{Client, Stamp};
 
@@ -24,7 +29,9 @@ fn open_disk(cluster: &Cluster) -> Result<Client> {
 }
 
 fn checkpoint(cluster: &Cluster, flags: &[&str]) -> Result<String> {
-    Ok(cluster.json::<Attachment>(&[&["disk", "checkpoint", "vm"], flags].concat())?.nbd)
+    Ok(cluster
+        .json::<Attachment>(&[&["disk", "checkpoint", "vm", "--job", "a"], flags].concat())?
+        .nbd)
 }
 
 /// The guest's writes are numbered from one, and each has its place. Half go to a few hot blocks.
@@ -123,7 +130,7 @@ fn the_export_and_then_the_volume_are_one_instant_through_a_migration_and_a_mirr
     assert_eq!(shown["checkpoint"]["on_array"], true, "{shown}");
     assert!(cluster.refusal(&["disk", "drain", "vm"])?.contains("--release"));
     for _ in 0..2 {
-        cluster.run(&["disk", "checkpoint", "vm", "--release"])?;
+        cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
     }
     cluster.drain("vm")?;
     let volume = fs::read(cluster.array_path("vm"))?;
@@ -151,10 +158,10 @@ fn the_export_is_read_only_is_no_client_of_the_disk_and_returns_after_a_crash() 
     cluster.start("h1")?;
     wait_until("the export to return", || Client::connect(&uri, TIMEOUT).is_ok())?;
     assert_eq!(moment_of(&back_up(&cluster, &uri)?)?, 100);
-    cluster.run(&["disk", "checkpoint", "vm", "--release"])?;
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
     assert!(Client::connect(&uri, TIMEOUT).is_err());
     cluster.detach("vm")?;
-    assert!(cluster.refusal(&["disk", "checkpoint", "vm"])?.contains("not attached"));
+    assert!(cluster.refusal(&["disk", "checkpoint", "vm", "--job", "a"])?.contains("not attached"));
     Ok(())
 }
 
@@ -168,10 +175,16 @@ fn a_checkpoint_that_would_fill_the_flash_breaks_and_its_export_and_release_fail
 
     assert!(backup.read(0, 4096).is_err());
     assert!(cluster.run(&["disk", "show", "vm"])?.contains("broken, because"));
-    assert!(cluster.refusal(&["disk", "checkpoint", "vm", "--to-array"])?.contains("broke"));
+    assert!(
+        cluster
+            .refusal(&["disk", "checkpoint", "vm", "--job", "a", "--to-array"])?
+            .contains("broke")
+    );
     for _ in 0..2 {
         assert!(
-            cluster.refusal(&["disk", "checkpoint", "vm", "--release"])?.contains("had broken")
+            cluster
+                .refusal(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?
+                .contains("had broken")
         );
     }
     cluster.drain("vm")?;
@@ -186,7 +199,11 @@ fn a_checkpoint_that_is_forgotten_expires_and_the_disk_drains() -> Result<()> {
     checkpoint(&cluster, &["--keep-for", "2s"])?;
     write(&mut disk, 1)?;
     cluster.wait_for_disk("vm", "a clean disk", |view| view.dirty_bytes == Some(0))?;
-    assert!(cluster.refusal(&["disk", "checkpoint", "vm", "--release"])?.contains("in time"));
+    assert!(
+        cluster
+            .refusal(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?
+            .contains("in time")
+    );
     Ok(())
 }
 
@@ -196,23 +213,57 @@ fn a_job_neither_shares_nor_releases_the_checkpoint_of_another() -> Result<()> {
     write(&mut open_disk(&cluster)?, 1)?;
     let command = |flags: &[&'static str]| [&["disk", "checkpoint", "vm"], flags].concat();
     let others_are_refused = || {
-        for flags in [&["--job", "b"][..], &["--job", "b", "--release"], &[], &["--release"]] {
+        for flags in [&["--job", "b"][..], &["--job", "b", "--release"], &["--release"]] {
             let refusal = cluster.refusal(&command(flags))?;
             ensure!(refusal.contains("which gave --job a"), "{refusal}");
         }
         Ok(())
     };
     for _ in 0..2 {
-        let uri = checkpoint(&cluster, &["--job", "a"])?;
+        let uri = checkpoint(&cluster, &[])?;
         others_are_refused()?;
-        ensure!(checkpoint(&cluster, &["--job", "a", "--to-array"])? == uri);
+        ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"]["job"] == "a");
+        ensure!(cluster.run(&["disk", "show", "vm"])?.contains("of job a: held"));
+        ensure!(checkpoint(&cluster, &["--to-array"])? == uri);
         for _ in 0..2 {
             cluster.run(&command(&["--job", "a", "--release"]))?;
         }
         cluster.refusal(&command(&["--job", "b", "--release"]))?;
     }
     ensure!(cluster.refusal(&command(&["--job", "a&force=true"]))?.contains("1 to 32 letters"));
-    checkpoint(&cluster, &["--job", "b"]).map(drop)
+    cluster.run(&command(&["--job", "b"])).map(drop)
+}
+
+#[test]
+fn a_job_without_a_name_can_only_release_a_checkpoint_that_has_none() -> Result<()> {
+    let cluster = builder().args(["--no-tls"]).up()?;
+    write(&mut open_disk(&cluster)?, 1)?;
+    let command = |flags: &[&'static str]| [&["disk", "checkpoint", "vm"], flags].concat();
+    for flags in [&[][..], &["--to-array"], &["--release"]] {
+        let refusal = cluster.refusal(&command(flags))?;
+        ensure!(refusal.contains("give --job NAME"), "{refusal}");
+    }
+    let admin = Config::load(&cluster.config_path())?.hosts[&"h1".parse()?].admin.clone();
+    for verb in ["checkpoint", "release-checkpoint"] {
+        let (mut host, mut answer) = (TcpStream::connect(&admin)?, String::new());
+        write!(host, "POST /v1/disks/vm/{verb} HTTP/1.0\r\n\r\n")?;
+        host.read_to_string(&mut answer)?;
+        ensure!(answer.contains("409") && answer.contains("job-needed"), "{answer}");
+    }
+
+    // This leaves the entry as release 0.3.0 stores it for a job that gives no name.
+    checkpoint(&cluster, &[])?;
+    wait_for("the name to go", || {
+        cluster.edit_entry("vm", |entry| {
+            entry.checkpoint.iter_mut().for_each(|it| it.job = None);
+            entry.log.changes += 1;
+        })
+    })?;
+    ensure!(cluster.refusal(&command(&["--job", "b"]))?.contains("which gave no --job"));
+    for _ in 0..2 {
+        cluster.run(&command(&["--release"]))?;
+    }
+    checkpoint(&cluster, &[]).map(drop)
 }
 
 /// Each round is followed by as long without a checkpoint, which shows the machine's own pauses.
@@ -229,7 +280,7 @@ fn no_write_waits_over_ten_milliseconds_for_a_checkpoint() -> Result<()> {
             let (began, before) = (Instant::now(), guest.acknowledged.load(SeqCst));
             moment_of(&back_up(&cluster, &checkpoint(&cluster, &[])?)?)?;
             checkpoint(&cluster, &["--to-array"])?;
-            cluster.run(&["disk", "checkpoint", "vm", "--release"])?;
+            cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--release"])?;
             let (with, took) = (take_longest(), began.elapsed());
             let writes = guest.acknowledged.load(SeqCst) - before;
             thread::sleep(took);
@@ -248,7 +299,7 @@ fn no_write_waits_over_ten_milliseconds_for_a_checkpoint() -> Result<()> {
 #[test]
 fn a_release_fails_if_the_disk_was_removed_and_added_again_under_its_checkpoint() -> Result<()> {
     let cluster = builder().up()?;
-    let release = ["disk", "checkpoint", "vm", "--release"];
+    let release = ["disk", "checkpoint", "vm", "--job", "a", "--release"];
     let (volume, size) = (cluster.array_path("vm").display().to_string(), DISK_BYTES.to_string());
     open_disk(&cluster)?;
     for is_discarded in [false, true] {

@@ -340,10 +340,10 @@ fn an_interrupted_finish_does_not_finish_the_next_migration() -> Result<()> {
 fn an_interrupted_release_does_not_release_the_next_checkpoint() -> Result<()> {
     let cluster = cluster().args(["--no-tls"]).up()?;
     dirty_disk(&cluster)?;
-    run(&cluster, "disk checkpoint vm")?;
-    let deliver = hold_up(&cluster, "h1", "disk checkpoint vm --release")?;
-    run(&cluster, "disk checkpoint vm --release")?;
-    run(&cluster, "disk checkpoint vm")?;
+    run(&cluster, "disk checkpoint vm --job a")?;
+    let deliver = hold_up(&cluster, "h1", "disk checkpoint vm --job a --release")?;
+    run(&cluster, "disk checkpoint vm --job a --release")?;
+    run(&cluster, "disk checkpoint vm --job a")?;
     deliver()?;
     ensure!(run(&cluster, "disk show vm")?["checkpoint"].is_object());
     Ok(())
@@ -353,8 +353,8 @@ fn an_interrupted_release_does_not_release_the_next_checkpoint() -> Result<()> {
 fn an_interrupted_checkpoint_is_not_made_after_a_release() -> Result<()> {
     let cluster = cluster().args(["--no-tls"]).up()?;
     dirty_disk(&cluster)?;
-    let deliver = hold_up(&cluster, "h1", "disk checkpoint vm")?;
-    run(&cluster, "disk checkpoint vm --release")?;
+    let deliver = hold_up(&cluster, "h1", "disk checkpoint vm --job a")?;
+    run(&cluster, "disk checkpoint vm --job a --release")?;
     deliver()?;
     ensure!(!run(&cluster, "disk show vm")?["checkpoint"].is_object());
     Ok(())

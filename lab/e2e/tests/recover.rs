@@ -179,25 +179,34 @@ fn a_restored_entry_does_not_pass_for_at_rest_while_the_hosts_that_know_are_down
 
 /// It turns from the array to the hosts after 5 s.
 fn check_release_waits(cluster: &Cluster) -> Result<()> {
-    let refusal = cluster.refusal(&["disk", "checkpoint", "vm", "--release", "--timeout", "9s"])?;
+    let refusal = cluster.refusal(&[
+        "disk",
+        "checkpoint",
+        "vm",
+        "--job",
+        "a",
+        "--release",
+        "--timeout",
+        "9s",
+    ])?;
     ensure!(refusal.contains("gave up after"), "{refusal}");
     Ok(())
 }
 
 #[test]
 fn a_restored_etcd_does_not_vouch_for_a_checkpoint_that_has_broken() -> Result<()> {
-    let release = ["disk", "checkpoint", "vm", "--release"];
+    let release = ["disk", "checkpoint", "vm", "--job", "a", "--release"];
     for has_had_one in [false, true] {
         let cluster = cluster(2)?;
         cluster.create_disk("vm", "8M")?;
         let uri = cluster.attach("vm", "h1")?.nbd;
         if has_had_one {
-            cluster.run(&["disk", "checkpoint", "vm"])?;
+            cluster.run(&["disk", "checkpoint", "vm", "--job", "a"])?;
             cluster.run(&release)?;
         }
         let old = cluster.snapshot_etcd()?;
         // On a slow machine it expires before the command returns.
-        let _ = cluster.run(&["disk", "checkpoint", "vm", "--keep-for", "3s"]);
+        let _ = cluster.run(&["disk", "checkpoint", "vm", "--job", "a", "--keep-for", "3s"]);
         io(&uri, "write -P 1 0 4K")?;
         wait_for("the checkpoint to expire", || cluster.drain("vm"))?;
         cluster.kill_together(&["h1", "h2"])?;
@@ -213,11 +222,11 @@ fn a_restored_etcd_does_not_vouch_for_a_checkpoint_that_has_broken() -> Result<(
 #[test]
 fn a_release_that_has_nothing_to_do_needs_either_the_array_or_the_owner() -> Result<()> {
     let cluster = cluster(3)?;
-    let release = ["disk", "checkpoint", "vm", "--release"];
+    let release = ["disk", "checkpoint", "vm", "--job", "a", "--release"];
     cluster.create_disk("vm", "8M")?;
     cluster.run(&release)?;
     cluster.attach("vm", "h1")?;
-    cluster.run(&["disk", "checkpoint", "vm"])?;
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "a"])?;
     cluster.kill_together(&["array", "h3"])?;
     (0..2).try_for_each(|_| cluster.run(&release).map(drop))?;
     cluster.start("h3")?;

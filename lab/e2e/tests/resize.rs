@@ -364,7 +364,16 @@ fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_a_resize() -
     let (san, cluster, _) = host_that_missed_a_resize_starts_first(detach)?;
     cluster.kill("h2")?;
     // A release turns to the hosts after 5 s.
-    let refusal = cluster.refusal(&["disk", "checkpoint", "vm", "--release", "--timeout", "9s"])?;
+    let refusal = cluster.refusal(&[
+        "disk",
+        "checkpoint",
+        "vm",
+        "--job",
+        "a",
+        "--release",
+        "--timeout",
+        "9s",
+    ])?;
     ensure!(refusal.contains("gave up after"), "{refusal}");
     cluster.waits_for(&["disk", "remove", "vm"], "h1, h2 do not give their ledgers")?;
     // The silence of one fault domain is not waited for.
@@ -388,7 +397,9 @@ fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_any_attachme
     san.restart()?;
     cluster.replace_etcd_data(Some(&snapshot))?;
     cluster.start("etcd")?;
-    for verb in [&["checkpoint", "--release"][..], &["drain"], &["detach"], &["remove"]] {
+    for verb in
+        [&["checkpoint", "--job", "a", "--release"][..], &["drain"], &["detach"], &["remove"]]
+    {
         let refusal = cluster.refusal(&[&["disk"], verb, &["vm", "--timeout", "20s"]].concat())?;
         // On a slow machine the search is given up, and the hosts are waited for.
         let reasons = ["a later owner than etcd knows of", "gave up after"];

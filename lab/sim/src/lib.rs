@@ -22,7 +22,7 @@ pub use dice::{ms, secs, us};
 pub use layout::{DiskLayout, HostLayout, Layout, Node, Speeds, Weather};
 pub use promises::{Promise, Verdict, Violation};
 pub use random::play;
-pub use script::TIMEOUT;
+pub use script::{JOB, TIMEOUT};
 pub use storm::{Plan, Report, Storm};
 pub use totals::Totals;
 pub use trace::traced;

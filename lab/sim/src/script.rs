@@ -4,13 +4,16 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tandem_log::{DiskId, SECTOR_BYTES};
-use tandem_protocol::{Command, GuestId, Outcome, Refusal};
+use tandem_protocol::{Command, GuestId, JobName, Outcome, Refusal};
 
 use crate::dice::secs;
 use crate::{Ask, Node, Promise, Verdict, World};
 
 /// How long anything may take in a world without faults.
 pub const TIMEOUT: Duration = secs(180);
+
+/// The backup job that makes checkpoints.
+pub const JOB: JobName = JobName::new("backup").expect("it is a name");
 
 const READ_BACK_SECTORS: u64 = 512;
 

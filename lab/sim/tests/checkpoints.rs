@@ -6,15 +6,15 @@ use fastrand::Rng;
 use tandem_log::DiskId;
 use tandem_protocol::{Breakage, Command, DiskState, GuestError, Policy, Refusal};
 use tandem_sim::{
-    Ask, Fault, Layout, Node, TIMEOUT, Verdict, Weather, Workload, World, ms, secs, us,
+    Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, Weather, Workload, World, ms, secs, us,
 };
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
-const RELEASE: Command = Command::ReleaseCheckpoint(DISK, None);
+const RELEASE: Command = Command::ReleaseCheckpoint(DISK, Some(JOB));
 
 fn checkpoint(to_array: bool) -> Command {
-    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: None }
+    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: JOB }
 }
 
 /// The image has dirty data, some of which has been overwritten since, and data on the array alone.
@@ -174,7 +174,7 @@ fn one_that_is_forgotten_expires_however_often_its_owner_restarts() -> Verdict {
 fn one_that_is_renewed_in_time_does_not_expire() -> Verdict {
     let mut world = scene()?;
     world.require(OWNER, RELEASE)?;
-    let renew = Command::Checkpoint { disk: DISK, keep_for_seconds: 8, to_array: false, job: None };
+    let renew = Command::Checkpoint { disk: DISK, keep_for_seconds: 8, to_array: false, job: JOB };
     let first = world.order(OWNER, renew.clone())?;
     for _ in 0..20 {
         world.run_for(secs(7))?;
@@ -333,5 +333,37 @@ fn a_backup_from_a_slow_array_waits_for_no_owner_or_checkpoint_that_has_gone() -
         let is_over = |it| world.answer(it).is_some_and(|it| it.0.is_ok() || fault.is_none());
         assert!(reads.into_iter().all(is_over), "{fault:?}");
     }
+    Ok(())
+}
+
+/// The owner loses the registry after it has read the entry, and does not hear that its caller has gone.
+#[test]
+fn a_checkpoint_is_not_stored_once_a_later_command_has_been_counted() -> Verdict {
+    let (mut stored, mut refused) = (0, 0);
+    for delay in (0..60).map(|step| us(200) * step) {
+        let mut world = World::new(Layout::plain(3), 1);
+        world.attach(OWNER, DISK)?;
+        world.write(OWNER, DISK, 0..8)?;
+        let request = Command::AsOf(world.entry(DISK).decisions, checkpoint(false).into());
+        let late = world.command(OWNER, request).expect("it is up");
+        world.run_for(delay)?;
+        world.inject(Fault::RegistryCut(OWNER));
+        world.run_for(secs(1))?;
+        if world.entry(DISK).checkpoint.is_some() {
+            stored += 1;
+            continue;
+        }
+        // `--release` moves the count, and finds nothing to do.
+        world.edit_entry(DISK, |entry| entry.decisions.count());
+        world.write(OWNER, DISK, 0..8)?;
+        world.heal();
+        world.run_for(secs(10))?;
+        assert_eq!(world.entry(DISK).checkpoint, None, "after {delay:?}");
+        assert_eq!(world.result(late), Some(&Err(Refusal::ChangedMeanwhile)));
+        world.require(OWNER, Command::Drain(DISK))?;
+        world.require(OWNER, checkpoint(true))?;
+        refused += 1;
+    }
+    assert!(stored > 0 && refused > 0, "the cuts must span the command: {stored}, {refused}");
     Ok(())
 }

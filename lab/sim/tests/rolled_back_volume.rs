@@ -3,7 +3,7 @@
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Breakage, Command, DiskState, Policy, Refusal};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -425,10 +425,10 @@ fn two_torn_slots_do_not_keep_a_disk_stopped_after_its_volume_is_put_right() -> 
     Ok(())
 }
 
-const RELEASE: Command = Command::ReleaseCheckpoint(DISK, None);
+const RELEASE: Command = Command::ReleaseCheckpoint(DISK, Some(JOB));
 
 fn checkpoint(to_array: bool) -> Command {
-    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: None }
+    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array, job: JOB }
 }
 
 /// The disk is clean and idle, so its owner sends the array nothing.

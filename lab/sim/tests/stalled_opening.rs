@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::{Command, DiskState, GuestId};
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, JOB, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const SOURCE: Node = Node(0);
@@ -10,7 +10,7 @@ const DESTINATION: Node = Node(1);
 const OTHER: Node = Node(2);
 const NO_PATH: Fault = Fault::ArrayCut(DESTINATION);
 const CHECKPOINT: Command =
-    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: false, job: None };
+    Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: false, job: JOB };
 
 /// The disk is dirty, and has a checkpoint. The guest's first write at the destination waits.
 fn stalled(seed: u64, index_is_late: bool) -> Verdict<(World, GuestId)> {
@@ -88,7 +88,7 @@ fn it_outlasts_a_new_connection_to_the_registry() -> Verdict {
 fn commands_wait_for_it_and_then_finish() -> Verdict {
     let commands: [fn(&mut World) -> Command; 6] = [
         |_| CHECKPOINT,
-        |_| Command::ReleaseCheckpoint(DISK, None),
+        |_| Command::ReleaseCheckpoint(DISK, Some(JOB)),
         |_| Command::FinishMigration(DISK),
         |_| Command::Attach { disk: DISK, force: true, accept_loss: true },
         |_| Command::Detach { disk: DISK, force: true },
@@ -127,7 +127,7 @@ fn a_caretaker_drains_the_disk_if_the_destination_dies() -> Verdict {
     world.inject(Fault::Destroyed(DESTINATION));
     world.run_for(secs(20))?;
     world.attach(OTHER, DISK)?;
-    world.require(OTHER, Command::ReleaseCheckpoint(DISK, None))?;
+    world.require(OTHER, Command::ReleaseCheckpoint(DISK, Some(JOB)))?;
     world.check_drain()
 }
 

@@ -23,7 +23,7 @@ pub use routes::{Daemon, openapi};
 use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, HostId};
 use tandem_protocol::recovery::HostLedger;
-use tandem_protocol::{Command, HostReport, JobName};
+use tandem_protocol::{Command, HostReport, JobName, Refusal};
 use tandem_registry::HostRecord;
 pub use trace::{
     LONGEST_TRACE, SlowWrite, Stage, Times, TraceReport, TracedWrites, UnansweredWrites, Work,
@@ -108,7 +108,8 @@ pub struct Overrides {
     pub to_array: bool,
     /// Keep the checkpoint for at least this many seconds from now. The default is six hours.
     pub keep_for_seconds: Option<u64>,
-    /// The job whose checkpoint it is. Only the same name renews or releases that checkpoint.
+    /// The backup job's name, which `checkpoint` and `release-checkpoint` require. Only the same name renews
+    /// or releases that checkpoint.
     #[param(value_type = Option<String>)]
     pub job: Option<JobName>,
 }
@@ -120,10 +121,10 @@ const AS_OF_HEADER: &str = "tandem-as-of";
 pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 impl Verb {
-    fn command(self, disk: DiskId, overrides: Overrides) -> Command {
+    fn command(self, disk: DiskId, overrides: Overrides) -> Result<Command, Refusal> {
         let Overrides { force, accept_loss, accept_restore, to_array, keep_for_seconds, job } =
             overrides;
-        match self {
+        Ok(match self {
             Self::Attach if accept_restore => Command::AttachRestored { disk, force },
             Self::Attach => Command::Attach { disk, force, accept_loss },
             Self::PrepareMigration => Command::PrepareMigration(disk),
@@ -131,12 +132,13 @@ impl Verb {
             Self::AbortMigration => Command::AbortMigration(disk),
             Self::Checkpoint => {
                 let keep_for_seconds = keep_for_seconds.unwrap_or(CHECKPOINT_LIFETIME.as_secs());
+                let job = job.ok_or(Refusal::JobNeeded)?;
                 Command::Checkpoint { disk, keep_for_seconds, to_array, job }
             }
             Self::ReleaseCheckpoint => Command::ReleaseCheckpoint(disk, job),
             Self::Drain => Command::Drain(disk),
             Self::Detach => Command::Detach { disk, force },
-        }
+        })
     }
 }
 

@@ -341,7 +341,7 @@ async fn command(
         daemon.check_path_to(&entry.spec.volume).await?;
     }
     let disk = entry.spec.id;
-    daemon.carry_out(as_of(&headers, verb.command(disk, overrides)), &name, disk).await
+    daemon.carry_out(as_of(&headers, verb.command(disk, overrides)?), &name, disk).await
 }
 
 /// A caller that gives no count is not held to one, since it would not know to ask again.

@@ -26,12 +26,12 @@ impl Operator {
         name: &str,
         keep_for: Duration,
         to_array: bool,
-        job: Option<JobName>,
+        job: JobName,
     ) -> Result<String> {
         // A release whose caller has given up may still be on its way.
         self.overtake_late_swaps(name).await?;
         let keep_for_seconds = Some(keep_for.as_secs().max(1));
-        let how = Overrides { to_array, keep_for_seconds, job, ..Overrides::default() };
+        let how = Overrides { to_array, keep_for_seconds, job: Some(job), ..Overrides::default() };
         let route = async |Disk { entry, .. }: &Disk| match entry.attachment {
             Some(_) => Ok(ask_the_owner(entry)),
             None => Err(Error::NothingToCheckpoint(name.to_owned())),
@@ -40,7 +40,8 @@ impl Operator {
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it").nbd)
     }
 
-    /// Lets the disk's checkpoint go. It fails if that had broken, also when it is repeated.
+    /// Lets the disk's checkpoint go. It fails if that had broken, also when it is repeated. `job` may
+    /// be left out only for a checkpoint that has no name.
     pub async fn release_checkpoint(&self, name: &str, job: Option<JobName>) -> Result<()> {
         // So may a request for a checkpoint, which the next job would be given.
         self.overtake_late_swaps(name).await?;

@@ -38,8 +38,9 @@ pub enum Command {
     Detach { disk: DiskId, force: bool },
     /// For the owner: make a checkpoint unless one is held, and keep it for this long at least.
     /// Done when it is exported here and, with `to_array`, when the volume is exactly its image.
-    Checkpoint { disk: DiskId, keep_for_seconds: u64, to_array: bool, job: Option<JobName> },
+    Checkpoint { disk: DiskId, keep_for_seconds: u64, to_array: bool, job: JobName },
     /// For the owner: let the checkpoint go. It is refused if that had broken, and is gone all the same.
+    /// Only a checkpoint that release 0.3.0 made without a name is released without one.
     ReleaseCheckpoint(DiskId, Option<JobName>),
     /// For the owner or, if the disk needs none, any host. Done when the entry has the change and,
     /// if the disk is attached here, it is served again. If it has the name that it was
@@ -171,14 +172,16 @@ pub enum Refusal {
     )]
     ClientsUnknown(HostId),
     /// It would change the volume, which must stay as it is.
-    #[error("the disk has a checkpoint: run `tandem disk checkpoint` with --release first")]
+    #[error(
+        "the disk has a checkpoint: run `tandem disk checkpoint` with its --job and --release first"
+    )]
     CheckpointHeld,
     /// A checkpoint would break at once.
     #[error("no checkpoint can be kept now, because {0}: try again when that has changed")]
     NoCheckpoint(Breakage),
     /// The last checkpoint has broken, and has yet to be released.
     #[error(
-        "the disk's checkpoint broke, because {0}: run `tandem disk checkpoint` with --release, and then make another"
+        "the disk's checkpoint broke, because {0}: run `tandem disk checkpoint` with its --job and --release, and then make another"
     )]
     CheckpointBroken(Breakage),
     /// The checkpoint had broken before it was released.
@@ -191,9 +194,14 @@ pub enum Refusal {
     CheckpointReleased,
     /// The last checkpoint was made under another job's name, or under none.
     #[error(
-        "the disk's last checkpoint is another job's, which gave {0}, and it has not been touched. Make your own once that job has released it, and discard any snapshot that was taken without one"
+        "the disk's last checkpoint is another job's, which gave {0}, and it has not been touched. Discard any snapshot that was taken without your own. If that job has died, release its checkpoint as it would have"
     )]
     CheckpointOfOtherJob(String),
+    /// A checkpoint's command gave no job's name.
+    #[error(
+        "a checkpoint needs its backup job's name: give --job NAME (`job` in the admin API) with every command of one run, and a new name for each run, as in --job nightly-$(date +%F-%H%M)"
+    )]
+    JobNeeded,
     /// A disk only grows.
     #[error("the disk has {0} bytes, and cannot shrink: copy its data to a smaller disk instead")]
     Shrink(u64),

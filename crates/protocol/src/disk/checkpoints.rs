@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tandem_log::{SECTOR_BYTES, Sector, Span};
 
 use super::Disk;
-use super::commands::{is_overtaken, owner};
+use super::commands::owner;
 use crate::message::{Reply, Request};
 use crate::owner::{Backoff, Phase, SLICE_SECTORS};
 use crate::task::{either, unless};
@@ -29,16 +29,12 @@ pub async fn make(
     as_of: Option<Decisions>,
     seconds: u64,
     to_array: bool,
-    job: Option<JobName>,
+    job: JobName,
 ) -> Result<Generation, Refusal> {
     let checkpoint = loop {
         disk.usable_entry()?.attachment.ok_or(Refusal::NotAttached)?;
         let owner = owner(disk).await?;
-        // Its caller may have given up, and have been told since that there is nothing to release.
-        if is_overtaken(disk, as_of) {
-            return Err(Refusal::ChangedMeanwhile);
-        }
-        match unless(owner.ended(), owner.checkpoint(seconds, job)).await {
+        match unless(owner.ended(), owner.checkpoint(as_of, seconds, job)).await {
             Some(Err(Refusal::NotOwner)) if owner.phase() != Phase::Serving => {}
             Some(result) => break result?,
             None => {}

@@ -30,7 +30,7 @@ pub struct Checkpoint {
     pub broken: Option<Breakage>,
     /// The operator has let it go.
     pub released: bool,
-    /// The job that it was made for, if that gave its name.
+    /// The job that it was made for. Only release 0.3.0 made checkpoints without a name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub job: Option<JobName>,
     /// Its job may be copying the volume, and not only the export.
@@ -43,17 +43,27 @@ pub struct Checkpoint {
 #[serde(try_from = "String", into = "String")]
 pub struct JobName([u8; 32]);
 
+impl JobName {
+    /// Returns `None` unless `text` has 1 to 32 letters, digits, dots, hyphens and underscores.
+    pub const fn new(text: &str) -> Option<Self> {
+        let (text, mut padded, mut at) = (text.as_bytes(), [0; 32], 0);
+        while at < text.len() && at < padded.len() {
+            if !(text[at].is_ascii_alphanumeric() || matches!(text[at], b'-' | b'_' | b'.')) {
+                return None;
+            }
+            padded[at] = text[at];
+            at += 1;
+        }
+        if at > 0 && at == text.len() { Some(Self(padded)) } else { None }
+    }
+}
+
 impl TryFrom<String> for JobName {
     type Error = &'static str;
 
     fn try_from(text: String) -> Result<Self, Self::Error> {
-        let mut padded = [0; 32];
-        let allowed = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
-        if !(1..=padded.len()).contains(&text.len()) || !text.chars().all(allowed) {
-            return Err("a job's name has 1 to 32 letters, digits, dots, hyphens and underscores");
-        }
-        padded[..text.len()].copy_from_slice(text.as_bytes());
-        Ok(Self(padded))
+        Self::new(&text)
+            .ok_or("a job's name has 1 to 32 letters, digits, dots, hyphens and underscores")
     }
 }
 
@@ -129,9 +139,12 @@ impl Entry {
     }
 
     /// What a release by `job` comes to, unless an owner has yet to carry it out. A detached disk has
-    /// no owner to ask, and its checkpoint has broken.
+    /// no owner to ask, and its checkpoint has broken. A release without a name is only for a checkpoint
+    /// without one.
     pub fn outcome_of_release(&self, job: Option<JobName>) -> Option<Result<(), Refusal>> {
-        let Some(last) = self.checkpoint else { return Some(Ok(())) };
+        let Some(last) = self.checkpoint else {
+            return Some(job.map(drop).ok_or(Refusal::JobNeeded));
+        };
         if let Err(refusal) = last.check_job(job) {
             return Some(Err(refusal));
         }

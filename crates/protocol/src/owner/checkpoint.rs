@@ -23,7 +23,8 @@ use crate::rules::{Rule, holds};
 use crate::share::MissDemand;
 use crate::task::{Window, unless};
 use crate::{
-    Breakage, Checkpoint, Entry, Generation, GuestError, JobName, Policy, Refusal, Urgency,
+    Breakage, Checkpoint, Decisions, Entry, Generation, GuestError, JobName, Policy, Refusal,
+    Urgency,
 };
 
 /// How often the time that a checkpoint has left is written to the entry. Each change of owner may
@@ -68,8 +69,9 @@ impl Owner {
         self.index.borrow().memory_bytes() + of_image
     }
 
-    /// Starts to obey a checkpoint, and stores it if the entry does not have it yet.
-    pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint) {
+    /// Starts to obey a checkpoint, and stores it if the entry does not have it yet. `as_of` is the
+    /// count that came with the request for it.
+    pub(super) fn hold(self: &Rc<Self>, checkpoint: Checkpoint, as_of: Option<Decisions>) {
         let image = Rc::new(Image {
             node: self.node.clone(),
             id: checkpoint.id,
@@ -85,7 +87,7 @@ impl Owner {
         self.spawn(Urgency::Background, |owner| owner.load_image(image.clone()));
         self.spawn(Urgency::Guest, async move |owner| {
             // Otherwise the claim is over.
-            if owner.keep_checkpoint(checkpoint, &image).await.is_ok() {
+            if owner.keep_checkpoint(checkpoint, as_of, &image).await.is_ok() {
                 owner.disk.image.take();
                 owner.sweeps.borrow_mut().hurry();
                 owner.changed.notify();
@@ -96,14 +98,15 @@ impl Owner {
     /// Returns the checkpoint that is held, and makes one at the commit point if there is none.
     pub async fn checkpoint(
         self: &Rc<Self>,
+        as_of: Option<Decisions>,
         seconds: u64,
-        job: Option<JobName>,
+        job: JobName,
     ) -> Result<Checkpoint, Refusal> {
         // One may be on its way into the entry, or out of it.
         let is_settled = || self.image().is_some() == self.entry().held_checkpoint().is_some();
         self.changed.until(is_settled).await;
         if let Some(last) = self.entry().checkpoint.filter(|it| !it.released) {
-            last.check_job(job)?;
+            last.check_job(Some(job))?;
         }
         let id = match self.image() {
             Some(image) => {
@@ -112,10 +115,11 @@ impl Owner {
                 self.changed.until(|| !image.is_counting_down.get()).await;
                 image.id
             }
-            None => self.make_checkpoint(seconds, job)?,
+            None => self.make_checkpoint(as_of, seconds, job)?,
         };
         let is_stored = || self.entry().checkpoint.is_some_and(|it| it.id == id);
         self.changed.until(|| is_stored() || self.image().is_none_or(|it| it.id != id)).await;
+        is_stored().then_some(()).ok_or(Refusal::ChangedMeanwhile)?;
         self.change_entry(|entry| {
             let checkpoint = entry.checkpoint.as_mut().filter(|it| it.id == id && it.is_held());
             checkpoint.into_iter().for_each(|it| it.seconds_left = it.seconds_left.max(seconds));
@@ -126,8 +130,9 @@ impl Owner {
 
     fn make_checkpoint(
         self: &Rc<Self>,
+        as_of: Option<Decisions>,
         seconds_left: u64,
-        job: Option<JobName>,
+        job: JobName,
     ) -> Result<Generation, Refusal> {
         let entry = self.entry();
         if self.phase() != Phase::Serving {
@@ -144,7 +149,7 @@ impl Owner {
             return Err(Refusal::NoCheckpoint(Breakage::Space));
         }
         let id = Generation::of_checkpoint(self.node.rng.borrow_mut().u64(..));
-        self.hold(Checkpoint {
+        let checkpoint = Checkpoint {
             id,
             position: self.committed(),
             size_bytes: entry.spec.size_bytes,
@@ -153,9 +158,10 @@ impl Owner {
             seconds_left,
             broken: None,
             released: false,
-            job,
+            job: Some(job),
             on_array: false,
-        });
+        };
+        self.hold(checkpoint, as_of);
         Ok(id)
     }
 
@@ -230,14 +236,26 @@ impl Owner {
     }
 
     /// Returns when the checkpoint has ended, and no later owner can take it for held.
-    async fn keep_checkpoint(&self, checkpoint: Checkpoint, image: &Image) -> Result<(), Refusal> {
+    async fn keep_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        as_of: Option<Decisions>,
+        image: &Image,
+    ) -> Result<(), Refusal> {
+        let mut is_stored = false;
         self.change_entry(|entry| {
-            if entry.checkpoint.is_none_or(|it| it.id != checkpoint.id) {
+            is_stored = entry.checkpoint.is_some_and(|it| it.id == checkpoint.id);
+            // Its caller may have given up, and have been told since that there is nothing to release.
+            if !is_stored && !entry.has_overtaken(as_of) {
+                is_stored = true;
                 entry.checkpoint = Some(checkpoint);
                 entry.committed = entry.committed.max(checkpoint.position);
             }
         })
         .await?;
+        if !is_stored {
+            return Ok(());
+        }
         // A takeover must not change the log before it has checked the entry against the volume.
         let is_open = || self.phase() > Phase::Opening;
         self.changed.until(|| is_open() || image.in_the_way.get().is_some()).await;

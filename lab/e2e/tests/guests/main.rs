@@ -149,20 +149,20 @@ fn a_databases_checkpoint_checks_clean_from_its_export_and_from_the_volume(
     let (cluster, vm) = (&site.cluster, site.machine("ledger").boot(&site.at_h1)?);
     let committed = vm.wait_for_progress(100)?;
     site.expect_dirty_data()?;
-    let export: Attachment = cluster.json(&["disk", "checkpoint", DISK])?;
+    let export: Attachment = cluster.json(&["disk", "checkpoint", DISK, "--job", "a"])?;
     let later = vm.wait_for_progress(0)? + 10;
     vm.wait_for_progress(later)?;
     cluster.create_disk("restored", "128M")?;
     let restored = cluster.attach("restored", "h2")?;
     run_tool(Command::new("nbdcopy").args([&export.nbd, &restored.nbd]))?;
 
-    cluster.run(&["disk", "checkpoint", DISK, "--to-array"])?;
+    cluster.run(&["disk", "checkpoint", DISK, "--job", "a", "--to-array"])?;
     vm.expect_work()?;
     let mut volume = std::fs::read(cluster.array_path(DISK))?;
     let copy = Command::new("nbdcopy").args([&restored.nbd, "-"]).output()?.stdout;
     volume.truncate(128 << 20);
     assert!(volume == copy, "the volume is not the export");
-    cluster.run(&["disk", "checkpoint", DISK, "--release"])?;
+    cluster.run(&["disk", "checkpoint", DISK, "--job", "a", "--release"])?;
     vm.kill()?;
 
     let found = site.machine("audit").boot(&restored)?.wait_for_progress(0)?;

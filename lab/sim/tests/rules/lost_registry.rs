@@ -3,7 +3,7 @@
 use tandem_log::{DiskId, SECTOR_BYTES, Seq};
 use tandem_protocol::recovery::JournalSuperblock;
 use tandem_protocol::{Action, ArrayOp, Command, DiskState, Entry, Tuning, Unproved};
-use tandem_sim::{Ask, Fault, Layout, Node, Promise, TIMEOUT, Trap, Verdict, World, ms, secs};
+use tandem_sim::{Ask, Fault, JOB, Layout, Node, Promise, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -200,13 +200,13 @@ pub fn a_released_checkpoint_is_restored(seed: u64) -> Verdict {
     let (mut world, mirror) = scene(seed, 2)?;
     world.require(
         OWNER,
-        Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: true, job: None },
+        Command::Checkpoint { disk: DISK, keep_for_seconds: 3600, to_array: true, job: JOB },
     )?;
     world.write(OWNER, DISK, 8..16)?;
     world.snapshot_registry();
     world.inject(Fault::Down(mirror));
     let flushes = |action: &Action| matches!(action, Action::Array { request: ArrayOp::Flush, .. });
-    world.command(OWNER, Command::ReleaseCheckpoint(DISK, None));
+    world.command(OWNER, Command::ReleaseCheckpoint(DISK, Some(JOB)));
     world.set_trap(Trap { bait: flushes, before: false, fault: Fault::Destroyed, lasts: ms(1) });
     world.run_for(secs(5))?;
     world.inject(Fault::RegistryRestored);
