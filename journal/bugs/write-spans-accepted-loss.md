@@ -1,4 +1,4 @@
-# A write that spans an accepted loss is acknowledged without its first parts
+# A write that spans an accepted loss was acknowledged without its first parts
 
 ## How it showed
 
@@ -7,14 +7,29 @@ A later checkpoint had the volume's first contents in one of its sectors.
 
 ## Cause
 
-This is from the trace, and was not proved. A claim hands on a large write without the parts that had committed, so that none takes effect twice. Those parts were among the records that were given up.
-The check of reads lets an accepted loss come after any write that was open then, and so misses this. The check of images does not.
+A claim hands on a large write without the parts that had committed, so that none takes effect twice. Those parts were among the records that were given up.
+This was first read from the trace, and the story below then proved it.
 
-## What is left
+## Options
 
-It is open, and no fix has been tried. It showed too late for one to be attacked before the release. A takeover that voids records for a loss could repeat each waiting write from its start.
-Until then, stop the guest before you accept a loss, and check its file system.
+| option | why or why not |
+| --- | --- |
+| Repeat the write from its start. | The guest gets no error, but a part that was not lost takes effect twice, over whatever was written since. |
+| Keep the last loss in the entry, and compare each waiting write with it. | It needs a stored field. Only the attached host accepts a loss, and it has the waiting writes itself, so the field adds nothing. |
+| Fail the write as the takeover decides to open with a loss. | Chosen. It stores nothing. |
+
+## Fix
+
+Before the swap that opens an epoch with a loss, each waiting write that had partly committed fails as damaged (`FailWritesAcrossLoss`). It comes before the swap because that can land
+unheard, and the next takeover then sees no loss. A write of which nothing had committed goes on.
+
+The first story written for this left the array up. The owner then finished the write through the array and acknowledged it, while the disk said `lost`. That is not this bug: it cannot be
+told from a loss just after the answer, and reads of the lost parts fail until the loss is accepted.
 
 ## Test
 
-`still_open_a_write_that_spans_an_accepted_loss…` in `lab/sim/tests/known_issues.rs` plays that seed.
+`a_write_is_acknowledged_without_its_lost_parts` in `lab/sim/tests/rules/main.rs`.
+
+## Cost
+
+A guest that is left running through `--accept-loss` can get an error for a write.

@@ -123,6 +123,8 @@ pub enum Rule {
     /// When a claim ends in the middle of a large write, the next one does not repeat the parts
     /// that had committed.
     KeepFinishedParts,
+    /// Such a write fails if an epoch opens with a loss, since those parts may be among what is lost.
+    FailWritesAcrossLoss,
     /// A range with such an unfinished write is not read until the write has been completed.
     RepeatBeforeReads,
     /// A drain's sweep skips nothing.

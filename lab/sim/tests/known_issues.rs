@@ -177,14 +177,6 @@ fn still_open_a_write_through_waits_for_the_array_although_a_mirror_is_back() ->
     Ok(())
 }
 
-/// A large write is under way when its first parts are lost, and is answered after that loss is accepted.
-#[test]
-fn still_open_a_write_that_spans_an_accepted_loss_lacks_its_first_parts() {
-    let broken =
-        tandem_sim::play(441_126_843).1.expect_err("the bug is fixed, or the seed has changed");
-    assert_eq!(broken.promise, tandem_sim::Promise::Checkpoint, "{broken}");
-}
-
 /// The owner has adopted a frame of the journal whose writes all failed, and the array then loses power.
 #[test]
 fn still_open_a_disk_waits_for_a_frame_that_the_array_never_took() {

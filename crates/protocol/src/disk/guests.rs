@@ -161,6 +161,16 @@ impl Disk {
         }
     }
 
+    /// A takeover is about to give up records. Those may be the parts that a waiting write will not repeat.
+    pub fn fail_partly_committed_writes(&self) {
+        let mut waiting = self.waiting.borrow_mut();
+        let failed = waiting
+            .extract_if(.., |(_, doubt)| doubt.as_ref().is_some_and(|it| it.has_committed_parts));
+        for (GuestRequest { id, .. }, _) in failed {
+            self.node.act(Action::Answer { id, result: Err(GuestError::Damaged) });
+        }
+    }
+
     pub fn resubmit(self: &Rc<Self>) {
         let mut waiting = self.waiting.take();
         // A read begins at once, so the writes that it must wait for have to be known by then.

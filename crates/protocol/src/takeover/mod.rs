@@ -192,6 +192,11 @@ async fn attempt(
         owner.flush_all_that_landed().await;
     }
 
+    let has_loss = adoption.lost.is_some() || owner.journal_damage.get() == JournalDamage::CutShort;
+    if has_loss && holds(Rule::FailWritesAcrossLoss) {
+        // This comes before the swap, which may land although this claim never hears of it.
+        owner.disk.fail_partly_committed_writes();
+    }
     let saved_cache = take_up_saved_cache(owner, &adoption);
     let opened = owner.disk.update(|entry| {
         if entry.epoch != owner.epoch {
@@ -214,7 +219,7 @@ async fn attempt(
             if let Some(holes) = &adoption.lost {
                 holes.iter().for_each(|hole| entry.void(hole.clone()));
             }
-            if adoption.lost.is_some() || owner.journal_damage.get() == JournalDamage::CutShort {
+            if has_loss {
                 entry.skip(SKIP_AFTER_LOSS_SECTORS);
                 entry.break_checkpoint(Breakage::Loss);
             }

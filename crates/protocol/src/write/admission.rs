@@ -27,9 +27,13 @@ pub enum Size {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteKey(usize);
 
-/// How far a write had got when its claim ended. What lies before this range has taken effect, and
-/// may have been overwritten since. The range itself may or may not have.
-pub struct InDoubt(Range<Sector>);
+/// How far a write had got when its claim ended.
+pub struct InDoubt {
+    /// This may or may not have taken effect. What lies before it has, and may have been overwritten since.
+    range: Range<Sector>,
+    /// Whether any of the write lies before that range.
+    pub has_committed_parts: bool,
+}
 
 /// An admitted part of a write. It comes back to [`Admission::finish`] once it is safe.
 #[derive(Clone, Debug)]
@@ -103,7 +107,7 @@ impl Admission {
         doubt: Option<InDoubt>,
     ) -> Size {
         self.arrivals += 1;
-        let doubt = doubt.map_or(range.start..range.start, |it| it.0);
+        let doubt = doubt.map_or(range.start..range.start, |it| it.range);
         let finished = if holds(Rule::KeepFinishedParts) { doubt.start } else { range.start };
         let (arrival, tried) = (self.arrivals, doubt.end);
         if finished < tried {
@@ -254,7 +258,10 @@ impl Admission {
     pub fn into_unfinished(self) -> impl Iterator<Item = (GuestRequest, InDoubt)> {
         let mut writes: Vec<_> = self.writes.into_iter().map(|(_, write)| write).collect();
         writes.sort_by_key(|write| write.arrival);
-        writes.into_iter().map(|it| (it.request, InDoubt(it.finished..it.admitted.max(it.tried))))
+        writes.into_iter().map(|it| {
+            let range = it.finished..it.admitted.max(it.tried);
+            (it.request, InDoubt { range, has_committed_parts: it.finished > it.range.start })
+        })
     }
 }
 

@@ -1,8 +1,10 @@
 //! Scenes in which a start must find, or doubt, a record that has only one copy left.
 
 use tandem_log::DiskId;
-use tandem_protocol::{Command, DiskState};
-use tandem_sim::{Defect, DiskLayout, Fault, Layout, Node, Verdict, World, ms, secs};
+use tandem_protocol::{Command, DiskState, GuestError};
+use tandem_sim::{
+    Ask, Defect, DiskLayout, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs,
+};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -82,6 +84,35 @@ fn lose_and_restart(seed: u64, damage: Damage) -> Verdict<World> {
     world.inject_for(Fault::Down(MIRROR), ms(1));
     world.run_for(secs(5))?;
     Ok(world)
+}
+
+/// Both copies of a large write's first parts are lost while its guest still waits. A small write that
+/// has yet to commit waits too, and has lost nothing.
+pub fn a_large_write_spans_a_loss(seed: u64) -> Verdict {
+    let mut layout = Layout::plain(2);
+    // The large write takes 10 ms to cross the link, so after 3 ms only its start has committed.
+    layout.speeds.link_bytes_per_second = 100_000_000;
+    let mut world = scene(layout, seed)?;
+    let connection = world.connect(OWNER, DISK).expect("the owner exports the disk");
+    let large = world.ask(connection, Ask::Write(8..2048));
+    world.run_for(ms(3))?;
+    world.allow_loss();
+    world.inject_for(Fault::ArrayDown, secs(20));
+    world.inject(Fault::FlashErased(OWNER));
+    world.inject(Fault::Destroyed(MIRROR));
+    let small = world.ask(connection, Ask::Write(0..8));
+    world.run_for(secs(5))?;
+    world.retire(MIRROR);
+    world.run_for(secs(10))?;
+    assert_eq!((world.state(DISK)?, world.answer(large)), (Some(DiskState::Lost), None));
+    world.accept_loss(DISK)?;
+    assert!(world.succeeds(small, secs(10))?);
+    if world.succeeds(large, secs(10))? {
+        let detail = "a write was acknowledged after the loss of its first parts".into();
+        return Err(Violation { promise: Promise::Protection, detail });
+    }
+    assert!(matches!(world.answer(large), Some((Err(GuestError::Damaged), _))));
+    world.read_back(OWNER, DISK)
 }
 
 pub fn the_last_copy_has_bad_sectors(seed: u64) -> Verdict {
