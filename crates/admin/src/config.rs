@@ -11,12 +11,12 @@ use std::time::Duration;
 use documented::{Documented, DocumentedFields};
 use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
-use tandem_protocol::{Release, Tuning};
+use tandem_protocol::{Release, Tuning, domain_key};
 use tandem_registry::{HostRecord, Registry};
 use tandem_runtime::{FlashSettings, Polling};
 use tandem_tls::{Credentials, Role, TlsError};
 
-use crate::units::deserialize_size;
+use crate::units::{deserialize_size, time};
 
 /// What concerns the whole cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
@@ -69,7 +69,7 @@ pub struct ArraySection {
     #[serde(default = "default_array_iops")]
     pub iops: u64,
     /// How long it takes to answer.
-    #[serde(default = "default_array_latency", with = "humantime_serde")]
+    #[serde(default = "default_array_latency", with = "time")]
     pub latency: Duration,
     /// Start each write on its way to the disk at once, for a disk that also holds flash.
     // Off by default. With the array and the flash on one disk, it cut the worst host's p99 from
@@ -114,7 +114,7 @@ pub struct HostSection {
     // in RAM wait as it would for a device. It is off because it only slows real flash. Set it for
     // tests and benchmarks, as a local cluster does with 20 µs. No journal entry covers the
     // default; journal/event-loop.md says how the wait is kept.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "time")]
     pub flash_latency: Duration,
     /// The folder for its disks' NBD and vhost-user sockets.
     #[serde(default = "default_socket_dir")]
@@ -270,7 +270,18 @@ impl Config {
         }
         let mut addresses: Vec<_> = self.etcd.addresses().map(|it| ("etcd".into(), it)).collect();
         addresses.extend(self.array.iter().map(|it| ("array.address".into(), &*it.address)));
+        let mut spellings = BTreeMap::new();
         for (name, host) in &self.hosts {
+            if let Some(domain) = &host.domain
+                && let Some((other, spelling)) =
+                    spellings.insert(domain_key(domain), (name, domain))
+                && spelling != domain
+            {
+                return Err(format!(
+                    "hosts.{other}.domain is {spelling:?} and hosts.{name}.domain is {domain:?}: \
+                     spell one fault domain in one way"
+                ));
+            }
             name.as_str().parse::<HostId>().map_err(|error| error.to_string())?;
             if ![512, 4096].contains(&host.flash_sector_size) {
                 return Err(format!("hosts.{name}.flash_sector_size must be 512 or 4096"));

@@ -10,9 +10,9 @@ mod placement;
 pub mod problems;
 pub mod reference;
 pub mod settings;
-pub mod units;
 pub mod view;
 
 pub use config::Config;
 pub use error::{Error, registry_code};
 pub use operations::Operator;
+pub use tandem_protocol::units;

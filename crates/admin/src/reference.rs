@@ -34,7 +34,8 @@ One TOML file names the cluster, and every machine can have the same one. It is 
 `TANDEM_CONFIG` names another. `tandem config` checks it, and prints it with the defaults filled in. An unknown key is an error.
 
 Addresses are `HOST:PORT`, where `HOST` may be a DNS name. Relative paths start at the file's own folder. Times have units, as in `\"500us\"`
-or `\"1h\"`. A disk's own settings are in etcd: see `tandem disk set --help`.
+or `\"1h\"`. A size is a number of bytes, or has a unit: `\"1.5G\"` and `\"1.5GiB\"` count in powers of 1024, and `\"1.5GB\"` in powers of 1000.
+A disk's own settings are in etcd: see `tandem disk set --help`.
 
 ## Changing a setting
 

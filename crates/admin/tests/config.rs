@@ -15,6 +15,14 @@ flash = "h1.flash"
 flash_size = "64M"
 "#;
 
+const SECOND_HOST: &str = r#"
+[hosts.h2]
+domain = "rack1"
+peer = "h2.example.net:7410"
+admin = "10.0.0.2:7411"
+flash = "h2.flash"
+"#;
+
 fn load(text: &str) -> Result<Config, ConfigError> {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("tandem.toml"), text).unwrap();
@@ -29,6 +37,15 @@ fn a_short_config_has_tls_and_absolute_paths_and_survives_being_printed() {
     assert_eq!(host.flash_size, Some(64 << 20));
     assert!(config.etcd.addresses().eq(["etcd.example.net:2379"]));
     assert_eq!(load(&toml::to_string(&config).unwrap()).unwrap(), config);
+}
+
+#[test]
+fn every_setting_that_counts_bytes_takes_a_unit() {
+    let defaults = toml::Table::try_from(load(GOOD).unwrap().tuning).unwrap();
+    for key in defaults.keys().filter(|key| key.contains("bytes")) {
+        let tuning = load(&format!("{GOOD}[tuning]\n{key} = \"1.5G\"")).unwrap().tuning;
+        assert_eq!(toml::Table::try_from(tuning).unwrap()[key], (3i64 << 29).into(), "{key}");
+    }
 }
 
 #[test]
@@ -51,6 +68,9 @@ fn each_mistake_is_named() {
         ("flash_size = \"64M\"", "flash_sector_size = 1000", "512 or 4096"),
         ("flash_size = \"64M\"", "cores = [2, 3, 2]", "a core twice"),
         ("[hosts.h1]", "[tuning]\nrepair_bytes_per_second = 0\n[hosts.h1]", "cannot be turned off"),
+        ("[hosts.h1]", "[tuning]\nhold = \"1M\"\n[hosts.h1]", "`m` for minutes"),
+        ("[hosts.h1]", "[tuning]\nhedge_after = 500\n[hosts.h1]", "a number with a unit"),
+        ("[hosts.h1]", &format!("{SECOND_HOST}[hosts.h1]\ndomain = \"Rack1 \""), "in one way"),
     ] {
         let message = load(&GOOD.replace(right, wrong)).unwrap_err().to_string();
         assert!(message.contains(hint) && message.contains("tandem.toml"), "{message}");

@@ -5,6 +5,8 @@ use std::time::Duration;
 use documented::{Documented, DocumentedFields};
 use serde::{Deserialize, Serialize};
 
+use crate::units::{deserialize_size, time};
+
 /// Settings that trade one good thing for another. None affects safety, and hosts may differ in them.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Documented, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
@@ -13,22 +15,27 @@ pub struct Tuning {
     /// lowered, a disk sheds a standby when it next changes a mirror.
     pub standbys: usize,
     /// How late a record must be, at the least, before it is sent to a standby.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub hedge_after: Duration,
     /// How many hosts this one chooses its mirrors from.
     pub partners: usize,
     /// How much log a disk writes before it changes a mirror.
+    #[serde(deserialize_with = "deserialize_size")]
     pub rotate_bytes: u64,
     /// How long dirty data waits for overwrites before a sweep begins.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub hold: Duration,
     /// The most that this host sends each second for repair, and the most that it takes in.
+    #[serde(deserialize_with = "deserialize_size")]
     pub repair_bytes_per_second: u64,
     /// How much of its flash this host verifies each second. 0 turns the scrub off.
+    #[serde(deserialize_with = "deserialize_size")]
     pub scrub_bytes_per_second: u64,
     /// How much of a disk's large writes may be on its way to flash, and so ahead of a small write.
+    #[serde(deserialize_with = "deserialize_size")]
     pub large_write_window_bytes: u64,
     /// The RAM that indexes may use before writers are slowed.
+    #[serde(deserialize_with = "deserialize_size")]
     pub index_budget_bytes: u64,
     /// How long a takeover waits before it asks for each batch of summaries. Each later step of a
     /// load, and each page of a migration's index, waits for a 64th of it. Only tests set this, so
@@ -37,7 +44,7 @@ pub struct Tuning {
     // otherwise takes microseconds in the simulator. What the pause alone adds to the bugs found
     // was not measured. It is off because it only delays a takeover. Set it in tests, and never in
     // production. See journal/lazy-index.md.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub index_load_pause: Duration,
     /// Whether destage may read a gap from the array, when that saves a write and writes are scarce.
     pub bridge_from_array: bool,
@@ -49,20 +56,20 @@ pub struct Tuning {
     pub shards: usize,
     /// How long an array command may take before its connection is replaced. The deadline doubles
     /// each time that it is missed, so an array that is slower than this still makes progress.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub array_deadline: Duration,
     /// How long data on a volume may wait for the stamp that would show a roll-back past it. A stamp
     /// costs two writes and two reads.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub stamp_interval: Duration,
     /// Flash is named as a cause of slowness when even its quickest write takes this long.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub slow_flash: Duration,
     /// A link is named when even its quickest round trip takes this long, without the mirror's own time.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub slow_link: Duration,
     /// The array is named when its answers take this long on average.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "time")]
     pub slow_array: Duration,
 }
 

@@ -6,7 +6,7 @@ use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 use tandem_log::{FlashId, HostId};
 use tandem_protocol::recovery::FlashHistory;
-use tandem_protocol::{Era, HostInfo, Release, Revision, UnknownFields};
+use tandem_protocol::{Era, HostInfo, Release, Revision, UnknownFields, domain_key};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, encode};
@@ -108,7 +108,7 @@ impl Member {
     /// What the protocol needs to know of it.
     pub fn info(&self, host: HostId) -> HostInfo {
         let HostRecord { domain, flash, evacuating, retired, .. } = self.record.clone();
-        HostInfo { host, domain, flash, live: self.live, evacuating, retired }
+        HostInfo { host, domain: domain_key(&domain), flash, live: self.live, evacuating, retired }
     }
 }
 

@@ -712,6 +712,15 @@ fn reading(newest: u16) -> HostRecord {
     HostRecord { release: Some(release), ..record(1) }
 }
 
+#[test]
+fn two_spellings_of_a_fault_domain_are_one_domain() {
+    let [one, other] = ["Rack 1 ", "rack1"].map(|domain| {
+        let record = HostRecord { domain: domain.into(), ..record(1) };
+        tandem_registry::Member { record, live: true }.info(host("h1")).domain
+    });
+    assert_eq!(one, other);
+}
+
 #[tokio::test]
 async fn a_new_cluster_has_the_newest_format() {
     let etcd = Etcd::start(1);

@@ -7,7 +7,7 @@ use serde_json::json;
 use tandem_admin::Error;
 use tandem_admin::api::{CHECKPOINT_LIFETIME, Overrides, Sockets};
 use tandem_admin::operations::{AddRisks, ForgottenDisk, Limits, NewDisk};
-use tandem_admin::units::{format_size, parse_duration, parse_size};
+use tandem_admin::units::{format_size, parse_disk_size, parse_duration};
 use tandem_log::HostId;
 use tandem_protocol::{DiskSpec, JobName, Policy, Refusal};
 
@@ -22,7 +22,7 @@ pub enum Command {
         #[command(flatten)]
         disk: Choices,
         /// Its size, as in 4G
-        #[arg(long, value_parser = parse_size)]
+        #[arg(long, value_parser = parse_disk_size)]
         size: u64,
     },
     /// Make a disk of an existing volume, data and all
@@ -40,7 +40,7 @@ pub enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         portal: Vec<String>,
         /// How much of the volume is the disk. The 64M after that become its journal. Required, except for an RBD image
-        #[arg(long, value_parser = parse_size)]
+        #[arg(long, value_parser = parse_disk_size)]
         size: Option<u64>,
         /// Accept a target on which a fenced owner's writes in flight can still land
         // Off by default. It admits a target that lacks PREEMPT AND ABORT, such as tgt. No gain in
@@ -132,7 +132,7 @@ pub enum Command {
         /// The disk
         name: String,
         /// Its new size, as in 8G
-        #[arg(long, value_parser = parse_size)]
+        #[arg(long, value_parser = parse_disk_size)]
         size: u64,
     },
     /// Change a disk's limits, copies, policy or portals, in use or not

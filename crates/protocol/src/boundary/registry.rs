@@ -63,6 +63,12 @@ pub enum RegistryReply {
     Unknown,
 }
 
+/// What is left of a fault domain's name without its case and its spaces. Names that differ only
+/// in those are taken for one domain, since the opposite mistake would put both copies in one rack.
+pub fn domain_key(name: &str) -> String {
+    name.split_whitespace().flat_map(str::chars).flat_map(char::to_lowercase).collect()
+}
+
 /// What the registry knows of a host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostInfo {
