@@ -160,8 +160,8 @@ pub enum Error {
     StillAttached { host: HostId, disks: Vec<String> },
     #[error("{host}'s flash may have the last copy of disks that etcd lacks: {}. Run `tandem recover`, and evacuate again", disks.join(", "))]
     UnknownDisks { host: HostId, disks: Vec<String> },
-    #[error("gave up after {}: {waiting}. What was started goes on. Look at `tandem status`, and repeat the command with a longer --timeout. A repeated drain must also destage all that was written meanwhile", format_duration(*after))]
-    TimedOut { after: Duration, waiting: String },
+    #[error("gave up after {}: {waiting}. {advice}", format_duration(*after))]
+    TimedOut { after: Duration, waiting: String, advice: &'static str },
 }
 
 fn lines(findings: &[Finding]) -> String {

@@ -448,6 +448,23 @@ fn finish_succeeds_only_if_the_disk_is_where_it_was_last_sent() -> Result<()> {
 }
 
 #[test]
+fn an_attach_or_a_migration_that_times_out_gives_its_own_advice() -> Result<()> {
+    let cluster = cluster().up()?;
+    cluster.create_disk("d", "16M")?;
+    cluster.kill("etcd")?;
+    for (line, advice) in [
+        ("attach d --host h1", "Start no guest"),
+        ("migrate d --to h2", "call it off"),
+        ("migrate d --finish", "may have moved"),
+        ("migrate d --abort", "Stop that QEMU"),
+    ] {
+        let said = run(&cluster, &format!("disk {line} --timeout 1s")).unwrap_err().to_string();
+        assert!(said.contains(advice) && !said.contains("drain"), "{said}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_migration_to_a_host_that_is_down_is_refused_and_changes_nothing() -> Result<()> {
     let cluster = cluster().up()?;
     dirty_disk(&cluster)?;

@@ -21,6 +21,7 @@ use crate::view::claimant;
 impl Operator {
     /// Attaches a disk to a host, and returns when it is served there.
     pub async fn attach(&self, name: &str, host: HostId, overrides: Overrides) -> Result<Sockets> {
+        self.advise("The disk may be attached there already, or soon. Start no guest until `tandem disk attach` has succeeded: mend what `tandem status` names, and repeat it");
         self.export(name, host, Verb::Attach, overrides).await
     }
 
@@ -31,6 +32,7 @@ impl Operator {
 
     /// Returns when all that was written before is in place on the array.
     pub async fn drain(&self, name: &str) -> Result<()> {
+        self.advise("What was started goes on. Look at `tandem status`, and repeat the command with a longer --timeout. A repeated drain must also destage all that was written meanwhile");
         let route = async |disk: &Disk| {
             let entry = &disk.entry;
             if !entry.is_at_rest() {

@@ -20,11 +20,13 @@ const ABORT_TIMEOUT: Duration = Duration::from_secs(3);
 impl Operator {
     /// Records the intent to move a disk, and returns when `to` is ready for it.
     pub async fn prepare_migration(&self, name: &str, to: HostId) -> Result<Sockets> {
+        self.advise("The guest can stay where it is, but the migration may be on record. Repeat the command, or call it off with `tandem disk migrate --abort`");
         self.export(name, to, Verb::PrepareMigration, Overrides::default()).await
     }
 
     /// Moves ownership to the destination, unless it has moved already.
     pub async fn finish_migration(&self, name: &str) -> Result<()> {
+        self.advise("The disk may have moved, or may yet. Mend what `tandem status` names, and repeat `tandem disk migrate --finish`");
         self.overtake_late_swaps(name).await?;
         let route = async |Disk { entry, .. }: &Disk| match (entry.migration, entry.attachment) {
             (Some(destination), _) => Ok(Step::Ask(destination.host)),
@@ -44,6 +46,7 @@ impl Operator {
     ///
     /// The destination is asked if it is up, so that it answers with errors once this returns.
     pub async fn abort_migration(&self, name: &str) -> Result<Option<HostId>> {
+        self.advise("A guest at the destination may still take the disk. Stop that QEMU, and repeat `tandem disk migrate --abort`");
         self.overtake_late_swaps(name).await?;
         let mut entry = self.disk(name).await?.entry;
         let mut tried = BTreeSet::new();

@@ -41,6 +41,8 @@ const POLL: Duration = Duration::from_millis(100);
 /// Lets `status` answer within two seconds, whatever is silent.
 const TIMEOUT: Duration = Duration::from_millis(1500);
 
+const USUAL_ADVICE: &str = "What was started goes on. Look at `tandem status`, and repeat the command with a longer --timeout";
+
 /// An operator's connection to a cluster.
 pub struct Operator {
     config: Config,
@@ -51,6 +53,8 @@ pub struct Operator {
     time_limit: Cell<Duration>,
     /// When the present operation times out.
     deadline: Cell<Option<Instant>>,
+    /// What to do if it does.
+    advice: Cell<&'static str>,
 }
 
 /// What the present operation is waiting for.
@@ -81,6 +85,7 @@ impl Operator {
             progress: watch::Sender::default(),
             time_limit: TIMEOUT.into(),
             deadline: Cell::default(),
+            advice: Cell::default(),
         })
     }
 
@@ -98,10 +103,11 @@ impl Operator {
         self.time_limit.set(TIMEOUT.min(limit / 2));
         self.deadline.set(Instant::now().checked_add(limit));
         self.note("etcd has not answered");
+        self.advise(USUAL_ADVICE);
         timeout(limit, operation).await.unwrap_or_else(|_| {
             let etcd = self.registry.connection_error().map(tandem_registry::Error::Unavailable);
             let waiting = etcd.map_or(self.progress.borrow().waiting.clone(), |it| it.to_string());
-            Err(Error::TimedOut { after: limit, waiting })
+            Err(Error::TimedOut { after: limit, waiting, advice: self.advice.get() })
         })
     }
 
@@ -115,6 +121,11 @@ impl Operator {
             }
         };
         Ok(HostClient { host, address, credentials: self.credentials.clone() })
+    }
+
+    /// Says what the operator should do if the present operation times out.
+    fn advise(&self, advice: &'static str) {
+        self.advice.set(advice);
     }
 
     fn note(&self, waiting: impl ToString) {

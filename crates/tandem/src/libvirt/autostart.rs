@@ -133,7 +133,7 @@ mod tests {
     }
 
     fn timeout() -> Result<()> {
-        Err(Error::TimedOut { after: Duration::ZERO, waiting: String::new() }.into())
+        Err(Error::TimedOut { after: Duration::ZERO, waiting: String::new(), advice: "" }.into())
     }
 
     #[test]
