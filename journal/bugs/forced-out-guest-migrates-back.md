@@ -1,6 +1,6 @@
 # A guest that was forced out took its disk back by `virsh migrate`
 
-It is fixed under libvirt, and [open without it](#what-is-left-and-why).
+It is fixed under libvirt, and [refused without it](#the-second-fix-without-libvirt) unless the operator vouches for the wrong guest.
 
 ## How it showed
 
@@ -47,15 +47,15 @@ The entry has a new field. The hook reads the entry once more at a boot, and twi
 A rightful guest is refused, until the operator gives it the count, in these cases: a disk that was once forced is hot-plugged into it; a force comes in the middle of its migration;
 a tool drops its metadata; or it was saved before a force, and nothing has used the disk since.
 
-## What is left, and why
+## What the first fix left
 
 **Without libvirt,** the operator runs `disk migrate --to` and connects two QEMUs. Take two histories in which h1 was forced out and its daemon is down. In one the new QEMU on h3 receives
 h2's guest, and in the other h1's. Over NBD the daemons see the same in both: an intent, a young process at h3, an idle connection at h2, and then a write at h3. h2's QEMU keeps its connection
 after its guest has left, and NBD carries nothing from the guest's past. So a rule that refuses the second refuses the first. Over vhost-user a count could travel in the guest's rings, but
-the guest may reset those while it has no daemon. `lab/known-issues/forced_out_guest_migrated_by_hand.py` shows it, and is expected to fail.
+the guest may reset those while it has no daemon.
 
 **Under libvirt,** `migrate --finish` with a source that answers, and `migrate --abort`, are not counted. They end every ordinary or cancelled migration, and move a saved guest's disk, and their caller says by them
-where the guest is. One that is given in error leaves a guest with errors that [can still be saved and restored](guest-left-by-a-migration-migrates.md#what-is-left-and-why). Nor is a force counted that came before this fix, or on a disk that has since been removed and made again.
+where the guest is. One that is given in error leaves a guest with errors that [can still be saved and restored](guest-left-by-a-migration-migrates.md#what-the-first-fix-left). Nor is a force counted that came before this fix, or on a disk that has since been removed and made again.
 A restore is checked at libvirt's `restore` call, because `prepare` cannot tell it from a boot. A force to that very host between the two calls is missed.
 
 ## Attack
@@ -67,3 +67,30 @@ Migrations whose source's daemon was killed, stopped or paused counted no force.
 
 A guest can also go stale with no force, [when a migration's last answer is lost](guest-left-by-a-migration-migrates.md). It took its disk back by a second migration, which is fixed.
 Reverting to a snapshot of memory was not run, since libvirt 9.0 made no internal one of a vhost-user guest. A later libvirt reverts to external ones, and may not make the `restore` call for that.
+
+## The second fix: without libvirt
+
+Under libvirt, [tickets](guest-left-by-a-migration-migrates.md#the-second-fix-tickets) have replaced the count for every disk that has had one. Without libvirt the argument above still holds: a rule that refuses the old guest
+refuses the new one. So both are refused, and the operator has a way to show which is meant.
+
+- A force lists the hosts that it is against in the entry. While any is listed, a later attachment or intent hangs up on a new QEMU with `-incoming`.
+- `disk migrate --to H --from ADDRESS` lifts that, and fails unless the address is the present attachment's. Whoever migrates a guest has its command line, so a script cannot name the wrong guest by mistake. `disk attach --resume` lifts it for saved memory.
+- `disk attach` and `disk migrate --to` ask each listed host that is up whether a QEMU of an ended attachment still runs there, and unlist it if none does. A retired host is unlisted unasked.
+
+| considered | why not |
+| --- | --- |
+| Have the old host unlist itself | It would have to watch an entry in which it has no role, and find it again after a reboot or a new installation. Asking needs no state there. |
+| Refuse only an attachment's first QEMU | The old guest could come second, after the new one has been stopped. It also needs one more fact to survive a restart. |
+| Make `disk migrate --to` itself fail | Clients other than QEMU use it, and they bring no memory along. |
+| Make `--from` compulsory | Every script of 0.3.0 would break, also for disks that were never forced. |
+
+A QEMU that once arrived has `-incoming` on its command line for life. So one that has the attachment already is let in again, and so is one that is older than the attachment, which can only be hot-plugging.
+
+### Test
+
+`no_guest_migrates_unchecked_while_one_that_was_forced_out_may_run` in `lab/e2e/tests/guests/stale.rs`, over both front ends.
+
+### What is left, and why
+
+The operator can give the new guest's address to `--from`, and then send the old guest. Memory that an old guest saved to a file can be restored by hand once its QEMU has gone. In both the daemons see what they see for the rightful guest.
+`lab/known-issues/forced_out_guest_migrated_by_hand.py` shows the first. The entry lists four hosts at most, and forgets the earliest.

@@ -1,6 +1,6 @@
 # The guest that a broken migration left behind took its disk back
 
-It is fixed for a migration, and [open for saved memory](#what-is-left-and-why).
+It is fixed. The first fix covered a migration alone, and [tickets](#the-second-fix-tickets) cover the rest.
 
 ## How it showed
 
@@ -31,12 +31,12 @@ Counting every handover would have refused each saved guest whose disk is moved 
 Every boot under libvirt now leaves a `virsh metadata` behind. A rightful guest is refused if its definition names another host, as an old one given to `virsh migrate --xml` may.
 [The runbook](../../docs/runbook.md#a-guest-may-not-migrate-or-be-restored) says how to take the name out.
 
-## What is left, and why
+## What the first fix left
 
 A definition that names no host is not checked, so that a guest which is running already, or whose metadata a tool has dropped, can still migrate.
 
 A stale guest that is left running can migrate again if the operator brings the disk back to its host. It can also be saved, and restored on the host that has the disk. The name is no help there, since a saved guest may rightly move with its disk. Nor is a guest refused that was saved in good order, and whose disk another
-has used since without a force. Telling these from a rightful guest takes a record of each boot and arrival in the entry, which has not been tried. `lab/known-issues/guest_left_by_migration_is_restored.py` and `guest_left_by_migration_meets_its_disk.py` beside it show the stale guest's two ways, and are expected to fail.
+has used since without a force. Telling these from a rightful guest takes a record of each boot and arrival in the entry.
 
 ## Attack
 
@@ -48,10 +48,50 @@ post-copy migrations; a guest that had been started before the hook was upgraded
 - **An arrival that was held up for 30 s between libvirt's two calls passed for a boot**, because its note had aged. A rightful guest was refused, and a stale one was let in on the host that had its disk. A note with a mark and
   a tripwire now does not age, since it can announce no other definition. On a host with no `/etc/libvirt/qemu` there is no tripwire, and the note ages as before. The test is `an_arrival_that_was_held_up_is_still_known_by_its_mark_and_tripwire` in `crates/tandem/src/libvirt/note.rs`.
 
-Two are open, each with a script in `lab/known-issues`. An arrival still passes for a boot if another hook drops its mark (`arrival_without_its_mark_passes_for_a_boot`). And a failed boot's `virsh metadata` tries for a minute, so
-it can reach the guest that gets the same id from a restarted libvirtd (`failed_boots_count_reaches_another_guest`). The host's name is right for that guest too, but the count of forces is not, and it is refused. No fix was tried for either.
+Two stayed open until the second fix. An arrival still passes for a boot if another hook drops its mark (`arrival_without_its_mark_passes_for_a_boot`). And a failed boot's `virsh metadata` tries for a minute, so
+it can reach the guest that gets the same id from a restarted libvirtd (`failed_boots_count_reaches_another_guest`). The host's name is right for that guest too, but the count of forces is not, and it is refused. 
 
 A hook from before this fix leaves the name as it is. So a guest that is named by a newer hook, and then received by an older one, is refused by the next newer one until the name is taken out. From 0.3 on every hook has the fix.
 
 Another tester attacked those two fixes under a real libvirtd. The notes of refused and of offline migrations were made an hour old. None let a guest start on a second host, even from a definition that had been undefined again, and none hindered a rightful boot, restore or migration.
 An arrival that was held up for 31 s was refused for a stale guest, and let in for a rightful one. A guest that had moved unplugged, by a migration or by a save, migrated again with its disk. Nothing was found.
+
+## The second fix: tickets
+
+Four scripts showed what was left, on 0.3.0: a stale guest was restored, migrated once its disk was back, or arrived without its mark, and a failed boot's count reached another guest.
+
+**A guest may resume only with the disk's ticket.** [The manual](../../docs/install.md#tickets) has the rule. `entry/ticket.rs` has the state, which is one of *never issued*, *void* and *valid*, and beside it the next run.
+
+- The entry records the attachment and the QEMU process that a ticket was issued to. A write finds out from one flag whether that QEMU has the disk. If it has not, the write waits for a swap that voids the ticket (`Rule::VoidTicketFirst`).
+- The check that counts is made at libvirt's `started` call, by the daemon, which sees `-incoming` on QEMU's command line. So no mark has to survive for an arrival to be checked. The earlier calls check too, so that a stale guest never gets an intent.
+- The ticket took the place of the random mark that told an arrival from a second start.
+- A recovery keeps the copy with the most changes. It voids the ticket if two copies have as many and differ, or if the other has seen more forces.
+- The `virsh metadata` that a boot leaves behind now stops trying when the libvirtd that called the hook has gone. Ids are unique within one libvirtd's life.
+
+| considered | why not |
+| --- | --- |
+| Void at every handover or detach | A saved guest could not follow its disk to another host. |
+| Void when another QEMU connects | A restore's own QEMU connects before `started`, and a refused one would cost the rightful image its ticket. Tools would be missed. |
+| Void in the background, without holding the write | The daemon can die between the answer and the swap. The simulator's story does that. |
+| Replace the ticket in one step at a restore | With two disks, one could take the new ticket while the other timed out. The saved image would then be refused for good after a single fault. So each disk first records the next run, and the hook confirms when all have. If the confirmation is lost, the first write does it. |
+| Make a boot's ticket at `started` | `virsh metadata` would start just as `virsh start` returns, and race with the caller's next command. From `prepare` it is already queued on the guest's lock. |
+| Have the hook find QEMU's command line through libvirt's pid file | The daemon needs the process anyway, and the two may be in different PID namespaces. |
+| Derive the ticket from QEMU's process, so that a hot-plugged disk gets it at its first write | The process is not known at `migrate`, the only call that can change an arrival's definition. |
+| Name the guest by its UUID in `virsh metadata` | A failed boot's ticket would reach the next run of the same guest, which is the likeliest thing to follow. |
+| Delete the counts of forces and the host's name | A 0.3.0 hook needs them until the upgrade is committed, and so does a disk that has never had a ticket. |
+
+A wrong guess on the way: that a force need not void, since the next write would. The old guest could then have migrated between the force and that write, and taken the disk from a successor that had only read.
+
+### Test
+
+`lab/e2e/tests/guests/tickets.rs` has each case under real libvirtds, and `lab/sim/tests/rules/tickets.rs` the voiding across a crash and without etcd. `crates/tandem/src/libvirt/metadata.rs` has the failed boot.
+The two tests of the first fixes now run a guest whose emulator the daemon does not recognise, and which therefore gets no ticket.
+
+### Cost
+
+One swap for each disk at a boot or an arrival, two at a restore, and one at a voiding. The write that voids waits for etcd. A guest's own writes test one flag.
+
+A rightful guest is refused, until the operator vouches for it, if its metadata was dropped, or if it hot-plugged a disk that has had another guest's ticket. So is one that is saved before `virsh metadata` has reached it, and
+saved memory whose restore another hook refused after this one had admitted it.
+
+A disk that has never had a ticket keeps the first fix's gaps until its guest next boots, arrives or is restored. Saved memory that is restored without libvirt is not checked, since nothing comes with it.

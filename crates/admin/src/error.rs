@@ -99,6 +99,18 @@ pub enum Error {
         "the disk moved to {0} before the migration could be aborted: migrate it back if need be"
     )]
     AlreadyMoved(HostId),
+    #[error(
+        "{0:?} is not an attachment's own address: give --from the path or URI that `disk attach` or `disk migrate --to` printed for the guest"
+    )]
+    BadAddress(String),
+    #[error(
+        "that is not the address of disk {0}'s present attachment, so its guest has lost the disk and must not migrate: stop it. `tandem disk show {0}` says where the disk is"
+    )]
+    StaleAddress(String),
+    #[error(
+        "the disk is attached to {attached}, and this guest comes from {from}. It could overwrite another guest's data, so stop it. If it is the disk's present guest, see \"A guest may not migrate or be restored\" in the runbook"
+    )]
+    GuestLeftBehind { attached: HostId, from: HostId },
     #[error("disk {name} is stopped, because {reason}: run `tandem recover`")]
     Stopped { name: String, reason: String },
     #[error(

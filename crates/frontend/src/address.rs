@@ -64,6 +64,14 @@ impl Addresses {
     }
 }
 
+/// Whether `address` is a printed address of this attachment: a socket's path, with or without its
+/// extension, or an NBD URI. The folder is not compared, since no two attachments share a file name.
+pub fn is_address_of(address: &str, name: &str, disk: DiskId, generation: Generation) -> bool {
+    let file = address.rsplit('/').next().unwrap_or_default();
+    let stem = [".nbd", ".vhost"].iter().find_map(|it| file.strip_suffix(it)).unwrap_or(file);
+    stem == attachment_stem(name, disk, generation)
+}
+
 /// The symbolic link to `socket_dir` that a host makes if that path is too long for a socket.
 /// Whoever removes the directory may remove this too.
 pub fn shortcut(socket_dir: &Path) -> PathBuf {
@@ -146,6 +154,17 @@ mod tests {
     fn an_attachments_address_never_changes() {
         let addresses = Addresses::of_attachment(Path::new("/t"), "vm", DiskId(0), Generation(7));
         assert_eq!(addresses.nbd_uri, "nbd+unix:///vm?socket=/t/vm@7-af5570f5a1810b7a.nbd");
+    }
+
+    #[test]
+    fn each_printed_form_names_its_own_attachment_alone() {
+        let (name, disk) = ("vm.1", DiskId(1));
+        let own = Addresses::of_attachment(Path::new("/my t"), name, disk, Generation(2));
+        let path = own.vhost_user.to_str().unwrap();
+        for address in [&own.nbd_uri, path, path.trim_end_matches(".vhost")] {
+            let is = |disk, generation| is_address_of(address, name, disk, Generation(generation));
+            assert!(is(disk, 2) && !is(disk, 3) && !is(DiskId(2), 2), "{address}");
+        }
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub enum Rule {
     Generations,
     /// An attachment's address never serves a later attachment.
     OwnAddresses,
+    /// Nobody writes in a guest's absence until the entry no longer has that guest's ticket.
+    VoidTicketFirst,
     /// A record commits only with all its copies, or in the journal.
     CommitWithCopies,
     /// Only committed records are shown to reads or destaged.

@@ -77,6 +77,9 @@ pub enum Command {
         /// If it is stopped because its volume has gone back in time, give up every write since, dirty data included
         #[arg(long, conflicts_with = "accept_loss")]
         accept_restore: bool,
+        /// Vouch that nothing has written to it since the memory that is restored next was saved
+        #[arg(long)]
+        resume: bool,
     },
     /// Move a disk to another host while its VM runs
     Migrate {
@@ -84,6 +87,9 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         stage: Stage,
+        /// With --to: the guest's printed address. This fails unless it is the present attachment's
+        #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["finish", "abort"])]
+        from: Option<String>,
     },
     /// Wait until all that was written before is in place on the array
     Drain {
@@ -254,12 +260,15 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             print_spec(global, &spec)
         }
-        Command::Attach { name, host, force, accept_loss, accept_restore } => {
+        Command::Attach { name, host, force, accept_loss, accept_restore, resume } => {
             let how = Overrides { force, accept_loss, accept_restore, ..Overrides::default() };
-            let sockets = act(global, CHANGE_LIMIT, async |it| it.attach(&name, host, how).await)?;
+            let sockets = act(global, CHANGE_LIMIT, async |it| match resume {
+                true => it.attach_to_resume(&name, host, how).await,
+                false => it.attach(&name, host, how).await,
+            })?;
             global.print(&sockets, describe_sockets)
         }
-        Command::Migrate { name, stage } => migrate(global, &name, &stage),
+        Command::Migrate { name, stage, from } => migrate(global, &name, &stage, from.as_deref()),
         Command::Drain { name } => {
             act(global, MOVE_LIMIT, async |it| it.drain(&name).await)?;
             global.confirm(&name, "is drained")
@@ -316,9 +325,12 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     }
 }
 
-fn migrate(global: &Global, name: &str, stage: &Stage) -> anyhow::Result<()> {
+fn migrate(global: &Global, name: &str, stage: &Stage, from: Option<&str>) -> anyhow::Result<()> {
     if let Some(to) = stage.to {
-        let sockets = act(global, CHANGE_LIMIT, async |it| it.prepare_migration(name, to).await)?;
+        let sockets = act(global, CHANGE_LIMIT, async |it| match from {
+            Some(from) => it.prepare_migration_from(name, to, from).await,
+            None => it.prepare_migration(name, to).await,
+        })?;
         global.print(&sockets, describe_sockets)
     } else if stage.finish {
         act(global, CHANGE_LIMIT, async |it| it.finish_migration(name).await)?;

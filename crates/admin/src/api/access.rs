@@ -11,7 +11,7 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tandem_log::HostId;
-use tandem_protocol::Entry;
+use tandem_protocol::{Entry, Resumption};
 use tandem_tls::Role;
 use tracing::Instrument;
 
@@ -36,7 +36,10 @@ pub(super) async fn guard(
     let may_ask = match role {
         Role::Admin => true,
         // The route judges it, once it has the disk's entry.
-        Role::Host(_) => is_disk_command(request.uri().path()),
+        Role::Host(_) => {
+            let path = request.uri().path();
+            is_disk_command(path) || path.starts_with("/v1/resumptions/")
+        }
         _ => false,
     };
     let carry_out = async {
@@ -58,6 +61,15 @@ fn is_disk_command(path: &str) -> bool {
 
 pub(super) fn forbidden() -> Problem {
     Problem::new(ProblemCode::Forbidden, "this takes the admin's key: ask where that is kept")
+}
+
+/// A host's hook checks that host's own guests. Only the operator vouches for one that fails the check.
+pub(super) fn host_may_decide(caller: HostId, here: HostId, step: &Resumption) -> bool {
+    caller == here
+        && matches!(
+            step,
+            Resumption::Start { .. } | Resumption::Confirm(_) | Resumption::AdmitIncoming
+        )
 }
 
 /// Whether the key of host `caller` may have the host `here` carry out a command.

@@ -10,7 +10,7 @@ use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::{Change, Decisions, Doubt, Era, Revision, Witness};
+use tandem_protocol::{Change, Decisions, Doubt, Era, Resumption, Revision, Witness};
 use tandem_tls::{Credentials, Role, dial, root_cause};
 use tokio::time::timeout;
 
@@ -115,6 +115,18 @@ impl HostClient {
         let path = format!("/v1/changes/{disk}?announced_as={name}{query}");
         let body = serde_json::json!(change).to_string();
         self.send::<serde::de::IgnoredAny>(Method::POST, &path, body.into()).await.map(drop)
+    }
+
+    /// Has it take a step in deciding which guest may resume with a disk.
+    pub async fn resumption(
+        &self,
+        disk: &str,
+        step: &Resumption,
+        as_of: Decisions,
+    ) -> Result<(), CallError> {
+        let (path, body) = (format!("/v1/resumptions/{disk}"), serde_json::json!(step).to_string());
+        let call = self.send_as_of(Method::POST, &path, body.into(), Some(as_of));
+        call.await.map(|serde::de::IgnoredAny| ())
     }
 
     /// Has the host look for a removed disk's tombstone.

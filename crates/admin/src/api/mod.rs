@@ -8,6 +8,7 @@ mod listener;
 mod metrics;
 mod openapi;
 mod restart;
+mod resumption;
 mod routes;
 mod trace;
 mod volume_path;

@@ -27,13 +27,14 @@ use utoipa_axum::routes;
 
 use super::access::{forbidden, guard, host_may_command};
 use super::openapi::Preamble;
+use super::resumption;
 use super::{
     AS_OF_HEADER, HostStatus, LONGEST_TRACE, LatencyReport, LedgerAnswer, Overrides, Problem,
     ProblemCode, Sockets, TraceReport, Verb, metrics,
 };
 use crate::settings::{Reload, RunningConfig};
 
-const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
+pub(super) const ASK_AGAIN: &str = "The host is stopping, or cannot reach etcd. Ask again.";
 const MAX_DOUBTS_BYTES: usize = 32 << 20;
 const MAX_COMMAND_BYTES: usize = 16 << 10;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -75,7 +76,7 @@ struct TraceQuery {
     milliseconds: u64,
 }
 
-type Answer<T> = Result<T, Problem>;
+pub(super) type Answer<T> = Result<T, Problem>;
 
 /// `attach`, `prepare-migration` and `checkpoint` answer with sockets, and the rest with an empty object.
 #[derive(Serialize, ToSchema)]
@@ -105,6 +106,7 @@ fn documented_routes() -> OpenApiRouter<Arc<Daemon>> {
         .routes(routes!(change))
         .routes(routes!(witness))
         .routes(routes!(take_from))
+        .routes(routes!(resumption::decide))
 }
 
 pub(super) fn router(daemon: Arc<Daemon>) -> Router {
@@ -345,7 +347,7 @@ async fn command(
 }
 
 /// A caller that gives no count is not held to one, since it would not know to ask again.
-fn as_of(headers: &HeaderMap, command: Command) -> Command {
+pub(super) fn as_of(headers: &HeaderMap, command: Command) -> Command {
     match headers.get(AS_OF_HEADER).and_then(|it| it.to_str().ok()?.parse().ok()) {
         Some(count) => Command::AsOf(Decisions(count), command.into()),
         None => command,
@@ -451,14 +453,19 @@ async fn take_from(
 }
 
 impl Daemon {
-    async fn entry_of(&self, name: &str) -> Answer<Entry> {
+    pub(super) async fn entry_of(&self, name: &str) -> Answer<Entry> {
         let (registry, wanted) = (self.registry.clone(), name.to_owned());
         let found = self.registry_thread.spawn(async move { registry.find(&wanted).await }).await;
         let found = found.map_err(Problem::unavailable)?.map_err(Problem::unavailable)?;
         Ok(found.ok_or(Refusal::NoSuchDisk)?.entry)
     }
 
-    async fn carry_out(&self, command: Command, name: &str, disk: DiskId) -> Answer<Response> {
+    pub(super) async fn carry_out(
+        &self,
+        command: Command,
+        name: &str,
+        disk: DiskId,
+    ) -> Answer<Response> {
         let Outcome::Exported(generation) = self.handle.command(command).await?? else {
             return Ok(Json(Done::Empty(Empty {})).into_response());
         };

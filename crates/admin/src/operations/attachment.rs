@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tandem_log::{Epoch, HostId};
 use tandem_protocol::recovery::VolumeFacts;
-use tandem_protocol::{Entry, Token};
+use tandem_protocol::{Decisions, Entry, Token};
 use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
@@ -136,9 +136,18 @@ impl Operator {
         verb: Verb,
         overrides: Overrides,
     ) -> Result<T> {
+        let ask = async |as_of| self.retry(host, name, verb, overrides, Some(as_of)).await;
+        self.until_not_overtaken(name, ask).await
+    }
+
+    /// Asks with the entry's present count of decisions, and again whenever another command overtakes it.
+    pub(super) async fn until_not_overtaken<T>(
+        &self,
+        name: &str,
+        ask: impl AsyncFn(Decisions) -> Result<T>,
+    ) -> Result<T> {
         loop {
-            let as_of = self.disk(name).await?.entry.decisions;
-            let answer = self.retry(host, name, verb, overrides, Some(as_of)).await;
+            let answer = ask(self.disk(name).await?.entry.decisions).await;
             // Another command has come while this one still runs, so either may be the last.
             if !matches!(&answer, Err(Error::Refused { problem, .. }) if problem.is_overtaken()) {
                 return answer;

@@ -14,6 +14,7 @@ mod owner_routing;
 mod record;
 mod recovery;
 mod reload;
+mod resumption;
 mod survey;
 mod upgrade;
 

@@ -226,7 +226,7 @@ impl Frontends {
             {
                 tracing::debug!(disk = export.name, %error, "cannot note the disk's NBD clients");
             }
-            return Some(Clients { disk, generation, count });
+            return Some(Clients { disk, generation, count, qemu: None });
         }
     }
 

@@ -69,6 +69,26 @@ pub enum Command {
     Shutdown,
     /// Before a shutdown: wait while this host is in the write set of an owner that does not answer.
     AwaitTakeovers,
+    /// For the host that has the attachment or the intent. It waits until the second format is committed.
+    Resumption(DiskId, Resumption),
+}
+
+/// A step in deciding which guest may resume with a disk on this host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Resumption {
+    /// libvirt has started the QEMU that has the disk, for the run `ticket`. A guest that boots gets
+    /// the disk's ticket at once. One that resumes is refused unless `last` shows that it may.
+    Start { ticket: crate::Ticket, last: crate::LastRun },
+    /// Every disk of a guest has admitted it, so its saved memory is used up. A migration's ticket
+    /// waits for the handover.
+    Confirm(crate::Ticket),
+    /// The libvirt hook will check the incoming guest, so the front end need not refuse it.
+    AdmitIncoming,
+    /// The operator says that the next guest may resume, provided that the attachment is `from`.
+    Vouch { from: Option<Generation> },
+    /// These hosts were forced out, and have no old QEMU now.
+    OldGuestsGone(Vec<HostId>),
 }
 
 impl Command {
@@ -84,6 +104,7 @@ impl Command {
             | Self::Drain(disk)
             | Self::NoteRemoval(disk)
             | Self::Record(disk)
+            | Self::Resumption(disk, _)
             | Self::Checkpoint { disk, .. }
             | Self::ReleaseCheckpoint(disk, _)
             | Self::Change(disk, ..)
@@ -241,6 +262,16 @@ pub enum Refusal {
         "neither this host nor any that it can reach can record the disk on its flash, so `tandem recover` would not find it: mend this host's flash or its network, or choose another host"
     )]
     NoLedger,
+    /// The guest that would resume does not have the disk's ticket.
+    #[error(
+        "this is not known to be the disk's present guest, and it could overwrite newer data: stop it or discard its saved memory. If it is, see \"A guest may not migrate or be restored\" in the runbook"
+    )]
+    NotPresentGuest,
+    /// The disk has never had a ticket, and the guest does not have its count of forces.
+    #[error(
+        "the disk has been taken by force, and this guest is not known to have booted since (its definition lacks {0}={1}): stop it or discard its saved memory. If it is the disk's present guest, see \"A guest may not migrate or be restored\" in the runbook"
+    )]
+    ForcedSinceBoot(String, u32),
 }
 
 /// What a host can tell whoever is about to fail another over.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use tandem_log::DiskId;
 
 use crate::rules::{Rule, holds};
-use crate::{Generation, Time};
+use crate::{Generation, QemuId, Time};
 
 /// A read or a write of at most this much is *small*, and any other is *large*. A small request
 /// goes from the guest to the flash and the mirror, and back, on one thread and ahead of large ones.
@@ -51,6 +51,17 @@ pub struct Clients {
     pub generation: Generation,
     /// The connections that are stamped with it.
     pub count: usize,
+    /// The QEMU that has that attachment, even if it has yet to reconnect after a restart.
+    pub qemu: Option<ConnectedQemu>,
+}
+
+/// A client that runs a guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConnectedQemu {
+    /// Its process.
+    pub id: QemuId,
+    /// Its guest comes from a migration or from saved memory.
+    pub is_incoming: bool,
 }
 
 /// One request. Each gets exactly one answer. Requests in flight together are not ordered.

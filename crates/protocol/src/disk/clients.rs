@@ -10,8 +10,16 @@ use crate::node::{Node, Stage};
 use crate::{Action, Clients, Entry, Generation};
 
 impl Disk {
-    pub fn count_clients(&self, clients: Clients) {
-        self.clients.set(Some(clients));
+    pub fn count_clients(self: &Rc<Self>, clients: Clients) {
+        let was_closed = self.ticket_gate.is_closed();
+        let before = self.clients.replace(Some(clients));
+        if before.is_none_or(|it| (it.generation, it.qemu) != (clients.generation, clients.qemu)) {
+            self.update_ticket_gate();
+            self.changed.notify();
+        }
+        if was_closed && !self.ticket_gate.is_closed() {
+            self.resubmit();
+        }
     }
 
     /// Takes note that `generation` is being offered. If the last run offered it too, its clients
@@ -34,7 +42,12 @@ impl Disk {
 
     /// The connections that use an attachment or an intent of this host's.
     pub fn clients_of(&self, generation: Generation) -> usize {
-        self.clients.get().filter(|it| it.generation == generation).map_or(0, |it| it.count)
+        self.clients_at(generation).map_or(0, |it| it.count)
+    }
+
+    /// The front end's last report, if it was of this attachment or intent.
+    pub(super) fn clients_at(&self, generation: Generation) -> Option<Clients> {
+        self.clients.get().filter(|it| it.generation == generation)
     }
 }
 

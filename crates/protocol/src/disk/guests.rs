@@ -58,6 +58,11 @@ impl Disk {
                         self.read_from(owner, request, range);
                     }
                 }
+                // A write that is in doubt has passed the gate already, and reads must find it under way.
+                Some(_) if self.ticket_gate.is_closed() && doubt.is_none() => {
+                    self.hold(request, doubt);
+                    self.open_ticket_gate();
+                }
                 Some(owner) => owner.write_path().write(request, range, doubt),
             }
         } else if let Some(intent) = self.incoming().filter(stamped) {
@@ -107,6 +112,10 @@ impl Disk {
     fn hold(&self, request: GuestRequest, doubt: Option<InDoubt>) {
         self.node.probe(self.id, || Probe::Held(Hold::Takeover));
         self.waiting.borrow_mut().push((request, doubt));
+    }
+
+    pub(super) fn has_waiting_requests(&self) -> bool {
+        !self.waiting.borrow().is_empty()
     }
 
     /// Flash has finished a direct read that the claim of `epoch` began when it `arrived`.

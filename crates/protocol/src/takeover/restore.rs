@@ -40,8 +40,8 @@ pub async fn give_up_log(owner: &Rc<Owner>) {
         entry.owes_stamp = false;
         entry.break_checkpoint(Breakage::Loss);
         entry.claim(owner.node.me.host);
-        (entry.attachment, entry.migration) = (None, None);
         entry.note_force();
+        (entry.attachment, entry.migration) = (None, None);
         Ok(())
     });
     let _ = given_up.await;

@@ -4,13 +4,12 @@ use std::path::Path;
 
 use roxmltree::{Document, Node};
 use tandem_log::HostId;
+use tandem_protocol::Ticket;
 
 use super::forced::{self, Counts};
-use super::{origin, sockets};
+use super::{origin, sockets, ticket};
 
 const QEMU_NAMESPACE: &str = "http://libvirt.org/schemas/domain/qemu/1.0";
-/// The element of a guest's metadata that tells one migration's definition from any other.
-const MARK: (&str, &str) = ("urn:tandem:libvirt:1", "migration");
 
 pub struct Domain {
     /// Those that are served from Unix sockets, by Tandem or not.
@@ -19,8 +18,8 @@ pub struct Domain {
     pub shares_memory: bool,
     /// Whether that memory is a memfd or huge pages. Otherwise libvirt makes a file for it.
     pub is_in_ram: bool,
-    /// What the hook gave it at the start of its last migration.
-    pub mark: Option<String>,
+    /// What the hook gave it at its last boot, arrival or restore.
+    pub ticket: Option<Ticket>,
     /// The number that libvirt has given to this run of the guest on this host.
     pub id: Option<u32>,
     /// How often each of its disks had been taken by force when it booted.
@@ -67,7 +66,7 @@ impl Domain {
             disks: elements.flat_map(in_element).chain(in_arguments).collect(),
             shares_memory,
             is_in_ram,
-            mark: text_of(MARK).map(str::to_owned),
+            ticket: text_of(ticket::ELEMENT).and_then(|it| it.trim().parse().ok()),
         })
     }
 
@@ -79,13 +78,8 @@ impl Domain {
     }
 }
 
-/// The same definition with this mark, in place of any earlier one. libvirt's definitions all have
-/// a UUID. One without is from a caller that would not take it back, and gets no mark.
-pub fn with_mark(xml: &str, mark: &str) -> Result<Option<String>, roxmltree::Error> {
-    with_element(xml, MARK, mark)
-}
-
-/// The same for any element of the metadata.
+/// The same definition with this element in its metadata, in place of any earlier one. libvirt's
+/// definitions all have a UUID. One without is from a caller that would not take it back, and gets none.
 pub fn with_element(
     xml: &str,
     (namespace, name): (&str, &str),
@@ -192,16 +186,16 @@ mod tests {
     }
 
     #[test]
-    fn a_mark_replaces_the_last_and_leaves_other_metadata_alone() {
+    fn a_ticket_replaces_the_last_and_leaves_other_metadata_alone() {
         let theirs = "<o:owner>them</o:owner>";
         let with_theirs = format!("<metadata xmlns:o='urn:other'>\n  {theirs}</metadata>");
         for metadata in ["", "<metadata/>", "<metadata></metadata>", &with_theirs] {
             let mut xml = format!("<domain><uuid>1</uuid>{metadata}<devices/></domain>");
-            for mark in ["first", "second"] {
-                xml = with_mark(&xml, mark).unwrap().unwrap();
-                assert_eq!(Domain::parse(&xml).unwrap().mark.as_deref(), Some(mark), "{xml}");
+            for ticket in [Ticket(0xf1), Ticket(2)] {
+                xml = with_element(&xml, ticket::ELEMENT, &ticket.to_string()).unwrap().unwrap();
+                assert_eq!(Domain::parse(&xml).unwrap().ticket, Some(ticket), "{xml}");
             }
-            assert_eq!((xml.matches("<metadata").count(), xml.matches("first").count()), (1, 0));
+            assert_eq!((xml.matches("<metadata").count(), xml.matches("f1").count()), (1, 0));
             assert_eq!(xml.contains(theirs), metadata.contains(theirs));
         }
     }

@@ -1,15 +1,13 @@
-//! Keeping a guest that was forced out from coming back in a new process.
+//! Keeping a guest that was forced out from resuming with a disk that has never had a
+//! [ticket](super::ticket). No disk has one until an upgrade from 0.3.0 is committed.
 //!
-//! A daemon knows a stale guest by its process. A migration or a restore gives the guest a new one,
-//! and libvirt does not say where a guest comes from. What does come along is its definition.
-//!
-//! So a disk's entry counts how often the disk has been taken by force, and a guest that boots gets
-//! that count into its running definition. It may be received or restored only while the two are
-//! equal. No count means zero, so a disk that was never taken needs none.
+//! A disk's entry counts how often the disk has been taken by force, and a guest that boots gets that
+//! count into its running definition. It may be received or restored only while the two are equal.
+//! No count means zero, so a disk that was never taken needs none.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 
 use super::domain::Domain;
 use super::metadata;
@@ -47,13 +45,4 @@ pub fn hand_to_guest(counts: &Counts, domain: &Domain) -> Result<()> {
     }
     let words: Vec<_> = counts.0.iter().map(|(disk, count)| format!("{disk}={count}")).collect();
     metadata::set_later(domain, ELEMENT, &words.join(" "))
-}
-
-pub fn refusal(disk: &str, count: u32) -> anyhow::Error {
-    anyhow!(
-        "the disk has been taken by force, and this guest is not known to have booted since (its \
-         definition lacks {disk}={count}). It could overwrite another guest's data, so stop it or \
-         discard its saved state. If it is the disk's present guest, see \"A guest may not migrate \
-         or be restored\" in the runbook"
-    )
 }

@@ -4,15 +4,14 @@
 //! second may be given a way to a disk that another host has. `migrate` comes first then, but it
 //! also comes for migrations that libvirt goes on to refuse, and for offline ones.
 //!
-//! So `migrate` hands libvirt the definition back with a random mark in it, and notes that mark.
+//! So `migrate` hands libvirt the definition back with a new ticket in it, and notes that ticket.
 //! A refused migration's definition is thrown away, and an offline one's is stored. A definition
-//! that has the noted mark and has not been stored is therefore the one that is arriving.
+//! that has the noted ticket and has not been stored is therefore the one that is arriving.
 //!
 //! A stored definition can be undefined again. So `migrate` also lays a *tripwire*: an empty file
 //! under the name that libvirt writes a definition to, and then renames. Storing uses that up.
 
 use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::parent_id;
@@ -21,6 +20,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tandem_log::HostId;
+use tandem_protocol::Ticket;
 
 /// Where libvirt stores the definitions of persistent guests.
 pub const DEFINITIONS: &str = "/etc/libvirt/qemu";
@@ -29,8 +29,15 @@ const LIFE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Note {
-    /// A migration's definition has been given this mark. It had named `from` as its host.
-    Announced { mark: Option<String>, has_tripwire: bool, from: Option<HostId> },
+    /// A migration's definition has been given `ticket` in place of `last`. It had named `from` as its host.
+    Announced {
+        ticket: Option<Ticket>,
+        last: Option<Ticket>,
+        has_tripwire: bool,
+        from: Option<HostId>,
+    },
+    /// QEMU is being started for the run `ticket`. The guest's definition came with `last`.
+    Prepared { ticket: Ticket, last: Option<Ticket>, is_arrival: bool },
     /// A boot was refused, so the `release` that follows is not the end of any guest.
     Refused,
 }
@@ -44,7 +51,8 @@ impl Note {
     }
 
     /// Removes the guest's note, and returns it if it is fresh. One that can announce no definition but
-    /// its own does not age, or an arrival that was held up would pass for a boot, which is not checked.
+    /// its own does not age, or an arrival that was held up would pass for a boot.
+    /// Nor does one for `started`, which can come minutes later for a large guest.
     pub fn take(socket_dir: &Path, guest: &str) -> Option<Self> {
         let path = path(socket_dir, guest);
         let file = fs::symlink_metadata(&path).ok()?;
@@ -52,23 +60,22 @@ impl Note {
         let bytes = file.is_file().then(|| fs::read(&path));
         fs::remove_file(&path).ok()?;
         let note = serde_json::from_slice(&bytes?.ok()?).ok()?;
-        let is_lasting = matches!(note, Self::Announced { mark: Some(_), has_tripwire: true, .. });
+        let is_lasting = matches!(
+            note,
+            Self::Announced { ticket: Some(_), has_tripwire: true, .. } | Self::Prepared { .. }
+        );
         (is_fresh || is_lasting).then_some(note)
     }
 
-    /// Whether this announces the definition that libvirt is starting, which has `mark`.
-    pub fn announces(&self, guest: &str, mark: Option<&str>) -> bool {
-        let Self::Announced { mark: noted, has_tripwire, .. } = self else { return false };
+    /// Whether this announces the definition that libvirt is starting, which has `ticket`.
+    pub fn announces(&self, guest: &str, ticket: Option<Ticket>) -> bool {
+        let Self::Announced { ticket: noted, has_tripwire, .. } = self else { return false };
         // libvirt holds the guest's lock during `prepare`, so it is not writing to that file.
         let is_tripped = *has_tripwire && fs::remove_file(tripwire(guest)).is_err();
-        noted.as_deref() == mark
+        *noted == ticket
             && !is_tripped
-            && !mark.is_some_and(|mark| may_be_stored(guest, mark))
+            && !ticket.is_some_and(|ticket| may_be_stored(guest, ticket))
     }
-}
-
-pub fn new_mark() -> String {
-    format!("{:016x}", RandomState::new().hash_one(()))
 }
 
 /// Returns whether it is laid. No other caller of the hook has any business in libvirt's folder.
@@ -87,9 +94,9 @@ fn path(socket_dir: &Path, guest: &str) -> PathBuf {
     socket_dir.join(format!("{guest}.hook"))
 }
 
-fn may_be_stored(guest: &str, mark: &str) -> bool {
+fn may_be_stored(guest: &str, ticket: Ticket) -> bool {
     match fs::read_to_string(format!("{DEFINITIONS}/{guest}.xml")) {
-        Ok(definition) => definition.contains(mark),
+        Ok(definition) => definition.contains(&ticket.to_string()),
         Err(error) => error.kind() != ErrorKind::NotFound,
     }
 }
@@ -103,14 +110,14 @@ mod tests {
     #[test]
     fn an_arrival_that_was_held_up_is_still_known_by_its_mark_and_tripwire() {
         let dir = tempfile::tempdir().unwrap();
-        let outlasts = |mark: Option<&str>, has_tripwire| {
-            let note = Note::Announced { mark: mark.map(str::to_owned), has_tripwire, from: None };
+        let outlasts = |ticket, has_tripwire| {
+            let note = Note::Announced { ticket, last: None, has_tripwire, from: None };
             note.leave(dir.path(), "guest").unwrap();
             let file = File::open(path(dir.path(), "guest")).unwrap();
             file.set_modified(SystemTime::now() - 2 * LIFE).unwrap();
             Note::take(dir.path(), "guest") == Some(note)
         };
-        assert!(outlasts(Some("1"), true));
-        assert!(!outlasts(Some("1"), false) && !outlasts(None, true));
+        assert!(outlasts(Some(Ticket(1)), true));
+        assert!(!outlasts(Some(Ticket(1)), false) && !outlasts(None, true));
     }
 }

@@ -3,10 +3,13 @@
 //! A migration that breaks at its very end can leave the guest at both hosts. The one at the source is
 //! stale, although nothing was taken by force. libvirt does not say where a guest comes from, so the
 //! hook names each guest's host in its definition. A definition that names none is not checked.
+//!
+//! This check is for disks that have never had a [ticket](super::ticket).
 
 use std::io::Write;
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
+use tandem_admin::Error;
 use tandem_log::HostId;
 use tandem_protocol::Entry;
 
@@ -37,14 +40,12 @@ pub fn forget(operation: &str, xml: &str, domain: &Domain) -> Result<()> {
 }
 
 /// A disk that is still on its way to `from` passes, since no other migration can be prepared for it.
-pub fn check(from: HostId, entry: &Entry) -> Result<()> {
+pub fn check(from: HostId, entry: &Entry) -> Result<(), Error> {
     let is_on_its_way = entry.migration.is_some_and(|intent| intent.host == from);
     match entry.attachment.map(|right| right.host) {
-        Some(host) if host != from && !is_on_its_way => Err(anyhow!(
-            "the disk is attached to {host}, and this guest comes from {from}. It could overwrite \
-             another guest's data, so stop it. If it is the disk's present guest, see \"A guest may \
-             not migrate or be restored\" in the runbook"
-        )),
+        Some(attached) if attached != from && !is_on_its_way => {
+            Err(Error::GuestLeftBehind { attached, from })
+        }
         _ => Ok(()),
     }
 }

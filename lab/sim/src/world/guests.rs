@@ -8,7 +8,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::{
-    Clients, Event, Export, Generation, GuestError, GuestId, GuestOp, GuestRequest, Time,
+    Clients, ConnectedQemu, Event, Export, Generation, GuestError, GuestId, GuestOp, GuestRequest,
+    Time,
 };
 use tracing::debug;
 
@@ -144,7 +145,16 @@ impl World {
 
     /// Tells a host how many connections like this one it has.
     pub fn count_clients(&mut self, like: Connection, count: usize) {
-        let clients = Clients { disk: like.disk, generation: like.stamp, count };
+        self.report_clients(like, count, None);
+    }
+
+    /// Tells a host which QEMU has this connection's attachment now, as its only client.
+    pub fn report_qemu(&mut self, like: Connection, qemu: Option<ConnectedQemu>) {
+        self.report_clients(like, qemu.iter().len(), qemu);
+    }
+
+    fn report_clients(&mut self, like: Connection, count: usize, qemu: Option<ConnectedQemu>) {
+        let clients = Clients { disk: like.disk, generation: like.stamp, count, qemu };
         self.agenda.after(Duration::ZERO, Step::Deliver(like.process, Event::Clients(clients)));
     }
 

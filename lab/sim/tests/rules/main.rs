@@ -8,6 +8,7 @@ mod forgotten_disks;
 mod lost_registry;
 mod saved_cache;
 mod stories;
+mod tickets;
 
 use damaged_flash::*;
 use forgotten_disks::*;
@@ -16,6 +17,7 @@ use saved_cache::*;
 use stories::*;
 use tandem_protocol::rules::{Rule, waive};
 use tandem_sim::{Promise, Verdict};
+use tickets::*;
 
 /// The search ends at the first catch, so this only needs to be generous.
 const SEEDS: u64 = 3000;
@@ -64,6 +66,8 @@ needed! {
         ListOnlyTheLiving, a_dead_hosts_answer_arrives_late => Protection;
     a_stale_guest_writes_when_its_disk_returns: Generations, random_run => OneOwner;
     a_stale_guest_reconnects_and_is_served: OwnAddresses, random_run => OneOwner;
+    a_saved_guest_is_restored_over_anothers_write:
+        VoidTicketFirst, a_tool_writes_while_a_guest_is_saved => OneOwner;
     a_write_with_one_copy_is_noticed: CommitWithCopies, random_run => Protection;
     an_uncommitted_write_is_seen_and_unseen: ShowOnlyCommitted, random_run => LatestRead;
     a_damaged_draft_passes_for_a_copy: DraftMatchesRecord, a_draft_is_damaged => Protection;

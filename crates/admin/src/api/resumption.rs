@@ -1,0 +1,51 @@
+//! The requests that decide which guest may resume with a disk.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use tandem_protocol::Command;
+use tandem_tls::Role;
+
+use super::access::{forbidden, host_may_decide};
+use super::routes::{ASK_AGAIN, Answer, as_of};
+use super::{Daemon, Problem, ProblemCode};
+
+/// Say which guest may resume with a disk on this host
+///
+/// The libvirt hook sends this, and so do `disk attach --resume` and `disk migrate --from`. The body
+/// `{"Vouch": {"from": null}}` lets the next guest in, after `attach` or `prepare-migration`. Other
+/// bodies are for the same version of `tandem` only. It waits until an upgrade from 0.3.0 is committed.
+#[utoipa::path(
+    post,
+    path = "/v1/resumptions/{name}",
+    operation_id = "resumption",
+    params(("name" = String, Path, description = "The disk.")),
+    request_body(content = Object, description = "The step."),
+    responses(
+        (status = OK, description = "It is done.", body = Object),
+        (status = FORBIDDEN, description = "The caller's certificate is not the admin's.", body = Problem),
+        (status = NOT_FOUND, description = "There is no such disk.", body = Problem),
+        (status = CONFLICT, description = "The guest may not resume, or the disk is not here.", body = Problem),
+        (status = SERVICE_UNAVAILABLE, description = ASK_AGAIN, body = Problem),
+    ),
+)]
+pub(super) async fn decide(
+    State(daemon): State<Arc<Daemon>>,
+    Extension(caller): Extension<Role>,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Answer<Response> {
+    let bad =
+        |cause| Problem::new(ProblemCode::Conflict, format!("the step cannot be read: {cause}"));
+    let step = serde_json::from_slice(&body).map_err(bad)?;
+    if matches!(caller, Role::Host(host) if !host_may_decide(host, daemon.host, &step)) {
+        return Err(forbidden());
+    }
+    let disk = daemon.entry_of(&name).await?.spec.id;
+    daemon.carry_out(as_of(&headers, Command::Resumption(disk, step)), &name, disk).await
+}

@@ -1,0 +1,70 @@
+//! Saying which guest may resume with a disk, after a migration or from saved memory.
+
+use tandem_frontend::is_address_of;
+use tandem_log::HostId;
+use tandem_protocol::{Entry, Generation, Resumption, SECOND_FORMAT};
+
+use super::Operator;
+use crate::Error;
+use crate::api::{HostClient, Overrides, Sockets};
+use crate::error::Result;
+
+impl Operator {
+    /// Like [`Self::prepare_migration`], for the guest that uses the printed address `from`. It fails
+    /// unless that is the present attachment's, and otherwise lets the guest in at `to`.
+    pub async fn prepare_migration_from(
+        &self,
+        name: &str,
+        to: HostId,
+        from: &str,
+    ) -> Result<Sockets> {
+        let from = present_attachment(&self.entry(name).await?, from)?;
+        let sockets = self.prepare_migration(name, to).await?;
+        // A force may have come first, and the intent would take the disk from its new guest.
+        if self.entry(name).await?.attachment.map(|right| right.generation) != Some(from) {
+            self.abort_migration(name).await?;
+            return Err(Error::StaleAddress(name.to_owned()));
+        }
+        self.decide_resumption(name, to, Resumption::Vouch { from: Some(from) }).await?;
+        Ok(sockets)
+    }
+
+    /// Like [`Self::attach`], and lets the next guest resume there, whatever Tandem knows of it.
+    pub async fn attach_to_resume(
+        &self,
+        name: &str,
+        host: HostId,
+        overrides: Overrides,
+    ) -> Result<Sockets> {
+        let sockets = self.attach(name, host, overrides).await?;
+        self.decide_resumption(name, host, Resumption::Vouch { from: None }).await?;
+        Ok(sockets)
+    }
+
+    /// Has the host with the attachment or the intent take a step. Until an upgrade from 0.3.0 is
+    /// committed there are no tickets, and this does nothing.
+    pub async fn decide_resumption(
+        &self,
+        name: &str,
+        host: HostId,
+        step: Resumption,
+    ) -> Result<()> {
+        if self.with_retries(|| self.registry.format()).await? < SECOND_FORMAT {
+            return Ok(());
+        }
+        self.until_not_overtaken(name, async |as_of| {
+            let call = async |client: &HostClient| client.resumption(name, &step, as_of).await;
+            self.retry_call(host, name, false, call).await
+        })
+        .await
+    }
+}
+
+fn present_attachment(Entry { spec, attachment, .. }: &Entry, address: &str) -> Result<Generation> {
+    if !address.contains('@') {
+        return Err(Error::BadAddress(address.to_owned()));
+    }
+    let generation = attachment.map(|right| right.generation);
+    let present = generation.filter(|it| is_address_of(address, &spec.name, spec.id, *it));
+    present.ok_or_else(|| Error::StaleAddress(spec.name.clone()))
+}

@@ -1,0 +1,149 @@
+//! What the hook does with each of a guest's disks, at each moment of the guest's life.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tandem_admin::api::Overrides;
+use tandem_admin::{Error, Operator};
+use tandem_log::HostId;
+use tandem_protocol::{Entry, LastRun, Resumption, Ticket};
+
+use super::forced::Counts;
+use super::origin;
+use crate::global::Global;
+use crate::operate::{CHANGE_LIMIT, act_as_host};
+
+/// A guest with disks of Tandem's, on this host.
+pub struct Guest<'a> {
+    pub global: &'a Global,
+    pub name: &'a str,
+    pub here: HostId,
+    pub disks: BTreeSet<String>,
+    /// The counts of forces in its definition.
+    pub forced: &'a Counts,
+}
+
+#[derive(Clone, Copy)]
+pub enum Moment {
+    /// Before QEMU starts, to receive the guest. `Gone` follows if libvirt gives that up.
+    Arriving { last: Option<Ticket>, from: Option<HostId> },
+    /// libvirt has been asked to give the guest back its saved memory. `Booting` may follow.
+    Restoring { last: Option<Ticket> },
+    /// Before QEMU starts, for any other reason.
+    Booting,
+    /// Outside libvirt, while a guest's [autostart](super::autostart) waits.
+    BeforeBooting,
+    /// QEMU has connected to its disks. A guest that boots runs already, and any other does not.
+    Started { ticket: Ticket, last: Option<Ticket> },
+    /// Every disk has admitted the guest.
+    Admitted(Ticket),
+    /// After QEMU has gone, for whatever reason.
+    Gone,
+}
+
+impl Moment {
+    /// libvirt holds the guest's lock while a hook runs, and even `virsh list` waits for that.
+    fn time_limit(self) -> Duration {
+        match self {
+            // After a power cut, etcd and the other hosts may still be starting.
+            Self::BeforeBooting => CHANGE_LIMIT,
+            // What is left undone endangers nothing.
+            Self::Admitted(_) | Self::Gone => Duration::from_secs(15),
+            _ => Duration::from_secs(30),
+        }
+    }
+}
+
+impl Guest<'_> {
+    /// All at once, so that one disk's wait or failure does not leave the others half moved. Returns the
+    /// disks' counts of forces, which only a boot reads.
+    pub fn follow(&self, now: Moment) -> Result<Counts> {
+        let follow_one = |disk: &str| {
+            let act = async |it: &Operator| self.follow_disk(it, disk, now).await;
+            act_as_host(self.global, self.here, now.time_limit(), act)
+                .map(|count| (disk.to_owned(), count))
+                .with_context(|| format!("disk {disk} of guest {}", self.name))
+        };
+        std::thread::scope(|scope| {
+            let spawn = |disk| scope.spawn(move || follow_one(disk));
+            let threads: Vec<_> = self.disks.iter().map(String::as_str).map(spawn).collect();
+            threads.into_iter().map(|it| it.join().expect("the hook does not panic")).collect()
+        })
+    }
+
+    async fn follow_disk(
+        &self,
+        operator: &Operator,
+        disk: &str,
+        now: Moment,
+    ) -> Result<u32, Error> {
+        let (here, times_forced) = (self.here, self.forced.of(disk));
+        let last_run = |ticket| LastRun { ticket, times_forced };
+        let decide = async |step| operator.decide_resumption(disk, here, step).await;
+        match now {
+            Moment::Arriving { last, from } => {
+                may_arrive(&operator.entry(disk).await?, last_run(last), from, here)?;
+                operator.prepare_migration(disk, here).await?;
+                // The disk may have been taken meanwhile, and the intent would take it from its new guest.
+                let entry = operator.entry(disk).await?;
+                may_arrive(&entry, last_run(last), from, here)?;
+                admit_incoming(operator, &entry, here).await?;
+            }
+            Moment::Restoring { last } => {
+                let entry = operator.entry(disk).await?;
+                entry.may_be_restored(last_run(last)).map_err(Error::Unusable)?;
+            }
+            Moment::Booting | Moment::BeforeBooting => {
+                // A boot gets the count from before its attach, because any later force may have been against it.
+                let entry = operator.entry(disk).await?;
+                // Never by force: the attachment is what keeps one guest from running on two hosts.
+                operator.attach(disk, here, Overrides::default()).await?;
+                // This may be a restore.
+                admit_incoming(operator, &entry, here).await?;
+                return Ok(entry.times_forced);
+            }
+            Moment::Started { ticket, last } => {
+                decide(Resumption::Start { ticket, last: last_run(last) }).await?;
+            }
+            Moment::Admitted(ticket) => decide(Resumption::Confirm(ticket)).await?,
+            Moment::Gone => settle(operator, disk, here).await?,
+        }
+        Ok(times_forced)
+    }
+}
+
+/// Refuses a stale guest before it has been given a way to the disk. `started` checks once more.
+fn may_arrive(
+    entry: &Entry,
+    last: LastRun,
+    from: Option<HostId>,
+    here: HostId,
+) -> Result<(), Error> {
+    let mut rights = entry.attachment.iter().chain(&entry.migration);
+    let own = rights.find(|right| right.host == here).map(|right| right.generation);
+    entry.may_resume(last, own).map_err(Error::Unusable)?;
+    let tickets = &entry.tickets;
+    let is_settled = tickets.were_issued() || own.is_some_and(|it| tickets.is_vouched_for(it));
+    from.filter(|_| !is_settled).map_or(Ok(()), |from| origin::check(from, entry))
+}
+
+/// After a force, the daemon takes an incoming QEMU only if somebody checks its guest. The hook does.
+async fn admit_incoming(operator: &Operator, entry: &Entry, here: HostId) -> Result<(), Error> {
+    if entry.forced_out.hosts().is_empty() {
+        return Ok(());
+    }
+    operator.decide_resumption(&entry.spec.name, here, Resumption::AdmitIncoming).await
+}
+
+/// Ends a migration of which this host's QEMU was one end.
+async fn settle(operator: &Operator, disk: &str, here: HostId) -> Result<(), Error> {
+    let view = operator.show(disk).await?;
+    match view.migrating_to {
+        Some(to) if to == here => operator.abort_migration(disk).await.map(drop),
+        // A guest that has only read since it moved has not yet taken the disk along.
+        Some(_) if view.attached_to == Some(here) => operator.finish_migration(disk).await,
+        // The disk stays attached, because detaching would wait for a drain.
+        _ => Ok(()),
+    }
+}

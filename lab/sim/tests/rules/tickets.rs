@@ -1,0 +1,95 @@
+//! Only a disk's present guest may resume.
+
+use tandem_log::DiskId;
+use tandem_protocol::{Command, ConnectedQemu, LastRun, QemuId, Refusal, Resumption, Ticket};
+use tandem_sim::{Ask, Fault, Layout, Node, Promise, TIMEOUT, Verdict, Violation, World, ms, secs};
+
+const DISK: DiskId = DiskId(1);
+const HOME: Node = Node(0);
+const AWAY: Node = Node(1);
+
+/// Tells `node` that the QEMU with this number has the disk, or that none has.
+fn set_qemu(world: &mut World, node: Node, number: Option<u64>) -> Verdict {
+    // The first boots its guest, and every later one resumes it.
+    let qemu = number.map(|it| ConnectedQemu { id: QemuId(it), is_incoming: it > 1 });
+    world.report_qemu(world.connect(node, DISK).expect("the disk is exported"), qemu);
+    world.run_for(ms(1))
+}
+
+/// Starts a QEMU for the run `number` of a guest whose last run was `last`. Returns whether it may.
+fn start(world: &mut World, node: Node, number: u64, last: u64) -> Verdict<bool> {
+    set_qemu(world, node, Some(number))?;
+    let last = LastRun { ticket: Some(Ticket(last)), times_forced: 0 };
+    let step = Resumption::Start { ticket: Ticket(number), last };
+    let outcome = world.order(node, Command::Resumption(DISK, step))?;
+    assert!(matches!(outcome, Ok(_) | Err(Refusal::NotPresentGuest)), "{outcome:?}");
+    Ok(outcome.is_ok())
+}
+
+/// A guest with ticket 1 runs at home, and has written.
+fn booted(seed: u64) -> Verdict<World> {
+    let mut world = World::new(Layout::plain(3), seed);
+    world.attach(HOME, DISK)?;
+    assert!(start(&mut world, HOME, 1, 0)?);
+    world.write(HOME, DISK, 0..8)?;
+    Ok(world)
+}
+
+/// The daemon dies as soon as it has answered the tool, so the ticket must be void by then.
+pub fn a_tool_writes_while_a_guest_is_saved(seed: u64) -> Verdict {
+    let mut world = booted(seed)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.write(HOME, DISK, 0..8)?;
+    world.inject(Fault::Down(HOME));
+    world.lift(Fault::Down(HOME));
+    world.attach(HOME, DISK)?;
+    let detail =
+        "a guest has resumed although another client had written since it was saved".into();
+    match start(&mut world, HOME, 2, 1)? {
+        true => Err(Violation { promise: Promise::OneOwner, detail }),
+        false => Ok(()),
+    }
+}
+
+#[test]
+fn without_etcd_a_guest_with_the_ticket_writes_and_its_successor_waits() -> Verdict {
+    let mut world = booted(1)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::RegistryCut(HOME));
+    world.write(HOME, DISK, 0..8)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.read(HOME, DISK, 0..8)?;
+    let write = world.ask(world.connect(HOME, DISK).expect("it is exported"), Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(2))?);
+    world.heal();
+    assert!(world.succeeds(write, TIMEOUT)?);
+    assert!(!start(&mut world, HOME, 2, 1)?);
+    Ok(())
+}
+
+#[test]
+fn a_saved_guest_follows_its_disk_to_another_host_and_is_restored_only_once() -> Verdict {
+    let mut world = booted(1)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.require(AWAY, Command::PrepareMigration(DISK))?;
+    world.require(AWAY, Command::FinishMigration(DISK))?;
+    world.read(AWAY, DISK, 0..8)?;
+    assert!(start(&mut world, AWAY, 2, 1)?);
+    world.write(AWAY, DISK, 0..8)?;
+    assert!(!start(&mut world, AWAY, 3, 1)?);
+    assert!(start(&mut world, AWAY, 4, 2)?);
+    Ok(())
+}
+
+#[test]
+fn the_first_write_after_a_migration_leaves_the_source_no_ticket() -> Verdict {
+    let mut world = booted(1)?;
+    world.require(AWAY, Command::PrepareMigration(DISK))?;
+    assert!(start(&mut world, AWAY, 2, 1)?);
+    world.write(HOME, DISK, 0..8)?;
+    world.write(AWAY, DISK, 0..8)?;
+    world.require(HOME, Command::PrepareMigration(DISK))?;
+    assert!(!start(&mut world, HOME, 3, 1)?);
+    assert!(start(&mut world, HOME, 4, 2)?);
+    Ok(())
+}
