@@ -25,7 +25,7 @@ That stays, for what follows.
 
 Version 0.2.0 ended a journal 64 MiB past its disk, whatever the size. Such a disk, if its size is not round, is found only near its own size or the LUN's end, until it grows to a round size or by 34 MiB.
 Nothing on such a LUN is in a known place, and nothing tells it from a LUN that holds a plain image. So only a read of every LUN that is added, from end to end, could find it. That is 300 GiB from the shared array for each disk.
-[`add_misses_journal_of_earlier_release`](../../lab/known-issues/add_misses_journal_of_earlier_release.py) shows it.
+The script `add_misses_journal_of_earlier_release` showed it, until [the layout was retired](#retiring-the-layout).
 
 Two more fixes were tried, and neither was kept.
 
@@ -75,3 +75,15 @@ Two needless refusals were found. Both are of a disk that fills its LUN, and so 
 
 Those two fixes were then tried on six forgotten disks with a write in the journal, on LUNs that they had filled or nearly, and that had since grown and lost their reservations. Each was added again at up to five sizes near its own.
 That was refused, or with `--recover` brought the disk back at its real size, with that write.
+
+## Retiring the layout
+
+No search can find such a disk cheaply, so the layout is retired instead.
+
+- `disk add` still looks in the place of 0.2.0, so it notices a forgotten disk there. But a new disk's journal always ends at a searched place. Of several copies of the fence, the latest now counts, and not the last.
+- `tandem upgrade commit` refuses while a disk has that layout, and names it. Such a disk still opens, so the upgrade from 0.2 works as it did. Growing it by 34 MiB moves its journal, and so does removing it and adding it again.
+
+A cluster in format 2 therefore has no such disk. One that was forgotten before the commit can still be missed, and `disk add --recover` must keep its layout to read its journal. It then says to grow the disk.
+
+Tests: `a_new_disk_is_found_by_a_search_although_an_earlier_release_left_its_fence_elsewhere` and `an_upgrade_is_not_committed_while_a_journal_is_where_no_search_looks` in `lab/e2e/tests/san.rs`.
+The first replaces the test that a new disk kept the old place. The script of the known issue is deleted.

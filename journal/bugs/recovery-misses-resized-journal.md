@@ -66,3 +66,20 @@ The only way on was `--discard`, which gives up its dirty data. `a_disk_that_has
 The two runs leave the same evidence: old entries, a marked fence far above them, an old superblock in their place, and none further on. The guest chooses every other byte that differs, since it can write all of the old journal's place, and any epoch in its imitation.
 For a disk that had never grown, the sound run is a resize into the journal whose takeover fenced the volume and died. The sound runs need no fault of the array and no hostile guest, so the rule was not kept.
 Telling them apart needs the journal's place in the fence itself, which is a new format of a reservation's key.
+
+## The refusal, with a way out
+
+The refusal above failed only because nothing but `--discard` led out of it. `tandem recover --size NAME=SIZE` now does, so the rule is back (`recovery/size.rs`).
+
+- A fence hints at growth if it is marked, and over 64 epochs past the last opening or stamp in etcd and the ledgers. A copy further on counts too. An entry's own epoch no longer explains a fence, since a recovery raises that.
+- A superblock ends the doubt only if the volume is too small for any guest to have had its place. A LUN with the usual 65 MiB past its disk is that small, so it needs no `--size` while its superblock is there.
+- The doubt outlasts the run that raised it. The first run may take its entry from a guest's imitation, whose epoch would otherwise explain the fence in the second.
+- A stated size is held against the whole volume, and is refused if a superblock of this disk shows a larger one. It also chooses among superblocks, so a disk whose last resize was given up now keeps its journal. It had to be discarded before.
+
+A stated size that is larger than any entry or superblock does not open the disk. Its journal's head is unknown, and the ledgers' old log must not be replayed over newer data. Building an entry without either
+would give what `--discard` and `disk add` give already, so the plan names those.
+
+Tests: `a_guests_superblock_is_not_believed_although_the_real_one_is_gone`, `two_restores_of_etcd_hide_no_growth_although_the_real_superblock_is_gone`, `a_resize_that_was_given_up_hides_no_growth_after_two_restores_of_etcd` and
+`a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation` in `lab/e2e/tests/resize.rs`. In `a_disk_that_has_grown_is_recovered_although_a_forgotten_claim_has_left_only_its_fence` the simulator's operator now states the size.
+
+Cost: after a loss of etcd and of ledgers, the operator states the size of each disk that has such a fence and room to spare. A second run alone no longer opens those.

@@ -47,3 +47,22 @@ A tester of this fix met the plain `disk remove` above independently. `disk remo
 [Under load](ended-session-is-kept.md#attack), 24 resizes each met a restart of the target or of the owner, or a LUN that was mapped anew. None stopped the disk, or left a copy of the fence in its data.
 
 A second reader found the two helpers of `crates/array/tests/common` as strict as before: they take the new error as one more request for the registry's word, with the same number of steps and the same verdicts.
+
+## Closing what was left
+
+The entry of a disk that has never been written had no stamp, so a login had nothing to miss in the superblock. Three changes close that.
+
+- **`disk add` writes the first superblock on a LUN,** and then puts its stamp in the entry. The login's existing check stops an entry from before a resize, and writes nothing. The superblock holds the entry as it was inserted.
+  Had it held the stamped one, an attach that won the race with the second swap would have found a later entry on the volume, and halted etcd. Such a superblock shows no owner, so `disk add` and a recovery take it for none.
+  It is written only in format 2, since `disk add` of 0.3.0 would take it for a forgotten disk's. The test array and Ceph never forget their fences, and get none.
+- **An entry without a stamp is searched for before it is opened.** That covers the disks of 0.3.0, and an `add` that was interrupted. The host's admin API reads the places further on where a copy of the fence can be, before an attach, a fail-over or a change.
+  An earlier disk can have left such a copy, so the operator can overrule it with `disk attach --size`, unless a superblock of this disk is further on.
+- **`--accept-restore` needs `--size` if the volume has no superblock.** The first change makes a stale entry look like a volume that has gone back in time, and that flag would have opened it at its old size.
+
+Searching in every login that finds no copy was considered, and not built. The first login after each resize finds none, so guests would wait for the search, and a copy that an earlier guest had made up would leave no way out.
+
+Tests: `an_entry_from_before_any_write_is_not_opened_at_its_old_size`, `a_restore_to_before_the_disk_was_added_is_accepted_only_with_its_size` and
+`a_first_superblock_does_not_keep_a_disk_that_was_never_served_from_being_added_again` in `lab/e2e/tests/resize.rs`.
+
+Cost: `disk add` writes two slots and flushes once. A LUN that is overwritten between `disk add` and the first attach now needs `--accept-restore --size`.
+A guest that knows its disk's random id could still imitate the old superblock for a host that is given a restored entry before `tandem recover` has run. It would harm only its own disk.

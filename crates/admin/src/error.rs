@@ -10,6 +10,10 @@ use crate::api::Problem;
 use crate::config::ConfigError;
 use crate::operations::Finding;
 
+/// What moves a journal that version 0.2.0 has ended in a place which no search reads.
+pub(crate) const MAKE_FINDABLE: &str =
+    "grow it by 34M with `tandem disk resize`, or detach it, remove it and add it again";
+
 /// Why an operation failed. A variant's name is its [code](Self::code), so it must not change.
 #[derive(Debug, thiserror::Error, strum::IntoStaticStr, strum::VariantNames)]
 #[strum(serialize_all = "kebab-case")]
@@ -51,6 +55,14 @@ pub enum Error {
         "the volume holds {0}, and --size would cut that short: grow the volume by 65M, and give the size that it had before. If that is left over from an earlier use, pass --force"
     )]
     SizeCutsContents(tandem_array::CutOff),
+    #[error(
+        "the volume of disk {0} does not confirm its size. If it has grown and etcd was restored, its journal would overwrite the guest's data: start every host, and run `tandem recover`. Otherwise attach it with --size, and give the size that its guest last saw"
+    )]
+    SizeUnproved(String),
+    #[error(
+        "etcd says that disk {name} has {size_bytes} bytes, and --size differs. If it is larger, run `tandem recover`. If the volume was put back to a smaller size, run `tandem disk remove --discard`, and add it again"
+    )]
+    WrongSize { name: String, size_bytes: u64 },
     #[error(
         "the volume was last used by a disk {0} that etcd does not know, and may lack its last acknowledged writes. To get back those in its journal, add it as {0} with --recover. If that disk was drained, or to do without them, pass --accept-loss"
     )]
@@ -158,6 +170,10 @@ pub enum Error {
         "these hosts cannot read the new format, as of their last start: {}. Upgrade and restart each, or retire it if it is gone for good", .0.iter().map(HostId::as_str).collect::<Vec<_>>().join(", ")
     )]
     NotAllUpgraded(Vec<HostId>),
+    #[error(
+        "version 0.2.0 has put the journals of these disks where `disk add` would not find them after a loss of etcd: {}. For each, {MAKE_FINDABLE}", .0.join(", ")
+    )]
+    UnfindableJournals(Vec<String>),
     #[error("that step is not the next: run `tandem certs rotate {0}` first")]
     RotationStep(&'static str),
     #[error("this step would cut machines off. Mend them first; --force passes over those that do not answer:{}", lines(.0))]

@@ -113,6 +113,20 @@ impl ArrayAdmin {
         Ok((Volume { uri, ..spec.volume.clone() }, warning))
     }
 
+    /// Writes the first superblock of a disk that has just been added, if its volume needs one. Returns the
+    /// entry that says so.
+    pub async fn write_first_superblock(&self, new: &Entry) -> Result<Option<Entry>, AdminError> {
+        let (data, stamped) = JournalSuperblock::first(new);
+        let slots = JournalSuperblock::slots(&new.spec).map(|slot| slot.start);
+        Ok(self.of(&new.spec.volume)?.write_first_superblock(slots, data).await?.then_some(stamped))
+    }
+
+    /// Returns a disk's volume with a shorter journal, if [`search_for_fences`](Self::search_for_fences)
+    /// would not find the disk as it is laid out. It asks the array nothing.
+    pub fn with_findable_journal(&self, spec: &DiskSpec) -> Result<Option<Volume>, BadUri> {
+        Ok(self.of(&spec.volume)?.with_findable_journal(spec.size_bytes..spec.journal_end()))
+    }
+
     /// Ends that reservation. The fence's copy on the volume goes on keeping old owners out.
     pub async fn end_reservation(&self, volume: &Volume) -> Result<(), AdminError> {
         self.of(volume)?.end_reservation().await
@@ -189,21 +203,18 @@ impl ArrayAdmin {
     ) -> Result<Option<DiskSpec>, AdminError> {
         // A resize writes its superblock ahead, and may never give the guest that space.
         let has_served = |it: &Entry| it.log.opened > after && it.old_journal.is_none();
+        let is_wanted = |it: &Entry| has_served(it) && it.spec.size_bytes > spec.size_bytes;
         let found =
-            self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, has_served);
+            self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, is_wanted);
         Ok(found.await?.map(|it| it.spec))
     }
 
-    /// Whether a disk has opened a later epoch than `after` with its journal further on than `spec` has it.
-    /// The superblock that a further resize has written ahead shows that too, even if it was given up.
-    pub async fn has_moved_journal(
-        &self,
-        spec: &DiskSpec,
-        after: Epoch,
-    ) -> Result<bool, AdminError> {
+    /// Whether a disk has had its journal further on than `spec` has it. The superblock that a further resize
+    /// has written ahead shows that too, even if it was given up.
+    pub async fn has_moved_journal(&self, spec: &DiskSpec) -> Result<bool, AdminError> {
         let shows_it = |it: &Entry| {
             let end = it.old_journal.as_ref().map_or(it.spec.journal_end(), |old| old.end);
-            it.spec.id == spec.id && it.log.opened > after && end > spec.journal_end()
+            it.spec.id == spec.id && end > spec.journal_end()
         };
         let found = self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, shows_it);
         Ok(found.await?.is_some())
@@ -211,13 +222,18 @@ impl ArrayAdmin {
 
     /// Reads a disk's volume as it is laid out now, if the disk has grown since `spec` and has opened a later
     /// epoch than `after`. Only the volume's last superblock is believed, since no guest reaches that. Those
-    /// that earlier disks have left further on do not count.
+    /// that earlier disks have left further on do not count. If the operator has stated a size, the superblock
+    /// of that size is believed instead, unless one further on shows that the disk has grown again.
     pub async fn read_facts_after_growth(
         &self,
         spec: &DiskSpec,
         after: Epoch,
+        stated_bytes: Option<u64>,
     ) -> Result<Option<VolumeFacts>, AdminError> {
-        let counts = |it: &Entry| it.spec.id == spec.id || it.log.opened > after;
+        let counts = |it: &Entry| {
+            (it.spec.id == spec.id || it.log.opened > after)
+                && stated_bytes.is_none_or(|bytes| bytes == it.spec.size_bytes)
+        };
         let last = self.find_last_superblock(&spec.volume, spec.journal_end()..u64::MAX, counts);
         let has_served = |it: &Entry| it.log.opened > after && it.old_journal.is_none();
         let is_same = |it: &Entry| (it.spec.id, &it.spec.name) == (spec.id, &spec.name);
@@ -228,6 +244,9 @@ impl ArrayAdmin {
         let journal_bytes = found.spec.volume.journal_bytes;
         let volume = Volume { uri: uri.clone(), journal_bytes, ..spec.volume.clone() };
         let grown = DiskSpec { volume, ..found.spec };
+        if stated_bytes.is_some() && self.has_moved_journal(&grown).await? {
+            return Ok(None);
+        }
         let facts = in_time(&*self.of(&grown.volume)?, self.read_facts(&grown)).await?;
         Ok(Some(VolumeFacts { later_uri: Some(uri), ..facts }))
     }

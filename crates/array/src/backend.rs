@@ -99,6 +99,21 @@ pub(crate) trait Backend: fmt::Display + Send + Sync {
         Ok(Vec::new())
     }
 
+    /// Returns the volume with a shorter `journal`, if [`Self::search_for_fences`] would miss the fence of this one.
+    fn with_findable_journal(&self, _journal: Range<u64>) -> Option<Volume> {
+        None
+    }
+
+    /// Writes a new disk's superblock at both offsets, unless an owner has fenced the volume. Returns false
+    /// if the volume needs none, because it never forgets its fence.
+    async fn write_first_superblock(
+        &self,
+        _slots: [u64; 2],
+        _data: Bytes,
+    ) -> Result<bool, AdminError> {
+        Ok(false)
+    }
+
     /// Tries whether unmapping zeroes a part of a new journal's `ring`, and leaves that as it was. Returns
     /// the URI to store, and a warning if it does not.
     async fn try_unmapping(

@@ -900,7 +900,9 @@ fn a_search_for_a_lost_resize_gives_up_a_lun_that_stops_answering() {
     let (spec, (done, result)) = (scene.spec(), mpsc::channel());
     thread::spawn(move || {
         let admin = ArrayAdmin::new(ClientOptions::default());
-        done.send(block_on(admin.read_facts_after_growth(&spec, tandem_log::Epoch(0))).map(drop))
+        done.send(
+            block_on(admin.read_facts_after_growth(&spec, tandem_log::Epoch(0), None)).map(drop),
+        )
     });
     let result = result.recv_timeout(Duration::from_secs(150)).expect("the search ends");
     assert!(matches!(result, Err(AdminError::Unreachable { .. })), "{result:?}");

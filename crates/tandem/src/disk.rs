@@ -80,6 +80,9 @@ pub enum Command {
         /// Vouch that nothing has written to it since the memory that is restored next was saved
         #[arg(long)]
         resume: bool,
+        /// Vouch for its size. The command asks for this if the volume does not confirm the size in etcd
+        #[arg(long, value_parser = parse_disk_size)]
+        size: Option<u64>,
     },
     /// Move a disk to another host while its VM runs
     Migrate {
@@ -260,8 +263,9 @@ pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
             warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
             print_spec(global, &spec)
         }
-        Command::Attach { name, host, force, accept_loss, accept_restore, resume } => {
-            let how = Overrides { force, accept_loss, accept_restore, ..Overrides::default() };
+        Command::Attach { name, host, force, accept_loss, accept_restore, resume, size } => {
+            let how =
+                Overrides { force, accept_loss, accept_restore, size, ..Overrides::default() };
             let sockets = act(global, CHANGE_LIMIT, async |it| match resume {
                 true => it.attach_to_resume(&name, host, how).await,
                 false => it.attach(&name, host, how).await,

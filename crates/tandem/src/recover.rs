@@ -1,6 +1,9 @@
 //! `tandem recover`.
 
+use std::collections::BTreeMap;
+
 use anyhow::bail;
+use tandem_admin::units::parse_disk_size;
 use tandem_log::{ClusterId, DiskId, HostId};
 use tandem_protocol::Unproved;
 use tandem_protocol::recovery::{DiskPlan, Options, Plan, Remedy};
@@ -20,6 +23,9 @@ pub struct Args {
     /// Open this disk although it cannot be proved to have every acknowledged write
     #[arg(long, value_name = "NAME")]
     accept_loss: Vec<String>,
+    /// Vouch for the size of a disk that may have been resized, as in vm1=80G. Give it once for each
+    #[arg(long, value_name = "NAME=SIZE", value_parser = parse_name_and_size)]
+    size: Vec<(String, u64)>,
     /// Remove the disk with this id, and lose its dirty data, on flash or in its journal
     #[arg(long, value_name = "ID", value_parser = |id: &str| u64::from_str_radix(id, 16).map(DiskId))]
     discard: Vec<DiskId>,
@@ -31,9 +37,19 @@ pub struct Args {
     restored: bool,
 }
 
+fn parse_name_and_size(text: &str) -> Result<(String, u64), String> {
+    let (name, size) =
+        text.split_once('=').ok_or("give a disk's name and its size, as in vm1=80G")?;
+    Ok((name.to_owned(), parse_disk_size(size).map_err(|error| error.to_string())?))
+}
+
 pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
-    let Args { yes, gone, accept_loss, discard, cluster, restored } = args;
-    let options = Options { gone, accept_loss, discard, clusters: cluster, restored };
+    let Args { yes, gone, accept_loss, size, discard, cluster, restored } = args;
+    let sizes: BTreeMap<_, _> = size.iter().cloned().collect();
+    if let Some((name, _)) = size.iter().find(|(name, bytes)| sizes[name] != *bytes) {
+        bail!("--size gives {name} two sizes: give only the one that its guest last saw");
+    }
+    let options = Options { gone, accept_loss, sizes, discard, clusters: cluster, restored };
     let plan = act(global, CHANGE_LIMIT, async |operator| match yes {
         true => operator.recover(&options).await,
         false => operator.plan_recovery(&options).await,
@@ -53,7 +69,7 @@ pub fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     } else if stopped > 0 {
         bail!(
             "{stopped} disk(s) stay stopped: --accept-loss NAME opens one that may lack \
-             acknowledged writes, and --discard ID removes one"
+             acknowledged writes, --size NAME=SIZE one that may have been resized, and --discard ID removes one"
         );
     } else if !plan.foreign.is_empty() {
         bail!(

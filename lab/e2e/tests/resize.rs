@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tandem_cluster::harness::{
     Builder, Ceph, Cluster, FaultyFile, FileMode, San, TIMEOUT, Valve, VolumeFault, wait_for,
@@ -22,6 +22,10 @@ fn builder() -> Builder {
 
 fn resize(cluster: &Cluster, bytes: u64) -> Result<String> {
     cluster.run(&["disk", "resize", "vm", "--size", &bytes.to_string()])
+}
+
+fn recover_at(name_and_size: &str) -> [&str; 6] {
+    ["recover", "--yes", "--accept-loss", "vm", "--size", name_and_size]
 }
 
 /// What a guest has written, and its address.
@@ -252,7 +256,7 @@ fn a_second_recovery_opens_a_disk_whose_resize_only_its_lun_knows_of_with_its_jo
             cluster.roll_back_flash(host, &flash?)?;
             cluster.start(host)?;
         }
-        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
+        wait_for("the recovery", || cluster.run(&recover_at(&format!("vm={size}"))))?;
         let attach = ["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"];
         cluster.run(&attach)?;
         disk.uri = cluster.attach("vm", "h1")?.nbd;
@@ -300,7 +304,14 @@ fn a_recovery_finds_a_lost_resize_on_a_lun_that_has_lost_its_reservation() -> Re
             cluster.roll_back_flash(host, &flash?)?;
             cluster.start(host)?;
         }
-        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
+        // The LUN has room for a still larger disk, whose guest could have written any superblock.
+        let before = fs::read(san.lun_path())?;
+        for size in ["vm=8M", "vm=40M", "vm=100M"] {
+            recovery_leaves_it_stopped(&cluster, &["--accept-loss", "vm", "--size", size])?;
+            recovery_leaves_it_stopped(&cluster, &["--accept-loss", "vm"])?;
+        }
+        ensure!(fs::read(san.lun_path())? == before, "the LUN has changed");
+        cluster.run(&recover_at("vm=80M"))?;
         cluster.run(&["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"])?;
         disk.uri = cluster.attach("vm", "h1")?.nbd;
         disk.check(80 * MIB)?;
@@ -409,13 +420,71 @@ fn a_lun_that_shows_no_fence_does_not_bear_out_an_entry_from_before_any_attachme
     Ok(())
 }
 
-/// A known issue, which docs/known-issues.md lists.
 #[test]
-fn still_open_an_entry_from_before_any_write_is_opened_at_its_old_size() -> Result<()> {
-    let detach = |cluster: &Cluster, _: &mut Disk| cluster.run(&["disk", "detach", "vm"]).map(drop);
-    let (san, cluster, _) = host_that_missed_a_resize_starts_first(detach)?;
-    cluster.attach("vm", "h2")?;
-    assert_ne!(old_place_of_fence(&san)?, [0; 512], "the bug is fixed");
+fn an_entry_from_before_any_write_is_not_opened_at_its_old_size() -> Result<()> {
+    for has_first_stamp in [true, false] {
+        let (san, cluster, mut disk) = host_that_missed_a_resize_starts_first(|cluster, _| {
+            cluster.run(&["disk", "detach", "vm"])?;
+            if has_first_stamp {
+                return Ok(());
+            }
+            // As release 0.3.0 leaves a disk that has never been written.
+            cluster.edit_entry("vm", |entry| {
+                entry.stamp = Default::default();
+                entry.log.changes += 1;
+            })
+        })?;
+        let before = fs::read(san.lun_path())?;
+        let attach = ["disk", "attach", "vm", "--host", "h2"];
+        let unproved = "does not confirm its size";
+        for (flags, reason) in [
+            (&[][..], if has_first_stamp { "gone back in time" } else { unproved }),
+            (&["--accept-restore"], unproved),
+            (&["--accept-restore", "--size", "8M"], "a later owner than etcd knows of"),
+            (&["--accept-restore", "--size", "80M"], "--size differs"),
+        ] {
+            let refusal = cluster.refusal(&[&attach, flags].concat())?;
+            assert!(refusal.contains(reason), "{flags:?}: {refusal}");
+        }
+        cluster.refusal(&["disk", "resize", "vm", "--size", "16M", "--timeout", "20s"])?;
+        ensure!(fs::read(san.lun_path())? == before, "the LUN has changed");
+        cluster.start("h1")?;
+        wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
+        disk.uri = cluster.force_attach("vm", "h1")?.nbd;
+        disk.check(80 * MIB)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restore_to_before_the_disk_was_added_is_accepted_only_with_its_size() -> Result<()> {
+    let (mut san, cluster) = (San::tgt(80 * MIB)?, builder().hosts(2).up()?);
+    let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
+    let blank = fs::read(san.lun_path())?;
+    cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
+    Disk::attach(&cluster, 8 * MIB)?.write_end()?;
+    cluster.force_detach("vm")?;
+    OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&blank, 0)?;
+    san.restart()?;
+
+    let accept = ["disk", "attach", "vm", "--host", "h2", "--accept-restore"];
+    assert!(cluster.refusal(&accept)?.contains("attach it with --size"));
+    ensure!(fs::read(san.lun_path())? == blank, "the LUN has changed");
+    cluster.run(&[&accept[..], &["--size", "8M"]].concat())?;
+    let uri = cluster.attach("vm", "h2")?.nbd;
+    Disk { uri, image: Vec::new(), version: 0 }.check(8 * MIB)
+}
+
+#[test]
+fn a_first_superblock_does_not_keep_a_disk_that_was_never_served_from_being_added_again()
+-> Result<()> {
+    let san = San::tgt(80 * MIB)?;
+    let (uri, flag) = (san.uri(), "--allow-preempt-without-abort");
+    for _ in 0..2 {
+        let cluster = builder().hosts(2).up()?;
+        cluster.run(&["disk", "add", "vm", "--size", "8M", "--volume", &uri, flag])?;
+        cluster.edit_entry("vm", |entry| assert_ne!(entry.stamp, Default::default()))?;
+    }
     Ok(())
 }
 
@@ -538,23 +607,41 @@ fn a_recovery_finds_the_new_size_after_two_restores_of_etcd() -> Result<()> {
 
 #[test]
 fn a_resize_that_was_given_up_hides_no_growth_after_two_restores_of_etcd() -> Result<()> {
-    let (cluster, _) = restore_twice(|it| leave_superblock_of_resize(it, 80 * MIB, 160 * MIB))?;
+    let (cluster, mut disk) =
+        restore_twice(|it| leave_superblock_of_resize(it, 80 * MIB, 160 * MIB))?;
     recovery_must_suspect_growth(&cluster)?;
-    recovery_must_suspect_growth(&cluster)
+    recovery_must_suspect_growth(&cluster)?;
+    for size in ["vm=8M", "vm=160M"] {
+        recovery_leaves_it_stopped(&cluster, &["--accept-loss", "vm", "--size", size])?;
+    }
+    wait_for("the recovery", || cluster.run(&recover_at("vm=80M")))?;
+    cluster.run(&["disk", "attach", "vm", "--host", "h1", "--force", "--accept-loss"])?;
+    disk.uri = cluster.attach("vm", "h1")?.nbd;
+    disk.check(80 * MIB)
 }
 
-/// A known issue, which docs/known-issues.md lists.
-#[test]
-fn still_open_two_restores_of_etcd_hide_growth_if_the_real_superblock_is_gone() -> Result<()> {
-    let (cluster, _) = restore_twice(zero_superblock_of_80_mib)?;
-    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--restored"]))?;
-    assert_eq!(cluster.show("vm")?.size, 8 * MIB, "the bug is fixed");
-    Ok(())
+/// The real superblock is gone, so the disk can only be added again. That is what the recovery advises.
+fn only_a_new_disk_has_80_mib(cluster: &Cluster, mut disk: Disk) -> Result<()> {
+    let volume = fs::read(cluster.array_path("vm"))?;
+    recovery_must_suspect_growth(cluster)?;
+    recovery_must_suspect_growth(cluster)?;
+    let said = String::from_utf8(cluster.command(&recover_at("vm=80M")).output()?.stdout)?;
+    ensure!(fs::read(cluster.array_path("vm"))? == volume, "the volume has changed");
+    let id = said.split_once("pass --discard ").and_then(|(_, rest)| rest.split(',').next());
+    cluster.run(&["recover", "--yes", "--discard", id.context(said.clone())?])?;
+    cluster.run(&["disk", "add", "vm", "--volume", "vm.raw", "--size", "80M", "--accept-loss"])?;
+    disk.uri = cluster.attach("vm", "h1")?.nbd;
+    disk.check(80 * MIB)
 }
 
-/// A known issue, which docs/known-issues.md lists.
 #[test]
-fn still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too() -> Result<()> {
+fn two_restores_of_etcd_hide_no_growth_although_the_real_superblock_is_gone() -> Result<()> {
+    let (cluster, disk) = restore_twice(zero_superblock_of_80_mib)?;
+    only_a_new_disk_has_80_mib(&cluster, disk)
+}
+
+#[test]
+fn a_guests_superblock_is_not_believed_although_the_real_one_is_gone() -> Result<()> {
     let cluster = builder().hosts(2).up()?;
     cluster.create_disk("vm", "8M")?;
     let mut disk = Disk::attach(&cluster, 8 * MIB)?;
@@ -566,6 +653,7 @@ fn still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too() -> R
     resize(&cluster, 80 * MIB)?;
     disk.check(80 * MIB)?;
     disk.connect()?.write(place(8 * MIB), &superblock)?;
+    disk.image[place(8 * MIB) as usize..][..superblock.len()].copy_from_slice(&superblock);
     cluster.drain("vm")?;
 
     cluster.kill_together(&["h1", "h2", "etcd"])?;
@@ -577,9 +665,7 @@ fn still_open_a_guests_superblock_is_believed_if_the_real_one_is_gone_too() -> R
         cluster.roll_back_flash(host, &flash?)?;
         cluster.start(host)?;
     }
-    wait_for("the recovery", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
-    assert_eq!(cluster.show("vm")?.size, 8 * MIB, "the bug is fixed");
-    Ok(())
+    only_a_new_disk_has_80_mib(&cluster, disk)
 }
 
 /// A disk on a LUN with two portals, whose hosts have started again with an empty etcd.

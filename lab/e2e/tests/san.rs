@@ -12,6 +12,7 @@ use anyhow::Result;
 use rustix::fs::{SeekFrom, seek};
 use tandem_cluster::harness::{Cluster, San, TIMEOUT, Valve, run_tool, wait_for, wait_until};
 use tandem_guest::{Client, Stamp};
+use tandem_protocol::DiskSpec;
 
 const DISK_BYTES: usize = 16 << 20;
 const LUN_BYTES: u64 = 96 << 20;
@@ -289,6 +290,24 @@ fn leave_a_copy_of_a_fence(san: &San, offset: u64) -> Result<()> {
     Ok(OpenOptions::new().write(true).open(san.lun_path())?.write_all_at(&mark, offset)?)
 }
 
+/// Gives a disk that has never been attached the layout of version 0.2.0, which had no first superblock.
+fn lay_out_as_0_2(cluster: &Cluster, san: &San) -> Result<()> {
+    let mut superblock = 0;
+    cluster.edit_entry("vm", |entry| {
+        let (spec, end) =
+            (&mut entry.spec, |spec: &DiskSpec| format!("mark={}", spec.journal_end() / 512));
+        superblock = spec.journal_end() - (64 << 10);
+        let old_end = end(spec);
+        spec.volume.journal_bytes = 64 << 20;
+        spec.volume.uri = spec.volume.uri.replace(&old_end, &end(spec));
+        entry.stamp = Default::default();
+    })?;
+    Ok(OpenOptions::new()
+        .write(true)
+        .open(san.lun_path())?
+        .write_all_at(&[0; 64 << 10], superblock)?)
+}
+
 #[test]
 fn a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fills_its_lun()
 -> Result<()> {
@@ -296,11 +315,11 @@ fn a_forgotten_disk_that_grew_by_a_little_is_noticed_at_a_near_size_or_if_it_fil
         let (mut san, lost) = (San::tgt(600 << 20)?, cluster()?);
         // Only a disk that 0.2.0 laid out moves its journal's end by so little.
         let first = (first_mib << 20) + 512;
-        leave_a_copy_of_a_fence(&san, first + (64 << 20))?;
         let (first, size) = (first.to_string(), (first + (68 << 10)).to_string());
         let uri = san.uri();
         let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
-        lost.run(&[&at(&first)[..], &["--accept-loss"]].concat())?;
+        lost.run(&at(&first))?;
+        lay_out_as_0_2(&lost, &san)?;
         lost.run(&["disk", "resize", "vm", "--size", &size])?;
         Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
         lost.kill_together(&["h1", "h2", "h3"])?;
@@ -368,16 +387,50 @@ fn a_disk_that_fills_its_lun_is_brought_back_even_if_the_lun_has_grown_since() -
 }
 
 #[test]
-fn a_disk_keeps_the_place_in_which_an_earlier_release_left_its_fence() -> Result<()> {
-    let (san, cluster, size) = (San::tgt(LUN_BYTES)?, cluster()?, (16u64 << 20) + 512);
+fn a_new_disk_is_found_by_a_search_although_an_earlier_release_left_its_fence_elsewhere()
+-> Result<()> {
+    let (mut san, lost, size) = (San::tgt(600 << 20)?, cluster()?, (16u64 << 20) + 512);
     leave_a_copy_of_a_fence(&san, size + (64 << 20))?;
     let (size, uri) = (size.to_string(), san.uri());
-    let add = ["disk", "add", "vm", "--size", &size, "--volume", &uri, WITHOUT_ABORT];
-    assert!(cluster.refusal(&add)?.contains("no journal at this --size"));
-    let added: serde_json::Value = cluster.json(&[&add[..], &["--accept-loss"]].concat())?;
-    assert_eq!(added["journal_bytes"], 64 << 20);
-    cluster.attach("vm", "h1")?;
-    assert!(cluster.show("vm")?.epoch > 7);
+    let at = |size| ["disk", "add", "vm", "--size", size, "--volume", &uri, WITHOUT_ABORT];
+    assert!(lost.refusal(&at(&size))?.contains("no journal at this --size"));
+    lost.run(&[&at(&size)[..], &["--accept-loss"]].concat())?;
+    Client::connect(&lost.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
+    assert!(lost.show("vm")?.epoch > 7);
+    lost.kill_together(&["h1", "h2", "h3"])?;
+    san.restart()?;
+
+    let cluster = cluster()?;
+    assert!(cluster.refusal(&at("400M"))?.contains("no journal at this --size"));
+    let added: serde_json::Value = cluster.json(&[&at(&size)[..], &["--recover"]].concat())?;
+    assert_eq!(added["journal_bytes"], (64 << 20) - 512);
+    Ok(())
+}
+
+#[test]
+fn an_upgrade_is_not_committed_while_a_journal_is_where_no_search_looks() -> Result<()> {
+    for is_grown in [true, false] {
+        let (san, cluster, size) = (San::tgt(2 * LUN_BYTES)?, cluster()?, (16u64 << 20) + 512);
+        let (bytes, uri) = (size.to_string(), san.uri());
+        let add = ["disk", "add", "vm", "--size", &bytes, "--volume", &uri, WITHOUT_ABORT];
+        cluster.start_again_in_first_format()?;
+        cluster.run(&add)?;
+        lay_out_as_0_2(&cluster, &san)?;
+        Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[7; 4096])?;
+        let refusal = cluster.refusal(&["upgrade", "commit"])?;
+        assert!(refusal.contains("etcd: vm. For each, grow it by 34M"), "{refusal}");
+
+        if is_grown {
+            cluster.run(&["disk", "resize", "vm", "--size", &(size + (34 << 20)).to_string()])?;
+        } else {
+            cluster.force_detach("vm")?;
+            cluster.run(&["disk", "remove", "vm"])?;
+            cluster.run(&add)?;
+        }
+        assert_eq!(cluster.json::<serde_json::Value>(&["upgrade", "commit"])?["format"], 2);
+        let mut guest = Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?;
+        assert_eq!(guest.read(0, 4096)?, [7; 4096]);
+    }
     Ok(())
 }
 

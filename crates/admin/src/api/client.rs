@@ -152,15 +152,18 @@ impl HostClient {
         &self,
         disk: &str,
         verb: Verb,
-        Overrides { force, accept_loss, accept_restore, to_array, keep_for_seconds, job }: Overrides,
+        overrides: Overrides,
         as_of: Option<Decisions>,
     ) -> Result<T, CallError> {
+        let Overrides { force, accept_loss, accept_restore, size, to_array, keep_for_seconds, job } =
+            overrides;
         let verb = serde_json::json!(verb);
         let verb = verb.as_str().unwrap_or_default();
         let mut path = format!(
             "/v1/disks/{disk}/{verb}?force={force}&accept_loss={accept_loss}&accept_restore={accept_restore}"
         );
         // A host of an earlier release refuses a query that it does not know.
+        path.extend(size.map(|bytes| format!("&size={bytes}")));
         path.extend(to_array.then_some("&to_array=true"));
         path.extend(keep_for_seconds.map(|seconds| format!("&keep_for_seconds={seconds}")));
         path.extend(job.map(|name| format!("&job={}", String::from(name))));

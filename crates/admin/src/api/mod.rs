@@ -3,6 +3,7 @@
 
 mod access;
 mod client;
+mod disk_size;
 mod latency;
 mod listener;
 mod metrics;
@@ -105,6 +106,8 @@ pub struct Overrides {
     pub accept_loss: bool,
     /// If its volume has gone back in time, open it as the volume has it, and give up every later write.
     pub accept_restore: bool,
+    /// The disk's size in bytes. An attach asks for it if the volume does not confirm the size in etcd.
+    pub size: Option<u64>,
     /// Answer only when the volume is exactly the checkpoint's image.
     pub to_array: bool,
     /// Keep the checkpoint for at least this many seconds from now. The default is six hours.
@@ -123,8 +126,9 @@ pub const CHECKPOINT_LIFETIME: Duration = Duration::from_secs(6 * 3600);
 
 impl Verb {
     fn command(self, disk: DiskId, overrides: Overrides) -> Result<Command, Refusal> {
-        let Overrides { force, accept_loss, accept_restore, to_array, keep_for_seconds, job } =
-            overrides;
+        let Overrides {
+            force, accept_loss, accept_restore, to_array, keep_for_seconds, job, ..
+        } = overrides;
         Ok(match self {
             Self::Attach if accept_restore => Command::AttachRestored { disk, force },
             Self::Attach => Command::Attach { disk, force, accept_loss },

@@ -342,6 +342,9 @@ async fn command(
     {
         daemon.check_path_to(&entry.spec.volume).await?;
     }
+    if matches!(verb, Verb::Attach) {
+        daemon.check_size(&entry, overrides).await?;
+    }
     let disk = entry.spec.id;
     daemon.carry_out(as_of(&headers, verb.command(disk, overrides)?), &name, disk).await
 }
@@ -380,7 +383,7 @@ async fn change(
     let bad =
         |cause| Problem::new(ProblemCode::Conflict, format!("the change cannot be read: {cause}"));
     let change: Change = serde_json::from_slice(&body).map_err(bad)?;
-    let disk = daemon.entry_of(&name).await?.spec.id;
+    let disk = daemon.disk_to_open(&name).await?;
     tracing::info!(disk = name, ?change, "an operator changes a disk");
     // Any other change goes on by itself, for as long as its claim lasts. After that it could undo a later one.
     let go_on_after = go_on_after_ms.filter(|_| matches!(change, Change::Growth(_)));
@@ -448,7 +451,7 @@ async fn take_from(
     Path((name, from)): Path<(String, HostId)>,
     headers: HeaderMap,
 ) -> Answer<Response> {
-    let disk = daemon.entry_of(&name).await?.spec.id;
+    let disk = daemon.disk_to_open(&name).await?;
     daemon.carry_out(as_of(&headers, Command::TakeFrom { disk, from }), &name, disk).await
 }
 
@@ -458,6 +461,11 @@ impl Daemon {
         let found = self.registry_thread.spawn(async move { registry.find(&wanted).await }).await;
         let found = found.map_err(Problem::unavailable)?.map_err(Problem::unavailable)?;
         Ok(found.ok_or(Refusal::NoSuchDisk)?.entry)
+    }
+
+    async fn disk_to_open(&self, name: &str) -> Answer<DiskId> {
+        let entry = self.entry_of(name).await?;
+        self.check_size(&entry, Overrides::default()).await.map(|()| entry.spec.id)
     }
 
     pub(super) async fn carry_out(

@@ -10,15 +10,18 @@ use super::{Daemon, Problem, ProblemCode};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The caller asks again at once, and each try is a login.
-const PAUSE: Duration = Duration::from_millis(500);
+pub(super) const PAUSE: Duration = Duration::from_millis(500);
 
 impl Daemon {
+    pub(super) fn array(&self) -> ArrayAdmin {
+        ArrayAdmin::new(ClientOptions { credentials: self.credentials.clone(), source: None })
+    }
+
     /// Logs in to the volume, and changes nothing.
     pub(super) async fn check_path_to(&self, volume: &Volume) -> Result<(), Problem> {
-        let options = ClientOptions { credentials: self.credentials.clone(), source: None };
         let inspect = async {
             let uri = volume.uri.parse().map_err(|_| "its address cannot be read".to_owned())?;
-            ArrayAdmin::new(options).inspect(&uri).await.map_err(|error| error.to_string())
+            self.array().inspect(&uri).await.map_err(|error| error.to_string())
         };
         let why = match timeout(PATIENCE, inspect).await {
             Ok(Ok(_)) => return Ok(()),

@@ -73,7 +73,7 @@ impl Operator {
             return Ok(false);
         }
         let array = self.array();
-        match timeout(ARRAY_LAST_CALL, array.has_moved_journal(&entry.spec, Epoch(0))).await {
+        match timeout(ARRAY_LAST_CALL, array.has_moved_journal(&entry.spec)).await {
             Ok(Ok(has_moved)) => Ok(has_moved),
             _ => self.confirm_by_ledgers().await.map(|()| false),
         }

@@ -8,7 +8,8 @@ use tandem_array::{AdminError, ArrayAdmin, ClientOptions, ForeignData, VolumeInf
 use tandem_log::{DiskId, Epoch, SECTOR_BYTES};
 use tandem_protocol::recovery::VolumeFacts;
 use tandem_protocol::{
-    DiskSpec, Entry, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token, Unproved, Volume,
+    DiskSpec, Entry, FIRST_FORMAT, JOURNAL_BYTES, LAST_EPOCH, MAX_DISK_BYTES, Policy, Token,
+    Unproved, Volume,
 };
 use tandem_registry::{Disk, Insertion};
 use tokio::time::{sleep, timeout};
@@ -16,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::attachment::has_lost_its_fence;
 use super::{Operator, POLL, TIMEOUT};
 use crate::Error;
-use crate::error::Result;
+use crate::error::{MAKE_FINDABLE, Result};
 
 const MAX_NAME_BYTES: usize = 64;
 const LONGEST_ARRAY_PAUSE: Duration = Duration::from_secs(1);
@@ -207,6 +208,10 @@ impl Operator {
                     "it stays stopped until you run `tandem recover --yes --accept-loss {}`",
                     spec.name
                 ));
+                if array.with_findable_journal(&entry.spec)?.is_some() {
+                    warnings
+                        .push(format!("then {MAKE_FINDABLE}, so that a search finds its journal"));
+                }
                 return Ok(entry);
             }
             if accepted.forgotten_disk == Some(ForgottenDisk::Recover) {
@@ -243,11 +248,13 @@ impl Operator {
                     return Err(Error::SizeCutsContents(contents));
                 }
             }
+            let volume = array.with_findable_journal(&spec)?.unwrap_or(spec.volume);
+            let spec = DiskSpec { volume, ..spec };
             Ok(prepared.insert(Entry::above_fence(spec, epoch)).clone())
         });
         let spec = spec.await?;
         if let Some(entry) = prepared {
-            warnings.extend(self.try_unmapping(entry).await?);
+            warnings.extend(self.prepare_journal(entry).await?);
         }
         if self.set_login(&spec, &uri).await? {
             warnings.push("the disk was there already, and now has this user and password".into());
@@ -255,22 +262,33 @@ impl Operator {
         Ok((spec, warnings))
     }
 
-    /// Tries whether a new disk's volume zeroes what it unmaps, and returns a warning if not.
+    /// Writes a new disk's first superblock, and tries whether its volume zeroes what it unmaps. Returns a
+    /// warning if it does not.
     ///
-    /// The trial writes in the journal's ring, which is a place in any larger disk's data. So it is made
-    /// only while etcd has the entry just as this command `prepared` it, and is not repeated. A volume
-    /// that stays untried is tried by its owner.
-    async fn try_unmapping(&self, prepared: Entry) -> Result<Option<String>> {
+    /// Both write in the journal, which is a place in any larger disk's data. So they are done only while
+    /// etcd has the entry just as this command `prepared` it, and are not repeated. A volume that is left
+    /// without them is searched before it is first opened, and is tried by its owner.
+    async fn prepare_journal(&self, prepared: Entry) -> Result<Option<String>> {
+        // Release 0.3.0 would take a first superblock for the sign of a forgotten disk that may be dirty.
+        let may_stamp = self.with_retries(|| self.registry.format()).await? > FIRST_FORMAT;
         let is_as_prepared =
             |it: &Disk| it.entry == Entry { era: it.entry.era, ..prepared.clone() };
         let disk = self.find(&prepared.spec.name).await?.filter(is_as_prepared);
-        let Some(Disk { mut entry, revision }) = disk else { return Ok(None) };
+        let Some(Disk { entry: old, revision }) = disk else { return Ok(None) };
         self.note("the disk has been added, but the array has not answered");
-        let Ok((volume, warning)) = self.array().try_unmapping(&entry.spec).await else {
+        let (array, mut entry) = (self.array(), old.clone());
+        let Ok((volume, warning)) = array.try_unmapping(&entry.spec).await else {
             return Ok(None);
         };
-        if volume != entry.spec.volume {
-            entry.spec.volume = volume;
+        // The trial takes a while, and an owner may have come meanwhile.
+        if may_stamp
+            && self.find(&old.spec.name).await?.is_some_and(|now| now.revision == revision)
+            && let Ok(Some(stamped)) = array.write_first_superblock(&old).await
+        {
+            entry = stamped;
+        }
+        entry.spec.volume = volume;
+        if entry != old {
             let _ = self.with_retries(|| self.registry.compare_and_swap(revision, &entry)).await?;
         }
         Ok(warning)

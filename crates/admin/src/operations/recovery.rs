@@ -36,14 +36,14 @@ const VOLUMES_AT_ONCE: usize = 16;
 impl Operator {
     /// Says what [`Operator::recover`] would do. It changes nothing.
     pub async fn plan_recovery(&self, options: &Options) -> Result<Plan> {
-        recovery::plan(&Site::new(self), options).await
+        recovery::plan(&Site::new(self, options), options).await
     }
 
     /// Rebuilds what etcd has lost. If another recovery overtakes this one, it lets that finish, and
     /// then does whatever is left.
     pub async fn recover(&self, options: &Options) -> Result<Plan> {
         loop {
-            match recovery::recover(&Site::new(self), options).await {
+            match recovery::recover(&Site::new(self, options), options).await {
                 Err(Error::Recovery(overtaken @ Refused::Overtaken)) => self.note(overtaken),
                 result => return result,
             }
@@ -57,6 +57,7 @@ impl Operator {
 /// The real cluster.
 struct Site<'a> {
     operator: &'a Operator,
+    options: &'a Options,
     /// Each host's record as the best source has it: the host itself, or else etcd or another host.
     records: RefCell<BTreeMap<HostId, HostRecord>>,
     clients: RefCell<BTreeMap<HostId, HostClient>>,
@@ -67,9 +68,9 @@ struct Site<'a> {
 }
 
 impl<'a> Site<'a> {
-    fn new(operator: &'a Operator) -> Self {
+    fn new(operator: &'a Operator, options: &'a Options) -> Self {
         let (records, clients, opened, left_stopped) = Default::default();
-        Self { operator, records, clients, opened, left_stopped }
+        Self { operator, options, records, clients, opened, left_stopped }
     }
 
     fn note_openings<'e>(&self, entries: impl Iterator<Item = &'e Entry>) {
@@ -83,28 +84,37 @@ impl<'a> Site<'a> {
     /// If a disk has grown in a change that nobody knows of, what was read as its superblock is its
     /// guest's data. The real one takes its place, or else the zeros which the resize had left there.
     ///
-    /// The fence shows such growth. If a LUN has lost its reservation, only a copy that is `further_on` does.
+    /// The fence shows such growth. If a LUN has lost its reservation, only a copy that is further on does.
+    /// A size that the operator has stated is always held against the volume.
     async fn without_imitations<'d>(
         &self,
         disks: impl Iterator<Item = &'d DiskSpec>,
         mut volumes: BTreeMap<DiskId, std::result::Result<VolumeFacts, String>>,
-        further_on: BTreeMap<DiskId, Vec<Token>>,
     ) -> BTreeMap<DiskId, std::result::Result<VolumeFacts, String>> {
         let array = self.operator.array();
         for spec in disks {
             let known = self.opened.borrow().get(&spec.id).copied().unwrap_or_default();
+            let stated = self.options.sizes.get(&spec.name).copied();
             let Some(Ok(facts)) = volumes.get_mut(&spec.id) else { continue };
             let shows_growth = |fence: &Token| facts.may_show_a_guests_data(*fence, known);
             let is_fenced_later = shows_growth(&facts.fence);
-            if !is_fenced_later && !further_on.get(&spec.id).into_iter().flatten().any(shows_growth)
+            if !is_fenced_later
+                && !facts.fences_further_on.iter().any(shows_growth)
+                && stated.is_none()
             {
                 continue;
             }
             self.operator.note(format!("the volume of {} is being searched", spec.name));
             let search = async {
-                let has_moved = array.has_moved_journal(spec, known).await?;
-                if has_moved && let Some(later) = array.read_facts_after_growth(spec, known).await?
-                {
+                let has_moved = array.has_moved_journal(spec).await?;
+                let mut later = None;
+                if has_moved && stated.is_some() {
+                    later = array.read_facts_after_growth(spec, known, stated).await?;
+                }
+                if has_moved && later.is_none() {
+                    later = array.read_facts_after_growth(spec, known, None).await?;
+                }
+                if let Some(later) = later {
                     *facts = later;
                 } else if has_moved
                     // An earlier disk's guest can have made up both a copy and a superblock.
@@ -249,14 +259,14 @@ impl Deployment for Site<'_> {
         let readable = disks.iter().filter(|spec| volumes[&spec.id].is_ok());
         let searches =
             self.at_volumes(readable.map(|spec| (spec, ())), Duration::MAX, search).await;
-        let mut further_on = BTreeMap::new();
         for (disk, found) in searches {
-            match found {
-                Ok(fences) => drop(further_on.insert(disk, fences)),
-                Err(error) => drop(volumes.insert(disk, Err(error))),
+            match (found, volumes.get_mut(&disk)) {
+                (Ok(fences), Some(Ok(facts))) => facts.fences_further_on = fences,
+                (Ok(_), _) => {}
+                (Err(error), _) => drop(volumes.insert(disk, Err(error))),
             }
         }
-        self.without_imitations(disks.iter(), volumes, further_on).await
+        self.without_imitations(disks.iter(), volumes).await
     }
 
     async fn fence_volumes(
@@ -270,7 +280,7 @@ impl Deployment for Site<'_> {
         };
         let fences = disks.iter().map(|(spec, token)| (spec, *token));
         let volumes = self.at_volumes(fences, CALL_TIMEOUT, fence_and_read).await;
-        self.without_imitations(disks.iter().map(|(spec, _)| spec), volumes, BTreeMap::new()).await
+        self.without_imitations(disks.iter().map(|(spec, _)| spec), volumes).await
     }
 
     async fn halt(&self, seen: Revision, era: Era) -> Result<Option<Revision>> {

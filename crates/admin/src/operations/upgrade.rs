@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use tandem_log::HostId;
 use tandem_protocol::Release;
-use tandem_registry::FormatSurvey;
+use tandem_registry::{Disk, FormatSurvey};
 
 use super::Operator;
 use crate::Error;
@@ -79,7 +79,20 @@ impl Operator {
             if to <= view.format {
                 return self.upgrade_status().await;
             }
+            self.refuse_unfindable_journals().await?;
             self.with_retries(|| self.registry.raise_format(to, &seen)).await?;
         }
+    }
+
+    /// In the new format, `disk add` notices every disk that etcd has lost, whatever size it is given.
+    async fn refuse_unfindable_journals(&self) -> Result<()> {
+        let (array, mut names) = (self.array(), Vec::new());
+        for Disk { entry, .. } in self.with_retries(|| self.registry.disks()).await? {
+            let is_usable = entry.check().is_ok() && entry.spec.has_journal();
+            if is_usable && array.with_findable_journal(&entry.spec)?.is_some() {
+                names.push(entry.spec.name);
+            }
+        }
+        if names.is_empty() { Ok(()) } else { Err(Error::UnfindableJournals(names)) }
     }
 }

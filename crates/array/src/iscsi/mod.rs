@@ -7,6 +7,7 @@ mod context;
 mod entrance;
 mod identity;
 mod initiator;
+mod layout;
 mod library;
 mod mark;
 mod path;
@@ -102,6 +103,18 @@ impl Backend for Lun {
         ring: Range<u64>,
     ) -> Result<(String, Option<String>), AdminError> {
         probe::try_unmapping(self.clone(), ring).await
+    }
+
+    fn with_findable_journal(&self, journal: Range<u64>) -> Option<Volume> {
+        layout::with_findable_journal(self, journal)
+    }
+
+    async fn write_first_superblock(
+        &self,
+        slots: [u64; 2],
+        data: Bytes,
+    ) -> Result<bool, AdminError> {
+        layout::write_unless_reserved(self.clone(), slots, data).await.map(|()| true)
     }
 
     async fn end_reservation(&self) -> Result<(), AdminError> {

@@ -213,10 +213,7 @@ pub(super) async fn try_unmapping(
     on_own_thread(lun, async move |lun| {
         let session = login(lun).await?;
         let mut limits = Limits::read(&session).await?;
-        let run = async |command| match session.run(&command).await {
-            Err(event @ Fault::Attention(_)) => Err(session.end(event)),
-            answer => answer,
-        };
+        let run = async |command| run_until_disturbed(&session, command).await;
         limits.granules.take_if(|_| !lun.unmap);
         // Another `disk add` writes zeros there, once, if its own unmap is ignored.
         let twice = async {
@@ -238,6 +235,17 @@ pub(super) async fn try_unmapping(
         Ok((Lun { unmap, has_unmapped_data, ..lun.clone() }.to_stored(), warning))
     })
     .await
+}
+
+/// Runs a command, and ends the session at a unit attention, which may be the only sign of an owner's login.
+pub(super) async fn run_until_disturbed(
+    session: &Session,
+    command: Command,
+) -> Result<Bytes, Fault> {
+    match session.run(&command).await {
+        Err(event @ Fault::Attention(_)) => Err(session.end(event)),
+        answer => answer,
+    }
 }
 
 /// It registers no key, so any reservation stops it.
@@ -434,7 +442,7 @@ fn last_place(end: u64, lun_bytes: u64) -> u64 {
 
 /// Where a journal that may reach `last` can end, in order: at the last place that [`search_for_marks`]
 /// reads, or at one so near before it that a resize could not move a superblock from there.
-fn places_for_mark(last: u64) -> Vec<u64> {
+pub(super) fn places_for_mark(last: u64) -> Vec<u64> {
     let stride = last - last % MARK_STRIDE_BYTES;
     let places: BTreeSet<_> = round_places().chain([stride]).filter(|it| *it <= last).collect();
     let best = places.last().copied().unwrap_or(stride);
@@ -443,14 +451,14 @@ fn places_for_mark(last: u64) -> Vec<u64> {
 
 /// Ends the journal at a place that [`search_for_marks`] reads, puts the mark there, and returns its
 /// offset. Once the target has lost its reservation, nothing else shows that the LUN was used.
-fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
+pub(super) fn place_mark(lun: &mut Lun, journal: &mut Range<u64>, lun_bytes: u64) -> u64 {
     journal.end = places_for_mark(last_place(journal.end, lun_bytes)).into_iter().fold(0, u64::max);
     lun.mark_sector = Some(journal.end / SECTOR_BYTES);
     journal.end
 }
 
 /// The same, unless a disk of this size has left its mark in another place that it can have, whether it
-/// filled its LUN then or not. Version 0.2.0 put every mark at the last.
+/// filled its LUN then or not. Version 0.2.0 put every mark at the last. Of several, the latest counts.
 async fn find_or_place_mark(
     session: &Session,
     lun: &mut Lun,
@@ -460,11 +468,12 @@ async fn find_or_place_mark(
     let lasts = [journal.end, journal.end - MARK_ROOM_BYTES];
     let places: BTreeSet<_> = lasts.into_iter().flat_map(places_for_mark).chain(lasts).collect();
     place_mark(lun, journal, lun_bytes);
-    for &place in places.range(..lun_bytes).rev() {
-        if mark::read(session, place).await?.is_some() {
-            (journal.end, lun.mark_sector) = (place, Some(place / SECTOR_BYTES));
-            break;
-        }
+    let mut marks = Vec::new();
+    for &place in places.range(..lun_bytes) {
+        marks.extend(mark::read(session, place).await?.map(|key| (key, place)));
+    }
+    if let Some((_, place)) = marks.into_iter().max() {
+        (journal.end, lun.mark_sector) = (place, Some(place / SECTOR_BYTES));
     }
     Ok(journal.end)
 }
@@ -600,7 +609,7 @@ fn next_key(keys: &[Key], epoch: Epoch) -> Result<Key, Fault> {
 }
 
 /// Sessions cannot move between threads, and callers' tasks can.
-async fn on_own_thread<T: Send + 'static>(
+pub(super) async fn on_own_thread<T: Send + 'static>(
     lun: Lun,
     work: impl AsyncFnOnce(&Lun) -> Result<T, Fault> + Send + 'static,
 ) -> Result<T, AdminError> {

@@ -57,7 +57,7 @@ pub enum Unproved {
     VolumeDisowned,
     /// The disk may have grown, so that its guest has data where the entry has the journal.
     #[error(
-        "it may have been resized in a change that no ledger has, so its journal may have moved: run `tandem recover --yes` twice, since the first run takes the size from the volume if it can. If this stays, give it to --discard, and add its volume again with the size that its guest last saw"
+        "it may have been resized in a change that no ledger has, so its journal may have moved: run `tandem recover --yes --size NAME=SIZE` with the size that its guest last saw"
     )]
     JournalMoved,
     /// Another disk has its name or its volume.

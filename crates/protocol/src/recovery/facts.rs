@@ -18,6 +18,8 @@ pub struct Options {
     pub gone: Vec<HostId>,
     /// Disks, by name, to open although they may lack acknowledged writes.
     pub accept_loss: Vec<String>,
+    /// The sizes that the operator vouches for, by the names of the disks.
+    pub sizes: BTreeMap<String, u64>,
     /// Disks to remove, with whatever the hosts hold of them.
     pub discard: Vec<DiskId>,
     /// Clusters whose flash belongs here, although nothing shows that.
@@ -96,6 +98,8 @@ pub struct VolumeFacts {
     pub later_uri: Option<String>,
     /// A superblock shows that the journal has moved, but none that can be believed shows where to.
     pub has_journal_further_on: bool,
+    /// The copies of a fence that lie past the journal. An earlier disk's guest can have written any of them.
+    pub fences_further_on: Vec<Token>,
 }
 
 impl VolumeFacts {
@@ -110,6 +114,7 @@ impl VolumeFacts {
             keeps_journal_apart: false,
             later_uri: None,
             has_journal_further_on: false,
+            fences_further_on: Vec::new(),
         }
     }
 

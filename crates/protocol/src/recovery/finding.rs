@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use tandem_log::{DiskId, Epoch, FlashId, HostId, Seq};
 
 use super::survey::Survey;
-use super::{JournalSuperblock, VolumeFacts};
-use crate::limits::{EPOCHS_SKIPPED_BY_GROWTH, SKIP_AFTER_LOSS_SECTORS};
+use super::{Options, VolumeFacts};
+use crate::limits::SKIP_AFTER_LOSS_SECTORS;
 use crate::rules::{Rule, holds};
 use crate::{
-    Attachment, Breakage, DiskSpec, Doubt, Entry, Era, Floor, Generation, Holder, Identity,
-    LedgerRecord, Revision, Stamp, Token, Unproved,
+    Attachment, Breakage, Doubt, Entry, Era, Floor, Generation, Holder, Identity, LedgerRecord,
+    Revision, Token, Unproved,
 };
 
 /// A host that is gone may have made claims and attachments that nobody else saw. Rebuilding skips
@@ -99,27 +99,6 @@ fn is_own_volume(newest: &Entry, VolumeFacts { fence, superblock, .. }: &VolumeF
     }
 }
 
-/// Whether the journal may lie past where `spec` has it, by which the volume was read. Growing zeroes
-/// the old superblock, under a marked fence far above every entry that has the old size.
-fn may_have_grown(spec: &DiskSpec, all: &[Entry], volume: &VolumeFacts) -> bool {
-    if volume.keeps_journal_apart {
-        return false;
-    }
-    if volume.has_journal_further_on {
-        return true;
-    }
-    if let Some(found) = volume.superblock.entry(spec) {
-        return found.spec.size_bytes > spec.size_bytes;
-    }
-    // Until a superblock is known to have been written, a claim that never opened explains the fence.
-    let had_superblock = all.iter().any(|it| it.stamp != Stamp::default());
-    let last_use = |it: &Entry| if had_superblock { it.log.opened } else { it.epoch };
-    let is_far_below = |it| last_use(it).0 + EPOCHS_SKIPPED_BY_GROWTH < volume.fence.epoch.0;
-    volume.fence.may_follow_a_move()
-        && volume.size_bytes >= spec.journal_end() + JournalSuperblock::BYTES
-        && all.iter().all(is_far_below)
-}
-
 impl<'a> Survey<'a> {
     /// The newest of the ledgers' entries and the registry's, which says where the volume is, with the
     /// latest settings, which say how to reach it.
@@ -133,7 +112,13 @@ impl<'a> Survey<'a> {
     }
 
     /// Weighs all that is known of one disk, for a recovery of `era`.
-    pub fn examine(&self, disk: DiskId, volume: Result<&VolumeFacts, &str>, era: Era) -> Finding {
+    pub fn examine(
+        &self,
+        disk: DiskId,
+        volume: Result<&VolumeFacts, &str>,
+        options: &Options,
+        era: Era,
+    ) -> Finding {
         let on_volume = volume.ok().and_then(|it| it.entry(&self.newest(disk).spec));
         let in_ledgers = self.records(disk).map(|(_, record)| &record.entry);
         let acted_on: Vec<_> = on_volume.iter().chain(in_ledgers).collect();
@@ -155,10 +140,8 @@ impl<'a> Survey<'a> {
         }
         let fence = volume.map(|it| it.fence.epoch).ok();
 
-        let in_ledgers = self.records(disk).filter_map(|(_, record)| record.doubt.as_deref());
-        let earlier = in_ledgers.chain(self.in_registry(disk).and_then(|it| it.doubt.as_deref()));
-        let earlier: Vec<_> =
-            earlier.filter(|doubt| !all.iter().any(|entry| doubt.is_ended_by(entry))).collect();
+        let is_standing = |doubt: &&Doubt| !all.iter().any(|entry| doubt.is_ended_by(entry));
+        let earlier: Vec<_> = self.doubts(disk).filter(is_standing).collect();
 
         let mut unheard: BTreeSet<_> = self.lost_since(self.position_of(&newest)).collect();
         unheard.extend(earlier.iter().flat_map(|doubt| self.still_unheard(doubt)));
@@ -166,8 +149,7 @@ impl<'a> Survey<'a> {
             Ok(facts) => (!is_own_volume(&newest, facts)).then_some(Unproved::VolumeDisowned),
             Err(why) => Some(Unproved::VolumeUnreadable(why.into())),
         });
-        let has_moved = volume.is_ok_and(|it| may_have_grown(&self.newest(disk).spec, &all, it));
-        if has_moved && reasons.is_empty() && holds(Rule::DoubtMovedJournal) {
+        if self.is_size_in_doubt(disk, volume.ok(), options) && holds(Rule::DoubtMovedJournal) {
             reasons.push(Unproved::JournalMoved);
         }
         let kept = |is_kind: fn(&Unproved) -> bool, stands: &dyn Fn(&Doubt) -> bool| {
@@ -202,6 +184,32 @@ impl<'a> Survey<'a> {
             floor,
             newest,
         }
+    }
+
+    /// What earlier recoveries could not prove, whether or not that has been settled since.
+    fn doubts(&self, disk: DiskId) -> impl Iterator<Item = &'a Doubt> {
+        let in_ledgers = self.records(disk).filter_map(|(_, record)| record.doubt.as_deref());
+        in_ledgers.chain(self.in_registry(disk).and_then(|it| it.doubt.as_deref()))
+    }
+
+    /// An earlier doubt stands, because the entry that it stopped may have come from a guest's superblock.
+    fn is_size_in_doubt(
+        &self,
+        disk: DiskId,
+        volume: Option<&VolumeFacts>,
+        options: &Options,
+    ) -> bool {
+        let in_ledgers = self.records(disk).map(|(_, record)| &record.entry);
+        let known: Vec<_> = in_ledgers.chain(self.in_registry(disk)).collect();
+        let was_doubted = self.doubts(disk).any(|doubt| {
+            doubt.reasons.contains(&Unproved::JournalMoved)
+                && !known.iter().any(|entry| doubt.is_ended_by(&as_found(entry)))
+        });
+        let spec = self.newest(disk).spec;
+        volume.map_or(was_doubted, |volume| {
+            let is_suspected = was_doubted || volume.hints_at_growth(&known);
+            volume.leaves_size_in_doubt(&spec, is_suspected, options.sizes.get(&spec.name).copied())
+        })
     }
 
     /// The registry's last position at which a ledger shows the log to have been as in `entry`.

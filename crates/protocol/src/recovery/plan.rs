@@ -52,6 +52,8 @@ pub struct DiskPlan {
     /// Its id, which tells it from another disk that has had the name.
     #[serde(serialize_with = "as_text")]
     pub id: DiskId,
+    /// Its size in bytes, in the newest entry that was found.
+    pub size: u64,
     /// What is done.
     pub remedy: Remedy,
     /// The last epoch that was opened, in the newest entry that was found.
@@ -123,7 +125,7 @@ pub fn decide(facts: &Facts, options: &Options, era: Era) -> Result<Plan, Refuse
     let survey = Survey::new(facts, options)?;
     let examine = |disk| {
         let volume = facts.volumes.get(&disk).map(|it| it.as_ref().map_err(String::as_str));
-        (disk, survey.examine(disk, volume.unwrap_or(Err("it was not asked for")), era))
+        (disk, survey.examine(disk, volume.unwrap_or(Err("it was not asked for")), options, era))
     };
     let findings: BTreeMap<_, _> = survey.disks().into_iter().map(examine).collect();
     let claims = Claims::new(&survey, &findings, options);
@@ -187,6 +189,8 @@ fn ignored_options(plan: &Plan, survey: &Survey<'_>, options: &Options) -> Vec<S
     let discards = discards.map(|id| {
         format!("--discard {id}: no such disk is stopped. `disk remove` removes any other")
     });
+    let sizes = options.sizes.keys().filter(|name| plan.disks.iter().all(|it| it.name != **name));
+    let sizes = sizes.map(|name| format!("--size {name}: no such disk needs a recovery"));
     let retires_nothing = !plan.has_work() && plan.disks.is_empty();
     let hosts = options.gone.iter().filter(|_| retires_nothing).map(|host| {
         format!("--gone {host}: there is nothing to recover. `host retire` gives up a host's flash")
@@ -197,7 +201,7 @@ fn ignored_options(plan: &Plan, survey: &Survey<'_>, options: &Options) -> Vec<S
     };
     let clusters = options.clusters.iter().filter(|id| !is_known(id));
     let clusters = clusters.map(|id| format!("--cluster {id}: no host that answers has its flash"));
-    losses.chain(discards).chain(hosts).chain(clusters).collect()
+    losses.chain(discards).chain(sizes).chain(hosts).chain(clusters).collect()
 }
 
 /// Also returns whether the disk keeps its name and its volume.
@@ -216,6 +220,9 @@ fn decide_about(finding: &Finding, claims: &Claims<'_>, options: &Options) -> (D
         if is_idle(entry) {
             note = Some("it is detached; if it was removed since, remove it again".into());
         }
+        if unproved.contains(&Unproved::JournalMoved) {
+            note = Some(advice_on_size(&entry.spec, options));
+        }
         let is_accepted = options.accept_loss.contains(&entry.spec.name);
         let may_open = unproved.iter().all(|it| is_accepted && it.is_possible_loss());
         (if may_open { Remedy::Rebuild } else { Remedy::LeaveStopped }, true)
@@ -224,6 +231,7 @@ fn decide_about(finding: &Finding, claims: &Claims<'_>, options: &Options) -> (D
     let plan = DiskPlan {
         name: entry.spec.name.clone(),
         id,
+        size: entry.spec.size_bytes,
         remedy,
         epoch: entry.log.opened,
         attached_to: finding.rebuilt.attachment.map(|right| right.host),
@@ -232,6 +240,22 @@ fn decide_about(finding: &Finding, claims: &Claims<'_>, options: &Options) -> (D
         note,
     };
     (plan, is_listed)
+}
+
+fn advice_on_size(DiskSpec { name, id, size_bytes, .. }: &DiskSpec, options: &Options) -> String {
+    let found = format!("its newest entry has {size_bytes} bytes");
+    match options.sizes.get(name) {
+        None => format!("{found}, but only its guest or your own records can confirm that"),
+        Some(stated) if stated < size_bytes => {
+            format!("{found}, and a disk never shrinks, so --size is too small")
+        }
+        Some(stated) if stated == size_bytes => format!(
+            "{found}. If this run has only just found that, repeat it. Otherwise the volume shows a larger disk, so --size is too small"
+        ),
+        Some(stated) => format!(
+            "{found}, and the volume has no superblock that fits {stated} bytes. If you are sure of that size, pass --discard {id}, and then `disk add` the volume with it. That gives up its dirty data"
+        ),
+    }
 }
 
 fn is_idle(entry: &Entry) -> bool {

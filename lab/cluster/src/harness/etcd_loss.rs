@@ -5,7 +5,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use tandem_admin::Config;
-use tandem_protocol::Entry;
+use tandem_protocol::{Entry, FIRST_FORMAT};
 use tandem_tls::Role;
 use tempfile::TempDir;
 
@@ -49,6 +49,21 @@ impl Cluster {
             ensure!(swapped.is_ok(), "the entry of {name} changed meanwhile");
             Ok(())
         })
+    }
+
+    /// Makes a cluster that has no data yet into one whose upgrade has not been committed.
+    pub fn start_again_in_first_format(&self) -> Result<()> {
+        let (config, hosts) = (Config::load(&self.config_path())?, self.hosts());
+        hosts.iter().try_for_each(|host| self.kill(host).and_then(|()| self.wipe_flash(host)))?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(async {
+            let registry = config.registry(config.credentials(Role::Admin)?);
+            let is_set =
+                registry.raise_format(FIRST_FORMAT, &registry.survey_format().await?).await?;
+            ensure!(is_set, "a host's record changed meanwhile");
+            Ok(())
+        })?;
+        hosts.iter().try_for_each(|host| self.start(host))
     }
 
     /// Gives a dead etcd the data of a snapshot, or else none.
