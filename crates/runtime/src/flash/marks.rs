@@ -37,7 +37,7 @@ impl Stretches {
     }
 
     /// The offsets of the first and the last 512 bytes of each of a stretch's segments.
-    fn ends(self, stretch: u32) -> impl Iterator<Item = [u64; 2]> {
+    pub fn ends(self, stretch: u32) -> impl Iterator<Item = [u64; 2]> {
         let Geometry { segments, segment_bytes, .. } = self.geometry;
         let first = u64::from(stretch) * u64::from(segments) / u64::from(self.count);
         let segments = first..first + u64::from(STRETCH_SEGMENTS);

@@ -2,6 +2,7 @@
 
 pub mod deadline;
 pub mod device;
+mod foreign;
 mod format;
 mod keeper;
 mod ledger;

@@ -12,6 +12,7 @@ use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, ioctl_blksszget, major, m
 use tandem_log::{FlashId, HostId};
 
 use super::deadline::Progress;
+use super::foreign::refuse_if_taken_over;
 use super::format;
 use super::marks::Stretches;
 use super::superblock::{MIN_FLASH_BYTES, Superblock, length};
@@ -41,6 +42,11 @@ pub enum FlashError {
          delete the file or zero the device's first and last MiB"
     )]
     Foreign,
+    #[error(
+        "it was flash, but now has {what} at byte {offset}, so it is left as it is: check the \
+         path; to discard all that it holds, delete the file or zero the device's first and last MiB"
+    )]
+    TakenOver { what: &'static str, offset: u64 },
     #[error("it is not formatted: a host formats it when it first starts")]
     Blank,
     #[error("it belongs to host {0}: check the path, or start this daemon as {0}")]
@@ -93,6 +99,8 @@ impl FlashError {
         const FULL: [i32; 2] = [libc::ENOSPC, libc::EDQUOT];
         match self {
             Self::Absent | Self::StillClaimed | Self::Hung(_) => true,
+            // A drive that returns noise looks the same.
+            Self::TakenOver { .. } => true,
             Self::Io(error) | Self::NoRoom { error, .. } => {
                 error.raw_os_error().is_some_and(|it| FAILURES.contains(&it) || FULL.contains(&it))
             }
@@ -174,7 +182,8 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
     };
     let (is_device, progress) =
         (file.metadata()?.file_type().is_block_device(), &Progress::UNWATCHED);
-    Opening { file: &file, is_device, host, settings, progress }.check_device()?;
+    let opening = Opening { file: &file, is_device, host, settings, progress };
+    opening.check_device()?;
     let fit = |size_bytes| match is_device {
         true => fit_device(length(&file)?, size_bytes).map(|()| size_bytes),
         false => Ok(size_bytes),
@@ -187,17 +196,17 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
         Some((found, true)) => fit(found.size_bytes).map(FlashContents::Formatted),
         Some((found, false)) => fit(found.size_bytes).map(|_| FlashContents::Damaged),
         None if format::is_blank(&file)? => fit(blank(length(&file)?)?).map(FlashContents::Blank),
-        None if format::was_flash(&file) => Ok(FlashContents::Damaged),
+        None if format::was_flash(&file) => opening.salvageable().map(|_| FlashContents::Damaged),
         None => Err(FlashError::Foreign),
     }
 }
 
 /// What the flash was formatted with, and whether it may keep that id.
 fn recognise(file: &File, progress: &Progress) -> Result<Option<(Superblock, bool)>, FlashError> {
-    Ok(match Superblock::find(file)? {
-        Some((it, true)) => Some((it, Stretches::of(&it).erased(file, progress)?.is_empty())),
-        other => other,
-    })
+    let Some((found, has_both_ends)) = Superblock::find(file)? else { return Ok(None) };
+    let erased = Stretches::of(&found).erased(file, progress)?;
+    refuse_if_taken_over(file, &found, &erased, progress)?;
+    Ok(Some((found, has_both_ends && erased.is_empty())))
 }
 
 fn directory(path: &Path) -> &Path {
@@ -380,6 +389,14 @@ impl Opening<'_> {
     /// Flash that has lost both superblocks comes back as new flash, so no takeover counts on it.
     /// Its records stay, because each proves itself, and one may be the last copy.
     fn salvage(&self) -> Result<Superblock, FlashError> {
+        let superblock = self.salvageable()?;
+        tracing::warn!(flash = %superblock.flash, "both superblocks are damaged: joining as new flash");
+        self.restore_size(superblock.size_bytes)?;
+        Ok(superblock)
+    }
+
+    /// The superblock to give a file that has lost both, if it still holds records and nothing else.
+    fn salvageable(&self) -> Result<Superblock, FlashError> {
         let superblock = self.new_superblock()?;
         if format::has_a_record_of_0_2(self.file, &superblock, self.progress)? {
             return Err(FlashError::WithoutLedger);
@@ -388,8 +405,8 @@ impl Opening<'_> {
         if !format::has_a_record(self.file, &superblock, self.progress)? {
             return Err(FlashError::Foreign);
         }
-        tracing::warn!(flash = %superblock.flash, "both superblocks are damaged: joining as new flash");
-        self.restore_size(superblock.size_bytes)?;
+        let erased = Stretches::of(&superblock).erased(self.file, self.progress)?;
+        refuse_if_taken_over(self.file, &superblock, &erased, self.progress)?;
         Ok(superblock)
     }
 

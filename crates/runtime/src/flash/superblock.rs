@@ -31,7 +31,7 @@ pub const MIN_FLASH_BYTES: u64 = 4 << 20;
 
 pub(super) const COPY_BYTES: u64 = 4096;
 pub(super) const FIRST_GUARD_OFFSET: u64 = SEGMENTS_OFFSET - COPY_BYTES;
-const MAGIC: [u8; 8] = *b"TANDEMFL";
+pub(super) const MAGIC: [u8; 8] = *b"TANDEMFL";
 /// The version is the cluster's format plus this. A release refuses flash if either copy has a
 /// version that it does not know.
 const VERSION_OF_FORMAT_0: u32 = 2;

@@ -17,7 +17,7 @@ use crate::FlashSettings;
 use crate::doorbell::Doorbell;
 use crate::pacing::scheduler::pin_to;
 
-const SIZE: u64 = 8 << 20;
+pub const SIZE: u64 = 8 << 20;
 
 /// Settings for flash that does not exist yet.
 pub struct Scratch {

@@ -1,8 +1,16 @@
 use std::fs;
 
+use tandem_log::record::{Header, Kind, Record, RecordMeta};
+use tandem_log::{DiskId, Epoch, Sector, Seq};
+
 use super::*;
 use crate::flash::FlashError;
 use crate::flash::tests::Scratch;
+
+fn record() -> Bytes {
+    let meta = RecordMeta::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
+    Record::new(Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta }, &[]).bytes()
+}
 
 struct Rig {
     scratch: Scratch,
@@ -49,7 +57,7 @@ fn flash_that_is_erased_from_one_end_to_the_other_comes_back_as_new_flash() {
         rig.fill_copy(first, 0);
         assert_eq!(rig.look(&[]), Some(true));
         rig.fill_copy(1 - first, 0);
-        rig.scratch.overwrite(SEGMENTS_OFFSET, b"written since");
+        rig.scratch.overwrite(SEGMENTS_OFFSET, &record());
         assert_eq!([rig.look(&[]), rig.look(&[])], [Some(false); 2]);
         assert!(!rig.restart().unwrap());
     }
@@ -63,7 +71,10 @@ fn flash_stops_counting_exactly_when_a_start_would_take_its_id_away() {
             let mut rig = Rig::new();
             rig.scratch.overwrite(offset, &vec![byte; length as usize]);
             assert_eq!(rig.look(&[]), Some(counts));
-            assert_eq!(rig.restart().unwrap(), counts);
+            match rig.restart() {
+                Err(FlashError::TakenOver { .. }) => assert!(!counts && byte != 0),
+                other => assert!(other.unwrap() == counts && (counts || byte == 0)),
+            }
         }
     }
     let mut rig = Rig::new();
@@ -82,6 +93,10 @@ fn flash_that_is_erased_in_its_middle_stops_counting_and_gets_one_new_id() {
         assert!((0..20).any(|_| rig.look(&[]) == Some(false)));
         assert!((0..20).all(|_| rig.look(&[]) == Some(false)));
         drop(rig.access);
+        if byte != 0 {
+            assert!(matches!(rig.scratch.open(), Err(FlashError::TakenOver { .. })));
+            rig.scratch.overwrite(SEGMENTS_OFFSET + offset, &vec![0; length as usize]);
+        }
         let [first, second] = [(); 2].map(|()| rig.scratch.open().unwrap().superblock);
         assert!(first.flash != rig.watch.superblock.flash && second == first);
     }
@@ -112,7 +127,7 @@ fn guards_that_are_damaged_or_unreadable_cost_nothing() {
 fn flash_that_was_written_after_all_of_it_was_erased_comes_back_as_new_flash() {
     let mut rig = Rig::new();
     rig.scratch.overwrite(0, &vec![0; rig.watch.superblock.size_bytes as usize]);
-    rig.scratch.overwrite(SEGMENTS_OFFSET, b"written since");
+    rig.scratch.overwrite(SEGMENTS_OFFSET, &record());
     assert_eq!([rig.look(&[]), rig.look(&[])], [Some(false); 2]);
     assert!(!rig.restart().unwrap());
 }

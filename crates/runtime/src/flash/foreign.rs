@@ -1,0 +1,237 @@
+//! Telling damaged flash from a drive or a file that somebody else has taken over.
+//!
+//! A superblock proves only that this was flash once. Partitioning a drive, or copying a smaller image
+//! onto it, leaves one or both in place. So before anything is written, a start looks for two signs:
+//!
+//! - The signature of a format that can be made without erasing both a superblock and its guard.
+//! - A part that has been overwritten, with anything but zeros. A single rotten sector is no such part.
+//!
+//! No guest's data can be in any place that is read here.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use tandem_log::SECTOR_BYTES;
+use tandem_log::segment::{is_an_end, is_blank};
+
+use super::FlashError;
+use super::deadline::Progress;
+use super::marks::Stretches;
+use super::superblock::{COPY_BYTES, MAGIC, SEGMENTS_OFFSET, Superblock, copy_offsets, length};
+
+const MD_MAGIC: &[u8] = b"\xfc\x4e\x2b\xa9";
+
+/// What a format is called, and the offset and bytes of its magic.
+type Signature = (&'static str, u64, &'static [u8]);
+
+const SIGNATURES_AT_START: [Signature; 14] = [
+    ("an XFS file system", 0, b"XFSB"),
+    ("a LUKS volume", 0, b"LUKS\xba\xbe"),
+    ("a Ceph OSD", 0, b"bluestore block device"),
+    ("a qcow2 image", 0, b"QFI\xfb"),
+    ("a RAID member", 0, MD_MAGIC),
+    ("a partition table or a boot sector", 510, b"\x55\xaa"),
+    ("a partition table", 512, b"EFI PART"),
+    ("an LVM volume", 512, b"LABELONE"),
+    ("an F2FS file system", 1024, b"\x10\x20\xf5\xf2"),
+    ("an ext file system", 1080, b"\x53\xef"),
+    ("swap space", 4086, b"SWAPSPACE2"),
+    ("a partition table", 4096, b"EFI PART"),
+    ("a RAID member", 4096, MD_MAGIC),
+    ("a bcache device", 4120, b"\xc6\x85\x73\xf6\x4e\x1a\x45\xca"),
+];
+
+/// Linux's RAID in versions 0.90 and 1.0, and DRBD, leave the start of a drive alone.
+fn signatures_at_end(length: u64) -> [Signature; 3] {
+    let before_end = |bytes, align: u64| (length / align * align).saturating_sub(bytes);
+    [
+        ("a RAID member", before_end(64 << 10, 64 << 10), MD_MAGIC),
+        ("a RAID member", before_end(8 << 10, 4 << 10), MD_MAGIC),
+        ("a DRBD device", before_end(4 << 10, 4 << 10) + 60, b"\x83\x74\x02"),
+    ]
+}
+
+/// Fails if flash that `superblock` describes may be somebody else's now. `erased` are its
+/// stretches that have lost their marks.
+pub fn refuse_if_taken_over(
+    file: &File,
+    superblock: &Superblock,
+    erased: &[u32],
+    progress: &Progress,
+) -> Result<(), FlashError> {
+    let mut reader = Reader { file, progress, bad_pages: Vec::new() };
+    if let Some((what, offset, _)) = reader.find_signature(superblock)? {
+        return Err(FlashError::TakenOver { what, offset });
+    }
+    let mut overwritten = reader.overwritten_ends(superblock)?;
+    overwritten.extend(erased.iter().flat_map(|it| Stretches::of(superblock).ends(*it).flatten()));
+    for offset in overwritten {
+        if reader.sector(offset)?.is_some_and(|it| !is_blank(&it) && !is_an_end(&it)) {
+            return Err(FlashError::TakenOver { what: "data that Tandem did not write", offset });
+        }
+    }
+    Ok(())
+}
+
+struct Reader<'a> {
+    file: &'a File,
+    progress: &'a Progress,
+    /// Each may be slow to fail, so none is asked for twice.
+    bad_pages: Vec<u64>,
+}
+
+impl Reader<'_> {
+    /// The sector that `offset` lies in, if it can be read.
+    fn sector(&mut self, offset: u64) -> io::Result<Option<[u8; SECTOR_BYTES as usize]>> {
+        self.progress.step()?;
+        let (mut sector, page) = ([0; _], offset / COPY_BYTES);
+        if self.bad_pages.contains(&page) {
+            return Ok(None);
+        }
+        let read = self.file.read_exact_at(&mut sector, offset - offset % SECTOR_BYTES);
+        Ok(read.inspect_err(|_| self.bad_pages.push(page)).ok().map(|()| sector))
+    }
+
+    fn find_signature(&mut self, superblock: &Superblock) -> io::Result<Option<Signature>> {
+        // A file that was cut short ends among its records.
+        let past_records = SEGMENTS_OFFSET + superblock.geometry.bytes();
+        let at_end = signatures_at_end(length(self.file)?).into_iter();
+        let at_end = at_end.filter(|(_, offset, _)| *offset >= past_records);
+        for signature @ (_, offset, magic) in SIGNATURES_AT_START.into_iter().chain(at_end) {
+            let Some(sector) = self.sector(offset)? else { continue };
+            // A superblock's checksum lies where a partition table has its magic.
+            if sector[(offset % SECTOR_BYTES) as usize..].starts_with(magic)
+                && !superblock.is_in(&sector)
+            {
+                return Ok(Some(signature));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The sectors to look at, at each end where not even the magic of a copy or its guard is left.
+    fn overwritten_ends(&mut self, superblock: &Superblock) -> io::Result<Vec<u64>> {
+        let ([first, last], [first_guard, last_guard]) =
+            (copy_offsets(self.file)?, superblock.guard_offsets());
+        let sectors = |start, bytes| (start..start + bytes).step_by(SECTOR_BYTES as usize);
+        let mut is_gone =
+            |offset| io::Result::Ok(!self.sector(offset)?.is_some_and(|it| it.starts_with(&MAGIC)));
+        let mut offsets = Vec::new();
+        if is_gone(first)? && is_gone(first_guard)? {
+            // Btrfs has only zeros before its superblock, which is where the first segment starts.
+            offsets.extend(sectors(first, SEGMENTS_OFFSET + SECTOR_BYTES));
+        }
+        if last > last_guard && is_gone(last)? && is_gone(last_guard)? {
+            offsets.extend(sectors(last_guard, COPY_BYTES).chain(sectors(last, COPY_BYTES)));
+        }
+        Ok(offsets)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::process::Command;
+
+    use tandem_log::record::{Header, Kind, Record, RecordMeta};
+    use tandem_log::{DiskId, Epoch, Sector, Seq};
+
+    use super::*;
+    use crate::flash::tests::{SIZE, Scratch, skip};
+    use crate::flash::{examine_flash, ready_flash};
+
+    /// Flash with a record in its last segment, which few overwrites reach.
+    fn used_flash() -> Scratch {
+        let scratch = Scratch::new();
+        let geometry = scratch.open().unwrap().superblock.geometry;
+        let meta = RecordMeta::new(Seq(0), Kind::Zero, Sector(0)..Sector(8), 512);
+        let header = Header { disk: DiskId(1), epoch: Epoch(1), committed: Seq(0), meta };
+        let last_segment = SEGMENTS_OFFSET + geometry.bytes() - geometry.segment_bytes;
+        scratch.overwrite(last_segment, &Record::new(header, &[]).bytes());
+        scratch
+    }
+
+    fn assert_left_alone(scratch: &Scratch, case: &str) {
+        let (before, host) = (fs::read(&scratch.settings.path).unwrap(), "h1".parse().unwrap());
+        let opened = scratch.open().map(|medium| medium.superblock);
+        assert!(fs::read(&scratch.settings.path).unwrap() == before, "{case} was written to");
+        assert!(
+            matches!(opened, Err(FlashError::TakenOver { .. } | FlashError::Foreign)),
+            "{case}: {opened:?}"
+        );
+        assert!(examine_flash(host, &scratch.settings).is_err(), "{case}");
+        assert_eq!(ready_flash(host, &scratch.settings), None, "{case}");
+    }
+
+    #[test]
+    fn flash_that_data_was_copied_over_is_left_alone_wherever_that_lies() {
+        let (mib, all_but_last) = (1 << 20, SIZE - COPY_BYTES);
+        let ranges = [0..64 << 10, 0..mib, 0..all_but_last, 2 * mib..4 * mib, 7 * mib..SIZE];
+        for range in ranges {
+            let scratch = used_flash();
+            scratch.overwrite(range.start, &vec![7; (range.end - range.start) as usize]);
+            assert_left_alone(&scratch, &format!("{range:?}"));
+        }
+    }
+
+    #[test]
+    fn a_file_that_has_lost_both_superblocks_to_other_data_is_left_alone() {
+        let scratch = used_flash();
+        scratch.overwrite(0, &vec![7; 1 << 20]);
+        scratch.overwrite(SIZE - COPY_BYTES, &[0; COPY_BYTES as usize]);
+        assert_left_alone(&scratch, "an image");
+    }
+
+    #[test]
+    fn a_drive_whose_last_partition_is_flash_is_left_alone() {
+        let scratch = used_flash();
+        let mut drive = vec![0; 2 * SIZE as usize];
+        drive[510..512].copy_from_slice(b"\x55\xaa");
+        drive.extend(fs::read(&scratch.settings.path).unwrap());
+        fs::write(&scratch.settings.path, drive).unwrap();
+        assert_left_alone(&scratch, "the drive");
+    }
+
+    #[test]
+    fn a_signature_is_enough_and_the_flash_keeps_its_id_once_that_is_wiped() {
+        for (what, offset, magic) in SIGNATURES_AT_START.into_iter().chain(signatures_at_end(SIZE))
+        {
+            let scratch = used_flash();
+            let superblock = scratch.open().unwrap().superblock;
+            scratch.overwrite(offset, magic);
+            assert_left_alone(&scratch, what);
+            scratch.overwrite(offset, &vec![0; magic.len()]);
+            assert_eq!(scratch.open().unwrap().superblock, superblock, "{what}");
+        }
+    }
+
+    #[test]
+    fn what_real_tools_make_of_old_flash_is_left_alone() {
+        for tool in [
+            "mkfs.ext4 -qF -E nodiscard $0",
+            "mkfs.ext4 -qF -E nodiscard $0 2M",
+            "mkswap $0",
+            "echo start=2048 | sfdisk --wipe never $0",
+            "echo label:gpt | sfdisk --wipe never $0",
+        ] {
+            let scratch = used_flash();
+            let run = Command::new("sh").args(["-c", tool]).arg(&scratch.settings.path).output();
+            match run.unwrap().status.success() {
+                true => assert_left_alone(&scratch, tool),
+                false => skip(&format!("`{tool}` to work")),
+            }
+        }
+    }
+
+    #[test]
+    fn noise_in_any_one_page_costs_nothing() {
+        let scratch = used_flash();
+        let superblock = scratch.open().unwrap().superblock;
+        let pages = |start| (start..start + (132 << 10)).step_by(COPY_BYTES as usize);
+        for offset in pages(0).chain(pages(SIZE - (132 << 10))) {
+            scratch.overwrite(offset, &[7; COPY_BYTES as usize]);
+            assert_eq!(scratch.open().unwrap().superblock, superblock, "at {offset}");
+        }
+    }
+}
