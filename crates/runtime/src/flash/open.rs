@@ -8,10 +8,11 @@ use std::path::{Path, PathBuf};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, ioctl_blksszget, major, minor, statx};
+use rustix::fs::{Advice, fadvise, ioctl_blksszget, major, minor};
 use tandem_log::{FlashId, HostId};
 
 use super::deadline::Progress;
+use super::device::direct_io_alignment;
 use super::foreign::refuse_if_taken_over;
 use super::format;
 use super::marks::Stretches;
@@ -177,7 +178,10 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
     let file = match File::open(&settings.path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
         Err(_) if leads_into_dev(&settings.path) => return Err(FlashError::Absent),
-        Err(_) => return blank(0).map(FlashContents::Blank),
+        Err(_) => {
+            check_file_system(settings)?;
+            return blank(0).map(FlashContents::Blank);
+        }
         Ok(file) => file,
     };
     let (is_device, progress) =
@@ -198,6 +202,16 @@ pub fn examine_flash(host: HostId, settings: &FlashSettings) -> Result<FlashCont
         None if format::is_blank(&file)? => fit(blank(length(&file)?)?).map(FlashContents::Blank),
         None if format::was_flash(&file) => opening.salvageable().map(|_| FlashContents::Damaged),
         None => Err(FlashError::Foreign),
+    }
+}
+
+/// Asks the file system where a flash file would be made, through a file that has no name.
+fn check_file_system(settings: &FlashSettings) -> Result<(), FlashError> {
+    let folder = settings.path.ancestors().find(|it| it.exists()).unwrap_or(Path::new("."));
+    match File::options().write(true).custom_flags(libc::O_TMPFILE).open(folder) {
+        Ok(file) => direct_io_alignment(&file, settings.sector_bytes).map(drop),
+        // This user may be unable to write there. The daemon makes the same check.
+        Err(_) => Ok(()),
     }
 }
 
@@ -321,11 +335,10 @@ impl Opening<'_> {
         if self.is_device && length(self.file)? == 0 {
             return Err(FlashError::Absent);
         }
-        let device_bytes = u64::from(match self.is_device {
-            true => ioctl_blksszget(self.file).map_err(io::Error::from)?,
-            false => statx(self.file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)
-                .map_or(0, |it| it.stx_dio_offset_align),
-        });
+        let device_bytes = match self.is_device {
+            true => ioctl_blksszget(self.file).map_err(io::Error::from)?.into(),
+            false => direct_io_alignment(self.file, self.settings.sector_bytes)?,
+        };
         if device_bytes > self.settings.sector_bytes {
             return Err(FlashError::SectorsTooLarge(device_bytes));
         }

@@ -330,6 +330,22 @@ fn a_file_without_direct_io_is_refused() {
 }
 
 #[test]
+fn a_file_system_that_only_pretends_to_have_direct_io_is_refused_before_anything_is_written() {
+    for (mkfs, options) in [("mkfs.ext4 -q", "data=journal"), ("mkfs.btrfs -q", "nodatacow")] {
+        let image = Scratch::new();
+        File::create(&image.settings.path).unwrap().set_len(128 << 20).unwrap();
+        let mount =
+            format!("{mkfs} {0:?} && mount -o loop,{options} {0:?} $0", image.settings.path);
+        in_file_system(&mount, |scratch| {
+            let examined = examine_flash("h1".parse().unwrap(), &scratch.settings);
+            assert!(matches!(examined, Err(FlashError::NoDirectIo(512))), "{options}");
+            assert!(matches!(scratch.open(), Err(FlashError::NoDirectIo(512))), "{options}");
+            assert_eq!(fs::metadata(&scratch.settings.path).unwrap().len(), 0);
+        });
+    }
+}
+
+#[test]
 fn a_file_on_a_4kn_device_is_left_blank_until_the_sector_size_fits_it() {
     let mut under = Scratch::new();
     fs::write(&under.settings.path, vec![0; 4 * SIZE as usize]).unwrap();

@@ -20,7 +20,9 @@ pub use memory_file::MemoryFile;
 use mio::{Registry, Token};
 pub use missing::Missing;
 pub use ring::{Ring, Syncs, check_io_uring};
-use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+use rustix::fs::{
+    Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, fstatfs, statx,
+};
 pub use shared_sync::FailedSyncs;
 use tandem_protocol::{FlashOp, OpId, Time};
 pub use threads::Threads;
@@ -147,6 +149,22 @@ pub fn answers(path: &Path) -> bool {
     let file = File::options().read(true).custom_flags(libc::O_DIRECT).open(path);
     let mut buffer = Buffer::new(DIRECT_ALIGN, DIRECT_ALIGN);
     file.is_ok_and(|file| buffer.read(&file, SEGMENTS_OFFSET / 2, DIRECT_ALIGN).is_ok())
+}
+
+/// The alignment that a regular file needs for direct I/O, or 0 if the kernel does not say.
+///
+/// Fails for the file systems that accept `O_DIRECT` and then use the page cache without a word:
+/// ext4 with `data=journal`, and Btrfs for anything less than a block.
+pub fn direct_io_alignment(file: &File, sector_bytes: u64) -> Result<u64, FlashError> {
+    let stated = (statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok())
+        .filter(|it| it.stx_mask & StatxFlags::DIOALIGN.bits() != 0)
+        .map(|it| u64::from(it.stx_dio_offset_align));
+    let needs_larger_blocks = fstatfs(file)
+        .is_ok_and(|it| it.f_type == libc::BTRFS_SUPER_MAGIC && it.f_bsize as u64 > sector_bytes);
+    if needs_larger_blocks || (stated == Some(0) && !super::format::is_in_memory(file)) {
+        return Err(FlashError::NoDirectIo(sector_bytes));
+    }
+    Ok(stated.unwrap_or(0))
 }
 
 /// Turns on direct I/O. Fails unless it works for single sectors.
