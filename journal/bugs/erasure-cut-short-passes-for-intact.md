@@ -21,7 +21,7 @@ Taking the id away for one missing superblock would be simpler. But then `wipefs
 
 ## Test
 
-`flash_whose_erasure_was_cut_short_does_not_pass_for_intact` in `lab/e2e/tests/erased_flash.rs`, and `flash_stops_counting_exactly_when_a_start_would_take_its_id_away` in `crates/runtime/src/flash/watch.rs`.
+`flash_whose_erasure_was_cut_short_does_not_pass_for_intact` in `lab/e2e/tests/erased_flash.rs`, and `flash_stops_counting_exactly_when_a_start_would_take_its_id_away` in `crates/runtime/src/flash/watch/tests.rs`.
 The test of a file that was cut short required it to keep its id, and now requires a new one.
 
 ## Cost

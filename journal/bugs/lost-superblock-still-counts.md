@@ -29,7 +29,7 @@ The thread reads as the shards do, and not with a blocking call, which on a hung
 
 ## Test
 
-`lab/e2e/tests/erased_flash.rs`, and the tests in `crates/runtime/src/flash/watch.rs`.
+`lab/e2e/tests/erased_flash.rs`, and the tests in `crates/runtime/src/flash/watch/tests.rs`.
 
 ## Cost
 

@@ -43,6 +43,8 @@ pub enum Rule {
     /// A segment whose bad sectors may hide a record is not rewritten while a write set names an
     /// earlier run of its host.
     KeepUnreadSegments,
+    /// On flash whose segments have all been marked, one that has lost both ends counts as unreadable.
+    ErasedIsNotEmpty,
     /// A read needs a lease that was asked for after it arrived.
     ReadLease,
     /// Data that was read from the array is not cached if a write to its range has come meanwhile.

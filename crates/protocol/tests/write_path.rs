@@ -44,8 +44,13 @@ impl Pair {
     fn new() -> Self {
         let geometry = Geometry::for_size(16 << 30, 512);
         let tuning = Tuning { scrub_bytes_per_second: 0, ..Tuning::default() };
-        let config =
-            |index| HostConfig { identity: identity(index), geometry, flash_failure: None, tuning };
+        let config = |index| HostConfig {
+            identity: identity(index),
+            geometry,
+            flash_failure: None,
+            is_flash_marked: false,
+            tuning,
+        };
         let mut entry = Entry::new(DiskSpec {
             id: DISK,
             name: "d1".into(),

@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use tandem_array::ArrayClient;
 use tandem_protocol::{ArrayOp, CommandId, Event, Message, OpId, Outcome, Refusal, Token, Volume};
 
+use crate::FlashKeeper;
 use crate::guests::Guests;
 use crate::handle::{ControlMessage, Handle, RegistryCall, Reply};
 use crate::relief::Records;
@@ -18,6 +19,7 @@ pub enum DeferredCall {
     Registry(RegistryCall),
     Reply { id: CommandId, result: Result<Outcome, Refusal> },
     WakeShards,
+    FlashMarked,
 }
 
 impl From<RegistryCall> for DeferredCall {
@@ -32,6 +34,7 @@ pub struct Services {
     pub array: Arc<ArrayClient>,
     pub registry: Arc<dyn Fn(RegistryCall) + Send + Sync>,
     pub shards: Arc<Handle>,
+    pub flash: FlashKeeper,
 }
 
 pub struct ControlChannel {
@@ -89,6 +92,7 @@ impl ControlChannel {
                 }
                 DeferredCall::Registry(call) => (self.services.registry)(call),
                 DeferredCall::WakeShards => self.services.shards.wake_all_but(self.shard),
+                DeferredCall::FlashMarked => self.services.flash.note_fully_marked(),
                 DeferredCall::Reply { id, result } => {
                     // The operator may have just given up.
                     if let Some(reply) = self.commands.remove(&id) {

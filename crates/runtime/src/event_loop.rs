@@ -388,6 +388,7 @@ impl EventLoop {
             Action::CommandDone { id, result } => {
                 self.control.defer(DeferredCall::Reply { id, result })
             }
+            Action::FlashMarked => self.control.defer(DeferredCall::FlashMarked),
             Action::WakeShards => self.control.defer(DeferredCall::WakeShards),
             Action::Probe(event) => self.guests.tracer.probe(event),
         }

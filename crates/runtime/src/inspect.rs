@@ -10,7 +10,7 @@ use std::path::Path;
 use bytes::Bytes;
 use serde::Serialize;
 use tandem_log::record::{Header, Record};
-use tandem_log::segment::{self, Run, Summary};
+use tandem_log::segment::{self, Run, Summary, UNUSED_MARK};
 use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Seq, Span};
 
 use crate::flash::{FlashError, SEGMENTS_OFFSET, Superblock, is_blank, length};
@@ -136,6 +136,8 @@ impl Inspection {
             first.as_ref().is_none_or(|it| summary.starts_with(it.disk, it.meta.seqs.start))
         });
         let never_used = segment::is_blank(&bytes[..SECTOR_BYTES as usize]);
+        let is_erased =
+            || never_used && !bytes.starts_with(&UNUSED_MARK) && !bytes.ends_with(&UNUSED_MARK);
         let (records, problem) = match (summary, first) {
             (Some(label), _) if label.is_label() => {
                 self.open_segments += 1;
@@ -148,6 +150,9 @@ impl Inspection {
             (None, Some(first)) => {
                 self.open_segments += 1;
                 verify_open(bytes, first.disk)
+            }
+            (None, None) if self.superblock.is_fully_marked && is_erased() => {
+                return Some("it has been erased".into());
             }
             (None, None) if never_used => return None,
             (None, None) => return Some("it starts with neither a record nor zeros".into()),

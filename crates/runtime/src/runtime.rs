@@ -86,10 +86,7 @@ impl Runtime {
         let path = settings.flash.path.clone();
         let opened = open_flash(&settings);
         let flash_is_late = opened.as_ref().is_err_and(FlashError::may_pass);
-        let (
-            (Superblock { flash, geometry, format, .. }, ledger, drive, flash_watch),
-            flash_failure,
-        ) = match opened {
+        let ((superblock, ledger, drive, flash_watch), flash_failure) = match opened {
             Ok(opened) => (opened, None),
             Err(error) if error.is_device_failure() => {
                 tracing::error!(
@@ -101,6 +98,8 @@ impl Runtime {
             }
             Err(error) => return Err(Error::Flash { path, error }),
         };
+        let Superblock { flash, geometry, format, is_fully_marked: is_flash_marked, .. } =
+            superblock;
         let incarnation = Incarnation(crate::random()?);
         let identity = Identity { host: settings.name, incarnation, flash };
 
@@ -120,7 +119,13 @@ impl Runtime {
                 ledger.bad_sectors.len(),
             ),
             bad_ledger_sectors: ledger.bad_sectors,
-            config: HostConfig { identity, geometry, flash_failure, tuning: settings.tuning },
+            config: HostConfig {
+                identity,
+                geometry,
+                flash_failure,
+                is_flash_marked,
+                tuning: settings.tuning,
+            },
             inboxes,
             bulk_inbox,
             drive,
@@ -200,7 +205,7 @@ impl Runtime {
         mut self,
         registry: impl Fn(RegistryCall) + Send + Sync + 'static,
     ) -> Result<(), Error> {
-        let _watching = self.flash_keeper()?;
+        let flash = self.flash_keeper()?;
         let Self { settings, config, inboxes, bulk_inbox, drive, handle, .. } = self;
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
 
@@ -214,6 +219,7 @@ impl Runtime {
             array: Arc::new(array),
             registry: Arc::new(registry),
             shards: handle.into(),
+            flash,
         };
 
         let sector_bytes = config.geometry.sector_bytes;
@@ -360,7 +366,8 @@ fn open_flash(settings: &Settings) -> Result<OpenedFlash, FlashError> {
     let (host, flash) = (settings.name, settings.flash.clone());
     let path = flash.path.clone();
     let probe = move || crate::flash::device::answers(&path);
-    deadline::run_with_probe(OPEN_STEP_LIMIT, probe, move |progress| {
+    let notify = |state: sd_notify::NotifyState<'_>| drop(sd_notify::notify(&[state]));
+    deadline::run_with_probe(OPEN_STEP_LIMIT, probe, notify, move |progress| {
         let medium = Medium::open(host, &flash, progress)?;
         let watch = Watch::new(&medium, &flash.path)?;
         let (superblock, drive) = (medium.superblock, Drive::new(medium)?);

@@ -113,3 +113,19 @@ fn flash_that_was_erased_in_its_middle_does_not_pass_for_intact() -> Result<()> 
 fn flash_that_was_erased_in_its_middle_stops_counting() -> Result<()> {
     a_later_write_survives_a_restart(zero_middle)
 }
+
+#[test]
+fn one_erased_segment_does_not_pass_for_an_unused_one() -> Result<()> {
+    const SEGMENT_BYTES: u64 = 128 << 10;
+    let (cluster, mut guest) = clean_cluster()?;
+    guest.write(0, &[2; 4096])?;
+    cluster.kill_together(&["h1", "h2", "array"])?;
+    cluster.wipe_flash("h1")?;
+    let flash = File::options().write(true).open(cluster.flash_path("h2")?)?;
+    for at in cluster.find_in_flash("h2", &[2; 512])? {
+        let start = at - (at - (64 << 10)) % SEGMENT_BYTES;
+        flash.write_all_at(&vec![0; SEGMENT_BYTES as usize], start)?;
+    }
+    ["array", "h2", "h1"].iter().try_for_each(|name| cluster.start(name))?;
+    cluster.wait_for_disk("vm", "to say so", |view| view.state == "lost").map(drop)
+}

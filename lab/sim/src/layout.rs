@@ -41,6 +41,8 @@ pub struct HostLayout {
     pub domain: u16,
     /// Its flash.
     pub geometry: Geometry,
+    /// Whether that starts with all segments marked. Otherwise it is as 0.3.0 formatted it.
+    pub has_marked_flash: bool,
     /// Its settings.
     pub tuning: Tuning,
     /// The nanoseconds that its clock counts in a true microsecond.
@@ -178,6 +180,7 @@ impl Layout {
             domain,
             geometry: Geometry::new(512, 128 << 10, 128),
             tuning: Tuning::default(),
+            has_marked_flash: true,
             clock_rate: 1000,
             shards: 1,
         };

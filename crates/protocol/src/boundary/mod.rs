@@ -180,6 +180,9 @@ pub enum Action {
     Send { to: HostId, lane: Lane, message: Message },
     /// Read or write this host's flash. Call [`crate::Host::flash_started`] when the device has it.
     Flash { op: OpId, urgency: Urgency, request: FlashOp },
+    /// Every segment has its marks now. Remember that with the flash, for
+    /// [`HostConfig::is_flash_marked`](crate::HostConfig::is_flash_marked). If that fails, the next run says it again.
+    FlashMarked,
     /// Use a volume on the array. Its journal is addressed as following a disk of `disk_bytes`, even if
     /// the array keeps it apart. That size is the same for all of a token's requests.
     Array { op: OpId, volume: Arc<Volume>, disk_bytes: u64, token: Token, request: ArrayOp },

@@ -17,6 +17,8 @@ pub type EvictionCost = Option<u64>;
 pub struct SegmentPool {
     /// The last is taken first.
     free: Vec<SegmentId>,
+    /// Free segments that have yet to get their marks. They are taken after the others.
+    unmarked: Vec<SegmentId>,
     reserve: usize,
     costs: Vec<EvictionCost>,
     /// The shards that have been woken to give, and have not looked at the pool since.
@@ -29,6 +31,7 @@ impl SegmentPool {
     pub fn new(shards: usize) -> Self {
         Self {
             free: Vec::new(),
+            unmarked: Vec::new(),
             reserve: 0,
             costs: vec![None; shards],
             asked: vec![false; shards],
@@ -46,7 +49,18 @@ impl SegmentPool {
     }
 
     pub fn take(&mut self) -> Option<SegmentId> {
-        self.free.pop()
+        self.free.pop().or_else(|| self.unmarked.pop())
+    }
+
+    /// Adds free segments that may be used with or without their marks. The lowest is taken first.
+    pub fn add_unmarked(&mut self, ids: &[SegmentId]) {
+        self.unmarked.extend(ids);
+        self.unmarked.sort_unstable_by(|one, other| other.cmp(one));
+    }
+
+    /// Takes a segment in order to mark it, if it is the next of those. Otherwise a writer has taken it.
+    pub fn take_unmarked(&mut self, id: SegmentId) -> bool {
+        self.unmarked.pop_if(|next| *next == id).is_some()
     }
 
     pub fn give(&mut self, id: SegmentId) {
@@ -68,7 +82,8 @@ impl SegmentPool {
         (self.costs[shard], self.asked[shard]) = (cost, false);
         let able =
             self.costs.iter().enumerate().filter_map(|(shard, cost)| Some(((*cost)?, shard)));
-        able.min().map(|(_, shard)| shard).filter(|_| self.free.len() < self.reserve)
+        let is_short = self.free.len() + self.unmarked.len() < self.reserve;
+        able.min().map(|(_, shard)| shard).filter(|_| is_short)
     }
 
     /// Whether a donor has yet to be woken. A wake reaches every shard, and each then looks at the
@@ -97,6 +112,15 @@ mod tests {
         assert_eq!(pool.next_donor(2, Some(3)), Some(2));
         pool.give(SegmentId(7));
         assert_eq!(pool.next_donor(2, Some(3)), None);
+    }
+
+    #[test]
+    fn an_unmarked_segment_goes_to_a_writer_or_to_be_marked_but_never_to_both() {
+        let mut pool = pool(1, 0);
+        pool.add_unmarked(&[5, 3, 4].map(SegmentId));
+        assert_eq!(pool.take(), Some(SegmentId(3)));
+        assert_eq!([3, 4].map(|id| pool.take_unmarked(SegmentId(id))), [false, true]);
+        assert_eq!([pool.take(), pool.take()], [Some(SegmentId(5)), None]);
     }
 
     #[test]

@@ -269,6 +269,7 @@ impl Store {
 
     /// Empties the segment that is least worth keeping, and leaves it first in line for reuse.
     pub(super) fn empty_segment(&mut self) -> Option<SegmentId> {
+        self.release_kept_segments();
         self.recycle(DiskId::default(), Class::Spare).or_else(|| self.quarantine.any())
     }
 

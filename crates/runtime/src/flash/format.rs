@@ -12,6 +12,7 @@ use rustix::fs::{FallocateFlags, XattrFlags, fallocate, fgetxattr, fsetxattr, fs
 use rustix::io::Errno;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, munmap};
 use tandem_log::record::{Header, MAX_RECORD_SECTORS, Record};
+use tandem_log::segment::{self, UNUSED_MARK};
 use tandem_log::{SECTOR_BYTES, Span, checksum};
 
 use super::FlashError;
@@ -21,19 +22,23 @@ use super::superblock::{SEGMENTS_OFFSET, Superblock, length};
 /// Partition tables, file systems and volume managers all leave a mark this near an end.
 const SIGNATURE_BYTES: u64 = 1 << 20;
 const LABEL: &str = "user.tandem.flash";
+/// How long formatting spends on writing or discarding the space between the segments' ends.
 const PREWRITE_TIME: Duration = Duration::from_secs(60);
 const PREWRITE_STEP_BYTES: u64 = 8 << 20;
 /// How much is allocated or discarded by one system call, each of which has a deadline.
 const FALLOCATE_STEP_BYTES: u64 = 256 << 20;
+/// How many segments' marks are synced together, under one deadline.
+const MARK_STEP_SEGMENTS: u32 = 512;
 const TOUCH_THREADS: usize = 8;
 
-/// Whether nothing else seems to be using `file`.
+/// Whether nothing else seems to be using `file`. A formatting that was cut short has left only marks.
 pub fn is_blank(file: &File) -> io::Result<bool> {
     let length = length(file)?;
-    let mut bytes = vec![0; length.min(SIGNATURE_BYTES) as usize];
-    for offset in [0, length - bytes.len() as u64] {
-        file.read_exact_at(&mut bytes, offset)?;
-        if bytes.iter().any(|&byte| byte != 0) {
+    let last_part = length.saturating_sub(SIGNATURE_BYTES) / SECTOR_BYTES * SECTOR_BYTES;
+    for part in [0..length.min(SIGNATURE_BYTES), last_part..length] {
+        let mut bytes = vec![0; (part.end - part.start) as usize];
+        file.read_exact_at(&mut bytes, part.start)?;
+        if !segment::is_blank(&bytes) {
             return Ok(false);
         }
     }
@@ -108,7 +113,11 @@ pub fn clear_file(file: &File, size_bytes: u64, progress: &Progress) -> Result<(
 
 /// Reserves the space of a regular file, so that a write never finds the file system full.
 pub fn allocate(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()> {
-    match fallocate_in_steps(file, FallocateFlags::empty(), 0..size_bytes, progress) {
+    let allocated = in_steps(0..size_bytes).try_for_each(|(offset, len)| {
+        progress.step()?;
+        Ok(fallocate(file, FallocateFlags::empty(), offset, len)?)
+    });
+    match allocated {
         Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => {
             file.set_len(size_bytes.max(length(file)?))
         }
@@ -116,16 +125,10 @@ pub fn allocate(file: &File, size_bytes: u64, progress: &Progress) -> io::Result
     }
 }
 
-fn fallocate_in_steps(
-    file: &File,
-    flags: FallocateFlags,
-    bytes: Range<u64>,
-    progress: &Progress,
-) -> io::Result<()> {
-    bytes.clone().step_by(FALLOCATE_STEP_BYTES as usize).try_for_each(|offset| {
-        progress.step()?;
-        Ok(fallocate(file, flags, offset, FALLOCATE_STEP_BYTES.min(bytes.end - offset))?)
-    })
+/// The offset and length for each call of `fallocate`.
+fn in_steps(bytes: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+    let offsets = bytes.clone().step_by(FALLOCATE_STEP_BYTES as usize);
+    offsets.map(move |offset| (offset, FALLOCATE_STEP_BYTES.min(bytes.end - offset)))
 }
 
 /// Whether a regular file is on tmpfs.
@@ -182,20 +185,90 @@ fn prewrite(file: &File, size_bytes: u64, progress: &Progress) -> io::Result<()>
     Ok(())
 }
 
-/// Makes every segment of a block device look unused.
-pub fn clear_device(file: &File, superblock: &Superblock, progress: &Progress) -> io::Result<()> {
-    let geometry = superblock.geometry;
-    // This succeeds only where the drive can promise zeros without writing them.
+/// Has a drive zero its segments, if it has a command for that. Returns whether it has zeroed them all.
+pub fn zero_device(file: &File, superblock: &Superblock, progress: &Progress) -> bool {
     let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    let segments = SEGMENTS_OFFSET..SEGMENTS_OFFSET + geometry.bytes();
-    if fallocate_in_steps(file, punch, segments, progress).is_ok() {
-        return Ok(());
-    }
-    // Recovery reads a segment's first and last sector, which lie next to those of its neighbours.
-    const PAGE_BYTES: u64 = 4096;
-    let zeros = [0; 2 * PAGE_BYTES as usize];
-    (0..=u64::from(geometry.segments)).try_for_each(|segment| {
+    let segments = SEGMENTS_OFFSET..SEGMENTS_OFFSET + superblock.geometry.bytes();
+    zero_for(PREWRITE_TIME, segments, |offset, len| {
         progress.step()?;
-        file.write_all_at(&zeros, SEGMENTS_OFFSET + segment * geometry.segment_bytes - PAGE_BYTES)
+        Ok(fallocate(file, punch, offset, len)?)
     })
+}
+
+/// Some drives carry out that command by writing, which would take hours. Only the marks are needed.
+fn zero_for(
+    time: Duration,
+    bytes: Range<u64>,
+    mut zero: impl FnMut(u64, u64) -> io::Result<()>,
+) -> bool {
+    let started = Instant::now();
+    in_steps(bytes).all(|(offset, len)| started.elapsed() < time && zero(offset, len).is_ok())
+}
+
+/// Marks both ends of every segment as unused. One segment's end and the next one's start share a write.
+pub fn mark_segments(file: &File, superblock: &Superblock, progress: &Progress) -> io::Result<()> {
+    // The page cache would have to read a page that is written only in part.
+    const PAGE: usize = 4096;
+    let geometry = superblock.geometry;
+    for next in 0..=geometry.segments {
+        let mut pages = [0; 2 * PAGE];
+        if next > 0 {
+            pages[PAGE - UNUSED_MARK.len()..PAGE].copy_from_slice(&UNUSED_MARK);
+        }
+        if next < geometry.segments {
+            pages[PAGE..PAGE + UNUSED_MARK.len()].copy_from_slice(&UNUSED_MARK);
+        }
+        progress.step()?;
+        let boundary = SEGMENTS_OFFSET + u64::from(next) * geometry.segment_bytes;
+        file.write_all_at(&pages, boundary - PAGE as u64)?;
+        if (geometry.segments - next).is_multiple_of(MARK_STEP_SEGMENTS) {
+            file.sync_data()?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::flash::tests::{SIZE, Scratch};
+
+    fn is_marked_throughout(scratch: &Scratch, superblock: &Superblock) -> bool {
+        let (contents, geometry) = (fs::read(&scratch.settings.path).unwrap(), superblock.geometry);
+        let segments = &contents[SEGMENTS_OFFSET as usize..][..geometry.bytes() as usize];
+        (segments.chunks(geometry.segment_bytes as usize))
+            .all(|it| it.starts_with(&UNUSED_MARK) && it.ends_with(&UNUSED_MARK))
+    }
+
+    #[test]
+    fn formatting_marks_every_segment_also_if_an_earlier_one_was_cut_short() {
+        for size_bytes in [SIZE, SIZE + 100] {
+            let mut scratch = Scratch::new();
+            scratch.settings.size_bytes = Some(size_bytes);
+            let first = scratch.open().unwrap().superblock;
+            assert!(first.is_fully_marked && is_marked_throughout(&scratch, &first));
+            // The superblocks and the guards are written last.
+            for offset in [0, SIZE - 4096].into_iter().chain(first.guard_offsets()) {
+                scratch.overwrite(offset, &[0; 4096]);
+            }
+            scratch.overwrite(2 << 20, &vec![0; 2 << 20]);
+            let second = scratch.open().unwrap().superblock;
+            assert!(second.is_fully_marked && is_marked_throughout(&scratch, &second));
+            assert_ne!(second.flash, first.flash);
+        }
+    }
+
+    #[test]
+    fn a_drive_that_is_slow_to_zero_is_not_zeroed_to_its_end() {
+        let (time, mut steps) = (Duration::from_millis(50), 0);
+        let slowly = |_, _| {
+            steps += 1;
+            std::thread::sleep(time / 10);
+            Ok(())
+        };
+        assert!(!zero_for(time, 0..3 << 40, slowly) && steps <= 10);
+        assert!(zero_for(Duration::MAX, 0..3 << 40, |_, _| Ok(())));
+    }
 }

@@ -19,6 +19,7 @@ const RAISE_LIMIT: Duration = Duration::from_secs(10);
 pub enum Request {
     RaiseFormat(u16),
     ForgetFormat,
+    NoteFullyMarked,
     /// Say whether the flash counts, even if that has not changed.
     Report,
 }
@@ -66,6 +67,10 @@ impl FlashKeeper {
     pub async fn forget_format(&self) {
         timeout(RAISE_LIMIT, self.ask(Request::ForgetFormat)).await.ok();
         self.format.store(FIRST_FORMAT, Relaxed);
+    }
+
+    pub(crate) fn note_fully_marked(&self) {
+        drop(self.ask(Request::NoteFullyMarked));
     }
 
     fn ask(&self, request: Request) -> oneshot::Receiver<()> {

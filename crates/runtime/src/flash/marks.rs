@@ -1,9 +1,11 @@
 //! Noticing that flash has been erased somewhere between its guards.
 //!
-//! A segment that has been erased looks like one that was never used, and a takeover would believe
-//! that its host never had those records. So formatting marks both ends of some segments, in short
-//! *stretches* all over the flash. Whatever a host writes there later has a magic too. A stretch with
-//! no magic at any of its ends has therefore been overwritten by somebody else.
+//! A host judges each segment by its marks as it starts (the protocol's `holder/marks.rs`). That says
+//! nothing while it runs, nor before the flash is first written to. So the daemon also samples short
+//! *stretches* of segments all over the flash. Whatever a host writes at a segment's ends has a magic,
+//! so a stretch with no magic at any of its ends has been overwritten by somebody else.
+//!
+//! Release 0.3.0 marked only the stretches.
 
 use std::fs::File;
 use std::io;
@@ -22,7 +24,7 @@ pub const MOST_STRETCHES: u32 = 1024;
 /// This many reads may each be slow to fail. The rest share a deadline.
 const SLOW_FAILURES: usize = 8;
 
-/// Where the marked segments are.
+/// Where the sampled segments are.
 #[derive(Clone, Copy)]
 pub struct Stretches {
     geometry: Geometry,

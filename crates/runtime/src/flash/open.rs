@@ -359,7 +359,8 @@ impl Opening<'_> {
     /// Any of its records may be gone without a trace, so no takeover must count on it. The others
     /// stay, because one may be the last copy.
     fn rename(&self, found: Superblock) -> Result<Superblock, FlashError> {
-        let superblock = self.reuse(Superblock { flash: FlashId(crate::random()?), ..found })?;
+        let flash = FlashId(crate::random()?);
+        let superblock = self.reuse(Superblock { flash, is_fully_marked: false, ..found })?;
         tracing::warn!(flash = %superblock.flash, "the flash was partly erased: joining as new flash");
         Ok(superblock)
     }
@@ -428,13 +429,22 @@ impl Opening<'_> {
         let Superblock { flash, size_bytes, .. } = superblock;
         self.progress.step()?;
         tracing::info!(path = %self.settings.path.display(), size_bytes, %flash, "formatting flash");
-        if self.is_device {
+        let is_zeroed = if self.is_device {
             fit_device(length(self.file)?, size_bytes)?;
-            format::clear_device(self.file, &superblock, self.progress)?;
+            format::zero_device(self.file, &superblock, self.progress)
         } else {
             format::clear_file(self.file, size_bytes, self.progress)?;
+            true
+        };
+        match format::mark_segments(self.file, &superblock, self.progress) {
+            Ok(()) => Ok(Superblock { is_fully_marked: true, ..superblock }),
+            // One bad sector must not cost the device. The host marks the rest as it runs.
+            Err(error) if is_zeroed => {
+                tracing::warn!(%error, "formatting could not mark all segments");
+                Ok(superblock)
+            }
+            Err(error) => Err(error.into()),
         }
-        Ok(superblock)
     }
 }
 

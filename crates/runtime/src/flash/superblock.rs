@@ -5,8 +5,8 @@
 //! 0                               64 KiB                               the last whole 4 KiB
 //! ```
 //!
-//! Only its version changes after formatting. There are two copies, so that one bad sector does not
-//! make a host lose all of its records. If their versions differ, the higher one counts.
+//! After formatting, only its version and its note that all segments are marked can change. There are
+//! two copies, so that one bad sector does not make a host lose all of its records.
 //!
 //! The *guards* have the same bytes. Whatever overwrites the flash from one end must pass a copy and
 //! its guard before it reaches a record. So flash that has lost both does not keep its id, under
@@ -51,7 +51,9 @@ struct Raw {
     /// Padded with zeros.
     host: [u8; 32],
     has_marks: u8,
-    reserved: [u8; 427],
+    /// Release 0.3.0 ignores it, and keeps the marks.
+    is_fully_marked: u8,
+    reserved: [u8; 426],
     /// CRC-32C of everything before it.
     checksum: U32,
 }
@@ -75,7 +77,9 @@ pub struct Superblock {
     pub geometry: Geometry,
     /// The newest format that its host has known the cluster to have.
     pub format: u16,
-    /// Whether its unused segments were marked, so that zeros there show an erasure.
+    /// Whether all segments have been marked, so that zeros at both ends of any show an erasure.
+    pub is_fully_marked: bool,
+    /// Whether the segments in its stretches were marked.
     #[serde(skip)]
     pub(super) has_marks: bool,
 }
@@ -85,18 +89,30 @@ impl Superblock {
     pub(crate) fn new(flash: FlashId, host: HostId, size_bytes: u64, sector_bytes: u64) -> Self {
         let room = last_copy_offset(size_bytes) - SEGMENTS_OFFSET - COPY_BYTES;
         let geometry = Geometry::for_size(room, sector_bytes);
-        Self { flash, host, size_bytes, geometry, format: FIRST_FORMAT, has_marks: true }
+        Self {
+            flash,
+            host,
+            size_bytes,
+            geometry,
+            format: FIRST_FORMAT,
+            is_fully_marked: false,
+            has_marks: true,
+        }
     }
 
     /// Whether the two differ only in what changes after formatting.
     pub(crate) fn is_same_flash(&self, other: &Self) -> bool {
-        *self == Self { format: self.format, ..*other }
+        *self == Self { format: self.format, is_fully_marked: self.is_fully_marked, ..*other }
     }
 
     /// Adds what another copy knows, since a power cut can come between the writes of the two.
     fn merged(self, other: Option<Self>) -> Self {
         let other = other.filter(|it| it.is_same_flash(&self)).unwrap_or(self);
-        Self { format: self.format.max(other.format).max(FIRST_FORMAT), ..self }
+        Self {
+            format: self.format.max(other.format).max(FIRST_FORMAT),
+            is_fully_marked: self.is_fully_marked || other.is_fully_marked,
+            ..self
+        }
     }
 
     /// The first and the last copy, where they are intact. If neither is and one cannot be read,
@@ -207,6 +223,7 @@ impl Superblock {
             sector_bytes: self.geometry.sector_bytes.into(),
             segment_bytes: self.geometry.segment_bytes.into(),
             has_marks: self.has_marks.into(),
+            is_fully_marked: self.is_fully_marked.into(),
             ..Raw::new_zeroed()
         };
         let name = self.host.as_str().as_bytes();
@@ -233,8 +250,9 @@ impl Superblock {
             && (64 << 10..=1 << 30).contains(&geometry.segment_bytes)
             && SEGMENTS_OFFSET + geometry.ledger().end <= last_copy_offset(size_bytes);
         let host = String::from_utf8_lossy(&raw.host).trim_end_matches('\0').parse().ok();
-        let has_marks = raw.has_marks != 0;
-        let found = |host| Self { flash, host, size_bytes, geometry, format, has_marks };
+        let (has_marks, is_fully_marked) = (raw.has_marks != 0, raw.is_fully_marked != 0);
+        let found =
+            |host| Self { flash, host, size_bytes, geometry, format, is_fully_marked, has_marks };
         Ok(host.filter(|_| sound).map(found))
     }
 }

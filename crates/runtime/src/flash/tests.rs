@@ -173,7 +173,8 @@ fn a_file_that_was_cut_short_gets_its_size_back_under_a_new_identity() {
     scratch.file().set_len(SIZE / 2).unwrap();
     let medium = scratch.open().unwrap();
     assert_ne!(medium.superblock.flash, superblock.flash);
-    let superblock = Superblock { flash: medium.superblock.flash, ..superblock };
+    let superblock =
+        Superblock { flash: medium.superblock.flash, is_fully_marked: false, ..superblock };
     assert_eq!(Superblock::read_copies(&medium.file).unwrap(), [Some(superblock); 2]);
     assert_eq!(medium.file.metadata().unwrap().len(), SIZE);
     drop(medium);

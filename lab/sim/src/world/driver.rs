@@ -124,6 +124,7 @@ impl World {
             identity,
             geometry: layout.geometry,
             flash_failure,
+            is_flash_marked: machine.flash.is_marked,
             tuning: layout.tuning,
         };
         let former: BTreeMap<_, _> = machine.offered.keys().copied().collect();
@@ -350,6 +351,7 @@ impl World {
                 let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::Computed { op }));
             }
+            Action::FlashMarked => self.machines[by.node.0].flash.is_marked = true,
             Action::WakeShards => {
                 let delay = another_threads_delay(agenda);
                 agenda.after(delay, Step::Deliver(by, Event::ShardsChanged));

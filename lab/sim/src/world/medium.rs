@@ -4,6 +4,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tandem_log::escape::MARK;
+use tandem_log::segment::UNUSED_MARK;
+use tandem_log::{Geometry, SECTOR_BYTES};
 
 use crate::stamp::{SECTOR, STAMP_BYTES, is_escaped};
 
@@ -18,6 +20,8 @@ enum Packed {
     /// The same, with zeros for the mark at its start.
     Escaped([u8; STAMP_BYTES]),
     ThenZeros(Rc<[u8]>),
+    /// The end of a segment that has not been used.
+    Unused,
 }
 
 impl Packed {
@@ -29,6 +33,8 @@ impl Packed {
             return Self::Repeated(parts[0]);
         } else if is_escaped(bytes) {
             return Self::Escaped(parts[1]);
+        } else if bytes == UNUSED_MARK {
+            return Self::Unused;
         }
         let used = parts.iter().rposition(|part| *part != [0; _]).map_or(0, |last| last + 1);
         Self::ThenZeros(parts[..used].as_flattened().into())
@@ -43,6 +49,7 @@ impl Packed {
                 bytes[..MARK.len()].fill(0);
             }
             Self::ThenZeros(start) => bytes[..start.len()].copy_from_slice(start),
+            Self::Unused => bytes = UNUSED_MARK,
         }
         bytes
     }
@@ -52,13 +59,28 @@ impl Packed {
 #[derive(Clone, Default)]
 pub(crate) struct Medium {
     pages: Vec<Option<Rc<Page>>>,
+    /// The segments whose ends start as marks, and take no room until they are written.
+    formatted: Option<Geometry>,
 }
 
 impl Medium {
+    /// Flash as formatting leaves it.
+    pub fn formatted(geometry: Geometry) -> Self {
+        Self { pages: Vec::new(), formatted: Some(geometry) }
+    }
+
+    fn unwritten(formatted: Option<Geometry>, sector: u64) -> &'static Packed {
+        let is_an_end = |it: Geometry| {
+            let offset = sector * SECTOR_BYTES;
+            offset < it.bytes() && (offset + SECTOR_BYTES) % it.segment_bytes <= SECTOR_BYTES
+        };
+        if formatted.is_some_and(is_an_end) { &Packed::Unused } else { &Packed::ZEROS }
+    }
+
     fn packed(&self, sector: u64) -> &Packed {
         match self.pages.get((sector / PAGE_SECTORS) as usize) {
             Some(Some(page)) => &page[(sector % PAGE_SECTORS) as usize],
-            _ => &Packed::ZEROS,
+            _ => Self::unwritten(self.formatted, sector),
         }
     }
 
@@ -77,17 +99,21 @@ impl Medium {
             if self.pages.len() <= index {
                 self.pages.resize(index + 1, None);
             }
-            let page = self.pages[index].get_or_insert_with(|| Rc::new([Packed::ZEROS; _]));
+            let start = index as u64 * PAGE_SECTORS;
+            let unwritten = |at| Self::unwritten(self.formatted, start + at as u64).clone();
+            let page =
+                self.pages[index].get_or_insert_with(|| Rc::new(std::array::from_fn(unwritten)));
             Rc::make_mut(page)[(sector % PAGE_SECTORS) as usize] = Packed::new(bytes);
         }
     }
 
-    /// The sectors that hold anything but zeros.
+    /// The sectors that hold anything but zeros or a mark.
     pub fn used(&self) -> impl Iterator<Item = u64> {
         (0..)
             .zip(&self.pages)
             .filter(|(_, page)| page.is_some())
             .flat_map(|(index, _)| index * PAGE_SECTORS..(index + 1) * PAGE_SECTORS)
             .filter(|sector| !matches!(self.packed(*sector), Packed::Repeated(it) if *it == [0; _]))
+            .filter(|sector| !matches!(self.packed(*sector), Packed::Unused))
     }
 }

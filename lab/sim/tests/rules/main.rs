@@ -4,6 +4,7 @@
 //! pass with the rule back. Where chance seldom needs a rule, a story sets the scene.
 
 mod damaged_flash;
+mod erased_segments;
 mod forgotten_disks;
 mod lost_registry;
 mod saved_cache;
@@ -11,6 +12,7 @@ mod stories;
 mod tickets;
 
 use damaged_flash::*;
+use erased_segments::*;
 use forgotten_disks::*;
 use lost_registry::*;
 use saved_cache::*;
@@ -78,6 +80,8 @@ needed! {
         UnreadIsNotEmpty, the_last_copy_is_unreadable_at_a_start => LatestRead;
     a_restart_forgets_a_record_that_cannot_be_read:
         KeepUnreadSegments, the_last_copy_has_bad_sectors => LatestRead;
+    an_erased_segment_passes_for_an_unused_one:
+        ErasedIsNotEmpty, the_last_copys_segment_is_erased => LatestRead;
     a_stale_owner_reads_without_a_lease: ReadLease, a_disk_is_taken_from_a_live_owner => OneOwner;
     a_slow_fill_hides_a_newer_write: FillBehindWrites, random_run => LatestRead;
     older_flash_restores_an_older_cache: SameToken, older_flash_is_put_back => LatestRead;

@@ -141,6 +141,7 @@ impl Watch {
         match request {
             Request::RaiseFormat(format) => self.superblock.format = before.format.max(format),
             Request::ForgetFormat => self.superblock.format = FIRST_FORMAT,
+            Request::NoteFullyMarked => self.superblock.is_fully_marked = true,
             Request::Report => {}
         }
         self.lacks_format |= self.superblock.format > before.format;

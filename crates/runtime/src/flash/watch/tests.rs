@@ -20,7 +20,10 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let scratch = Scratch::new();
+        Self::on(Scratch::new())
+    }
+
+    fn on(scratch: Scratch) -> Self {
         let medium = scratch.open().unwrap();
         let watch = Watch::new(&medium, &scratch.settings.path).unwrap();
         Self { access: Access::new(&Drive::new(medium).unwrap()).unwrap(), watch, scratch }
@@ -237,4 +240,21 @@ fn the_format_falls_only_when_it_is_forgotten() {
     assert_eq!(rig.versions(), [Some(4); 2]);
     rig.ask(Request::ForgetFormat, 2);
     assert_eq!(rig.versions(), [Some(3); 2]);
+}
+
+#[test]
+fn flash_with_a_new_id_is_not_fully_marked_until_its_host_says_so() {
+    let scratch = Scratch::new();
+    scratch.open().unwrap();
+    scratch.overwrite(1 << 20, &vec![0; 2 << 20]);
+    let mut rig = Rig::on(scratch);
+    let before = rig.watch.superblock;
+    assert!(!before.is_fully_marked);
+    rig.ask(Request::NoteFullyMarked, 1);
+    assert_eq!(rig.look(&[]), Some(true));
+    drop(rig.access);
+    assert_eq!(
+        rig.scratch.open().unwrap().superblock,
+        Superblock { is_fully_marked: true, ..before }
+    );
 }

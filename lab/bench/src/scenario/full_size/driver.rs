@@ -87,6 +87,7 @@ impl World {
             identity: machine.identity,
             geometry: geometry(),
             flash_failure: None,
+            is_flash_marked: true,
             tuning,
         };
         let mut host = Host::new(config, shard, self.now());

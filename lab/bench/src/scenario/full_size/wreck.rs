@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use tandem_log::index::BLOCK_SECTORS;
 use tandem_log::record::{BLOCK_BYTES, Header, Kind, Record, RecordMeta};
-use tandem_log::segment::Summary;
+use tandem_log::segment::{Summary, UNUSED_MARK};
 use tandem_log::{DiskId, Epoch, Geometry, SECTOR_BYTES, Sector, Seq, Span};
 use tandem_protocol::{
     Attachment, DiskSpec, Entry, Generation, Holder, Identity, JOURNAL_BYTES, Policy, Tenure,
@@ -188,6 +188,10 @@ impl Flash {
                 Some(page) => bytes.extend_from_slice(&page[part]),
                 None => bytes.resize(bytes.len() + part.len(), 0),
             }
+        }
+        let is_unused = made_up.is_none() && !written.contains_key(&(offset / PAGE_BYTES));
+        if is_unused && offset.is_multiple_of(size) && offset < geometry().bytes() {
+            bytes[..UNUSED_MARK.len()].copy_from_slice(&UNUSED_MARK);
         }
         bytes.into()
     }

@@ -1,0 +1,115 @@
+//! Telling a segment that was never used from one that has been erased.
+//!
+//! Formatting puts a *mark* in both ends of every segment, and whatever a host writes there later
+//! says whose the segment is. So a segment with neither at either end has been overwritten, and may
+//! have held any disk's newest records.
+//!
+//! Flash from 0.3.0, and flash that has just been given a new id, has zeros in many unused segments.
+//! Those are marked here while the host runs. Only starts after that take zeros for an erasure.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tandem_log::SECTOR_BYTES;
+use tandem_log::segment::{UNUSED_MARK, is_an_end, is_blank};
+
+use super::read::DeviceFailed;
+use super::store::SegmentId;
+use crate::node::Node;
+use crate::rules::{Rule, holds};
+use crate::{Action, FlashOp, Urgency};
+
+/// The wait before another look at the segments that a writer or a test had taken.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// A segment in which a start has found no records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Vacancy {
+    /// It has none that ever counted.
+    Empty,
+    /// It is taken for empty, and needs its marks.
+    Unmarked,
+    /// It may have had some.
+    Unknown,
+}
+
+impl Node {
+    /// Judges a segment of which neither end names a disk. `head` is its first sector, if that can be read.
+    pub(super) async fn judge_vacancy(
+        &self,
+        id: SegmentId,
+        head: Option<Bytes>,
+    ) -> Result<Vacancy, DeviceFailed> {
+        let is_marked = self.holder.was_marked_at_start && holds(Rule::ErasedIsNotEmpty);
+        match &head {
+            Some(head) if head.starts_with(&UNUSED_MARK) => return Ok(Vacancy::Empty),
+            Some(head) if !is_marked && is_blank(head) => return Ok(Vacancy::Unmarked),
+            _ => {}
+        }
+        // No record counts before a label has replaced what the last sector had.
+        Ok(match self.read_end(id, self.label_offset()).await? {
+            Some(tail) if tail.ends_with(&UNUSED_MARK) => Vacancy::Empty,
+            Some(tail) if !is_marked && (head.is_some() || is_blank(&tail)) => Vacancy::Unmarked,
+            _ => Vacancy::Unknown,
+        })
+    }
+
+    fn label_offset(&self) -> u64 {
+        self.geometry.segment_bytes - self.geometry.sector_bytes
+    }
+
+    async fn read_end(&self, id: SegmentId, offset: u64) -> Result<Option<Bytes>, DeviceFailed> {
+        let bytes = offset..offset + self.geometry.sector_bytes;
+        self.read_unless_damaged(id, bytes, Urgency::Background).await
+    }
+
+    /// Marks a segment that is still in the pool. Returns whether it has its marks now, or
+    /// something in their place.
+    async fn ensure_marked(&self, id: SegmentId) -> bool {
+        self.changed.until(|| self.flash_state().is_working()).await;
+        let pool = &self.shard.common().pool;
+        if !pool.lock().take_unmarked(id) {
+            return self.has_an_end(id).await;
+        }
+        let sectors = (self.geometry.sector_bytes / SECTOR_BYTES) as usize;
+        let data = Bytes::from(UNUSED_MARK.repeat(sectors));
+        let write = |end| FlashOp::Write { offset: self.flash_offset(id, end), data: data.clone() };
+        let head = self.flash(Urgency::Background, write(0)).await;
+        let tail = self.flash(Urgency::Background, write(self.label_offset())).await;
+        if head.is_ok() && tail.is_ok() {
+            pool.lock().give(id);
+        } else {
+            // A failed write may still land, so no other shard must get the segment. Its test marks it.
+            self.holder.store.borrow_mut().quarantine(id);
+        }
+        head.is_ok() || tail.is_ok()
+    }
+
+    async fn has_an_end(&self, id: SegmentId) -> bool {
+        for end in [0, self.label_offset()] {
+            let sector = self.read_end(id, end).await.ok().flatten().unwrap_or_default();
+            if sector.chunks(SECTOR_BYTES as usize).any(is_an_end) {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+/// Marks these segments one at a time, in the order in which the pool hands them out, and then
+/// tells the driver that the whole flash is marked.
+pub(super) async fn mark_flash(node: Rc<Node>, mut unmarked: Vec<SegmentId>) {
+    unmarked.sort_unstable();
+    loop {
+        for id in std::mem::take(&mut unmarked) {
+            if !node.ensure_marked(id).await {
+                unmarked.push(id);
+            }
+        }
+        if unmarked.is_empty() {
+            return node.act(Action::FlashMarked);
+        }
+        node.clock.sleep(LOOK_AGAIN_AFTER).await;
+    }
+}
