@@ -56,9 +56,4 @@ impl Trend {
     pub fn per_second(&self) -> f64 {
         self.per_second.get()
     }
-
-    /// How long it would take to rise by `amount`, if it is rising at all.
-    pub fn seconds_for(&self, amount: u64) -> Option<f64> {
-        Some(self.per_second.get()).filter(|rate| *rate >= 1.0).map(|rate| amount as f64 / rate)
-    }
 }

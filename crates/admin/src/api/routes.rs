@@ -513,7 +513,10 @@ impl Daemon {
         };
         self.ask(self.handle.command(Command::ProbeReplicas)).await?;
         let mut report = match self.ask(self.handle.command(Command::Report)).await? {
-            Some(Ok(Outcome::Report(report))) => report,
+            Some(Ok(Outcome::Report(mut report))) => {
+                report.forecast_drains();
+                report
+            }
             _ => HostReport::default(),
         };
         for (export, why) in self.ask(self.handle.failed_exports()).await?.unwrap_or_default() {

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{DiskId, Epoch, HostId};
 use utoipa::ToSchema;
 
+use crate::destage::drain_rate::share_array;
 use crate::recovery::HostLedger;
 use crate::{
     Breakage, Change, Doubt, Era, FlashState, Generation, JobName, Policy, Slowdown, Stamp, Timings,
@@ -337,13 +338,19 @@ pub struct HostReport {
 }
 
 impl HostReport {
+    /// Works out how long its disks would take to drain together. Until then each disk's forecast is for
+    /// its present share of the array, and the host has none. Call it once, on the report of all shards.
+    pub fn forecast_drains(&mut self) {
+        share_array(self.disks.iter_mut().filter_map(|disk| disk.figures.as_mut()));
+        let mut drains = self.disks.iter().map(|disk| disk.figures.as_ref()?.seconds_to_drain);
+        self.seconds_to_drain = drains.try_fold(0.0, |all, one| Some(one?.max(all)));
+    }
+
     /// The figures of the flash as a whole are the same in every shard's report.
     fn merge(mut self, other: Self) -> Self {
         self.ready &= other.ready;
         self.cached_bytes += other.cached_bytes;
         self.index_bytes += other.index_bytes;
-        self.seconds_to_drain =
-            self.seconds_to_drain.zip(other.seconds_to_drain).map(|(one, other)| one.max(other));
         self.array_window += other.array_window;
         self.counters.add(other.counters);
         self.disks.extend(other.disks);
@@ -493,6 +500,9 @@ pub struct DiskFigures {
     pub seconds_to_full: Option<f64>,
     /// When it would be clean if writes stopped. `None` if that can't be known yet.
     pub seconds_to_drain: Option<f64>,
+    /// About how many array writes a drain would take.
+    #[serde(default)]
+    pub writes_to_drain: u64,
     /// How long flash, its mirrors and the array have lately taken.
     #[serde(default)]
     pub timings: Timings,

@@ -156,6 +156,7 @@ impl Owner {
         // registry says so.
         let (short, unswept) = (self.underprotected(), self.sweeps.borrow().swept()..Seq::LIMIT);
         let exposed = short.iter().filter_map(|seqs| seqs.overlap(&unswept));
+        let (writes_to_drain, seconds_to_drain) = self.forecast_drain();
         DiskFigures {
             dirty_bytes,
             log_bytes,
@@ -163,11 +164,9 @@ impl Owner {
             underprotected_bytes: exposed.map(|seqs| seqs.bytes()).sum(),
             write_set_sound: entry.write_set.iter().skip(1).all(sound)
                 && !entry.holders.iter().any(|holder| overdue(holder.host)),
-            seconds_to_full: self.node.held_trend.seconds_for(headroom_bytes),
-            seconds_to_drain: dirty_bytes.and_then(|bytes| match bytes {
-                0 => Some(0.0),
-                _ => self.sweeps.borrow().seconds_to_settle(bytes),
-            }),
+            seconds_to_full: self.node.fill_rate.borrow().seconds_for(headroom_bytes),
+            seconds_to_drain: if dirty_bytes == Some(0) { Some(0.0) } else { seconds_to_drain },
+            writes_to_drain,
             timings: (self.writes.borrow().timings)
                 .timings(self.node.now(), &self.array.timings.borrow()),
             ..self.figures.borrow().clone()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use tandem_log::SECTOR_BYTES;
-use tandem_protocol::{GuestId, Time};
+use tandem_protocol::{GuestId, HostReport, Time};
 use tandem_sim::{Ask, Connection, DiskLayout, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
 
 pub const OWNER: Node = Node(0);
@@ -78,8 +78,15 @@ impl Host {
         Ok(Self { world, guests, rng: Rng::with_seed(seed) })
     }
 
+    /// The host's report, with the forecasts that an operator sees.
+    pub fn report(&mut self) -> Verdict<HostReport> {
+        let mut report = self.world.report(OWNER)?.expect("the host runs");
+        report.forecast_drains();
+        Ok(report)
+    }
+
     pub fn full_percent(&mut self) -> Verdict<f64> {
-        let report = self.world.report(OWNER)?.expect("the host runs");
+        let report = self.report()?;
         Ok(report.held_bytes as f64 * 100.0 / report.flash_bytes as f64)
     }
 

@@ -1,0 +1,111 @@
+//! Counting the array writes that a drain would take, from an even sample of the index.
+
+use tandem_log::index::{Index, Piece, Search};
+use tandem_log::record::SECTOR_LIMIT;
+use tandem_log::{SECTOR_BYTES, Sector, Seq, Span};
+
+/// One step looks at this much of the disk, which takes a few microseconds.
+const STRIPE_SECTORS: u64 = (1 << 20) / SECTOR_BYTES;
+/// Stripes are skipped, so that those which are looked at have about this much dirty data.
+const SAMPLE_BYTES: u64 = 32 << 20;
+
+/// One pass through the disk.
+pub struct Census {
+    from: Sector,
+    /// It looks at one stripe in so many.
+    stride: u64,
+    /// The most that one write covers.
+    write_sectors: u64,
+    /// Whether a write may cover a gap of which the cache has nothing.
+    bridges: bool,
+    writes: u64,
+}
+
+impl Census {
+    pub fn new(dirty_bytes: u64, write_sectors: u64, bridges: bool) -> Self {
+        // An even stride could fall into step with a file system's layout.
+        let stride = (dirty_bytes / SAMPLE_BYTES) | 1;
+        Self { from: Sector(0), stride, write_sectors, bridges, writes: 0 }
+    }
+
+    /// Takes one short step. After the last it returns the estimate for the whole disk.
+    pub fn step(&mut self, index: &Index) -> Option<u64> {
+        let found = match index.search_dirty(self.from, Seq::LIMIT) {
+            Search::Found(sector) => sector,
+            Search::ResumeAt(sector) => {
+                self.from = sector;
+                return None;
+            }
+            Search::Exhausted => return Some(self.writes * self.stride),
+        };
+        let start =
+            Sector((found.0 / STRIPE_SECTORS).next_multiple_of(self.stride) * STRIPE_SECTORS);
+        self.from = start + STRIPE_SECTORS;
+        self.count(index.pieces(start..self.from));
+        // A long trim needs next to no writes, and may cover millions of stripes.
+        let trim = index.pieces(self.from..SECTOR_LIMIT.max(self.from)).next();
+        if let Some(trim) = trim.filter(|it| it.version.is_zero()) {
+            self.from = trim.range.end;
+        }
+        None
+    }
+
+    fn count(&mut self, pieces: impl Iterator<Item = Piece>) {
+        let (mut reach, mut cached_until) = (Sector(0), Sector(0));
+        for Piece { range, version } in pieces {
+            if range.start > cached_until && !self.bridges {
+                reach = Sector(0);
+            }
+            cached_until = range.end;
+            if !version.is_dirty() || range.end <= reach {
+                continue;
+            }
+            let rest = range.start.max(reach)..range.end;
+            if version.is_zero() {
+                self.writes += u64::from(rest.sectors() < STRIPE_SECTORS);
+            } else {
+                self.writes += 1;
+                reach = rest.start + self.write_sectors;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tandem_log::record::{Kind, RecordMeta};
+
+    use super::*;
+
+    fn writes_for(changes: impl Iterator<Item = (u64, u64, Kind)>, bridges: bool) -> u64 {
+        let (mut index, mut dirty_bytes) = (Index::default(), 0);
+        for ((start, sectors, kind), seq) in changes.zip(0..) {
+            let range = Sector(start)..Sector(start + sectors);
+            dirty_bytes += if kind == Kind::Data { range.bytes() } else { 0 };
+            index.apply(&RecordMeta { seqs: Seq(seq)..Seq(seq + 1), kind, range });
+        }
+        let mut census = Census::new(dirty_bytes, 128, bridges);
+        (0..100_000).find_map(|_| census.step(&index)).unwrap()
+    }
+
+    #[test]
+    fn neighbours_share_a_write_and_gaps_part_them_unless_they_are_bridged() {
+        let every_other_block = || (0..128).map(|block| (block * 16, 8, Kind::Data));
+        assert_eq!([true, false].map(|it| writes_for(every_other_block(), it)), [16, 128]);
+    }
+
+    #[test]
+    fn a_sample_sees_both_a_small_dense_part_and_a_large_sparse_one() {
+        let dense = (0..40_000).map(|record| (record * 64, 64, Kind::Data));
+        let mut random = fastrand::Rng::with_seed(1);
+        let sparse = (0..20_000).map(|_| (random.u64(1 << 20..1 << 28) * 8, 8, Kind::Data));
+        let estimate = writes_for(dense.chain(sparse), true);
+        assert!((36_000..44_000).contains(&estimate), "{estimate}");
+    }
+
+    #[test]
+    fn a_trim_of_terabytes_takes_few_steps_and_next_to_no_writes() {
+        let trims = (0..16_000).map(|record| (record << 21, 1 << 21, Kind::Zero));
+        assert_eq!(writes_for(trims, true), 0);
+    }
+}

@@ -1,0 +1,120 @@
+//! How long until a host's flash is full.
+//!
+//! Space comes back in lumps, when a sweep ends, so the flash in use is a sawtooth whose teeth can last
+//! for minutes. Two things smooth it. What running sweeps have already written is counted as freed. And the
+//! further away the limit is, the further back the rate is taken from.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Time;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The rate is taken over at least so many samples, unless the flash began to fill since. A flash that
+/// has not grown in any of them is not filling.
+const FEWEST_SAMPLES: usize = 10;
+/// On large flash the limit is hours away, but a change of load must show sooner.
+const MOST_SAMPLES: usize = 600;
+/// A log has a header sector for each block of a small write.
+const LOG_BYTES_PER_DATA_BYTE: f64 = 9.0 / 8.0;
+
+/// The part of a disk's log that has been destaged, and that the watermark has yet to pass.
+#[derive(Default)]
+pub struct Earned {
+    bytes: u64,
+    settled_bytes: u64,
+    watermark_bytes: u64,
+}
+
+impl Earned {
+    /// `settled_bytes` is all that has ever become clean.
+    pub fn sample(&mut self, settled_bytes: u64, watermark_bytes: u64, log_bytes: u64) {
+        let settled = settled_bytes - std::mem::replace(&mut self.settled_bytes, settled_bytes);
+        let freed = watermark_bytes - std::mem::replace(&mut self.watermark_bytes, watermark_bytes);
+        let earned = self.bytes + (settled as f64 * LOG_BYTES_PER_DATA_BYTE) as u64;
+        self.bytes = earned.saturating_sub(freed).min(log_bytes);
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+}
+
+#[derive(Default)]
+pub struct FillRate {
+    /// The newest first.
+    samples: VecDeque<Sample>,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    at: Time,
+    held_bytes: u64,
+    /// The part of that which no sweep has written yet.
+    owed_bytes: u64,
+}
+
+impl FillRate {
+    pub fn sample(&mut self, at: Time, held_bytes: u64, earned_bytes: u64) {
+        if self.samples.front().is_none_or(|last| at >= last.at + SAMPLE_INTERVAL) {
+            let owed_bytes = held_bytes.saturating_sub(earned_bytes);
+            self.samples.push_front(Sample { at, held_bytes, owed_bytes });
+            self.samples.truncate(MOST_SAMPLES);
+        }
+    }
+
+    /// How long it would take to use up `room_bytes`, if the flash is filling.
+    pub fn seconds_for(&self, room_bytes: u64) -> Option<f64> {
+        let (now, earlier) = (self.samples.front()?, self.samples.iter().skip(1));
+        let mut recent = self.samples.iter().zip(earlier.clone()).take(FEWEST_SAMPLES);
+        recent.find(|(later, earlier)| later.held_bytes > earlier.held_bytes)?;
+
+        // Look back for as long as it took to gain half of the room that is left.
+        let gain = |then: &Sample| now.owed_bytes.saturating_sub(then.owed_bytes);
+        let far_enough = earlier.clone().position(|it| gain(it) >= room_bytes / 2);
+        let window = far_enough.map_or(MOST_SAMPLES, |at| FEWEST_SAMPLES.max(at + 1));
+        let lowest = earlier.take(window).min_by_key(|it| it.owed_bytes)?;
+        let seconds = (now.at - lowest.at).as_secs_f64();
+        (gain(lowest) > 0).then(|| seconds * room_bytes as f64 / gain(lowest) as f64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn forecast(held: impl Iterator<Item = u64>, room_bytes: u64) -> Option<u64> {
+        let mut rate = FillRate::default();
+        for (held_bytes, second) in held.zip(0..) {
+            rate.sample(Time(0) + Duration::from_secs(second), held_bytes, 0);
+        }
+        rate.seconds_for(room_bytes).map(|seconds| seconds.round() as u64)
+    }
+
+    #[test]
+    fn idle_time_does_not_thin_the_rate_out_and_a_load_that_has_stopped_fills_nothing() {
+        let load = || std::iter::repeat_n(0, 500).chain(0..4);
+        assert_eq!(forecast(load(), 100), Some(100));
+        assert_eq!(forecast(load().chain([3; 11]), 100), None);
+    }
+
+    #[test]
+    fn a_mirror_that_sees_only_lumps_is_right_at_every_point_of_a_tooth() {
+        let sawtooth = |second: u64| second * 30 - second / 20 * 400;
+        for now in 200..220 {
+            let seconds = forecast((0..now).map(sawtooth), 3000).unwrap();
+            assert!((200..450).contains(&seconds), "{seconds} at {now}");
+        }
+    }
+
+    #[test]
+    fn what_a_sweep_has_earned_ends_as_the_watermark_passes_it() {
+        let mut earned = Earned::default();
+        let steps = [(800, 5000), (1600, 5000), (1600, 6000), (1600, 9000)];
+        let bytes = steps.map(|(settled, watermark)| {
+            earned.sample(settled, watermark, 10_000);
+            earned.bytes()
+        });
+        assert_eq!(bytes, [0, 900, 0, 0]);
+    }
+}

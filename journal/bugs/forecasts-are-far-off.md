@@ -1,0 +1,51 @@
+# The forecasts of time to drain and time to full were far off
+
+## How it showed
+
+Two disks took random 4 KiB writes, at 6,000 and 1,000 a second. `seconds_to_drain` was 11 to 100 times too long. Under steady load `seconds_to_full` read 19, 61, 13 and null, with about 50 s left.
+
+On 0.3.0, with fio on a local cluster (1 GiB of flash, an array of 1,000 operations a second, 3,000 and 1,000 writes a second), it read 79 s to drain with 16 s left, and time to full swung between 28 s, 498 s and null.
+
+## Cause
+
+**Time to drain** was dirty bytes over the bytes that recent sweeps had cleaned each second. Once flash is half full, sweeps are short: each takes only the oldest records, which are scattered, so a
+write cleans one or two blocks. A drain walks the disk once, and merges everything in 64 KiB. The rate also took no account of a neighbour that finishes first.
+
+**Time to full** was the growth of the held flash, averaged over 5 s. Space comes back when a sweep ends, and a sweep took 10 to 40 s in those runs. So the average saw either pure intake or a cliff.
+
+## Options
+
+| for | option | verdict |
+| --- | --- | --- |
+| drain | Count the dirty 64 KiB windows exactly, in the index. | Rejected unbuilt: it adds work to every small write. |
+| drain | Sample a few addresses when asked. | Rejected unbuilt: a dense 1% of a large disk is missed, or taken for all of it. |
+| drain | Walk the index in the background, one stripe of 1 MiB in every *n*, with *n* chosen so that the sample has 32 MiB of dirty data. | Chosen. Every dirty byte has the same chance, and the work is bounded. |
+| full | Average for longer. | A fixed span is too short for large flash or too long for small, and idle time thins it out. |
+| full | Follow dirty bytes, and not held ones. | Blind to a log of overwrites, which grows while dirty data does not. |
+| full | Count what sweeps have written as freed, and look back for as long as it took to gain half of the remaining room. | Chosen. |
+
+## Fix
+
+`destage/census.rs` estimates the writes of a drain, and `destage/drain_rate.rs` the writes a second. The daemon then lets each disk speed up as the others of its host finish. `destage/fill_rate.rs` has time to full.
+
+On real processes, with a debug build on a busy machine, one run each:
+
+| load | forecast over truth |
+| --- | --- |
+| to full: 6,000 and 1,000 a second on one host, array 1,875, flash 2 GiB, 110 s | 0.60 to 1.4; below 0.67 from the 14th to the 33rd second |
+| to full: 2,500 a second, array 1,000, flash 512 MiB, 78 s | 0.53 to 1.5; below 0.67 for about a third of the readings |
+| to drain: two disks on one host, drained after 70 s | 11 s for 13 and 5 s for 5 |
+| to drain: two disks on two hosts | 28 s for 21 as the writes stopped, and 19 s for 9 just before the other host finished |
+
+## What is left
+
+Time to full errs on the short side, because destage merges more as dirty data grows, and a trend cannot know that. One load that the array caught up with at 75% full was forecast to fill in 7 s for as long as 20 s.
+A host does not know when other hosts will finish their drains.
+
+## Test
+
+`lab/sim/tests/credit/forecasts.rs`.
+
+## Cost
+
+A census takes steps of a few microseconds, between guests' requests, and rests a millisecond for each step and each of the host's disks.
