@@ -5,7 +5,7 @@ TANDEM := target/release/tandem
 LAB := target/release/tandem-lab
 
 .NOTPARALLEL:
-.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb packages sim storms full-size chaos audit power-cuts flood alerts migrations paths ceph checkpoints restarts fuzz bench clean
+.PHONY: help deps build-deps run-deps binaries build check test known-issues demo lint openapi reference fixtures deb upgrades packages sim storms full-size chaos audit power-cuts flood alerts migrations paths ceph checkpoints restarts fuzz bench clean
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-11s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)
@@ -58,6 +58,9 @@ fixtures: run-deps ## Freeze this build's messages, entries and flash; only for 
 
 deb: binaries ## Build the two Debian packages into target/debian
 	@packaging/build-deb $(TANDEM) $(LAB) target/debian
+
+upgrades: deps ## Upgrade a dirty cluster from the last release under load, go back, and commit
+	PREVIOUS_TANDEM=$$(scripts/build-previous) cargo test --locked --package tandem-e2e --test upgrade -- --include-ignored
 
 packages: deps deb ## Install, upgrade, roll back and purge the packages on systemd containers, under running guests; needs root
 	@scripts/install-deps containers

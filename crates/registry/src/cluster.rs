@@ -142,13 +142,11 @@ impl Registry {
         let admission = found.next().flatten().as_ref().map(decode).transpose()?;
         let has_id = found.next().flatten().is_some();
 
-        if let Some(Binding { cluster, newest, .. }) = binding {
+        if let Some(Binding { cluster, .. }) = binding {
             match (&admission, has_id) {
                 (Some(_), true) => {}
                 (Some(Admission::Open(_)), false) => {
-                    if newest == Default::default() {
-                        self.free_to_rejoin().cancel();
-                    }
+                    self.rejoin_if_unused();
                     return Err(Error::ForeignFlash(cluster));
                 }
                 _ => return Err(Error::OtherCluster(cluster)),
@@ -185,7 +183,14 @@ impl Registry {
         Ok(())
     }
 
-    /// Returns when etcd holds another cluster, and this client has never seen a disk in its own.
+    /// Etcd is not what this host joined. That matters only to one which has seen a disk.
+    pub fn rejoin_if_unused(&self) {
+        if self.binding().is_some_and(|it| it.newest == Default::default()) {
+            self.free_to_rejoin().cancel();
+        }
+    }
+
+    /// Returns when etcd holds another cluster, or an older format, and this client has never seen a disk.
     /// That happens to new flash that founded a cluster while the real etcd was away.
     pub async fn until_free_to_rejoin(&self) -> Error {
         self.free_to_rejoin().cancelled().await;

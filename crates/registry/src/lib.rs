@@ -85,7 +85,7 @@ pub enum Error {
     )]
     NoCluster,
     #[error(
-        "etcd now holds another cluster, and this host has no data: it starts afresh to join that"
+        "etcd now holds another cluster or format, and this host has no data: it starts afresh to join that"
     )]
     MustRejoin,
     #[error("no disk's entry can change, because {0}: run `tandem recover`")]

@@ -46,16 +46,24 @@ impl Registry {
     }
 
     /// Halts the registry for a recovery of `era`, if the admission is still at `seen`. The writes of
-    /// any other recovery fail from then on. Returns the revision of the halt.
-    pub async fn begin_recovery(&self, seen: Revision, era: Era) -> Result<Option<Revision>> {
+    /// any other recovery fail from then on. It also gives the cluster its `format` back, before any host
+    /// can see a rebuilt entry. Returns the revision of the halt.
+    pub async fn begin_recovery(
+        &self,
+        seen: Revision,
+        era: Era,
+        format: Option<u16>,
+    ) -> Result<Option<Revision>> {
         let (key, halted) = (
             self.keys().admission(),
             Admission::Halted("a recovery has begun and not finished".into()),
         );
-        let begin = Txn::new().when([unchanged(&key, seen)]).and_then([
-            TxnOp::put(key, encode(&halted), None),
+        let mut writes = vec![
+            TxnOp::put(&*key, encode(&halted), None),
             TxnOp::put(self.keys().last_recovery(), encode(&era), None),
-        ]);
+        ];
+        writes.extend(format.map(|it| TxnOp::put(self.keys().format(), encode(&it), None)));
+        let begin = Txn::new().when([unchanged(&key, seen)]).and_then(writes);
         let response = self.transact(begin).await?;
         Ok(response.succeeded().then(|| Revision(revision_of(response.header()).cast_unsigned())))
     }

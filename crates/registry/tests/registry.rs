@@ -469,10 +469,10 @@ async fn a_swap_from_before_a_recovery_never_lands_after_it() {
     let disk = create(&registry, 1).await;
     let begin = async |era| {
         let seen = registry.facts().await.unwrap().admission_revision;
-        (seen, registry.begin_recovery(seen, era).await.unwrap().unwrap())
+        (seen, registry.begin_recovery(seen, era, None).await.unwrap().unwrap())
     };
     let ((first_seen, overtaken), (_, halt)) = (begin(Era(1)).await, begin(Era(2)).await);
-    assert_eq!(registry.begin_recovery(first_seen, Era(1)).await.unwrap(), None);
+    assert_eq!(registry.begin_recovery(first_seen, Era(1), None).await.unwrap(), None);
     assert_eq!(registry.facts().await.unwrap().last_recovery, Era(2));
     let rebuilt = Entry { era: Era(2), ..disk.entry.clone() };
     let what = Rewrite { entry: rebuilt.clone(), replaces: disk.revision, gives_up: None };
@@ -556,7 +556,7 @@ async fn a_client_that_knows_no_revision_takes_a_member_that_is_open_over_a_halt
     // Each of these raises its revision, as hosts do by joining it.
     for _ in 0..20 {
         let seen = answered(async || stray.registry().facts().await).await.admission_revision;
-        stray.registry().begin_recovery(seen, Era(1)).await.unwrap().unwrap();
+        stray.registry().begin_recovery(seen, Era(1), None).await.unwrap().unwrap();
     }
     for _ in 0..10 {
         let stored = answered(async || client().get(DiskId(1)).await).await;
@@ -690,7 +690,7 @@ async fn evidence_from_before_the_last_recovery_halts_nothing() {
     let registry = etcd.registry();
     create(&registry, 1).await;
     let seen = registry.facts().await.unwrap().admission_revision;
-    let halt = registry.begin_recovery(seen, Era(1)).await.unwrap().unwrap();
+    let halt = registry.begin_recovery(seen, Era(1), None).await.unwrap().unwrap();
     assert!(registry.finish_recovery(halt, Era(1)).await.unwrap());
 
     for (evidence_of, halts) in [(Era(0), false), (Era(1), true)] {

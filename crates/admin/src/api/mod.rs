@@ -68,6 +68,9 @@ pub struct LedgerAnswer {
     pub record: HostRecord,
     /// Every host's record as it last saw them, which is none if it has not joined.
     pub fleet: BTreeMap<HostId, HostRecord>,
+    /// The newest format that it knows its cluster to have had. Release 0.3.0 does not say.
+    #[serde(default)]
+    pub format: Option<u16>,
 }
 
 /// Where a guest finds a disk on one host.

@@ -17,7 +17,7 @@ use tandem_protocol::{
     Change, Command, Decisions, Entry, Era, HostReport, Outcome, Refusal, Revision, Witness,
 };
 use tandem_registry::{Fleet, HostRecord, Registry};
-use tandem_runtime::{Handle, Stopped};
+use tandem_runtime::{FlashKeeper, Handle, Stopped};
 use tandem_tls::{Credentials, Role};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -47,6 +47,8 @@ pub struct Daemon {
     pub socket_dir: PathBuf,
     /// The way to its data path.
     pub handle: Handle,
+    /// What keeps the cluster's format on its flash.
+    pub flash: FlashKeeper,
     /// Its client of the registry.
     pub registry: Registry,
     /// Where calls to the registry run. One that ran on the API's thread could leave the shared
@@ -233,7 +235,8 @@ async fn ledger(
         _ => daemon.ledger_at_start.clone(),
     };
     let fleet = daemon.fleet.borrow().iter().map(|(host, it)| (*host, it.record.clone())).collect();
-    Ok(Json(LedgerAnswer { ledger, record: daemon.record.clone(), fleet }))
+    let format = Some(daemon.flash.format());
+    Ok(Json(LedgerAnswer { ledger, record: daemon.record.clone(), fleet, format }))
 }
 
 /// Tell this host that a disk has been removed

@@ -1,7 +1,7 @@
 //! `tandem recover`'s way to the hosts, etcd and the array. [`tandem_protocol::recovery`] decides
 //! everything, and the order of the steps.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use tandem_protocol::recovery::{
     self, Deployment, FlashHistory, HostFacts, JournalSuperblock, LedgerHealth, Options, Plan,
     Precondition, Refused, RegistryFacts, Rewrite, VolumeFacts,
 };
-use tandem_protocol::{DiskSpec, Doubt, Entry, Era, Revision, Token};
+use tandem_protocol::{DiskSpec, Doubt, Entry, Era, FIRST_FORMAT, Revision, Token};
 use tandem_registry::HostRecord;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,12 +65,15 @@ struct Site<'a> {
     opened: RefCell<BTreeMap<DiskId, Epoch>>,
     /// The disks that an earlier run has left stopped, if etcd is open.
     left_stopped: RefCell<BTreeSet<DiskId>>,
+    /// The newest format of any host that has recorded a disk. Other hosts may have theirs from a cluster
+    /// that blank flash founded while etcd was empty.
+    format: Cell<Option<u16>>,
 }
 
 impl<'a> Site<'a> {
     fn new(operator: &'a Operator, options: &'a Options) -> Self {
-        let (records, clients, opened, left_stopped) = Default::default();
-        Self { operator, options, records, clients, opened, left_stopped }
+        let (records, clients, opened, left_stopped, format) = Default::default();
+        Self { operator, options, records, clients, opened, left_stopped, format }
     }
 
     fn note_openings<'e>(&self, entries: impl Iterator<Item = &'e Entry>) {
@@ -157,7 +160,11 @@ impl<'a> Site<'a> {
         let client = self.clients.borrow()[&host].clone();
         let answer = timeout(CALL_TIMEOUT, client.ledger(freeze, doubts)).await;
         let answer = answer.map_err(|_| format!("{host} does not answer (timed out)"))?;
-        let LedgerAnswer { ledger, record, fleet } = answer.map_err(|error| error.to_string())?;
+        let LedgerAnswer { ledger, record, fleet, format } =
+            answer.map_err(|error| error.to_string())?;
+        if !ledger.records.is_empty() {
+            self.format.update(|known| known.max(format.or(Some(FIRST_FORMAT))));
+        }
         self.note_openings(ledger.records.iter().map(|record| &record.entry));
         fleet.iter().for_each(|(host, record)| self.learn_of(*host, record));
         let evacuating = self.records.borrow().get(&host).is_some_and(|it| it.evacuating);
@@ -284,7 +291,8 @@ impl Deployment for Site<'_> {
     }
 
     async fn halt(&self, seen: Revision, era: Era) -> Result<Option<Revision>> {
-        self.operator.with_retries(|| self.operator.registry.begin_recovery(seen, era)).await
+        let (registry, format) = (&self.operator.registry, self.format.get());
+        self.operator.with_retries(|| registry.begin_recovery(seen, era, format)).await
     }
 
     async fn rewrite(&self, what: &Rewrite, only_if: Precondition) -> Result<bool> {

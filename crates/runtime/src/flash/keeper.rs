@@ -62,7 +62,7 @@ impl FlashKeeper {
         self.shards.deliver(Event::Format(self.format()));
     }
 
-    /// For flash without records that leaves its cluster for another, which may have an older format.
+    /// For flash without records that joins a cluster of an older format.
     /// Call it before the shards hear of any format.
     pub async fn forget_format(&self) {
         timeout(RAISE_LIMIT, self.ask(Request::ForgetFormat)).await.ok();

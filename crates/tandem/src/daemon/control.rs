@@ -83,6 +83,7 @@ impl Control {
             host: control.host,
             socket_dir: control.socket_dir.clone(),
             handle: control.handle.clone(),
+            flash: control.flash.clone(),
             registry: control.registry.clone(),
             registry_thread: tokio::runtime::Handle::current(),
             fleet: told.subscribe(),
@@ -95,11 +96,11 @@ impl Control {
         let membership = async {
             let (bound, newest) = (control.ledger.last_cluster(), control.ledger.position());
             let cluster = control.registry.enter(bound, newest).await?;
-            if control.ledger.cluster.is_some_and(|former| former != cluster) {
-                control.flash.forget_format().await;
-            }
             control.handle.deliver(Event::Joined(cluster));
             let format = control.registry.join(control.host, &control.record, &control.run).await?;
+            if newest == Default::default() && format < control.flash.format() {
+                control.flash.forget_format().await;
+            }
             control.flash.clone().announce_format(format).await;
             let thread = tokio::runtime::Handle::current();
             joined.send(Gateway { thread, control: control.clone() }).ok();
@@ -164,8 +165,7 @@ impl Control {
                 watchdog::supervise(async || self.handle.probe().await, &data_path, notify),
                 self.registry
                     .follow_connections(|it| self.handle.deliver(Event::RegistryConnected(it))),
-                self.registry
-                    .follow_format(|it| drop(tokio::spawn(self.flash.clone().announce_format(it)))),
+                self.registry.follow_format(|format| self.take_format(format)),
                 self.registry.audit_member(),
                 join_all(self.credentials.iter().map(|it| self.registry.follow_revocations(it))),
                 self.registry.follow_fleet(&latest),
@@ -179,6 +179,14 @@ impl Control {
             () = self.tell_of_fleet(latest.subscribe(), &addresses, told) => {}
         }
         Err(tandem_registry::Error::Retired { host: self.host, flash: self.record.flash })
+    }
+
+    /// A format never falls while a host runs. One that has no disks starts afresh for that.
+    fn take_format(&self, format: u16) {
+        if format < self.flash.format() {
+            self.registry.rejoin_if_unused();
+        }
+        tokio::spawn(self.flash.clone().announce_format(format));
     }
 
     async fn until_revoked(&self) -> tandem_registry::Error {

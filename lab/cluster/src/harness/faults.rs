@@ -15,6 +15,7 @@ use tandem_tls::Role;
 use tempfile::TempPath;
 
 use super::{Cluster, FaultyFile, FileMode, FlashKind, run_tool, wait_for, wait_until};
+use crate::binaries::OVERRIDE_VARIABLE;
 use crate::process::Identity;
 
 /// Long enough for a guest to hear of a write that was acknowledged before its sync.
@@ -110,6 +111,12 @@ impl Cluster {
     /// `tandem-lab local start`.
     pub fn start(&self, name: &str) -> Result<()> {
         self.local("start", &[name])
+    }
+
+    /// Starts a dead host with another program, such as an earlier release's.
+    pub fn start_as(&self, host: &str, tandem: &Path) -> Result<()> {
+        let mut start = self.lab_command(&["local", "start", host, "--dir"]);
+        run_tool(start.arg(self.dir()).env(OVERRIDE_VARIABLE, tandem)).map(drop)
     }
 
     /// Starts a dead host on flash that can be made to fail. Its next start is on plain flash again.
