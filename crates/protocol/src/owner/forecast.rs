@@ -7,6 +7,7 @@ use tandem_log::SECTOR_BYTES;
 
 use super::Owner;
 use super::array::OPERATION_SECTORS;
+use crate::Urgency;
 use crate::destage::census::Census;
 use crate::destage::drain_rate::{DrainRate, Sample};
 use crate::destage::fill_rate::Earned;
@@ -22,17 +23,21 @@ pub struct Forecast {
     earned: Earned,
     /// By the last census, if there has been one.
     writes_per_byte: Option<f64>,
+    is_counting: bool,
 }
 
 impl Owner {
     /// Call it at each heartbeat.
-    pub(super) fn sample_forecast(&self) {
+    pub(super) fn sample_forecast(self: &Rc<Self>) {
         let log_bytes = self.write_path().usage().log_bytes;
         let (sweeps, mut forecast) = (self.sweeps.borrow(), self.forecast.borrow_mut());
         let (at, array_writes) = (self.node.now(), self.figures.borrow().array_writes);
         let (settled_bytes, sweep) = (sweeps.settled_bytes(), sweeps.running_since());
         forecast.rate.sample(Sample { at, array_writes, settled_bytes, sweep });
         forecast.earned.sample(settled_bytes, self.watermark().0 * SECTOR_BYTES, log_bytes);
+        if self.dirty_data_bytes() > 0 && !std::mem::replace(&mut forecast.is_counting, true) {
+            self.spawn(Urgency::Background, Self::take_census);
+        }
     }
 
     /// The part of the log that destage has written, and that is not yet free.
@@ -53,25 +58,21 @@ impl Owner {
         (sectors * SECTOR_BYTES).min(self.write_path().usage().log_bytes)
     }
 
-    pub(super) async fn keep_census(self: Rc<Self>) {
-        self.index_loaded().await;
-        loop {
-            self.changed.until(|| self.dirty_data_bytes() > 0).await;
-            let (dirty_bytes, node) = (self.dirty_data_bytes(), &self.node);
-            let bridges =
-                node.tuning.get().bridge_from_array && node.share.reads_are_cheaper(node.now());
-            let (mut census, mut steps) =
-                (Census::new(dirty_bytes, OPERATION_SECTORS, bridges), 0u32);
-            let writes = loop {
-                if let Some(writes) = census.step(&self.loaded_index()) {
-                    break writes;
-                }
-                steps += 1;
-                yield_now().await;
-            };
-            self.forecast.borrow_mut().writes_per_byte = Some(writes as f64 / dirty_bytes as f64);
-            let rest = REST_PER_STEP * steps.saturating_mul(node.totals.get().disks);
-            node.clock.sleep(rest.max(SHORTEST_REST)).await;
-        }
+    async fn take_census(self: Rc<Self>) {
+        let (dirty_bytes, node) = (self.dirty_data_bytes().max(1), &self.node);
+        let bridges =
+            node.tuning.get().bridge_from_array && node.share.reads_are_cheaper(node.now());
+        let (mut census, mut steps) = (Census::new(dirty_bytes, OPERATION_SECTORS, bridges), 0u32);
+        let writes = loop {
+            if let Some(writes) = census.step(&self.loaded_index()) {
+                break writes;
+            }
+            steps += 1;
+            yield_now().await;
+        };
+        self.forecast.borrow_mut().writes_per_byte = Some(writes as f64 / dirty_bytes as f64);
+        let rest = REST_PER_STEP * steps.saturating_mul(node.totals.get().disks);
+        node.clock.sleep(rest.max(SHORTEST_REST)).await;
+        self.forecast.borrow_mut().is_counting = false;
     }
 }
