@@ -38,12 +38,13 @@ test: deps ## Run every test, and then those of the known issues, which are expe
 known-issues: deps build ## Show each bug that is still open, on real processes; needs root
 	@lab/known-issues/run
 
-lint: build-deps ## Check formatting, and run clippy, on the fuzz targets too
+lint: build-deps ## Check formatting, and run clippy, ruff and mypy
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cp Cargo.lock fuzz/
 	cargo fmt --manifest-path fuzz/Cargo.toml --check
 	cargo clippy --manifest-path fuzz/Cargo.toml --no-default-features -- -D warnings
+	scripts/lint-python
 
 openapi: build-deps ## Generate docs/openapi.json from the code
 	cargo run --quiet --locked --package tandem-admin --example openapi >target/openapi.json
